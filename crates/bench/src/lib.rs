@@ -1,0 +1,1 @@
+//! Workloads and the verifying load driver.

@@ -1,0 +1,1 @@
+//! Checks recorded client histories against the promises.

@@ -1,0 +1,1 @@
+//! The mergeledger client: routing, batching, retries and consistent reads.

@@ -1,0 +1,1 @@
+//! The ledger rules: four merge rounds over one shard.

@@ -1,0 +1,1 @@
+//! HTTP/JSON gateway over the client.

@@ -1,0 +1,1 @@
+//! Streams, exchange, catch-up and reads as sans-I/O state machines.

@@ -1,0 +1,89 @@
+//! The columnar encoding of operations, used from the client to the log.
+//!
+//! A batch is: the operation count and the plain-transfer count (varints); columns of the IDs'
+//! high and low halves; columns of asset, amount, from and to for the plain transfers; and, for
+//! each other operation in order, its index and its body (postcard). Batches can be concatenated.
+
+use mergeledger_types::{AccountId, AssetId, Body, Leg, Operation, OperationTable, PaymentId};
+
+use crate::column::{Column, encode_column};
+use crate::{DecodeError, decode_prefix, encode_into};
+
+/// A decoder rejects a batch with more operations, so that a short input cannot expand without bound.
+pub const MAX_BATCH_OPERATION_COUNT: usize = 1 << 14;
+
+/// Appends `operations` as one batch, or as several if they exceed [`MAX_BATCH_OPERATION_COUNT`].
+pub fn encode_batches(operations: &OperationTable, output: &mut Vec<u8>) {
+    for rows in operations.get_rows().chunks(MAX_BATCH_OPERATION_COUNT) {
+        let legs: Vec<Leg> = rows.iter().filter_map(|row| row.get_plain_leg()).collect();
+        output.reserve(rows.len() * 28 + 64);
+        encode_into(&(rows.len(), legs.len()), output);
+        encode_column(rows.iter().map(|row| (row.id.0 >> 64) as u64), output);
+        encode_column(rows.iter().map(|row| row.id.0 as u64), output);
+        encode_column(legs.iter().map(|leg| u64::from(leg.asset.0)), output);
+        encode_column(legs.iter().map(|leg| leg.amount), output);
+        encode_column(legs.iter().map(|leg| leg.from.0), output);
+        encode_column(legs.iter().map(|leg| leg.to.0), output);
+        if legs.len() < rows.len() {
+            for (index, row) in rows.iter().enumerate() {
+                if let Some(body) = operations.get_extended_body(row) {
+                    encode_into(&(index, body), output);
+                }
+            }
+        }
+    }
+}
+
+/// Appends the operations of all batches in `input` to `operations`. It does not validate them.
+pub fn decode_batches(
+    mut input: &[u8],
+    operations: &mut OperationTable,
+) -> Result<(), DecodeError> {
+    while !input.is_empty() {
+        decode_batch(&mut input, operations)?;
+    }
+    Ok(())
+}
+
+/// Appends the operations of one batch to `operations`, and advances `input` past it.
+pub fn decode_batch(input: &mut &[u8], operations: &mut OperationTable) -> Result<(), DecodeError> {
+    let (operation_count, plain_count): (usize, usize) = decode_prefix(input)?;
+    if operation_count > MAX_BATCH_OPERATION_COUNT || plain_count > operation_count {
+        return Err(DecodeError::Malformed("batch operation count is out of range"));
+    }
+    let id_high = Column::decode(input, operation_count)?;
+    let id_low = Column::decode(input, operation_count)?;
+    let asset = Column::decode(input, plain_count)?;
+    let amount = Column::decode(input, plain_count)?;
+    let from = Column::decode(input, plain_count)?;
+    let to = Column::decode(input, plain_count)?;
+    let get_id = |index| {
+        PaymentId(u128::from(id_high.get_value(index)) << 64 | u128::from(id_low.get_value(index)))
+    };
+    let push_plain_run = |operations: &mut OperationTable, start, end, extended_count: usize| {
+        for index in start..end {
+            let plain_index = index - extended_count;
+            let leg = Leg {
+                from: AccountId(from.get_value(plain_index)),
+                to: AccountId(to.get_value(plain_index)),
+                amount: amount.get_value(plain_index),
+                asset: AssetId(asset.get_value(plain_index) as u32),
+            };
+            operations.push_plain_transfer(get_id(index), leg);
+        }
+    };
+
+    operations.reserve_rows(operation_count);
+    let mut next_index = 0;
+    for extended_count in 0..operation_count - plain_count {
+        let (index, body): (usize, Body) = decode_prefix(input)?;
+        if !(next_index..=plain_count + extended_count).contains(&index) {
+            return Err(DecodeError::Malformed("batch body index is out of order"));
+        }
+        push_plain_run(operations, next_index, index, extended_count);
+        operations.push_operation(Operation { id: get_id(index), body });
+        next_index = index + 1;
+    }
+    push_plain_run(operations, next_index, operation_count, operation_count - plain_count);
+    Ok(())
+}

@@ -1,0 +1,162 @@
+//! Messages between a client and a node.
+
+use bytes::Bytes;
+use mergeledger_types::{
+    Account, AccountId, BlockNumber, Outcome, PaymentId, Refusal, Role, ShardId, ShardSummary,
+    StoredOperation,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::config::{AdminCommand, ClusterConfig};
+use crate::status::NodeStatus;
+
+/// The most accounts or payment IDs in one `ReadAccounts` or `FindPayments` request.
+pub const MAX_READ_KEY_COUNT: usize = 1 << 14;
+
+/// A node releases a pin that no request has used for this long.
+pub const PIN_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(10);
+
+/// Chosen by the client; unique on its connection.
+pub type RequestId = u64;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestFrame {
+    pub requests: Vec<(RequestId, Request)>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResponseFrame {
+    /// A client with an older configuration sends `GetConfig`.
+    pub config_version: u64,
+    /// Time from the sending of this frame until the node last accepts operations for the next
+    /// cut. The deadline repeats every block interval.
+    pub submit_deadline_micros: u64,
+    pub responses: Vec<(RequestId, Response)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// Exactly one batch (see [`crate::batch`]) of valid operations whose IDs hash to `shard`.
+    Submit {
+        shard: ShardId,
+        batch: Bytes,
+    },
+    Query {
+        shard: ShardId,
+        block: BlockSelector,
+        query: Query,
+    },
+    /// Asks for the block that is current at a sequencer entry proposed after this request arrived.
+    GetCurrentBlock,
+    GetConfig,
+    /// Answered at once in every state, so it also serves as a health probe.
+    GetStatus,
+    Administer(AdminCommand),
+}
+
+/// A replica that has not finished the named block waits for it, or answers `Unavailable`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BlockSelector {
+    /// The replica's newest block, but none older than this one.
+    AtLeast(BlockNumber),
+    /// One of the last few blocks, or a pinned one.
+    Exactly(BlockNumber),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Query {
+    ReadAccounts(Vec<AccountId>),
+    FindPayments(Vec<PaymentId>),
+    /// Keeps the block readable on this replica until [`PIN_TIMEOUT`] after its last use.
+    PinBlock,
+    /// Returns one page of the shard's accounts. The first cursor is 0.
+    ScanAccounts {
+        cursor: u64,
+    },
+    Summarize,
+    /// Returns outcomes from `first_block` up to the selected block, or a prefix of that range.
+    /// With `Exactly`, the block may be of any age.
+    ExportPayments {
+        first_block: BlockNumber,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Response {
+    /// The batch was executed in `block`. Each operation without an exception committed in it.
+    Executed {
+        block: BlockNumber,
+        exceptions: Vec<(u32, OperationResult)>,
+    },
+    /// Follows `Executed`, possibly several times, with outcomes of operations that were `Deferred`.
+    Resolved {
+        outcomes: Vec<(u32, Outcome)>,
+    },
+    Answer {
+        block: BlockNumber,
+        answer: Answer,
+    },
+    CurrentBlock(BlockNumber),
+    Config(Box<ClusterConfig>),
+    Status(Box<NodeStatus>),
+    Administered,
+    Rejected(Rejection),
+}
+
+/// The result of one position of a block that is not a first commit in that block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OperationResult {
+    /// The operation was refused in this block.
+    Refused(Refusal),
+    /// The ID was seen before, and this is its outcome.
+    Replayed(Outcome),
+    /// The ID's outcome comes in a later block.
+    Deferred,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    /// In request order.
+    Accounts(Vec<Option<Account>>),
+    /// In request order.
+    Payments(Vec<Option<StoredOperation>>),
+    Pinned,
+    AccountPage {
+        accounts: Vec<Account>,
+        next_cursor: Option<u64>,
+    },
+    Summary(ShardSummary),
+    /// All non-empty blocks from the requested first block to `last_block`, in order.
+    ExportedBlocks {
+        blocks: Vec<ExportedBlock>,
+        last_block: BlockNumber,
+    },
+}
+
+/// The wire form of a `DecidedBlock`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExportedBlock {
+    pub block: BlockNumber,
+    pub timestamp_micros: u64,
+    pub batches: Bytes,
+    pub refusals: Vec<(u32, Refusal)>,
+}
+
+/// Ends a request without an outcome. After `Unavailable`, a submitted batch may still execute.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum Rejection {
+    #[error("the node is overloaded; retry later")]
+    Overloaded,
+    #[error("the replica is starting, behind or cut off; retry on another replica")]
+    Unavailable,
+    #[error("the node holds no replica of the shard; refresh the configuration")]
+    WrongNode,
+    #[error("the block is no longer readable; the replica is at block {newest_block}")]
+    BlockTooOld { newest_block: BlockNumber },
+    #[error("the request needs the role {required_role:?}")]
+    Forbidden { required_role: Role },
+    #[error("the client certificate is revoked")]
+    Revoked,
+    #[error("{0}")]
+    Invalid(String),
+}

@@ -1,0 +1,159 @@
+//! The cluster configuration that the sequencer stores, and the commands that change it.
+
+use std::time::Duration;
+
+use mergeledger_types::{AssetId, BlockNumber, ClusterId, NodeId, Role, ShardCount, ShardId};
+use serde::{Deserialize, Serialize};
+
+/// Increases whenever a replica of the shard restarts or moves, which closes its streams and
+/// discards its reports.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ShardEpoch(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterConfig {
+    pub cluster_id: ClusterId,
+    /// Increases with every change.
+    pub version: u64,
+    pub block_interval: Duration,
+    /// 1, 3 or 5.
+    pub row_count: u8,
+    /// Sorted by ID.
+    pub nodes: Vec<NodeRecord>,
+    /// Indexed by shard.
+    pub shards: Vec<ShardPlacement>,
+    /// Append-only.
+    pub assets: Vec<Asset>,
+    pub tokens: Vec<TokenRecord>,
+    /// Names of client certificates that nodes reject.
+    pub revoked_certificates: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeRecord {
+    pub id: NodeId,
+    pub row: u8,
+    /// `host:port` of the binary protocol, for nodes and clients.
+    pub address: String,
+    /// False for a sequencer-only node, and for a node that is being removed.
+    pub accepts_replicas: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardPlacement {
+    pub epoch: ShardEpoch,
+    /// The voting replicas, indexed by row.
+    pub replicas: Vec<NodeId>,
+    /// A node that copies the shard without voting, to replace the replica of its own row.
+    pub joining: Option<NodeId>,
+    /// A former replica that keeps and serves its data until the watermark passes the move.
+    pub leaving: Option<NodeId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Asset {
+    pub id: AssetId,
+    pub code: String,
+    /// The number of decimal places of a minor unit.
+    pub scale: u8,
+    /// The first block that knows the asset, so that any later configuration can replay a block.
+    pub first_block: BlockNumber,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenRecord {
+    pub name: String,
+    pub role: Role,
+    /// The BLAKE3 hash of the token's text, which itself is never stored.
+    pub secret_hash: [u8; 32],
+}
+
+/// Each command is idempotent, so a client can resend it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AdminCommand {
+    CreateAsset {
+        id: AssetId,
+        code: String,
+        scale: u8,
+    },
+    CreateToken(TokenRecord),
+    RevokeToken {
+        name: String,
+    },
+    RevokeCertificate {
+        name: String,
+    },
+    AddNode(NodeRecord),
+    /// Moves the node's replicas and vote away, then drops it from the configuration.
+    RemoveNode(NodeId),
+    /// Lets a sequencer recovery without a quorum proceed without this node.
+    DeclareNodeLost(NodeId),
+}
+
+impl ClusterConfig {
+    /// Creates the configuration of a new cluster. Each row's nodes get contiguous, equal ranges of
+    /// shards, so that a node shares shards with few others.
+    ///
+    /// # Panics
+    ///
+    /// If a row below `row_count` has no node that accepts replicas.
+    pub fn new(
+        cluster_id: ClusterId,
+        mut nodes: Vec<NodeRecord>,
+        row_count: u8,
+        shard_count: ShardCount,
+        block_interval: Duration,
+    ) -> Self {
+        nodes.sort_by_key(|node| node.id);
+        let get_row_nodes = |row| -> Vec<NodeId> {
+            let members = nodes.iter().filter(|node| node.row == row && node.accepts_replicas);
+            members.map(|node| node.id).collect()
+        };
+        let rows: Vec<_> = (0..row_count).map(get_row_nodes).collect();
+        let place_shard = |shard: ShardId| ShardPlacement {
+            epoch: ShardEpoch::default(),
+            replicas: rows
+                .iter()
+                .map(|row| row[shard.to_index() * row.len() / shard_count.to_usize()])
+                .collect(),
+            joining: None,
+            leaving: None,
+        };
+        Self {
+            cluster_id,
+            version: 0,
+            block_interval,
+            row_count,
+            shards: shard_count.iter_shards().map(place_shard).collect(),
+            nodes,
+            assets: Vec::new(),
+            tokens: Vec::new(),
+            revoked_certificates: Vec::new(),
+        }
+    }
+
+    pub fn get_shard_count(&self) -> ShardCount {
+        ShardCount(self.shards.len() as u16)
+    }
+
+    /// Returns how many replicas of a shard make a majority.
+    pub fn get_quorum_size(&self) -> usize {
+        usize::from(self.row_count) / 2 + 1
+    }
+
+    pub fn find_node(&self, id: NodeId) -> Option<&NodeRecord> {
+        let index = self.nodes.binary_search_by_key(&id, |node| node.id).ok()?;
+        Some(&self.nodes[index])
+    }
+
+    pub fn get_placement(&self, shard: ShardId) -> &ShardPlacement {
+        &self.shards[shard.to_index()]
+    }
+}
+
+impl ShardPlacement {
+    /// Yields every node that stores the shard, voting replicas first.
+    pub fn iter_holders(&self) -> impl Iterator<Item = NodeId> + Clone + '_ {
+        self.replicas.iter().copied().chain(self.leaving).chain(self.joining)
+    }
+}

@@ -1,0 +1,54 @@
+//! Frames, codecs, cuts and cluster configuration.
+//!
+//! Bulk data is encoded by column ([`batch`], [`column`]); everything else with postcard. The
+//! order of fields and variants in every serialized type is therefore part of the format.
+
+pub mod batch;
+pub mod client;
+pub mod column;
+pub mod config;
+pub mod cut;
+pub mod peer;
+pub mod status;
+
+use serde::{Serialize, de::DeserializeOwned};
+
+/// Compared when a connection opens; a mismatch closes it.
+pub const WIRE_VERSION: u16 = 1;
+
+/// A receiver closes the connection on a longer frame, before it allocates.
+pub const MAX_FRAME_BYTES: usize = 64 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    #[error("input ends inside a value")]
+    Truncated,
+    #[error("malformed input: {0}")]
+    Malformed(&'static str),
+    #[error("malformed input: {0}")]
+    Postcard(#[from] postcard::Error),
+}
+
+/// Appends the postcard encoding of `value` to `output`.
+pub fn encode_into<T: Serialize + ?Sized>(value: &T, output: &mut Vec<u8>) {
+    postcard::to_io(value, output).expect("writing to a vector cannot fail");
+}
+
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    let mut output = Vec::new();
+    encode_into(value, &mut output);
+    output
+}
+
+/// Decodes one value from the start of `input`, and advances `input` past it.
+pub fn decode_prefix<T: DeserializeOwned>(input: &mut &[u8]) -> Result<T, DecodeError> {
+    let (value, remainder) = postcard::take_from_bytes(input)?;
+    *input = remainder;
+    Ok(value)
+}
+
+/// Decodes a value that fills `input`.
+pub fn decode<T: DeserializeOwned>(mut input: &[u8]) -> Result<T, DecodeError> {
+    let value = decode_prefix(&mut input)?;
+    if input.is_empty() { Ok(value) } else { Err(DecodeError::Malformed("trailing bytes")) }
+}

@@ -1,0 +1,72 @@
+//! A node's view of its own health, for `status` and for metrics.
+
+use mergeledger_types::{AccountId, BlockNumber, NodeId, RefusalReason};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub node: NodeId,
+    /// The node follows the sequencer, and all its voting replicas vote and are current.
+    pub is_serving: bool,
+    pub replica_count: u32,
+    pub serving_replica_count: u32,
+    pub last_cut_block: BlockNumber,
+    /// The minimum over the node's replicas.
+    pub finished_block: BlockNumber,
+    pub watermark: BlockNumber,
+    pub account_count: u64,
+    pub account_table_bytes: u64,
+    pub log_bytes: u64,
+    pub history_bytes: u64,
+    pub disk_free_bytes: u64,
+    /// Nodes whose exchange messages this node currently takes from another row.
+    pub bypassed_nodes: Vec<NodeId>,
+    /// Accounts of this node's shards that the most shards asked for in the last block.
+    pub hottest_accounts: Vec<HotAccount>,
+    pub sequencer: SequencerStatus,
+    pub counters: NodeCounters,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HotAccount {
+    pub account: AccountId,
+    /// Demand entries that the owner handled for the account.
+    pub demand_count: u32,
+    pub demanded_amount: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SequencerStatus {
+    pub leader: Option<NodeId>,
+    pub voters: Vec<NodeId>,
+    /// What this node waits for before it can follow the sequencer, in words for an operator.
+    pub waiting_for: Option<String>,
+}
+
+/// Totals since the node started.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeCounters {
+    /// Operations submitted through this node, so that sums over nodes count each once.
+    pub committed_count: u64,
+    pub refused_counts: Vec<(RefusalReason, u64)>,
+    pub replayed_count: u64,
+    pub deferred_count: u64,
+    pub overloaded_count: u64,
+    /// Time from ingest to reply, per batch: counts for [`LATENCY_BUCKET_MILLIS`], then the rest.
+    pub latency_bucket_counts: [u64; LATENCY_BUCKET_MILLIS.len() + 1],
+    pub latency_sum_micros: u64,
+    /// Per replica and block.
+    pub executed_block_count: u64,
+    pub copied_block_count: u64,
+    pub installed_snapshot_count: u64,
+    pub checkpoint_count: u64,
+    pub bypass_count: u64,
+    /// Per replica, the time in each round (demand, grant, release, residual), waiting included.
+    pub round_micros: [u64; 4],
+    /// The most entries that one account's owner handled in one block, over all rounds.
+    pub max_account_entry_count: u64,
+}
+
+/// Inclusive upper bounds.
+pub const LATENCY_BUCKET_MILLIS: [u64; 12] =
+    [10, 25, 50, 100, 150, 200, 250, 300, 400, 500, 1000, 2000];

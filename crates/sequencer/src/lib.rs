@@ -1,0 +1,1 @@
+//! The Raft group that orders cuts and stores the cluster configuration.

@@ -1,0 +1,1 @@
+//! Write-ahead log, checkpoints and history over a disk interface.

@@ -1,0 +1,1 @@
+//! Framed mutual-TLS connections.

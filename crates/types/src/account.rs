@@ -1,0 +1,87 @@
+//! Accounts, their limits, and per-asset totals.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AccountId, AssetId};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Account {
+    pub id: AccountId,
+    pub asset: AssetId,
+    pub balance: i64,
+    pub limits: Limits,
+    /// Opaque caller data.
+    pub reference: u128,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Limits {
+    pub floor: i64,
+    pub ceiling: i64,
+    /// Bounds the gross sum of one block's debits.
+    pub debit_cap_per_block: Option<u64>,
+    /// Bounds the gross sum of one block's credits.
+    pub credit_cap_per_block: Option<u64>,
+    pub debits_frozen: bool,
+    pub credits_frozen: bool,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            floor: 0,
+            ceiling: i64::MAX,
+            debit_cap_per_block: None,
+            credit_cap_per_block: None,
+            debits_frozen: false,
+            credits_frozen: false,
+        }
+    }
+}
+
+/// `None` keeps a field. For a cap, `Some(None)` removes it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LimitsPatch {
+    pub floor: Option<i64>,
+    pub ceiling: Option<i64>,
+    pub debit_cap_per_block: Option<Option<u64>>,
+    pub credit_cap_per_block: Option<Option<u64>>,
+    pub debits_frozen: Option<bool>,
+    pub credits_frozen: Option<bool>,
+}
+
+impl Limits {
+    pub fn apply_patch(self, patch: &LimitsPatch) -> Self {
+        Self {
+            floor: patch.floor.unwrap_or(self.floor),
+            ceiling: patch.ceiling.unwrap_or(self.ceiling),
+            debit_cap_per_block: patch.debit_cap_per_block.unwrap_or(self.debit_cap_per_block),
+            credit_cap_per_block: patch.credit_cap_per_block.unwrap_or(self.credit_cap_per_block),
+            debits_frozen: patch.debits_frozen.unwrap_or(self.debits_frozen),
+            credits_frozen: patch.credits_frozen.unwrap_or(self.credits_frozen),
+        }
+    }
+}
+
+/// One shard's share of an asset. Over all shards, `balance_sum == minted - burned`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AssetTotals {
+    pub asset: AssetId,
+    pub account_count: u64,
+    pub balance_sum: i128,
+    pub minted: u128,
+    pub burned: u128,
+}
+
+/// What an audit needs from one replica at one block. Equal on all replicas of a shard.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardSummary {
+    /// The chained digest of all effects up to the block.
+    pub digest: u128,
+    /// An order-independent checksum of the accounts as they are in memory.
+    pub account_checksum: u64,
+    /// Accounts whose balance is outside their floor and ceiling.
+    pub limit_violation_count: u64,
+    /// Sorted by asset.
+    pub assets: Vec<AssetTotals>,
+}

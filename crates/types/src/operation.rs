@@ -1,0 +1,136 @@
+//! Operations and the rules that need no ledger state.
+
+use serde::{Deserialize, Serialize};
+use smallvec::{SmallVec, smallvec};
+
+use crate::{AccountId, AssetId, Limits, LimitsPatch, PaymentId, Role};
+
+pub const MAX_AMOUNT: u64 = i64::MAX as u64;
+pub const MAX_LEG_COUNT: usize = 16;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Operation {
+    pub id: PaymentId,
+    pub body: Body,
+}
+
+/// The order of variants and fields is part of the wire and disk formats.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Body {
+    /// All legs apply, or none does.
+    Transfer {
+        legs: SmallVec<[Leg; 1]>,
+        code: u16,
+        reference: u128,
+    },
+    Mint(SupplyChange),
+    Burn(SupplyChange),
+    CreateAccount {
+        account: AccountId,
+        asset: AssetId,
+        limits: Limits,
+        reference: u128,
+    },
+    UpdateAccount {
+        account: AccountId,
+        patch: LimitsPatch,
+    },
+    /// Carries the ID of its target, and makes that ID's outcome definite.
+    Cancel,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leg {
+    pub from: AccountId,
+    pub to: AccountId,
+    pub amount: u64,
+    pub asset: AssetId,
+}
+
+/// The one credit of a mint, or the one debit of a burn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SupplyChange {
+    pub account: AccountId,
+    pub amount: u64,
+    pub asset: AssetId,
+    pub code: u16,
+    pub reference: u128,
+}
+
+/// Why an operation can never be executed. Nothing is stored for it.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum InvalidOperation {
+    #[error("amount must be between 1 and {MAX_AMOUNT}, got {0}")]
+    Amount(u64),
+    #[error("legs must have between 1 and {MAX_LEG_COUNT} entries, got {0}")]
+    LegCount(usize),
+    #[error("from and to must differ, but both are account {0}")]
+    SameAccount(AccountId),
+    #[error("floor must be at most 0 because a new account has balance 0, got {0}")]
+    Floor(i64),
+    #[error("ceiling must be at least 0 because a new account has balance 0, got {0}")]
+    Ceiling(i64),
+}
+
+impl InvalidOperation {
+    pub fn get_field_name(&self) -> &'static str {
+        match self {
+            Self::Amount(_) => "amount",
+            Self::LegCount(_) => "legs",
+            Self::SameAccount(_) => "to",
+            Self::Floor(_) => "floor",
+            Self::Ceiling(_) => "ceiling",
+        }
+    }
+}
+
+impl From<Leg> for Body {
+    /// Creates a single-leg transfer without a code or a reference.
+    #[inline]
+    fn from(leg: Leg) -> Self {
+        Self::Transfer { legs: smallvec![leg], code: 0, reference: 0 }
+    }
+}
+
+impl Leg {
+    #[inline]
+    pub fn validate(&self) -> Result<(), InvalidOperation> {
+        if self.from == self.to {
+            return Err(InvalidOperation::SameAccount(self.from));
+        }
+        validate_amount(self.amount)
+    }
+}
+
+impl Body {
+    pub fn validate(&self) -> Result<(), InvalidOperation> {
+        match self {
+            Self::Transfer { legs, .. } if !(1..=MAX_LEG_COUNT).contains(&legs.len()) => {
+                Err(InvalidOperation::LegCount(legs.len()))
+            }
+            Self::Transfer { legs, .. } => legs.iter().try_for_each(Leg::validate),
+            Self::Mint(change) | Self::Burn(change) => validate_amount(change.amount),
+            Self::CreateAccount { limits, .. } if limits.floor > 0 => {
+                Err(InvalidOperation::Floor(limits.floor))
+            }
+            Self::CreateAccount { limits, .. } if limits.ceiling < 0 => {
+                Err(InvalidOperation::Ceiling(limits.ceiling))
+            }
+            Self::CreateAccount { .. } | Self::UpdateAccount { .. } | Self::Cancel => Ok(()),
+        }
+    }
+
+    pub fn get_required_role(&self) -> Role {
+        match self {
+            Self::Transfer { .. } | Self::Cancel => Role::Pay,
+            Self::CreateAccount { limits, .. } if *limits == Limits::default() => Role::Pay,
+            Self::Mint(_) | Self::Burn(_) => Role::Mint,
+            Self::CreateAccount { .. } | Self::UpdateAccount { .. } => Role::Admin,
+        }
+    }
+}
+
+#[inline]
+fn validate_amount(amount: u64) -> Result<(), InvalidOperation> {
+    if (1..=MAX_AMOUNT).contains(&amount) { Ok(()) } else { Err(InvalidOperation::Amount(amount)) }
+}
