@@ -1,7 +1,11 @@
 //! Messages between nodes.
 
 use bytes::Bytes;
+use mergeledger_types::{BlockNumber, ShardId};
 use serde::{Deserialize, Serialize};
+
+use crate::config::ShardEpoch;
+use crate::cut::{StreamId, StreamRange};
 
 /// Everything that one node has for another at one moment. A frame may be lost, duplicated or
 /// reordered.
@@ -14,4 +18,109 @@ pub struct PeerFrame {
 pub enum PeerMessage {
     /// Opaque outside the sequencer crate.
     Sequencer(Bytes),
+    Exchange(ExchangeBundle),
+    Subscribe(Subscription),
+    /// From one replica of `shard` to another.
+    Replica {
+        shard: ShardId,
+        message: ReplicaMessage,
+    },
+}
+
+/// One round of one pass of one block: `step` is `pass * 4 + round`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RoundId {
+    pub block: BlockNumber,
+    pub step: u8,
+}
+
+/// The messages of one round from every shard in `sources` to every shard in `destinations`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExchangeBundle {
+    pub round: RoundId,
+    pub sources: Vec<ShardId>,
+    pub destinations: Vec<ShardId>,
+    /// For each non-empty message, in order of source and then destination: the number of empty
+    /// messages before it, and its length.
+    pub layout: Vec<(u32, u32)>,
+    pub payload: Bytes,
+}
+
+/// Asks for the messages of `first_round` and all later rounds up to the end of `last_block`, both
+/// those that exist and those that are produced later.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Subscription {
+    pub first_round: RoundId,
+    pub last_block: BlockNumber,
+    pub sources: Vec<ShardId>,
+    pub destinations: Vec<ShardId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReplicaMessage {
+    /// New entries from their writer, or the answer to `FetchEntries`.
+    Entries(Vec<StreamEntry>),
+    /// A vote: the sender has fsynced this entry of the receiver's stream.
+    Acknowledge {
+        epoch: ShardEpoch,
+        position: u64,
+    },
+    FetchEntries(Vec<EntryId>),
+    FetchBlocks(BlockRequest),
+    /// Consecutive blocks from the requested first block; at least one.
+    Blocks(Vec<CopiedBlock>),
+    /// The sender's log lacks `first_block`. Its checkpoint may cover it.
+    BlocksUnavailable {
+        first_block: BlockNumber,
+        checkpoint_block: BlockNumber,
+    },
+    /// Opaque outside the storage crate.
+    FetchSnapshot(Bytes),
+    SnapshotChunk(Bytes),
+    /// The sender's chained digest of all effects up to `block`.
+    Digest {
+        block: BlockNumber,
+        digest: u128,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct EntryId {
+    pub stream: StreamId,
+    pub position: u64,
+}
+
+/// The batches that a writer accepted for one shard between two flushes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamEntry {
+    pub id: EntryId,
+    /// The chained hash of the stream before this entry; 0 at position 1.
+    #[serde(with = "postcard::fixint::le")]
+    pub previous_hash: u64,
+    pub batches: Bytes,
+}
+
+impl StreamEntry {
+    /// Returns the chained hash of a stream after an entry with `batches`.
+    pub fn compute_hash(previous_hash: u64, batches: &[u8]) -> u64 {
+        xxhash_rust::xxh3::xxh3_64_with_seed(batches, previous_hash)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockRequest {
+    pub first_block: BlockNumber,
+    pub last_block: BlockNumber,
+    /// The requester has the entries of earlier blocks, and needs only their effects.
+    pub first_block_with_entries: BlockNumber,
+    /// The answer ends with the block that reaches this size.
+    pub byte_limit: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopiedBlock {
+    pub block: BlockNumber,
+    pub ranges: Vec<StreamRange>,
+    pub entries: Vec<StreamEntry>,
+    pub effects: Bytes,
 }
