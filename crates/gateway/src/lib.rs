@@ -1,1 +1,5 @@
 //! HTTP/JSON gateway over the client.
+
+mod token;
+
+pub use token::generate_token;
