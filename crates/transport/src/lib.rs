@@ -1,1 +1,18 @@
 //! Framed mutual-TLS connections.
+//!
+//! Every cluster has its own [`CertificateAuthority`]. A certificate names its holder's
+//! [`Principal`](mergeledger_types::Principal), so identity does not depend on host names. ALPN
+//! carries the wire version and the [`Purpose`], so a connection needs no handshake beyond TLS.
+
+mod certificate;
+mod endpoint;
+mod error;
+mod frame;
+mod socket;
+mod tls;
+
+pub use certificate::{CertificateAuthority, Credentials};
+pub use endpoint::{Connection, Endpoint, Purpose};
+pub use error::TransportError;
+pub use frame::{FrameReader, FrameWriter};
+pub use tls::create_https_acceptor;

@@ -1,0 +1,133 @@
+//! Opens and accepts authenticated connections.
+
+use std::{sync::Arc, time::Duration};
+
+use mergeledger_types::Principal;
+use rustls::pki_types::ServerName;
+use tokio::io::BufReader;
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::certificate::{NODE_SERVER_NAME, read_principal};
+use crate::frame::{TlsStream, split_stream};
+use crate::socket::{connect_socket, enable_failure_detection};
+use crate::{Credentials, FrameReader, FrameWriter, TransportError, tls};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// rustls asks its socket for 4 KiB at a time; this buffer turns that into few system calls.
+const READ_BUFFER_BYTES: usize = 256 << 10;
+
+/// rustls passes at most 64 records of 16 KiB to one `writev`. Its default limit is 64 KiB.
+const WRITE_BUFFER_BYTES: usize = 1 << 20;
+
+/// Which protocol a connection carries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    Peer,
+    Client,
+}
+
+pub struct Connection {
+    /// The remote's verified identity.
+    pub principal: Principal,
+    pub purpose: Purpose,
+    pub reader: FrameReader,
+    pub writer: FrameWriter,
+}
+
+#[derive(Clone)]
+pub struct Endpoint {
+    acceptor: TlsAcceptor,
+    peer_connector: TlsConnector,
+    client_connector: TlsConnector,
+    wire_version: u16,
+    max_frame_bytes: usize,
+}
+
+impl Endpoint {
+    pub fn new(
+        credentials: &Credentials,
+        wire_version: u16,
+        max_frame_bytes: usize,
+    ) -> Result<Self, TransportError> {
+        let protocols = [Purpose::Peer, Purpose::Client]
+            .map(|purpose| format_protocol_name(purpose, wire_version));
+        let mut server_config = tls::create_server_config(credentials)?;
+        server_config.alpn_protocols = protocols.to_vec();
+        let client_config = tls::create_client_config(credentials)?;
+        let [peer_connector, client_connector] = protocols.map(|protocol| {
+            let mut config = client_config.clone();
+            config.alpn_protocols = vec![protocol];
+            TlsConnector::from(Arc::new(config))
+        });
+        Ok(Self {
+            acceptor: Arc::new(server_config).into(),
+            peer_connector,
+            client_connector,
+            wire_version,
+            max_frame_bytes: max_frame_bytes.min(u32::MAX as usize),
+        })
+    }
+
+    /// Connects to `address` (`host:port`), which must be a node of this cluster.
+    pub async fn connect(
+        &self,
+        address: &str,
+        purpose: Purpose,
+    ) -> Result<Connection, TransportError> {
+        let connector = match purpose {
+            Purpose::Peer => &self.peer_connector,
+            Purpose::Client => &self.client_connector,
+        };
+        let name = ServerName::try_from(NODE_SERVER_NAME).expect("the constant is a DNS name");
+        let socket = prepare_socket(connect_socket(address).await?)?;
+        let handshake = connector.connect_with(name, socket, |connection| {
+            connection.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
+        });
+        self.create_connection(await_handshake(handshake).await?.into())
+    }
+
+    pub async fn accept(&self, stream: TcpStream) -> Result<Connection, TransportError> {
+        let handshake = self.acceptor.accept_with(prepare_socket(stream)?, |connection| {
+            connection.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
+        });
+        self.create_connection(await_handshake(handshake).await?.into())
+    }
+
+    fn create_connection(&self, stream: TlsStream) -> Result<Connection, TransportError> {
+        let (socket, session) = stream.get_ref();
+        let is_negotiated = |purpose: &Purpose| {
+            session.alpn_protocol() == Some(&format_protocol_name(*purpose, self.wire_version))
+        };
+        let purpose = [Purpose::Peer, Purpose::Client].into_iter().find(is_negotiated);
+        let purpose = purpose.ok_or(TransportError::OtherVersion)?;
+        let certificate = session.peer_certificates().and_then(<[_]>::first);
+        let principal = read_principal(certificate.expect("both sides require a certificate"))?;
+        if purpose == Purpose::Peer && !matches!(principal, Principal::Node(_)) {
+            return Err(TransportError::NotNode);
+        }
+        enable_failure_detection(socket.get_ref(), purpose)?;
+        let (reader, writer) = split_stream(stream, self.max_frame_bytes);
+        Ok(Connection { principal, purpose, reader, writer })
+    }
+}
+
+fn format_protocol_name(purpose: Purpose, wire_version: u16) -> Vec<u8> {
+    match purpose {
+        Purpose::Peer => format!("mergeledger-peer/{wire_version}").into_bytes(),
+        Purpose::Client => format!("mergeledger-client/{wire_version}").into_bytes(),
+    }
+}
+
+fn prepare_socket(stream: TcpStream) -> Result<BufReader<TcpStream>, TransportError> {
+    stream.set_nodelay(true)?;
+    Ok(BufReader::with_capacity(READ_BUFFER_BYTES, stream))
+}
+
+async fn await_handshake<T>(
+    handshake: impl Future<Output = std::io::Result<T>>,
+) -> Result<T, TransportError> {
+    let result = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await;
+    Ok(result.map_err(|_| TransportError::HandshakeTimeout)??)
+}

@@ -1,0 +1,88 @@
+//! rustls configurations: TLS 1.3 only, AES-128-GCM preferred, no session resumption.
+
+use std::sync::Arc;
+
+use rustls::client::Resumption;
+use rustls::crypto::{CryptoProvider, ring};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
+use rustls::server::{WebPkiClientVerifier, danger::ClientCertVerifier};
+use rustls::{ClientConfig, RootCertStore, ServerConfig, version::TLS13};
+use tokio_rustls::TlsAcceptor;
+
+use crate::certificate::parse_certificate;
+use crate::{Credentials, TransportError};
+
+/// Creates an acceptor that presents a node's certificate and asks for none, for HTTPS.
+pub fn create_https_acceptor(credentials: &Credentials) -> Result<TlsAcceptor, TransportError> {
+    let config = build_server_config(credentials, WebPkiClientVerifier::no_client_auth())?;
+    Ok(Arc::new(config).into())
+}
+
+pub(crate) fn create_server_config(
+    credentials: &Credentials,
+) -> Result<ServerConfig, TransportError> {
+    let roots = create_root_store(credentials)?;
+    let verifier = WebPkiClientVerifier::builder_with_provider(roots, create_provider())
+        .build()
+        .map_err(TransportError::from_credentials_error)?;
+    build_server_config(credentials, verifier)
+}
+
+pub(crate) fn create_client_config(
+    credentials: &Credentials,
+) -> Result<ClientConfig, TransportError> {
+    let (chain, key) = parse_identity(credentials)?;
+    let mut config = ClientConfig::builder_with_provider(create_provider())
+        .with_protocol_versions(&[&TLS13])?
+        .with_root_certificates(create_root_store(credentials)?)
+        .with_client_auth_cert(chain, key)?;
+    config.resumption = Resumption::disabled();
+    Ok(config)
+}
+
+fn build_server_config(
+    credentials: &Credentials,
+    verifier: Arc<dyn ClientCertVerifier>,
+) -> Result<ServerConfig, TransportError> {
+    let (chain, key) = parse_identity(credentials)?;
+    let mut config = ServerConfig::builder_with_provider(create_provider())
+        .with_protocol_versions(&[&TLS13])?
+        .with_client_cert_verifier(verifier)
+        .with_single_cert(chain, key)?;
+    config.ignore_client_order = true;
+    config.send_tls13_tickets = 0;
+    Ok(config)
+}
+
+#[expect(
+    deprecated,
+    reason = "ring has no post-quantum key exchange, but builds with a C compiler alone"
+)]
+fn create_provider() -> Arc<CryptoProvider> {
+    let cipher_suites = vec![
+        ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
+        ring::cipher_suite::TLS13_AES_256_GCM_SHA384,
+        ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
+    ];
+    Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
+}
+
+fn create_root_store(credentials: &Credentials) -> Result<Arc<RootCertStore>, TransportError> {
+    let mut roots = RootCertStore::empty();
+    roots.add(parse_certificate(&credentials.authority_pem)?)?;
+    Ok(Arc::new(roots))
+}
+
+fn parse_identity(
+    credentials: &Credentials,
+) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>), TransportError> {
+    let key = PrivateKeyDer::from_pem_slice(credentials.private_key_pem.as_bytes())
+        .map_err(TransportError::from_credentials_error)?;
+    Ok((vec![parse_certificate(&credentials.certificate_pem)?], key))
+}
+
+impl From<rustls::Error> for TransportError {
+    fn from(error: rustls::Error) -> Self {
+        Self::from_credentials_error(error)
+    }
+}

@@ -1,0 +1,113 @@
+//! Connections over loopback sockets.
+
+use mergeledger_transport::{
+    CertificateAuthority, Connection, Credentials, Endpoint, Purpose, TransportError,
+};
+use mergeledger_types::{ClusterId, NodeId, Principal, Role};
+use tokio::net::TcpListener;
+
+const MAX_FRAME_BYTES: usize = 8 << 20;
+const NODE: Principal = Principal::Node(NodeId(7));
+
+type ConnectionResult = Result<Connection, TransportError>;
+
+fn create_client_principal() -> Principal {
+    Principal::Client { name: "wallet-1".to_owned(), role: Role::Pay }
+}
+
+fn create_authority(cluster_id: u128) -> CertificateAuthority {
+    CertificateAuthority::generate(ClusterId(cluster_id)).unwrap()
+}
+
+fn create_endpoint(authority: &CertificateAuthority, principal: &Principal) -> Endpoint {
+    Endpoint::new(&authority.issue_credentials(principal).unwrap(), 1, MAX_FRAME_BYTES).unwrap()
+}
+
+/// Returns the results of the dialling side and of the accepting side.
+async fn connect_pair(
+    dialer: &Endpoint,
+    acceptor: &Endpoint,
+    purpose: Purpose,
+) -> (ConnectionResult, ConnectionResult) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let accept = async { acceptor.accept(listener.accept().await.unwrap().0).await };
+    tokio::join!(dialer.connect(&address, purpose), accept)
+}
+
+#[tokio::test]
+async fn frames_arrive_in_order_with_verified_principals() {
+    let authority = create_authority(1);
+    let client = create_endpoint(&authority, &create_client_principal());
+    let node = create_endpoint(&authority, &NODE);
+    let (dialed, accepted) = connect_pair(&client, &node, Purpose::Client).await;
+    let (mut dialed, mut accepted) = (dialed.unwrap(), accepted.unwrap());
+    assert_eq!(dialed.principal, NODE);
+    assert_eq!(accepted.principal, create_client_principal());
+    assert_eq!(accepted.purpose, Purpose::Client);
+
+    let frames = [0, 1, 16_380, 16_384, MAX_FRAME_BYTES, 3]
+        .map(|length| (0..length).map(|index| (index % 251) as u8).collect::<Vec<_>>());
+    let write_frames = async {
+        for frame in &frames {
+            dialed.writer.write_frame(frame).await.unwrap();
+        }
+        drop(dialed);
+    };
+    let read_frames = async {
+        for expected in &frames {
+            assert!(accepted.reader.read_frame().await.unwrap().unwrap() == expected);
+        }
+        assert!(accepted.reader.read_frame().await.unwrap().is_none());
+    };
+    tokio::join!(write_frames, read_frames);
+}
+
+#[tokio::test]
+async fn oversized_frame_is_rejected() {
+    let authority = create_authority(1);
+    let sender = create_endpoint(&authority, &NODE);
+    let receiver = Endpoint::new(&authority.issue_credentials(&NODE).unwrap(), 1, 100).unwrap();
+    let (dialed, accepted) = connect_pair(&sender, &receiver, Purpose::Peer).await;
+    let mut dialed = dialed.unwrap();
+    dialed.writer.write_frame(&[0; 101]).await.unwrap();
+    let result = accepted.unwrap().reader.read_frame().await;
+    assert!(matches!(result, Err(TransportError::FrameTooLarge { frame_bytes: 101, .. })));
+}
+
+#[tokio::test]
+async fn other_cluster_is_reported_on_both_sides() {
+    let [first, second] = [1, 2].map(|id| create_endpoint(&create_authority(id), &NODE));
+    let results = connect_pair(&first, &second, Purpose::Peer).await;
+    assert!(matches!(results.0, Err(TransportError::OtherCluster)));
+    assert!(matches!(results.1, Err(TransportError::OtherCluster)));
+}
+
+#[tokio::test]
+async fn other_version_is_reported_on_both_sides() {
+    let credentials = create_authority(1).issue_credentials(&NODE).unwrap();
+    let [old, new] = [1, 2].map(|version| Endpoint::new(&credentials, version, 100).unwrap());
+    let results = connect_pair(&old, &new, Purpose::Peer).await;
+    assert!(matches!(results.0, Err(TransportError::OtherVersion)));
+    assert!(matches!(results.1, Err(TransportError::OtherVersion)));
+}
+
+#[tokio::test]
+async fn client_certificate_cannot_act_as_node() {
+    let authority = create_authority(1);
+    let client = create_endpoint(&authority, &create_client_principal());
+    let node = create_endpoint(&authority, &NODE);
+    let (_, accepted) = connect_pair(&client, &node, Purpose::Peer).await;
+    assert!(matches!(accepted, Err(TransportError::NotNode)));
+    let (dialed, _) = connect_pair(&node, &client, Purpose::Client).await;
+    assert!(dialed.is_err());
+}
+
+#[test]
+fn credentials_round_trip_through_toml_and_debug_hides_key() {
+    let credentials = create_authority(u128::MAX).issue_credentials(&NODE).unwrap();
+    let decoded: Credentials = toml::from_str(&toml::to_string(&credentials).unwrap()).unwrap();
+    assert_eq!(decoded, credentials);
+    assert_eq!(decoded.get_principal().unwrap(), NODE);
+    assert!(!format!("{credentials:?}").contains("PRIVATE KEY"));
+}
