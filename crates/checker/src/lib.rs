@@ -1,1 +1,94 @@
-//! Checks recorded client histories against the promises.
+//! Checks recorded client histories against the promises P1 to P6.
+//!
+//! The checker first reduces all results of a payment ID to one content and one outcome, then
+//! replays those outcomes block by block and compares every read with the replayed state. It
+//! shares no rule with the executor: it decides nothing, and only tests whether the reported
+//! outcomes are consistent with the limits.
+//!
+//! The history must contain every operation that changed the ledger after its opening state.
+//! The order of events is irrelevant. An operation without a known outcome never causes a false
+//! violation: the accounts that it names are excluded from the replay, and counted in the report.
+
+mod account;
+mod event;
+mod file;
+mod outcomes;
+mod reads;
+mod refusals;
+mod replay;
+mod report;
+
+use std::path::PathBuf;
+
+pub use event::{HistoryEvent, SubmissionResult};
+pub use file::{HISTORY_VERSION, HistoryError, HistoryWriter, read_history_file};
+pub use report::{CheckReport, Violation, ViolationKind};
+
+use outcomes::OutcomeLog;
+use reads::ReadLog;
+use replay::Ledger;
+
+pub fn check_history(events: impl IntoIterator<Item = HistoryEvent>) -> CheckReport {
+    let mut checker = Checker::default();
+    events.into_iter().for_each(|event| checker.add_event(event));
+    checker.create_report()
+}
+
+/// Checks the union of the histories in `paths`, normally one per client process.
+pub fn check_files(paths: &[PathBuf]) -> Result<CheckReport, HistoryError> {
+    let mut checker = Checker::default();
+    for path in paths {
+        read_history_file(path, |event| checker.add_event(event))?;
+    }
+    Ok(checker.create_report())
+}
+
+#[derive(Default)]
+struct Checker {
+    outcomes: OutcomeLog,
+    reads: ReadLog,
+    report: CheckReport,
+}
+
+impl Checker {
+    fn add_event(&mut self, event: HistoryEvent) {
+        let Self { outcomes, reads, report } = self;
+        report.event_count += 1;
+        match event {
+            HistoryEvent::Submission { operation, result } => {
+                outcomes.add_submission(operation, result, report);
+            }
+            HistoryEvent::Lookup { min_block, id, stored } => {
+                outcomes.add_lookup(min_block, id, stored, report);
+            }
+            HistoryEvent::Read { min_block, block, ids, accounts } => {
+                reads.add_read(min_block, block, ids, accounts, report);
+            }
+            HistoryEvent::OpeningPage { block, accounts } => {
+                reads.add_opening_page(block, accounts)
+            }
+            HistoryEvent::ScanPage { block, accounts } => reads.add_scan_page(block, accounts),
+            HistoryEvent::ScanEnd { min_block, block, account_count, balance_sum } => {
+                reads.add_scan_end(min_block, block, account_count, balance_sum, report);
+            }
+        }
+    }
+
+    fn create_report(self) -> CheckReport {
+        let Self { outcomes, mut reads, mut report } = self;
+        let opening_block = reads.get_opening_block();
+        let resolution = outcomes.resolve_outcomes(opening_block, &mut report);
+        report.unchecked_account_count = resolution.unchecked_accounts.len() as u64;
+        let mut ledger = Ledger::new(reads.take_opening_accounts(), resolution.unchecked_accounts);
+        for decisions in resolution.decisions.chunk_by(|left, right| left.block == right.block) {
+            let block = decisions[0].block;
+            reads.check_reads_before(Some(block), &mut ledger, &mut report);
+            let get_entry = |decision: &outcomes::Decision| {
+                (outcomes.get_operation(decision.index), decision.refusal)
+            };
+            ledger.replay_block(block, decisions.iter().map(get_entry), &mut report);
+        }
+        reads.check_reads_before(None, &mut ledger, &mut report);
+        report
+    }
+}

@@ -1,0 +1,145 @@
+//! The replayed state of one account, and the gross deltas that operations apply to it.
+
+use std::cmp::{max, min};
+
+use mergeledger_types::{Account, AccountId, AssetId, Body, Limits, LimitsPatch};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Side {
+    Debit,
+    Credit,
+}
+
+/// The sum of one operation's amounts for one account, side and asset.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Delta {
+    pub account: AccountId,
+    pub side: Side,
+    pub asset: AssetId,
+    pub amount: i128,
+}
+
+/// Returns the deltas of `body`, sorted by account.
+pub fn collect_deltas(body: &Body) -> Vec<Delta> {
+    let create_delta =
+        |account, side, asset, amount: u64| Delta { account, side, asset, amount: amount.into() };
+    let mut deltas = Vec::new();
+    match body {
+        Body::Transfer { legs, .. } => {
+            for leg in legs {
+                deltas.push(create_delta(leg.from, Side::Debit, leg.asset, leg.amount));
+                deltas.push(create_delta(leg.to, Side::Credit, leg.asset, leg.amount));
+            }
+        }
+        Body::Mint(change) | Body::Burn(change) => {
+            let side = if matches!(body, Body::Mint(_)) { Side::Credit } else { Side::Debit };
+            deltas.push(create_delta(change.account, side, change.asset, change.amount));
+        }
+        Body::CreateAccount { .. } | Body::UpdateAccount { .. } | Body::Cancel => {}
+    }
+    deltas.sort_unstable();
+    deltas.dedup_by(|next, kept| {
+        let is_same_key =
+            (next.account, next.side, next.asset) == (kept.account, kept.side, kept.asset);
+        kept.amount += if is_same_key { next.amount } else { 0 };
+        is_same_key
+    });
+    deltas
+}
+
+/// A history does not show the order of two updates of one account in one block, so the limits
+/// are a range. Commits are checked against its loosest end, and refusals against its strictest.
+#[derive(Clone, Copy, Debug)]
+pub struct AccountState {
+    pub asset: AssetId,
+    pub balance: i128,
+    pub reference: u128,
+    pub loosest: Limits,
+    pub strictest: Limits,
+}
+
+/// What one side of an account allows in one block.
+#[derive(Clone, Copy, Debug)]
+pub struct Allowance {
+    pub is_frozen: bool,
+    /// The distance from the snapshot balance to the floor or the ceiling.
+    pub balance_margin: i128,
+    pub cap: i128,
+}
+
+impl Allowance {
+    pub fn new(balance: i128, limits: &Limits, side: Side) -> Self {
+        let (is_frozen, balance_margin, cap) = match side {
+            Side::Debit => (
+                limits.debits_frozen,
+                balance - i128::from(limits.floor),
+                limits.debit_cap_per_block,
+            ),
+            Side::Credit => (
+                limits.credits_frozen,
+                i128::from(limits.ceiling) - balance,
+                limits.credit_cap_per_block,
+            ),
+        };
+        Self { is_frozen, balance_margin, cap: cap.map_or(i128::MAX, i128::from) }
+    }
+
+    pub fn covers_amount(&self, amount: i128) -> bool {
+        !self.is_frozen && amount <= self.balance_margin && amount <= self.cap
+    }
+}
+
+impl From<Account> for AccountState {
+    fn from(Account { asset, balance, limits, reference, .. }: Account) -> Self {
+        Self { asset, balance: balance.into(), reference, loosest: limits, strictest: limits }
+    }
+}
+
+impl AccountState {
+    /// Applies all patches that one block committed, in an unknown order.
+    pub fn apply_patches(&mut self, patches: &[LimitsPatch]) {
+        // Each field ends with the value of one of the patches that name it. So it is enough to
+        // apply each patch once more, as the last one.
+        let apply_all = |limits| patches.iter().fold(limits, Limits::apply_patch);
+        let (loosest, strictest) = (apply_all(self.loosest), apply_all(self.strictest));
+        let iter_results =
+            |limits: Limits| patches.iter().map(move |patch| limits.apply_patch(patch));
+        self.loosest =
+            iter_results(loosest).fold(loosest, |left, right| order_limits(left, right).0);
+        self.strictest =
+            iter_results(strictest).fold(strictest, |left, right| order_limits(left, right).1);
+    }
+
+    pub fn matches_account(&self, account: &Account) -> bool {
+        (self.asset, self.balance, self.reference)
+            == (account.asset, account.balance.into(), account.reference)
+            && order_limits(self.loosest, account.limits).0 == self.loosest
+            && order_limits(self.strictest, account.limits).1 == self.strictest
+    }
+}
+
+/// Returns the looser value of each field, and the stricter one.
+fn order_limits(left: Limits, right: Limits) -> (Limits, Limits) {
+    let get_looser_cap = |left: Option<u64>, right: Option<u64>| Some(max(left?, right?));
+    let get_stricter_cap = |left: Option<u64>, right| left.into_iter().chain(right).min();
+    let looser = Limits {
+        floor: min(left.floor, right.floor),
+        ceiling: max(left.ceiling, right.ceiling),
+        debit_cap_per_block: get_looser_cap(left.debit_cap_per_block, right.debit_cap_per_block),
+        credit_cap_per_block: get_looser_cap(left.credit_cap_per_block, right.credit_cap_per_block),
+        debits_frozen: left.debits_frozen && right.debits_frozen,
+        credits_frozen: left.credits_frozen && right.credits_frozen,
+    };
+    let stricter = Limits {
+        floor: max(left.floor, right.floor),
+        ceiling: min(left.ceiling, right.ceiling),
+        debit_cap_per_block: get_stricter_cap(left.debit_cap_per_block, right.debit_cap_per_block),
+        credit_cap_per_block: get_stricter_cap(
+            left.credit_cap_per_block,
+            right.credit_cap_per_block,
+        ),
+        debits_frozen: left.debits_frozen || right.debits_frozen,
+        credits_frozen: left.credits_frozen || right.credits_frozen,
+    };
+    (looser, stricter)
+}

@@ -1,0 +1,59 @@
+//! The events of a history. Each is self-contained, so histories merge by concatenation.
+
+use mergeledger_types::{
+    Account, AccountId, BlockNumber, Operation, Outcome, PaymentId, StoredOperation,
+};
+use serde::{Deserialize, Serialize};
+
+/// `min_block` is always the newest block that the client had seen *before it sent* the request,
+/// or the explicit minimum of the request if that is higher. It is 0 if there was none.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HistoryEvent {
+    /// One attempt and its result. An ID may have any number of these, with any contents. A
+    /// recorder that can be killed also records each attempt as `Unknown` before it sends it.
+    Submission { operation: Operation, result: SubmissionResult },
+    /// `accounts[i]` is the answer for `ids[i]`.
+    Read {
+        min_block: BlockNumber,
+        block: BlockNumber,
+        ids: Vec<AccountId>,
+        accounts: Vec<Option<Account>>,
+    },
+    /// The answer of a payment lookup. A stored operation also resolves an unknown outcome.
+    Lookup { min_block: BlockNumber, id: PaymentId, stored: Option<StoredOperation> },
+    /// Part of a full scan, for a history that does not start from the empty ledger. The replay
+    /// starts from the pages with the lowest block; any others are checked as scan pages.
+    OpeningPage { block: BlockNumber, accounts: Vec<Account> },
+    /// Part of a full scan.
+    ScanPage { block: BlockNumber, accounts: Vec<Account> },
+    /// The totals over all pages of one completed scan.
+    ScanEnd { min_block: BlockNumber, block: BlockNumber, account_count: u64, balance_sum: i128 },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SubmissionResult {
+    /// Includes `id_conflict` refusals, and the target's outcome that a cancel returns.
+    Decided(Outcome),
+    /// Invalid or forbidden: this attempt was certainly not executed.
+    Rejected,
+    /// The attempt may have been executed, in any block.
+    Unknown,
+}
+
+impl HistoryEvent {
+    /// Creates the events of a completed scan whose accounts are all in memory.
+    pub fn create_scan_events(
+        min_block: BlockNumber,
+        block: BlockNumber,
+        accounts: Vec<Account>,
+    ) -> [Self; 2] {
+        let account_count = accounts.len() as u64;
+        let balance_sum = accounts.iter().map(|account| i128::from(account.balance)).sum();
+        [
+            Self::ScanPage { block, accounts },
+            Self::ScanEnd { min_block, block, account_count, balance_sum },
+        ]
+    }
+}

@@ -1,0 +1,153 @@
+//! Replays the outcomes of one block against the snapshot, and checks its commits (P2).
+
+use std::collections::BTreeMap;
+
+use foldhash::{HashMap, HashSet};
+use mergeledger_types::{
+    Account, AccountId, AssetId, BlockNumber, Body, LimitsPatch, Operation, Refusal,
+};
+
+use crate::CheckReport;
+use crate::ViolationKind::LimitBroken;
+use crate::account::{AccountState, Allowance, Delta, Side, collect_deltas};
+use crate::refusals::check_refusal;
+
+#[derive(Default)]
+pub struct Ledger {
+    /// Never contains an unchecked account. Within a block, balances are those of the snapshot.
+    pub accounts: HashMap<AccountId, AccountState>,
+    pub unchecked_accounts: HashSet<AccountId>,
+    /// Assets that have an account, and so are known to be registered.
+    pub assets: HashSet<AssetId>,
+}
+
+/// What the commits of the current block have done so far.
+#[derive(Default)]
+pub struct BlockChanges {
+    pub block: BlockNumber,
+    pub created_accounts: HashSet<AccountId>,
+    pub gross_amounts: HashMap<(AccountId, Side), i128>,
+}
+
+impl Ledger {
+    pub fn new(
+        opening_accounts: impl Iterator<Item = Account>,
+        unchecked_accounts: HashSet<AccountId>,
+    ) -> Self {
+        let mut ledger = Self { unchecked_accounts, ..Self::default() };
+        for account in opening_accounts {
+            ledger.insert_account(account);
+        }
+        ledger
+    }
+
+    pub fn is_unchecked(&self, account: AccountId) -> bool {
+        self.unchecked_accounts.contains(&account)
+    }
+
+    /// Returns false if the account exists already.
+    fn insert_account(&mut self, account: Account) -> bool {
+        self.assets.insert(account.asset);
+        self.is_unchecked(account.id) || self.accounts.insert(account.id, account.into()).is_none()
+    }
+
+    pub fn replay_block(
+        &mut self,
+        block: BlockNumber,
+        outcomes: impl Iterator<Item = (Operation, Option<Refusal>)> + Clone,
+        report: &mut CheckReport,
+    ) {
+        report.block_count += 1;
+        let mut changes = BlockChanges { block, ..BlockChanges::default() };
+        let commits =
+            outcomes.clone().filter(|outcome| outcome.1.is_none()).map(|outcome| outcome.0);
+        // Creations and updates govern the payments of their own block.
+        self.apply_account_operations(commits.clone(), &mut changes, report);
+        for operation in commits {
+            for delta in collect_deltas(&operation.body) {
+                if !self.stage_delta(delta, &mut changes) {
+                    let (id, state) = (operation.id, self.accounts.get(&delta.account));
+                    let total = changes.gross_amounts[&(delta.account, delta.side)];
+                    let message = format_args!(
+                        "block {block} committed {id} with {delta:?}, for a gross amount of {total} on {state:?}"
+                    );
+                    report.add_violation(LimitBroken, message);
+                }
+            }
+        }
+        for (operation, refusal) in outcomes {
+            if let Some(refusal) = refusal {
+                check_refusal(self, &changes, &operation, refusal, report);
+            }
+        }
+        for ((account, side), amount) in changes.gross_amounts {
+            if let Some(state) = self.accounts.get_mut(&account) {
+                state.balance += if side == Side::Credit { amount } else { -amount };
+            }
+        }
+    }
+
+    fn apply_account_operations(
+        &mut self,
+        commits: impl Iterator<Item = Operation>,
+        changes: &mut BlockChanges,
+        report: &mut CheckReport,
+    ) {
+        let block = changes.block;
+        let mut updates: BTreeMap<AccountId, Vec<LimitsPatch>> = BTreeMap::new();
+        for Operation { id, body } in commits {
+            match body {
+                Body::CreateAccount { account, asset, limits, reference } => {
+                    changes.created_accounts.insert(account);
+                    if !self.insert_account(Account {
+                        id: account,
+                        asset,
+                        balance: 0,
+                        limits,
+                        reference,
+                    }) {
+                        let message = format_args!(
+                            "block {block} committed {id}, which creates account {account} again"
+                        );
+                        report.add_violation(LimitBroken, message);
+                    }
+                }
+                Body::UpdateAccount { account, patch } if !self.is_unchecked(account) => {
+                    updates.entry(account).or_default().push(patch);
+                }
+                _ => {}
+            }
+        }
+        for (account, patches) in updates {
+            match self.accounts.get_mut(&account) {
+                Some(state) if patches.iter().all(|patch| admits_balance(patch, state.balance)) => {
+                    state.apply_patches(&patches);
+                }
+                state => {
+                    let message = format_args!(
+                        "block {block} committed {patches:?} on account {account}, which is {state:?}"
+                    );
+                    report.add_violation(LimitBroken, message);
+                }
+            }
+        }
+    }
+
+    /// Returns whether the account allows `delta` on top of the block's other deltas. Balances
+    /// change only at the end of the block, so a credit cannot cover a debit of the same block.
+    fn stage_delta(&self, delta: Delta, changes: &mut BlockChanges) -> bool {
+        let total = changes.gross_amounts.entry((delta.account, delta.side)).or_default();
+        *total += delta.amount;
+        let Some(state) = self.accounts.get(&delta.account) else {
+            return self.is_unchecked(delta.account);
+        };
+        state.asset == delta.asset
+            && Allowance::new(state.balance, &state.loosest, delta.side).covers_amount(*total)
+    }
+}
+
+/// The fields that `patch` keeps admit the balance already.
+pub fn admits_balance(patch: &LimitsPatch, balance: i128) -> bool {
+    patch.floor.is_none_or(|floor| i128::from(floor) <= balance)
+        && patch.ceiling.is_none_or(|ceiling| balance <= i128::from(ceiling))
+}
