@@ -50,6 +50,20 @@ pub struct LimitsPatch {
     pub credits_frozen: Option<bool>,
 }
 
+impl From<Limits> for LimitsPatch {
+    /// Creates the patch that sets every field.
+    fn from(limits: Limits) -> Self {
+        Self {
+            floor: Some(limits.floor),
+            ceiling: Some(limits.ceiling),
+            debit_cap_per_block: Some(limits.debit_cap_per_block),
+            credit_cap_per_block: Some(limits.credit_cap_per_block),
+            debits_frozen: Some(limits.debits_frozen),
+            credits_frozen: Some(limits.credits_frozen),
+        }
+    }
+}
+
 impl Limits {
     pub fn apply_patch(self, patch: &LimitsPatch) -> Self {
         Self {
