@@ -1,1 +1,46 @@
-fn main() {}
+//! The `mergeledger` binary: argument parsing, logging, and dispatch to one module per command.
+
+#![allow(dead_code, reason = "the shared helpers precede the commands that use them")]
+
+mod commands;
+mod exit;
+mod options;
+mod output;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+use crate::commands::Command;
+use crate::options::GlobalOptions;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A sharded, replicated payment ledger that scales under hot accounts.
+///
+/// Start with `mergeledger demo`, or `mergeledger local start --directory DIR`.
+#[derive(Parser)]
+#[command(name = "mergeledger", version, after_help = exit::EXIT_CODE_HELP)]
+struct CommandLine {
+    #[command(flatten)]
+    options: GlobalOptions,
+    #[command(subcommand)]
+    command: Command,
+}
+
+fn main() -> ExitCode {
+    let CommandLine { options, command } = CommandLine::parse();
+    output::initialize_logging(command.get_default_log_filter(), options.json);
+    exit::report_result(command.execute(&options))
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    #[test]
+    fn argument_definitions_are_consistent() {
+        super::CommandLine::command().debug_assert();
+    }
+}

@@ -1,0 +1,40 @@
+//! Exit codes, which scripts rely on.
+
+use std::{io, process::ExitCode};
+
+pub const EXIT_CODE_HELP: &str =
+    "Exit codes: 0 success, 1 error, 2 usage, 3 refused, 4 unknown outcome.";
+
+/// How a command ended. An `Err` from a command means [`ExitStatus::Error`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ExitStatus {
+    Success = 0,
+    Error = 1,
+    Usage = 2,
+    Refused = 3,
+    Unknown = 4,
+}
+
+impl ExitStatus {
+    pub fn from_success(is_success: bool) -> Self {
+        if is_success { Self::Success } else { Self::Error }
+    }
+}
+
+pub type CommandResult = anyhow::Result<ExitStatus>;
+
+/// Prints an error with its causes to stderr, and returns the process's exit code.
+pub fn report_result(result: CommandResult) -> ExitCode {
+    let status = result.unwrap_or_else(|error| {
+        if !is_broken_pipe(&error) {
+            eprintln!("error: {error:#}");
+        }
+        ExitStatus::Error
+    });
+    ExitCode::from(status as u8)
+}
+
+/// A reader such as `head` closed stdout, which needs no message.
+fn is_broken_pipe(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe)
+}
