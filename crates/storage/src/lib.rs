@@ -1,1 +1,17 @@
 //! Write-ahead log, checkpoints and history over a disk interface.
+//!
+//! Every call is synchronous and deterministic. The caller chooses the threads, and the simulator
+//! substitutes [`MemoryDisk`] for [`FileDisk`].
+
+mod atomic_file;
+mod disk;
+mod error;
+mod log;
+
+pub use atomic_file::{read_atomic_file, write_atomic_file};
+pub use disk::{Disk, FileDisk, FileReader, FileWriter, MemoryDisk, PAGE_BYTES, WriteMode};
+pub use error::StorageError;
+pub use log::{Log, LogLocation, LogOptions, LogReader, LogRecord, LogRecovery};
+
+/// The version in every file. A reader refuses a higher one.
+pub const FORMAT_VERSION: u32 = 1;

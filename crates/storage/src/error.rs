@@ -1,0 +1,47 @@
+//! The failures of storage, classified by what the caller must do next.
+
+use std::{fmt, io};
+
+use crate::FORMAT_VERSION;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StorageError {
+    /// Nothing was lost, and the call can be retried.
+    #[error("the disk is full")]
+    NoSpace,
+    /// The data must be copied from another replica.
+    #[error("file {file_name} is corrupt: {reason}")]
+    Corrupt { file_name: String, reason: String },
+    #[error(
+        "file {file_name} has format version {version}, but this build supports only versions up \
+         to {FORMAT_VERSION}; upgrade mergeledger"
+    )]
+    NewerFormat { file_name: String, version: u32 },
+    /// The state of the disk is unknown, so the node must stop.
+    #[error("disk I/O failed: {0}")]
+    Io(#[source] io::Error),
+}
+
+impl StorageError {
+    pub(crate) fn new_corrupt(file_name: &str, reason: impl fmt::Display) -> Self {
+        Self::Corrupt { file_name: file_name.to_owned(), reason: reason.to_string() }
+    }
+}
+
+impl From<io::Error> for StorageError {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::NoSpace,
+            _ => Self::Io(error),
+        }
+    }
+}
+
+/// Call only after the checksum that covers `version` has been verified, so that corruption is
+/// never reported as a newer format.
+pub(crate) fn check_format_version(file_name: &str, version: u32) -> Result<(), StorageError> {
+    if version > FORMAT_VERSION {
+        return Err(StorageError::NewerFormat { file_name: file_name.to_owned(), version });
+    }
+    Ok(())
+}
