@@ -1,0 +1,69 @@
+//! The history file format.
+
+use std::fs;
+
+use mergeledger_checker::*;
+use mergeledger_types::*;
+use proptest::prelude::*;
+
+const VERSION_1_SAMPLE: &str = r#"{"history_version":1}
+{"submission":{"operation":{"id":7,"body":"Cancel"},"result":{"decided":{"Refused":{"block":3,"refusal":{"reason":"cancelled","account":null}}}}}}
+{"read":{"min_block":4,"block":3,"ids":[5],"accounts":[null]}}
+"#;
+
+fn check_contents(contents: &[&[u8]]) -> Result<CheckReport, HistoryError> {
+    let directory = tempfile::tempdir().unwrap();
+    let write_file = |(index, bytes): (usize, &&[u8])| {
+        let path = directory.path().join(format!("{index}.jsonl"));
+        fs::write(&path, bytes).unwrap();
+        path
+    };
+    check_files(&contents.iter().enumerate().map(write_file).collect::<Vec<_>>())
+}
+
+#[test]
+fn merges_version_1_files() {
+    let report = check_contents(&[VERSION_1_SAMPLE.as_bytes(); 2]).unwrap();
+    assert_eq!((report.event_count, report.refused_count, report.violation_count), (4, 1, 2));
+}
+
+#[test]
+fn rejects_a_newer_version() {
+    let error = check_contents(&[br#"{"history_version":2}"#]).unwrap_err();
+    assert!(matches!(error, HistoryError::UnsupportedVersion { version: 2, .. }), "{error}");
+}
+
+#[test]
+fn names_a_truncated_line() {
+    let error =
+        check_contents(&[&VERSION_1_SAMPLE.as_bytes()[..VERSION_1_SAMPLE.len() - 5]]).unwrap_err();
+    assert!(matches!(error, HistoryError::Malformed { line_number: 3, .. }), "{error}");
+}
+
+proptest! {
+    #[test]
+    fn round_trips_events(id: u128, from: u64, amount: u64, block: u64, balance_sum: i128) {
+        let leg = Leg { from: AccountId(from), to: AccountId(!from), amount, asset: AssetId(1) };
+        let (operation, block) = (Operation { id: PaymentId(id), body: leg.into() }, BlockNumber(block));
+        let expected = vec![
+            HistoryEvent::Submission { operation, result: SubmissionResult::Decided(Outcome::Committed { block }) },
+            HistoryEvent::ScanEnd { min_block: block, block, account_count: amount, balance_sum },
+        ];
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let writer = HistoryWriter::create(file.path()).unwrap();
+        writer.write_events(expected.clone()).unwrap();
+        writer.flush().unwrap();
+        let mut actual = Vec::new();
+        read_history_file(file.path(), |event| actual.push(event)).unwrap();
+        prop_assert_eq!(actual, expected);
+    }
+
+    #[test]
+    fn survives_a_changed_byte(index in 0..VERSION_1_SAMPLE.len(), byte: u8) {
+        let mut bytes = VERSION_1_SAMPLE.as_bytes().to_vec();
+        bytes[index] = byte;
+        if let Ok(report) = check_contents(&[&bytes]) {
+            prop_assert_eq!(report.event_count, 2);
+        }
+    }
+}
