@@ -12,6 +12,7 @@ use crate::disk::{SequentialWriter, read_whole_file};
 use crate::error::check_format_version;
 use crate::{Disk, FORMAT_VERSION, StorageError};
 
+pub(crate) const TEMPORARY_SUFFIX: &str = ".tmp";
 const HEADER_BYTES: usize = 28;
 
 /// After a crash the file has either its previous content or `bytes`.
@@ -49,9 +50,9 @@ pub(crate) fn replace_file<T>(
     name: &str,
     write_content: impl FnOnce(&mut SequentialWriter) -> Result<T, StorageError>,
 ) -> Result<T, StorageError> {
-    let temporary_name = format!("{name}.tmp");
+    let temporary_name = format!("{name}{TEMPORARY_SUFFIX}");
     let mut writer = SequentialWriter::create(disk, &temporary_name)?;
-    match write_content(&mut writer).and_then(|value| writer.finish().map(|()| value)) {
+    match write_content(&mut writer).and_then(|value| writer.finish().map(|_| value)) {
         Ok(value) => {
             disk.rename_file(&temporary_name, name)?;
             disk.sync_directory()?;

@@ -6,11 +6,15 @@
 mod atomic_file;
 mod disk;
 mod error;
+mod history;
 mod log;
 
 pub use atomic_file::{read_atomic_file, write_atomic_file};
 pub use disk::{Disk, FileDisk, FileReader, FileWriter, MemoryDisk, PAGE_BYTES, WriteMode};
 pub use error::StorageError;
+pub use history::{
+    Checkpoint, HistoryOptions, ShardStore, SnapshotProgress, SnapshotReceiver, Store,
+};
 pub use log::{Log, LogLocation, LogOptions, LogReader, LogRecord, LogRecovery};
 
 /// The version in every file. A reader refuses a higher one.

@@ -64,6 +64,16 @@ impl SequentialWriter {
         Ok(Self { writer, buffer: PageBuffer::default(), written_bytes: 0 })
     }
 
+    /// Continues a file of `length` bytes that an earlier writer finished.
+    pub fn resume(disk: &dyn Disk, name: &str, length: u64) -> Result<Self, StorageError> {
+        let writer = disk.open_writer(name, WriteMode::Overwrite)?;
+        Ok(Self { writer, buffer: PageBuffer::default(), written_bytes: length })
+    }
+
+    pub fn get_offset(&self) -> u64 {
+        self.written_bytes + self.buffer.get_length() as u64
+    }
+
     pub fn append_bytes(&mut self, mut bytes: &[u8]) -> Result<(), StorageError> {
         while !bytes.is_empty() {
             let length = bytes.len().min(Self::WRITE_BYTES - self.buffer.get_length());
@@ -76,12 +86,13 @@ impl SequentialWriter {
         Ok(())
     }
 
-    /// Makes the content durable, but not the file's name.
-    pub fn finish(mut self) -> Result<(), StorageError> {
+    /// Makes the content durable, but not the file's name. Returns the file's length.
+    pub fn finish(mut self) -> Result<u64, StorageError> {
         if self.buffer.get_length() > 0 {
             self.write_buffer()?;
         }
-        self.writer.sync_data()
+        self.writer.sync_data()?;
+        Ok(self.written_bytes)
     }
 
     fn write_buffer(&mut self) -> Result<(), StorageError> {

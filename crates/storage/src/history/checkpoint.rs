@@ -1,0 +1,92 @@
+//! The checkpoint file: the ledger's state at a block, and the blocks that no segment holds yet.
+//!
+//! Because that *tail* of history is stored here, a checkpoint never forces a small segment, and
+//! empty blocks need no file. The segment count depends only on the number of operations.
+
+use mergeledger_types::BlockNumber;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::block::MemoryBlock;
+use super::container::{Extent, write_directory, write_section};
+use super::files::{FileKind, ShardFiles};
+use super::segment::{BlockDirectory, write_blocks};
+use super::state::View;
+use crate::{StorageError, atomic_file::replace_file};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Checkpoint {
+    pub block: BlockNumber,
+    /// The ledger's state. Storage does not interpret it.
+    pub bytes: Vec<u8>,
+}
+
+/// Identifies the content of a checkpoint, also across replicas.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct CheckpointId {
+    pub block: BlockNumber,
+    pub length: u64,
+    pub checksum: u64,
+}
+
+impl CheckpointId {
+    pub fn new(block: BlockNumber, bytes: &[u8]) -> Self {
+        Self { block, length: bytes.len() as u64, checksum: xxh3_64(bytes) }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct CheckpointDirectory {
+    pub id: CheckpointId,
+    /// The state, from offset 0 of the file, in chunks that a transfer can verify one at a time.
+    pub chunks: Vec<Extent>,
+    /// The checkpoint is usable only if the segments reach this block.
+    segment_block: BlockNumber,
+    tail: BlockDirectory,
+}
+
+pub(super) struct LoadedCheckpoint {
+    pub checkpoint: Checkpoint,
+    pub segment_block: BlockNumber,
+    /// The non-empty blocks after `segment_block`, up to the checkpoint's block.
+    pub tail: Vec<MemoryBlock>,
+}
+
+pub(super) fn write_checkpoint_file(
+    files: &ShardFiles,
+    view: &View,
+    block: BlockNumber,
+    bytes: &[u8],
+) -> Result<(), StorageError> {
+    assert!(
+        block <= view.last_block,
+        "checkpoint block {block} exceeds last_block {}",
+        view.last_block
+    );
+    let name = files.format_name(FileKind::Checkpoint);
+    replace_file(&*files.disk, &name, |writer| {
+        let chunks = bytes.chunks(files.options.snapshot_chunk_bytes.max(1));
+        let directory = CheckpointDirectory {
+            id: CheckpointId::new(block, bytes),
+            chunks: chunks.map(|chunk| write_section(writer, chunk)).collect::<Result<_, _>>()?,
+            segment_block: view.segments.get_last_block().min(block),
+            tail: write_blocks(writer, view.get_memory_blocks_through(block))?,
+        };
+        write_directory(writer, &name, &directory).map(drop)
+    })
+}
+
+pub(super) fn read_checkpoint_file(files: &ShardFiles) -> Result<LoadedCheckpoint, StorageError> {
+    let reader = files.create_reader(FileKind::Checkpoint);
+    let CheckpointDirectory { id, segment_block, tail, .. } = reader.read_directory()?;
+    let bytes = reader.read_span(0, id.length)?;
+    if CheckpointId::new(id.block, &bytes) != id {
+        return Err(reader.create_corruption_error("state checksum mismatch"));
+    }
+    let tail = tail.iter().map(|block| {
+        MemoryBlock::load(block.read_block(&reader)?)
+            .map_err(|error| reader.create_corruption_error(error))
+    });
+    let tail = tail.collect::<Result<_, _>>()?;
+    Ok(LoadedCheckpoint { checkpoint: Checkpoint { block: id.block, bytes }, segment_block, tail })
+}

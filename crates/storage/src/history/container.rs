@@ -1,0 +1,186 @@
+//! The layout that segments, index runs and checkpoints share.
+//!
+//! A file is its sections, a *directory* (postcard), zeros, and a trailer that ends the last page.
+//! The trailer is, little-endian: its checksum (8 bytes), the format version (4), and the offset
+//! (8), length (4) and checksum (8) of the directory. Each section's checksum is stored with its
+//! location in its parent, so every byte that a reader uses is verified back to the trailer.
+//!
+//! The directory's checksum is seeded with the file's name, which binds the content to its shard
+//! and its block range.
+
+use std::{cell::OnceCell, io, sync::Arc};
+
+use bytes::{Buf, BufMut};
+use mergeledger_protocol::{decode, encode};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::disk::SequentialWriter;
+use crate::error::check_format_version;
+use crate::{Disk, FORMAT_VERSION, FileReader, PAGE_BYTES, StorageError};
+
+const TRAILER_BYTES: usize = 32;
+
+/// The location and checksum of a section.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Extent {
+    pub offset: u64,
+    pub length: u32,
+    checksum: [u8; 8],
+}
+
+impl Extent {
+    pub fn new(offset: u64, bytes: &[u8]) -> Self {
+        let length = u32::try_from(bytes.len()).expect("a section is below 4 GiB");
+        Self { offset, length, checksum: xxh3_64(bytes).to_le_bytes() }
+    }
+
+    pub fn get_end(self) -> u64 {
+        self.offset.saturating_add(self.length.into())
+    }
+
+    pub fn add_offset(self, base_offset: u64) -> Self {
+        Self { offset: self.offset + base_offset, ..self }
+    }
+
+    /// Returns the section if it is intact in `span`, which holds the bytes from `span_offset` on.
+    pub fn verify_in(self, span: &[u8], span_offset: u64) -> Option<&[u8]> {
+        let start = self.offset.checked_sub(span_offset)? as usize;
+        let bytes = span.get(start..)?.get(..self.length as usize)?;
+        (xxh3_64(bytes).to_le_bytes() == self.checksum).then_some(bytes)
+    }
+}
+
+pub(super) fn write_section(
+    writer: &mut SequentialWriter,
+    bytes: &[u8],
+) -> Result<Extent, StorageError> {
+    let extent = Extent::new(writer.get_offset(), bytes);
+    writer.append_bytes(bytes)?;
+    Ok(extent)
+}
+
+/// Ends the file that will be named `name`, and returns its length.
+pub(super) fn write_directory(
+    writer: &mut SequentialWriter,
+    name: &str,
+    directory: &impl Serialize,
+) -> Result<u64, StorageError> {
+    let bytes = encode(directory);
+    let mut fields = Vec::with_capacity(TRAILER_BYTES);
+    fields.put_u32_le(FORMAT_VERSION);
+    fields.put_u64_le(writer.get_offset());
+    fields.put_u32_le(u32::try_from(bytes.len()).expect("a directory is below 4 GiB"));
+    fields.put_u64_le(compute_directory_checksum(name, &bytes));
+    writer.append_bytes(&bytes)?;
+    let padding_bytes = (writer.get_offset() as usize + TRAILER_BYTES).wrapping_neg() % PAGE_BYTES;
+    writer.append_bytes(&[0; PAGE_BYTES][..padding_bytes])?;
+    writer.append_bytes(&xxh3_64(&fields).to_le_bytes())?;
+    writer.append_bytes(&fields)?;
+    Ok(writer.get_offset())
+}
+
+fn compute_directory_checksum(name: &str, bytes: &[u8]) -> u64 {
+    xxh3_64_with_seed(bytes, xxh3_64(name.as_bytes()))
+}
+
+/// Reads one file for the duration of one call. The file is opened at the first read, so no
+/// descriptor outlives a call, and a call that the cache answers opens none.
+pub(super) struct ContainerReader<'a> {
+    disk: &'a dyn Disk,
+    name: String,
+    file: OnceCell<Arc<dyn FileReader>>,
+}
+
+impl<'a> ContainerReader<'a> {
+    pub fn new(disk: &'a dyn Disk, name: String) -> Self {
+        Self { disk, name, file: OnceCell::new() }
+    }
+
+    pub fn get_length(&self) -> Result<u64, StorageError> {
+        Ok(self.open_file()?.get_length()?)
+    }
+
+    pub fn read_directory<T: DeserializeOwned>(&self) -> Result<T, StorageError> {
+        let trailer_offset = self.get_length()?.saturating_sub(TRAILER_BYTES as u64);
+        let mut trailer = &self.read_span(trailer_offset, TRAILER_BYTES as u64)?[..];
+        if trailer.get_u64_le() != xxh3_64(trailer) {
+            return Err(self.create_corruption_error("trailer checksum mismatch"));
+        }
+        check_format_version(&self.name, trailer.get_u32_le())?;
+        let (offset, length) = (trailer.get_u64_le(), u64::from(trailer.get_u32_le()));
+        let bytes = self.read_span(offset, length.min(trailer_offset))?;
+        if trailer.get_u64_le() != compute_directory_checksum(&self.name, &bytes) {
+            return Err(self.create_corruption_error("directory checksum mismatch"));
+        }
+        decode(&bytes).map_err(|error| self.create_corruption_error(error))
+    }
+
+    pub fn read_section(&self, extent: Extent) -> Result<Vec<u8>, StorageError> {
+        let bytes = self.read_span(extent.offset, extent.length.into())?;
+        self.verify_section(extent, &bytes, extent.offset)?;
+        Ok(bytes)
+    }
+
+    /// Visits each section with its index in `extents`, which must be sorted by offset. Sections
+    /// that are close together share one read.
+    pub fn visit_sections(
+        &self,
+        extents: &[Extent],
+        mut visit: impl FnMut(usize, &[u8]) -> Result<(), StorageError>,
+    ) -> Result<(), StorageError> {
+        /// Reading this many unused bytes costs about as much as another read.
+        const MAX_GAP_BYTES: u64 = 32 << 10;
+        let mut indices = 0..;
+        for group in extents.chunk_by(|left, right| right.offset <= left.get_end() + MAX_GAP_BYTES)
+        {
+            let offset = group[0].offset;
+            let span = self.read_span(offset, group[group.len() - 1].get_end() - offset)?;
+            for (&extent, index) in group.iter().zip(&mut indices) {
+                visit(index, self.verify_section(extent, &span, offset)?)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The caller must verify the bytes.
+    pub fn read_span(&self, offset: u64, length: u64) -> Result<Vec<u8>, StorageError> {
+        let mut bytes = vec![0; length as usize];
+        self.open_file()?
+            .read_at(offset, &mut bytes)
+            .map_err(|error| self.classify_error(error))?;
+        Ok(bytes)
+    }
+
+    pub fn create_corruption_error(&self, reason: impl std::fmt::Display) -> StorageError {
+        StorageError::new_corrupt(&self.name, reason)
+    }
+
+    fn verify_section<'b>(
+        &self,
+        extent: Extent,
+        span: &'b [u8],
+        span_offset: u64,
+    ) -> Result<&'b [u8], StorageError> {
+        extent.verify_in(span, span_offset).ok_or_else(|| {
+            self.create_corruption_error(format!("checksum mismatch at offset {}", extent.offset))
+        })
+    }
+
+    fn open_file(&self) -> Result<&dyn FileReader, StorageError> {
+        if let Some(file) = self.file.get() {
+            return Ok(&**file);
+        }
+        let file = self.disk.open_reader(&self.name).map_err(|error| self.classify_error(error))?;
+        Ok(&**self.file.get_or_init(|| file))
+    }
+
+    fn classify_error(&self, error: io::Error) -> StorageError {
+        match error.kind() {
+            io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof => {
+                self.create_corruption_error(error)
+            }
+            _ => error.into(),
+        }
+    }
+}

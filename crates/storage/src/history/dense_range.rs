@@ -1,0 +1,88 @@
+//! The choice of the ID range in which a block's IDs need no index entry.
+//!
+//! Every choice is correct, because the block stores its range and indexes the IDs outside it. A
+//! good choice is narrow and overlaps few other blocks, so that a lookup probes few filters.
+
+use std::collections::VecDeque;
+
+use mergeledger_types::DecidedBlock;
+
+use super::key::{ID_SUFFIX_BITS, KeyRange};
+
+const SAMPLE_COUNT: usize = 32;
+/// About one second of UUIDv7 time.
+const WINDOW_RADIUS: u128 = 1024 << ID_SUFFIX_BITS;
+/// About one minute of UUIDv7 time.
+const MAX_CLOCK_SKEW: u128 = 65_536 << ID_SUFFIX_BITS;
+/// In a smaller block, a cluster far from the block's time may be a coincidence.
+const MIN_UNANCHORED_OPERATION_COUNT: usize = 64;
+/// Beyond this many overlapping blocks, probing their filters costs more than the index does.
+const MAX_OVERLAP_COUNT: usize = 24;
+const RECENT_RANGE_COUNT: usize = 64;
+
+/// The most recent non-empty dense ranges of a shard.
+#[derive(Default)]
+pub(super) struct RecentRanges(VecDeque<KeyRange>);
+
+impl RecentRanges {
+    pub fn record_range(&mut self, range: KeyRange) {
+        if !range.is_empty() {
+            self.0.push_front(range);
+            self.0.truncate(RECENT_RANGE_COUNT);
+        }
+    }
+
+    /// Returns the window whose IDs form the dense range of `block`. It may be empty.
+    pub fn choose_window(&self, block: &DecidedBlock) -> KeyRange {
+        let sample = take_sorted_sample(block.operations.get_rows(), |row| row.id.0);
+        let block_time = u128::from(block.timestamp_micros / 1000) << ID_SUFFIX_BITS;
+        let mut anchored_sample = sample.clone();
+        anchored_sample.retain(|id| id.abs_diff(block_time) <= MAX_CLOCK_SKEW);
+
+        // IDs near the block's time are preferred, so consecutive blocks choose the same cluster
+        // and a segment's range stays narrow. Counters and a wrong block clock are the second case.
+        let mut cluster = find_largest_cluster(&anchored_sample);
+        if cluster.len() * 8 < sample.len() {
+            cluster = find_largest_cluster(&sample);
+            let is_dominant = cluster.len() * 4 >= sample.len() * 3;
+            if !is_dominant || block.operations.len() < MIN_UNANCHORED_OPERATION_COUNT {
+                return KeyRange::EMPTY;
+            }
+        }
+        let count_overlaps = |id| self.0.iter().filter(|range| range.contains_key(id)).count();
+        match cluster.get(cluster.len() / 2) {
+            Some(&median) if count_overlaps(median) < MAX_OVERLAP_COUNT => create_window(median),
+            _ => KeyRange::EMPTY,
+        }
+    }
+}
+
+/// Returns a narrow window that contains as many of the items' IDs as possible.
+pub(super) fn find_densest_window<T>(items: &[T], get_id: impl Fn(&T) -> u128) -> KeyRange {
+    let sample = take_sorted_sample(items, get_id);
+    let cluster = find_largest_cluster(&sample);
+    cluster.get(cluster.len() / 2).map_or(KeyRange::EMPTY, |&median| create_window(median))
+}
+
+fn take_sorted_sample<T>(items: &[T], get_id: impl Fn(&T) -> u128) -> Vec<u128> {
+    // An odd step avoids most resonance with clients that interleave kinds of IDs.
+    let step = (items.len() / SAMPLE_COUNT) | 1;
+    let mut sample: Vec<u128> = items.iter().step_by(step).map(get_id).collect();
+    sample.sort_unstable();
+    sample
+}
+
+fn find_largest_cluster(sorted_ids: &[u128]) -> &[u128] {
+    let get_cluster = |start: usize| {
+        let tail = &sorted_ids[start..];
+        &tail[..tail.partition_point(|id| id - tail[0] <= WINDOW_RADIUS)]
+    };
+    (0..sorted_ids.len()).map(get_cluster).max_by_key(|cluster| cluster.len()).unwrap_or_default()
+}
+
+fn create_window(median: u128) -> KeyRange {
+    KeyRange {
+        first: median.saturating_sub(WINDOW_RADIUS),
+        last: median.saturating_add(WINDOW_RADIUS),
+    }
+}

@@ -1,0 +1,96 @@
+//! The names of a shard's files, and the resources that are needed to read and write them.
+
+use std::sync::Arc;
+
+use mergeledger_types::{BlockNumber, ShardId};
+use serde::{Deserialize, Serialize};
+
+use super::{HistoryOptions, cache::Cache, container::ContainerReader};
+use crate::{Disk, StorageError};
+
+const SHARD_PREFIX: &str = "shard-";
+
+/// An inclusive range of blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct BlockRange {
+    pub first: BlockNumber,
+    pub last: BlockNumber,
+}
+
+impl BlockRange {
+    pub fn contains_block(self, block: BlockNumber) -> bool {
+        (self.first..=self.last).contains(&block)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum FileKind {
+    Checkpoint,
+    Segment(BlockRange),
+    IndexRun(BlockRange),
+}
+
+impl FileKind {
+    fn parse_suffix(suffix: &str) -> Option<Self> {
+        if suffix == "checkpoint" {
+            return Some(Self::Checkpoint);
+        }
+        let (range, extension) = suffix.split_once('.')?;
+        let (first, last) = range.split_once('-')?;
+        let range = BlockRange { first: first.parse().ok()?, last: last.parse().ok()? };
+        match extension {
+            "segment" => Some(Self::Segment(range)),
+            "index" => Some(Self::IndexRun(range)),
+            _ => None,
+        }
+    }
+}
+
+pub(super) struct ShardFiles {
+    pub shard: ShardId,
+    pub disk: Arc<dyn Disk>,
+    pub cache: Arc<Cache>,
+    pub options: HistoryOptions,
+}
+
+impl ShardFiles {
+    pub fn format_name(&self, kind: FileKind) -> String {
+        let prefix = self.format_prefix();
+        let (range, extension) = match kind {
+            FileKind::Checkpoint => return prefix + "checkpoint",
+            FileKind::Segment(range) => (range, "segment"),
+            FileKind::IndexRun(range) => (range, "index"),
+        };
+        format!("{prefix}{:012}-{:012}.{extension}", range.first, range.last)
+    }
+
+    /// Returns every file of the shard, sorted by name. A temporary or unknown file has no kind.
+    pub fn list_files(&self) -> Result<Vec<(String, Option<FileKind>)>, StorageError> {
+        let prefix = self.format_prefix();
+        let attach_kind = |name: String| {
+            let kind = FileKind::parse_suffix(&name[prefix.len()..]);
+            (name, kind)
+        };
+        Ok(self.disk.list_files(&prefix)?.into_iter().map(attach_kind).collect())
+    }
+
+    pub fn create_reader(&self, kind: FileKind) -> ContainerReader<'_> {
+        ContainerReader::new(&*self.disk, self.format_name(kind))
+    }
+
+    pub fn remove_file(&self, kind: FileKind) -> Result<(), StorageError> {
+        Ok(self.disk.remove_file(&self.format_name(kind))?)
+    }
+
+    fn format_prefix(&self) -> String {
+        format!("{SHARD_PREFIX}{:05}-", self.shard)
+    }
+}
+
+pub(super) fn list_shards(disk: &dyn Disk) -> Result<Vec<ShardId>, StorageError> {
+    let parse_shard = |name: &String| name[SHARD_PREFIX.len()..].split_once('-')?.0.parse().ok();
+    let mut shards: Vec<ShardId> =
+        disk.list_files(SHARD_PREFIX)?.iter().filter_map(parse_shard).collect();
+    shards.dedup();
+    Ok(shards)
+}

@@ -1,0 +1,13 @@
+//! The outlier index: which block holds an ID that is outside its block's dense range.
+//!
+//! The index is a size-tiered log-structured merge tree. Each [`Run`] covers a range of whole
+//! segments, and has an entry for every outlier in them. Every attached segment with outliers is
+//! covered by exactly one run.
+
+mod merge;
+mod run;
+mod writer;
+
+pub(super) use merge::{Merge, choose_merge_inputs};
+pub(super) use run::Run;
+pub(super) use writer::create_run;

@@ -1,0 +1,236 @@
+//! A run: an immutable file of sorted index entries.
+//!
+//! It is divided by key range into *partitions*. Each has pages of entries, a list of *fences* that
+//! locates the pages, and a filter. Only the partitions' summaries stay in memory; filters and
+//! fences go through the cache.
+
+use std::sync::Arc;
+
+use mergeledger_protocol::column::{Column, encode_column};
+use mergeledger_protocol::{DecodeError, decode, decode_prefix, encode_into};
+use serde::{Deserialize, Serialize};
+
+use crate::StorageError;
+use crate::history::cache::FileId;
+use crate::history::container::{ContainerReader, Extent};
+use crate::history::files::{BlockRange, FileKind, ShardFiles};
+use crate::history::key::{IndexEntry, KeyRange};
+use crate::history::query::{Candidate, Query, QueryList, probe_filter};
+
+pub(super) const PAGE_ENTRY_COUNT: usize = 256;
+/// With a full cache, fewer queries than this read their pages directly: the filter is larger than
+/// those pages together, and would evict another that is just as useful.
+const MIN_EVICTING_QUERY_COUNT: usize = 16;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Partition {
+    /// The first and last key. Entries with one key can span consecutive pages and partitions.
+    pub keys: KeyRange,
+    pub entry_count: u32,
+    pub fences: Extent,
+    pub filter: Extent,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Fence {
+    pub keys: KeyRange,
+    pub page: Extent,
+}
+
+pub(in crate::history) struct Run {
+    pub blocks: BlockRange,
+    pub file_bytes: u64,
+    pub entry_count: u64,
+    file_id: FileId,
+    partitions: Vec<Partition>,
+}
+
+impl Run {
+    pub(super) fn new(
+        blocks: BlockRange,
+        file_id: FileId,
+        file_bytes: u64,
+        partitions: Vec<Partition>,
+    ) -> Self {
+        let entry_count = partitions.iter().map(|partition| u64::from(partition.entry_count)).sum();
+        Self { blocks, file_bytes, entry_count, file_id, partitions }
+    }
+
+    pub fn open(files: &ShardFiles, blocks: BlockRange) -> Result<Self, StorageError> {
+        let reader = files.create_reader(FileKind::IndexRun(blocks));
+        let partitions = reader.read_directory()?;
+        Ok(Self::new(blocks, files.cache.allocate_file_id(), reader.get_length()?, partitions))
+    }
+
+    pub fn create_reader<'a>(&'a self, files: &'a ShardFiles) -> RunReader<'a> {
+        RunReader { run: self, files, file: files.create_reader(FileKind::IndexRun(self.blocks)) }
+    }
+
+    pub fn remove_file(&self, files: &ShardFiles) -> Result<(), StorageError> {
+        for partition in &self.partitions {
+            files.cache.remove_value((self.file_id, partition.filter.offset));
+            files.cache.remove_value((self.file_id, partition.fences.offset));
+        }
+        files.remove_file(FileKind::IndexRun(self.blocks))
+    }
+
+    pub(super) fn select_partitions(&self, range: KeyRange) -> &[Partition] {
+        select_intersecting(&self.partitions, range, |partition| partition.keys)
+    }
+}
+
+pub(in crate::history) struct RunReader<'a> {
+    run: &'a Run,
+    files: &'a ShardFiles,
+    file: ContainerReader<'a>,
+}
+
+impl RunReader<'_> {
+    /// Exact, and answered from one cached page. This is what keeps the cost of time-ordered IDs
+    /// independent of the random ones, whose partitions span the whole key space.
+    pub fn has_key_in_range(&self, range: KeyRange) -> Result<bool, StorageError> {
+        let Some(partition) = self.run.select_partitions(range).first() else { return Ok(false) };
+        let fences = self.load_fences(partition)?;
+        let Some(fence) = select_intersecting(&fences, range, |fence| fence.keys).first() else {
+            return Ok(false);
+        };
+        if range.contains_key(fence.keys.first) || range.contains_key(fence.keys.last) {
+            return Ok(true);
+        }
+        let key = (self.run.file_id, fence.page.offset);
+        let entries = self.files.cache.get_or_load(key, || self.read_pages(&[fence.page]))?;
+        Ok(!select_entries(&entries, range).is_empty())
+    }
+
+    pub fn collect_candidates(
+        &self,
+        list: &mut QueryList,
+        candidates: &mut Vec<Candidate>,
+    ) -> Result<(), StorageError> {
+        let mut matches: Vec<Query> = Vec::new();
+        for partition in self.run.select_partitions(list.get_bounds()) {
+            let queries = list.select_range(partition.keys);
+            if queries.is_empty() {
+                continue;
+            }
+            let filter = self.load_filter(partition, queries.len())?;
+            matches.clear();
+            matches.extend(probe_filter(
+                queries,
+                partition.keys,
+                filter.as_ref().map_or(&[], |bytes| bytes),
+            ));
+            if !matches.is_empty() {
+                matches.sort_unstable_by_key(|query| query.key);
+                self.resolve_matches(partition, &matches, candidates)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Appends the entries whose keys are in `range`, in order.
+    pub(super) fn read_range(
+        &self,
+        range: KeyRange,
+        entries: &mut Vec<IndexEntry>,
+    ) -> Result<(), StorageError> {
+        for partition in self.run.select_partitions(range) {
+            let fences = self.load_fences(partition)?;
+            let selected = select_intersecting(&fences, range, |fence| fence.keys);
+            let pages: Vec<Extent> = selected.iter().map(|fence| fence.page).collect();
+            entries.extend_from_slice(select_entries(&self.read_pages(&pages)?, range));
+        }
+        Ok(())
+    }
+
+    /// `matches` must be sorted by key.
+    fn resolve_matches(
+        &self,
+        partition: &Partition,
+        matches: &[Query],
+        candidates: &mut Vec<Candidate>,
+    ) -> Result<(), StorageError> {
+        let (mut pages, mut page_queries) = (Vec::new(), Vec::new());
+        let bounds = KeyRange { first: matches[0].key, last: matches[matches.len() - 1].key };
+        for fence in select_intersecting(&self.load_fences(partition)?, bounds, |fence| fence.keys)
+        {
+            let queries =
+                select_intersecting(matches, fence.keys, |query| KeyRange::from_key(query.key));
+            if !queries.is_empty() {
+                pages.push(fence.page);
+                page_queries.push(queries);
+            }
+        }
+        let mut entries = Vec::new();
+        self.file.visit_sections(&pages, |index, page| {
+            entries.clear();
+            self.decode_page(page, &mut entries)?;
+            for query in page_queries[index] {
+                let found = select_entries(&entries, KeyRange::from_key(query.key));
+                candidates
+                    .extend(found.iter().map(|entry| query.create_candidate(entry.get_block())));
+            }
+            Ok(())
+        })
+    }
+
+    fn load_filter(
+        &self,
+        partition: &Partition,
+        query_count: usize,
+    ) -> Result<Option<Arc<Vec<u8>>>, StorageError> {
+        let (cache, key) = (&self.files.cache, (self.run.file_id, partition.filter.offset));
+        let mut filter = cache.get_value(key);
+        if filter.is_none() && (query_count >= MIN_EVICTING_QUERY_COUNT || cache.has_free_space()) {
+            filter = Some(cache.insert_value(key, self.file.read_section(partition.filter)?));
+        }
+        Ok(filter)
+    }
+
+    fn load_fences(&self, partition: &Partition) -> Result<Arc<Vec<Fence>>, StorageError> {
+        self.files.cache.get_or_load((self.run.file_id, partition.fences.offset), || {
+            let bytes = self.file.read_section(partition.fences)?;
+            decode(&bytes).map_err(|error| self.file.create_corruption_error(error))
+        })
+    }
+
+    fn read_pages(&self, pages: &[Extent]) -> Result<Vec<IndexEntry>, StorageError> {
+        let mut entries = Vec::with_capacity(pages.len() * PAGE_ENTRY_COUNT);
+        self.file.visit_sections(pages, |_, page| self.decode_page(page, &mut entries))?;
+        Ok(entries)
+    }
+
+    fn decode_page(&self, page: &[u8], entries: &mut Vec<IndexEntry>) -> Result<(), StorageError> {
+        decode_index_page(page, entries).map_err(|error| self.file.create_corruption_error(error))
+    }
+}
+
+/// Returns the items that intersect `range`. Both ends of the items' ranges must be ascending.
+fn select_intersecting<T>(items: &[T], range: KeyRange, get_keys: impl Fn(&T) -> KeyRange) -> &[T] {
+    let tail = &items[items.partition_point(|item| get_keys(item).last < range.first)..];
+    &tail[..tail.partition_point(|item| get_keys(item).first <= range.last)]
+}
+
+fn select_entries(entries: &[IndexEntry], range: KeyRange) -> &[IndexEntry] {
+    select_intersecting(entries, range, |entry| KeyRange::from_key(entry.get_key()))
+}
+
+/// A page is its entry count (a varint) and three columns.
+pub(super) fn encode_index_page(entries: &[IndexEntry], output: &mut Vec<u8>) {
+    encode_into(&entries.len(), output);
+    encode_column(entries.iter().map(|entry| entry.to_columns()[0]), output);
+    encode_column(entries.iter().map(|entry| entry.to_columns()[1]), output);
+    encode_column(entries.iter().map(|entry| entry.to_columns()[2]), output);
+}
+
+fn decode_index_page(mut page: &[u8], entries: &mut Vec<IndexEntry>) -> Result<(), DecodeError> {
+    let entry_count: usize = decode_prefix(&mut page)?;
+    if entry_count > PAGE_ENTRY_COUNT {
+        return Err(DecodeError::Malformed("index page entry count is out of range"));
+    }
+    let mut decode_column = || Column::decode(&mut page, entry_count);
+    let columns = [decode_column()?, decode_column()?, decode_column()?];
+    let get_entry = |index| IndexEntry::from_columns(columns.map(|column| column.get_value(index)));
+    entries.extend((0..entry_count).map(get_entry));
+    Ok(())
+}

@@ -1,0 +1,132 @@
+//! The hash and the index key of a payment ID. Both are part of the disk format.
+
+use mergeledger_types::{BlockNumber, PaymentId};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// The bits of an ID below its 48-bit prefix. In a UUIDv7 or a ULID the prefix is the Unix time in
+/// milliseconds.
+pub(super) const ID_SUFFIX_BITS: u32 = 80;
+const HASH_BITS: u32 = 40;
+const BLOCK_BITS: u32 = ID_SUFFIX_BITS - HASH_BITS;
+const BLOCK_MASK: u128 = (1 << BLOCK_BITS) - 1;
+
+/// Makes [`IdHash`] independent of the unseeded hash that assigned the ID to its shard.
+const HASH_SEED: u64 = u64::from_be_bytes(*b"history1");
+
+/// A 40-bit hash. It is short enough to fit into an [`IndexEntry`], so a merge can rebuild filters.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct IdHash(u64);
+
+impl IdHash {
+    #[inline]
+    pub fn new(id: PaymentId) -> Self {
+        Self(xxh3_64_with_seed(&id.0.to_le_bytes(), HASH_SEED) >> (u64::BITS - HASH_BITS))
+    }
+
+    /// Returns an index below `bucket_count`, which must be below 2^32. Monotonic in the hash.
+    #[inline]
+    pub fn select_bucket(self, bucket_count: usize) -> usize {
+        (((self.0 >> (HASH_BITS - 32)) * bucket_count as u64) >> 32) as usize
+    }
+
+    /// Returns 64 bits that each depend on the whole hash.
+    #[inline]
+    pub fn expand_bits(self) -> u64 {
+        let product = u128::from(self.0) * 0x9e37_79b9_7f4a_7c15;
+        (product as u64).rotate_left(32).wrapping_mul(0xbf58_476d_1ce4_e5b9)
+            ^ (product >> 64) as u64
+    }
+}
+
+/// From the most significant bit: the ID's prefix (48 bits), its hash (40), and its block (40).
+///
+/// The first two fields are the *key*. The prefix preserves the order of time-ordered IDs, so key
+/// ranges exclude them. Different IDs can have one key, so a match is only a candidate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct IndexEntry(pub u128);
+
+impl IndexEntry {
+    #[inline]
+    pub fn new(id: PaymentId, hash: IdHash, block: BlockNumber) -> Self {
+        assert!(u128::from(block.0) <= BLOCK_MASK, "block {block} exceeds {BLOCK_BITS} bits");
+        Self(compute_index_key(id.0, hash) | u128::from(block.0))
+    }
+
+    #[inline]
+    pub fn get_key(self) -> u128 {
+        self.0 & !BLOCK_MASK
+    }
+
+    #[inline]
+    pub fn get_hash(self) -> IdHash {
+        IdHash((self.0 >> BLOCK_BITS) as u64 & ((1 << HASH_BITS) - 1))
+    }
+
+    #[inline]
+    pub fn get_block(self) -> BlockNumber {
+        BlockNumber((self.0 & BLOCK_MASK) as u64)
+    }
+
+    /// Splits the entry into the integers that are stored as columns.
+    #[inline]
+    pub fn to_columns(self) -> [u64; 3] {
+        [(self.0 >> 64) as u64, self.0 as u64 >> BLOCK_BITS, self.get_block().0]
+    }
+
+    #[inline]
+    pub fn from_columns([high, middle, block]: [u64; 3]) -> Self {
+        Self(u128::from(high) << 64 | u128::from(middle << BLOCK_BITS | block))
+    }
+}
+
+#[inline]
+pub(super) fn compute_index_key(id: u128, hash: IdHash) -> u128 {
+    id >> ID_SUFFIX_BITS << ID_SUFFIX_BITS | u128::from(hash.0) << BLOCK_BITS
+}
+
+/// An inclusive range of IDs or of index keys. It is empty if `first` exceeds `last`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct KeyRange {
+    pub first: u128,
+    pub last: u128,
+}
+
+impl KeyRange {
+    pub const EMPTY: Self = Self { first: u128::MAX, last: 0 };
+
+    #[inline]
+    pub fn from_key(key: u128) -> Self {
+        Self { first: key, last: key }
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.first > self.last
+    }
+
+    #[inline]
+    pub fn contains_key(self, key: u128) -> bool {
+        (self.first <= key) & (key <= self.last)
+    }
+
+    #[inline]
+    pub fn intersects_range(self, other: Self) -> bool {
+        self.first.max(other.first) <= self.last.min(other.last)
+    }
+
+    #[inline]
+    pub fn include_key(&mut self, key: u128) {
+        self.include_range(Self::from_key(key));
+    }
+
+    #[inline]
+    pub fn include_range(&mut self, other: Self) {
+        *self = Self { first: self.first.min(other.first), last: self.last.max(other.last) };
+    }
+
+    /// Returns a range that contains the index key of every ID in this range.
+    pub fn to_index_range(self) -> Self {
+        let suffix_mask = (1 << ID_SUFFIX_BITS) - 1;
+        Self { first: self.first & !suffix_mask, last: self.last | suffix_mask }
+    }
+}

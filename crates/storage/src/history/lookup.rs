@@ -1,0 +1,222 @@
+//! The duplicate check: which of these IDs does history hold?
+//!
+//! Ranges, filters and the index first yield *candidates*, and then each candidate's page is
+//! searched. No stored ID is missed, because it is either in its block's dense range and filter, or
+//! among its block's outliers, which are in memory or in a run. An unreadable section is an error.
+
+use std::sync::Arc;
+
+use mergeledger_protocol::DecodeError;
+use mergeledger_types::{BlockNumber, DecidedBlock, PaymentId, StoredOperation};
+
+use super::block::{BlockHeader, MemoryBlock};
+use super::container::Extent;
+use super::files::ShardFiles;
+use super::filter::may_contain_hash;
+use super::page::{decode_page, may_contain_id};
+use super::query::{Candidate, Query, QueryList, probe_filter};
+use super::segment::Segment;
+use super::state::View;
+use crate::StorageError;
+
+type Hits = Vec<(u32, StoredOperation)>;
+
+/// With fewer queries, reading their pages costs less than reading the block's filter first.
+const MIN_FILTERED_QUERY_COUNT: usize = 3;
+
+pub(super) fn find_operations(
+    files: &ShardFiles,
+    view: &View,
+    ids: &[PaymentId],
+    last_block: BlockNumber,
+) -> Result<Hits, StorageError> {
+    let memory_blocks = view.get_memory_blocks_through(last_block);
+    let mut search = CandidateSearch { files, view, memory_blocks, candidates: Vec::new() };
+    for mut list in QueryList::split_ids(ids) {
+        if !list.get_queries().is_empty() {
+            search.search_memory_blocks(&mut list);
+            search.search_segments(&mut list)?;
+            search.search_index(list)?;
+        }
+    }
+    let mut candidates = search.candidates;
+    candidates.retain(|candidate| candidate.block <= last_block);
+    candidates.sort_unstable();
+    candidates.dedup();
+
+    let mut resolver = CandidateResolver { ids, page: DecidedBlock::default(), hits: Vec::new() };
+    let mut remainder = &candidates[..];
+    while let Some(first) = remainder.first()
+        && let Some(segment) = view.segments.get_segments_from(first.block).first()
+    {
+        let count = remainder.partition_point(|candidate| candidate.block <= segment.blocks.last);
+        resolver.resolve_in_segment(files, segment, &remainder[..count])?;
+        remainder = &remainder[count..];
+    }
+    resolver.resolve_in_memory(memory_blocks, remainder);
+    resolver.hits.sort_unstable_by_key(|hit| hit.0);
+    Ok(resolver.hits)
+}
+
+struct CandidateSearch<'a> {
+    files: &'a ShardFiles,
+    view: &'a View,
+    memory_blocks: &'a [Arc<MemoryBlock>],
+    candidates: Vec<Candidate>,
+}
+
+impl CandidateSearch<'_> {
+    fn search_memory_blocks(&mut self, list: &mut QueryList) {
+        let index_range = list.get_bounds().to_index_range();
+        for block in self.memory_blocks {
+            let header = &block.encoded.header;
+            let filter = block.encoded.get_section(header.filter);
+            self.probe_dense_filter(header, list.select_range(header.dense_range), filter);
+
+            // For a short list, probing is cheaper than the range check.
+            let queries = list.get_queries();
+            if block.outliers.len() > queries.len() * 4
+                || block.outliers.iter().any(|entry| index_range.contains_key(entry.0))
+            {
+                let matches = queries
+                    .iter()
+                    .filter(|query| may_contain_hash(&block.outlier_filter, query.hash));
+                self.candidates.extend(matches.map(|query| query.create_candidate(header.block)));
+            }
+        }
+    }
+
+    fn search_segments(&mut self, list: &mut QueryList) -> Result<(), StorageError> {
+        for (group_range, segments) in self.view.segments.iter_groups() {
+            if list.select_range(group_range).is_empty() {
+                continue;
+            }
+            for segment in segments {
+                if !list.select_range(segment.dense_range).is_empty() {
+                    self.search_segment(segment, list)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn search_segment(
+        &mut self,
+        segment: &Segment,
+        list: &mut QueryList,
+    ) -> Result<(), StorageError> {
+        let (reader, directory) = segment.load_directory(self.files)?;
+        for block in directory.iter() {
+            let header = &block.header;
+            let queries = list.select_range(header.dense_range);
+            if queries.len() < MIN_FILTERED_QUERY_COUNT || header.filter.length == 0 {
+                self.probe_dense_filter(header, queries, &[]);
+            } else {
+                let extent = header.filter.add_offset(block.body_offset);
+                let key = (segment.file_id, extent.offset);
+                let filter = self.files.cache.get_or_load(key, || reader.read_section(extent))?;
+                self.probe_dense_filter(header, queries, &filter);
+            }
+        }
+        Ok(())
+    }
+
+    fn probe_dense_filter(&mut self, header: &BlockHeader, queries: &[Query], filter: &[u8]) {
+        let matches = probe_filter(queries, header.dense_range, filter);
+        self.candidates.extend(matches.map(|query| query.create_candidate(header.block)));
+    }
+
+    fn search_index(&mut self, list: QueryList) -> Result<(), StorageError> {
+        let index_range = list.get_bounds().to_index_range();
+        let is_single_query = list.get_queries().len() == 1;
+        let mut runs = Vec::new();
+        for run in self.view.runs.iter() {
+            if is_single_query || run.create_reader(self.files).has_key_in_range(index_range)? {
+                runs.push(run);
+            }
+        }
+        if !runs.is_empty() {
+            let mut list = list.into_index_queries();
+            for run in runs {
+                run.create_reader(self.files)
+                    .collect_candidates(&mut list, &mut self.candidates)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Takes candidates in sorted order.
+struct CandidateResolver<'a> {
+    ids: &'a [PaymentId],
+    /// Reused for each decoded page.
+    page: DecidedBlock,
+    hits: Hits,
+}
+
+impl CandidateResolver<'_> {
+    fn resolve_in_segment(
+        &mut self,
+        files: &ShardFiles,
+        segment: &Segment,
+        candidates: &[Candidate],
+    ) -> Result<(), StorageError> {
+        let (reader, directory) = segment.load_directory(files)?;
+        let (mut pages, mut page_candidates) = (Vec::new(), Vec::new());
+        for group in group_by_block(candidates) {
+            let index = directory.binary_search_by_key(&group[0].block, |block| block.header.block);
+            let block = &directory[index.expect("a candidate's block is not empty")];
+            for (page, group) in group_by_page(&block.header, group) {
+                pages.push(page.add_offset(block.body_offset));
+                page_candidates.push(group);
+            }
+        }
+        reader.visit_sections(&pages, |index, page| {
+            let result = self.search_page(page, page_candidates[index]);
+            result.map_err(|error| reader.create_corruption_error(error))
+        })
+    }
+
+    fn resolve_in_memory(&mut self, blocks: &[Arc<MemoryBlock>], candidates: &[Candidate]) {
+        for group in group_by_block(candidates) {
+            let index = blocks.binary_search_by_key(&group[0].block, |block| block.get_block());
+            let block = &blocks[index.expect("a candidate's block is not empty")].encoded;
+            for (page, group) in group_by_page(&block.header, group) {
+                self.search_page(block.get_section(page), group)
+                    .expect("a page in memory is well-formed");
+            }
+        }
+    }
+
+    fn search_page(&mut self, page: &[u8], candidates: &[Candidate]) -> Result<(), DecodeError> {
+        if let [candidate] = candidates
+            && !may_contain_id(page, self.ids[candidate.position as usize])?
+        {
+            return Ok(());
+        }
+        self.page.block = candidates[0].block;
+        self.page.operations.clear();
+        self.page.refusals.clear();
+        decode_page(page, &mut self.page)?;
+        for &Candidate { position, .. } in candidates {
+            let id = self.ids[position as usize];
+            let index = self.page.operations.get_rows().iter().position(|row| row.id == id);
+            self.hits.extend(index.map(|index| (position, self.page.get_stored_operation(index))));
+        }
+        Ok(())
+    }
+}
+
+fn group_by_block(candidates: &[Candidate]) -> impl Iterator<Item = &[Candidate]> {
+    candidates.chunk_by(|left, right| left.block == right.block)
+}
+
+fn group_by_page<'a>(
+    header: &BlockHeader,
+    candidates: &'a [Candidate],
+) -> impl Iterator<Item = (Extent, &'a [Candidate])> {
+    let select_page = |candidate: &Candidate| header.select_page(candidate.hash);
+    candidates
+        .chunk_by(move |left, right| select_page(left).offset == select_page(right).offset)
+        .map(move |group| (select_page(&group[0]), group))
+}

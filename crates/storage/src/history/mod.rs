@@ -1,0 +1,131 @@
+//! History: every decided operation of a shard, forever, and the shard's checkpoint.
+//!
+//! A block is encoded once, when it is appended ([`block`]). The same bytes then serve from memory,
+//! from an immutable [`segment`] file, and in a [`snapshot`] transfer. Inside a block the hash of
+//! an ID selects one [`page`], so a [`lookup`] only has to find the block:
+//!
+//! - An ID inside its block's [`dense_range`] is found through that range and the block's
+//!   [`filter`]. Time-ordered IDs are of this kind. They are never sorted or rewritten.
+//! - Any other ID is an *outlier*, and is found through the [`index`], a log-structured merge tree
+//!   that is derived from the segments and can be rebuilt from them.
+//!
+//! See `journal/history-store.md` for the alternatives and the measurements.
+
+mod block;
+mod cache;
+mod checkpoint;
+mod container;
+mod dense_range;
+mod export;
+mod files;
+mod filter;
+mod index;
+mod key;
+mod lookup;
+mod maintenance;
+mod page;
+mod query;
+mod recovery;
+mod segment;
+mod shard;
+mod snapshot;
+mod state;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use mergeledger_types::ShardId;
+use parking_lot::Mutex;
+
+pub use self::checkpoint::Checkpoint;
+use self::files::ShardFiles;
+pub use self::shard::ShardStore;
+use self::shard::WeakShardStore;
+pub use self::snapshot::{SnapshotProgress, SnapshotReceiver};
+use crate::{Disk, StorageError};
+
+#[derive(Clone, Copy, Debug)]
+pub struct HistoryOptions {
+    /// A shard writes a segment once its unflushed blocks take the memory of between half this
+    /// many and this many plain transfers (32 bytes each).
+    pub flush_operation_count: usize,
+    /// The bound on cached filters and file directories, over all shards of the node.
+    pub cache_bytes: usize,
+    /// The newest blocks stay in memory, because new IDs overlap them and followers read them.
+    pub recent_block_count: u64,
+    /// The number of index entries that share one filter, which is the unit of caching.
+    pub index_partition_entry_count: usize,
+    /// The approximate size of a snapshot response. A response holds at least one whole block.
+    pub snapshot_chunk_bytes: usize,
+}
+
+impl Default for HistoryOptions {
+    fn default() -> Self {
+        Self {
+            flush_operation_count: 1 << 17,
+            cache_bytes: 512 << 20,
+            recent_block_count: 8,
+            index_partition_entry_count: 1 << 14,
+            snapshot_chunk_bytes: 1 << 20,
+        }
+    }
+}
+
+/// The history of all shards of one node. They share the disk and one bounded cache.
+#[derive(Clone)]
+pub struct Store {
+    disk: Arc<dyn Disk>,
+    options: HistoryOptions,
+    cache: Arc<cache::Cache>,
+    open_shards: Arc<Mutex<BTreeMap<ShardId, WeakShardStore>>>,
+}
+
+impl Store {
+    pub fn new(disk: Arc<dyn Disk>, options: HistoryOptions) -> Self {
+        let cache = Arc::new(cache::Cache::new(options.cache_bytes));
+        Self { disk, options, cache, open_shards: Arc::default() }
+    }
+
+    /// Removes damaged and incomplete files, and returns the checkpoint if history is complete up
+    /// to its block. Otherwise the shard is at block 0, and intact segments are kept for reuse.
+    /// Fails only with [`StorageError::NewerFormat`] or [`StorageError::Io`].
+    ///
+    /// An earlier [`ShardStore`] of this shard is closed first: it can no longer change any file.
+    pub fn open_shard(
+        &self,
+        shard: ShardId,
+    ) -> Result<(ShardStore, Option<Checkpoint>), StorageError> {
+        self.close_shard(shard);
+        let (shard_store, checkpoint) = ShardStore::open(self.get_shard_files(shard))?;
+        self.open_shards.lock().insert(shard, shard_store.downgrade());
+        Ok((shard_store, checkpoint))
+    }
+
+    pub fn remove_shard(&self, shard: ShardId) -> Result<(), StorageError> {
+        self.close_shard(shard);
+        for (name, _) in self.get_shard_files(shard).list_files()? {
+            self.disk.remove_file(&name)?;
+        }
+        self.disk.sync_directory()
+    }
+
+    /// Returns the shards that have any file, sorted.
+    pub fn list_shards(&self) -> Result<Vec<ShardId>, StorageError> {
+        files::list_shards(&*self.disk)
+    }
+
+    pub fn get_cached_bytes(&self) -> u64 {
+        self.cache.get_used_bytes()
+    }
+
+    fn close_shard(&self, shard: ShardId) {
+        let previous = self.open_shards.lock().remove(&shard);
+        if let Some(previous) = previous {
+            previous.close();
+        }
+    }
+
+    fn get_shard_files(&self, shard: ShardId) -> ShardFiles {
+        let Self { disk, options, cache, .. } = self.clone();
+        ShardFiles { shard, disk, options, cache }
+    }
+}

@@ -1,0 +1,112 @@
+//! The IDs of one lookup, arranged to answer "which of them are in this key range?" cheaply.
+
+use mergeledger_types::{BlockNumber, PaymentId};
+
+use super::dense_range::find_densest_window;
+use super::filter::may_contain_hash;
+use super::key::{IdHash, KeyRange, compute_index_key};
+
+#[derive(Clone, Copy)]
+pub(super) struct Query {
+    /// The ID, or its index key.
+    pub key: u128,
+    pub hash: IdHash,
+    /// The position of the ID in the caller's list.
+    pub position: u32,
+}
+
+impl Query {
+    pub fn create_candidate(&self, block: BlockNumber) -> Candidate {
+        Candidate { block, hash: self.hash, position: self.position }
+    }
+}
+
+/// A block that may hold a queried ID. The order groups candidates by block, then by page.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Candidate {
+    pub block: BlockNumber,
+    pub hash: IdHash,
+    pub position: u32,
+}
+
+/// Time-ordered IDs meet only a few ranges, and scanning the list for each is cheaper than sorting
+/// it. So the list sorts itself only once its scans have cost about as much as a sort.
+pub(super) struct QueryList {
+    queries: Vec<Query>,
+    bounds: KeyRange,
+    remaining_scan_count: u32,
+}
+
+impl QueryList {
+    const MAX_SCAN_COUNT: u32 = 12;
+
+    /// Returns the largest cluster of `ids`, and all the others. The cluster has narrow bounds
+    /// however many random or clock-skewed IDs there are.
+    pub fn split_ids(ids: &[PaymentId]) -> [Self; 2] {
+        let window = find_densest_window(ids, |id| id.0);
+        let mut cluster = Vec::with_capacity(ids.len());
+        let mut others = Vec::new();
+        for (position, &id) in (0..).zip(ids) {
+            let list = if window.contains_key(id.0) { &mut cluster } else { &mut others };
+            list.push(Query { key: id.0, hash: IdHash::new(id), position });
+        }
+        [Self::new(cluster, Self::MAX_SCAN_COUNT), Self::new(others, 0)]
+    }
+
+    fn new(mut queries: Vec<Query>, remaining_scan_count: u32) -> Self {
+        if remaining_scan_count == 0 {
+            queries.sort_unstable_by_key(|query| query.key);
+        }
+        let mut bounds = KeyRange::EMPTY;
+        queries.iter().for_each(|query| bounds.include_key(query.key));
+        Self { queries, bounds, remaining_scan_count }
+    }
+
+    /// Replaces each ID with its index key.
+    pub fn into_index_queries(mut self) -> Self {
+        for query in &mut self.queries {
+            query.key = compute_index_key(query.key, query.hash);
+        }
+        let scan_count = if self.remaining_scan_count == 0 { 0 } else { Self::MAX_SCAN_COUNT };
+        Self::new(self.queries, scan_count)
+    }
+
+    pub fn get_queries(&self) -> &[Query] {
+        &self.queries
+    }
+
+    pub fn get_bounds(&self) -> KeyRange {
+        self.bounds
+    }
+
+    /// Returns a slice that includes every query in `range`, and is empty if there is none.
+    pub fn select_range(&mut self, range: KeyRange) -> &[Query] {
+        if !self.bounds.intersects_range(range) {
+            return &[];
+        }
+        if self.remaining_scan_count > 1 {
+            self.remaining_scan_count -= 1;
+            let start = self.queries.iter().position(|query| range.contains_key(query.key));
+            return start.map_or(&[], |start| &self.queries[start..]);
+        }
+        if self.remaining_scan_count == 1 {
+            self.remaining_scan_count = 0;
+            self.queries.sort_unstable_by_key(|query| query.key);
+        }
+        let tail = &self.queries[self.queries.partition_point(|query| query.key < range.first)..];
+        &tail[..tail.partition_point(|query| query.key <= range.last)]
+    }
+}
+
+/// Returns the queries that are in `range` and pass `filter`.
+#[inline]
+pub(super) fn probe_filter<'a>(
+    queries: &'a [Query],
+    range: KeyRange,
+    filter: &'a [u8],
+) -> impl Iterator<Item = &'a Query> {
+    // The filter comes first: it rejects predictably, while a range check often mispredicts.
+    queries
+        .iter()
+        .filter(move |query| may_contain_hash(filter, query.hash) && range.contains_key(query.key))
+}

@@ -1,0 +1,235 @@
+//! Snapshot transfer: a replica pulls the blocks that it lacks, and then a sibling's checkpoint.
+//!
+//! The protocol names blocks, never files. The receiver appends them to its own history and writes
+//! its own segments, so it keeps all that it has, a crash loses at most its unflushed blocks, and
+//! the source can change at any time. The old checkpoint stays valid until the new one replaces it.
+//!
+//! A message is a checksum (8 bytes, seeded with the format version and the shard) and a postcard
+//! value.
+
+use bytes::Bytes;
+use mergeledger_protocol::{decode, encode_into};
+use mergeledger_types::{BlockNumber, ShardId};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::block::{BlockHeader, EncodedBlock, MemoryBlock};
+use super::checkpoint::{CheckpointDirectory, CheckpointId};
+use super::export::read_encoded_blocks;
+use super::files::{BlockRange, FileKind, ShardFiles};
+use super::state::View;
+use super::{ShardStore, Store};
+use crate::{FORMAT_VERSION, StorageError};
+
+/// Bounds the time of one response, and is enough for merges to keep up with the flushes.
+const MAX_MAINTENANCE_STEP_COUNT: usize = 16;
+/// An upper estimate of the encoded size of a block header.
+const BLOCK_HEADER_BYTES: u64 = 128;
+
+#[derive(Serialize, Deserialize)]
+struct Request {
+    next_block: BlockNumber,
+    /// The partly received checkpoint, and the number of its bytes that have arrived.
+    checkpoint: Option<(CheckpointId, u64)>,
+}
+
+/// The source has no checkpoint if both fields are absent.
+#[derive(Default, Serialize, Deserialize)]
+struct Response {
+    /// A block range, and all non-empty blocks in it.
+    history: Option<(BlockRange, Vec<EncodedBlock>)>,
+    /// Present once the receiver's history reaches the checkpoint's block.
+    chunk: Option<CheckpointChunk>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct CheckpointChunk {
+    id: CheckpointId,
+    offset: u64,
+    bytes: Bytes,
+}
+
+fn compute_message_checksum(shard: ShardId, payload: &[u8]) -> [u8; 8] {
+    xxh3_64_with_seed(payload, u64::from(FORMAT_VERSION) << 16 | u64::from(shard.0)).to_le_bytes()
+}
+
+fn encode_message(shard: ShardId, value: &impl Serialize) -> Vec<u8> {
+    let mut message = vec![0; 8];
+    encode_into(value, &mut message);
+    let checksum = compute_message_checksum(shard, &message[8..]);
+    message[..8].copy_from_slice(&checksum);
+    message
+}
+
+fn decode_message<T: DeserializeOwned>(shard: ShardId, message: &[u8]) -> Option<T> {
+    let (checksum, payload) = message.split_first_chunk()?;
+    (*checksum == compute_message_checksum(shard, payload)).then(|| decode(payload).ok())?
+}
+
+pub(super) fn serve_request(
+    files: &ShardFiles,
+    view: &View,
+    checkpoint_block: Option<BlockNumber>,
+    request: &[u8],
+) -> Result<Vec<u8>, StorageError> {
+    let Some(request) = decode_message::<Request>(files.shard, request) else {
+        return Ok(Vec::new());
+    };
+    let mut response = Response::default();
+    if checkpoint_block.is_none() {
+        return Ok(encode_message(files.shard, &response));
+    }
+    // One open file provides the directory and the chunk, even if the checkpoint is replaced.
+    let reader = files.create_reader(FileKind::Checkpoint);
+    let CheckpointDirectory { id, chunks, .. } = reader.read_directory()?;
+
+    let mut remaining_bytes = files.options.snapshot_chunk_bytes as u64;
+    let mut has_complete_history = request.next_block > id.block;
+    if !has_complete_history {
+        let range = BlockRange { first: request.next_block, last: id.block };
+        let get_size = |header: &BlockHeader| header.get_body_bytes() + BLOCK_HEADER_BYTES;
+        let (blocks, last) = read_encoded_blocks(files, view, range, remaining_bytes, get_size)?;
+        remaining_bytes = remaining_bytes
+            .saturating_sub(blocks.iter().map(|block| get_size(&block.header)).sum());
+        // A small checkpoint travels with the last blocks, so it cannot be replaced in between.
+        has_complete_history = last == id.block && id.length <= remaining_bytes;
+        response.history = Some((BlockRange { last, ..range }, blocks));
+    }
+    if has_complete_history {
+        let received = request.checkpoint.filter(|(received_id, _)| *received_id == id);
+        let offset = received.map_or(0, |(_, length)| length);
+        let mut bytes = Bytes::new();
+        if let Some(&extent) = chunks.iter().find(|extent| offset < extent.get_end()) {
+            bytes = Bytes::from(reader.read_section(extent)?)
+                .slice((offset - extent.offset) as usize..);
+        }
+        response.chunk = Some(CheckpointChunk { id, offset, bytes });
+    }
+    Ok(encode_message(files.shard, &response))
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SnapshotProgress {
+    /// The response was used. Send the next request.
+    Continue,
+    /// The response was stale, repeated or malformed.
+    Ignored,
+    SourceHasNoCheckpoint,
+    /// The shard durably has the source's checkpoint, or kept a newer one of its own. Reopen it.
+    Installed,
+}
+
+/// The receiving side of a transfer. It closes the shard's current [`ShardStore`].
+pub struct SnapshotReceiver {
+    store: Store,
+    shard: ShardId,
+    shard_store: ShardStore,
+    checkpoint: Option<(CheckpointId, Vec<u8>)>,
+}
+
+impl SnapshotReceiver {
+    pub fn new(store: &Store, shard: ShardId) -> Result<Self, StorageError> {
+        let (shard_store, _) = store.open_shard(shard)?;
+        Ok(Self { store: store.clone(), shard, shard_store, checkpoint: None })
+    }
+
+    pub fn create_request(&self) -> Vec<u8> {
+        let next_block = self.shard_store.get_last_block() + 1;
+        let checkpoint = self.checkpoint.as_ref().map(|(id, bytes)| (*id, bytes.len() as u64));
+        encode_message(self.shard, &Request { next_block, checkpoint })
+    }
+
+    /// After [`StorageError::NoSpace`] the transfer can continue with a new request. Corruption of
+    /// the receiver's own files is repaired as part of the transfer.
+    pub fn handle_response(&mut self, response: &[u8]) -> Result<SnapshotProgress, StorageError> {
+        let Some(response) = decode_message(self.shard, response) else {
+            return Ok(SnapshotProgress::Ignored);
+        };
+        match self.apply_response(response) {
+            Err(StorageError::Corrupt { .. }) if !self.shard_store.lock_state().is_closed => {
+                (self.shard_store, _) = self.store.open_shard(self.shard)?;
+                Ok(SnapshotProgress::Continue)
+            }
+            result => result,
+        }
+    }
+
+    fn apply_response(
+        &mut self,
+        Response { history, chunk }: Response,
+    ) -> Result<SnapshotProgress, StorageError> {
+        if history.is_none() && chunk.is_none() {
+            return Ok(SnapshotProgress::SourceHasNoCheckpoint);
+        }
+        // This comes first so that memory stays bounded while the disk is full.
+        self.run_maintenance()?;
+        let has_new_blocks =
+            history.is_some_and(|(range, blocks)| self.accept_blocks(range, blocks));
+        let has_new_chunk = chunk.is_some_and(|chunk| self.accept_chunk(chunk));
+        self.run_maintenance()?;
+        Ok(match self.install_checkpoint()? {
+            true => SnapshotProgress::Installed,
+            false if has_new_blocks || has_new_chunk => SnapshotProgress::Continue,
+            false => SnapshotProgress::Ignored,
+        })
+    }
+
+    fn accept_blocks(&self, range: BlockRange, blocks: Vec<EncodedBlock>) -> bool {
+        let is_ordered = blocks.is_sorted_by(|left, right| left.header.block < right.header.block);
+        if !is_ordered || !range.contains_block(self.shard_store.get_last_block() + 1) {
+            return false;
+        }
+        let load_block = |block: EncodedBlock| {
+            let is_valid = range.contains_block(block.header.block) && block.verify_body().is_ok();
+            is_valid.then(|| MemoryBlock::load(block).ok())?
+        };
+        let Some(blocks) = blocks.into_iter().map(load_block).collect::<Option<Vec<_>>>() else {
+            return false;
+        };
+        self.shard_store.lock_state().extend_history(blocks, range.last);
+        true
+    }
+
+    fn accept_chunk(&mut self, CheckpointChunk { id, offset, bytes }: CheckpointChunk) -> bool {
+        match &mut self.checkpoint {
+            Some((current_id, received)) if *current_id == id => {
+                let is_next = offset == received.len() as u64;
+                received.extend_from_slice(if is_next { &bytes } else { &[] });
+                is_next
+            }
+            checkpoint if offset == 0 => {
+                *checkpoint = Some((id, bytes.into()));
+                true
+            }
+            _ => false,
+        }
+    }
+
+    fn install_checkpoint(&mut self) -> Result<bool, StorageError> {
+        let Some((id, bytes)) = &self.checkpoint else { return Ok(false) };
+        if (bytes.len() as u64) < id.length || self.shard_store.get_last_block() < id.block {
+            return Ok(false);
+        }
+        if CheckpointId::new(id.block, bytes) != *id {
+            self.checkpoint = None;
+            return Ok(false);
+        }
+        // The log may already have been recycled up to this replica's own checkpoint.
+        if self.shard_store.get_checkpoint_block() <= Some(id.block) {
+            self.shard_store.write_checkpoint(id.block, bytes)?;
+        }
+        Ok(true)
+    }
+
+    fn run_maintenance(&self) -> Result<(), StorageError> {
+        for _ in 0..MAX_MAINTENANCE_STEP_COUNT {
+            // A source serves no block after its checkpoint, so all are below the watermark.
+            let watermark = self.shard_store.get_last_block();
+            if !self.shard_store.is_maintenance_due(watermark) {
+                break;
+            }
+            self.shard_store.run_maintenance(watermark)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,100 @@
+//! What a shard's history consists of at one moment.
+//!
+//! A reader clones the [`View`] under a short lock and then works without it, so lookups, appends
+//! and maintenance never wait for each other's I/O.
+
+use std::sync::Arc;
+
+use mergeledger_types::BlockNumber;
+
+use super::block::MemoryBlock;
+use super::dense_range::RecentRanges;
+use super::index::Run;
+use super::segment::{Segment, SegmentList};
+use crate::StorageError;
+
+/// Every non-empty block up to `last_block` is in exactly one of `segments` and `memory_blocks`.
+#[derive(Clone, Default)]
+pub(super) struct View {
+    pub last_block: BlockNumber,
+    pub segments: Arc<SegmentList>,
+    /// In block order.
+    pub runs: Arc<Vec<Arc<Run>>>,
+    /// The non-empty blocks after the last segment, in order.
+    pub memory_blocks: Arc<Vec<Arc<MemoryBlock>>>,
+}
+
+impl View {
+    pub fn get_memory_blocks_through(&self, last_block: BlockNumber) -> &[Arc<MemoryBlock>] {
+        let blocks = &self.memory_blocks;
+        &blocks[..blocks.partition_point(|block| block.get_block() <= last_block)]
+    }
+}
+
+#[derive(Default)]
+pub(super) struct ShardState {
+    pub view: View,
+    /// The memory of `view.memory_blocks`.
+    pub unflushed_bytes: usize,
+    pub recent_ranges: RecentRanges,
+    /// Intact segments after a lost one, newest first. Each is attached when history reaches it.
+    pub detached_segments: Vec<Segment>,
+    /// The block of the checkpoint file, if history is complete up to it.
+    pub checkpoint_block: Option<BlockNumber>,
+    pub is_merge_due: bool,
+    /// The first corruption that was found. History is incomplete from then on.
+    pub corrupt_file_name: Option<String>,
+    /// Another `ShardStore` owns the files now.
+    pub is_closed: bool,
+}
+
+impl ShardState {
+    /// Extends history to `last_block`. `blocks` must hold every non-empty block from the current
+    /// end to `last_block`; those that history already has are ignored.
+    pub fn extend_history(
+        &mut self,
+        blocks: impl IntoIterator<Item = MemoryBlock>,
+        last_block: BlockNumber,
+    ) {
+        for block in blocks {
+            if block.get_block() > self.view.last_block {
+                self.unflushed_bytes += block.get_memory_bytes();
+                self.recent_ranges.record_range(block.encoded.header.dense_range);
+                Arc::make_mut(&mut self.view.memory_blocks).push(Arc::new(block));
+            }
+        }
+        self.view.last_block = self.view.last_block.max(last_block);
+    }
+
+    /// Replaces the memory blocks that `segment` covers. `run` must index its outliers, unless a
+    /// run of the view already does.
+    pub fn attach_segment(&mut self, segment: Segment, run: Option<Run>) {
+        let view = &mut self.view;
+        let flushed_count = view.get_memory_blocks_through(segment.blocks.last).len();
+        for block in Arc::make_mut(&mut view.memory_blocks).drain(..flushed_count) {
+            self.unflushed_bytes -= block.get_memory_bytes();
+        }
+        Arc::make_mut(&mut view.segments).push_segment(segment);
+        view.last_block = view.last_block.max(segment.blocks.last);
+        if let Some(run) = run {
+            Arc::make_mut(&mut view.runs).push(Arc::new(run));
+        }
+    }
+
+    /// Replaces the runs that `output` covers.
+    pub fn install_merged_run(&mut self, output: Run) {
+        let runs = Arc::make_mut(&mut self.view.runs);
+        runs.retain(|run| !output.blocks.contains_block(run.blocks.first));
+        let index = runs.partition_point(|run| run.blocks < output.blocks);
+        runs.insert(index, Arc::new(output));
+    }
+
+    pub fn check_intact(&self) -> Result<(), StorageError> {
+        match &self.corrupt_file_name {
+            Some(name) => {
+                Err(StorageError::new_corrupt(name, "an earlier read failed; reopen the shard"))
+            }
+            None => Ok(()),
+        }
+    }
+}
