@@ -1,1 +1,53 @@
 //! The mergeledger client: routing, batching, retries and consistent reads.
+//!
+//! [`Client`] is the asynchronous API. Clone it freely: calls of all clones share batches and
+//! connections. It drives a [`core::ClientCore`], which holds all the logic and does no I/O.
+//!
+//! ```no_run
+//! # use mergeledger_client::*;
+//! # use mergeledger_types::{AccountId, AssetId, Leg, Operation};
+//! # async fn pay() -> Result<(), ClientError> {
+//! let client = Client::connect(&Profile::load("admin.toml")?, ClientOptions::default()).await?;
+//! let leg = Leg { from: AccountId(7), to: AccountId(8), amount: 500, asset: AssetId(1) };
+//! let result = client.submit(Operation { id: generate_payment_id(), body: leg.into() }).await;
+//! // After a commit, this read includes the payment.
+//! let balances = client.read_accounts(&[leg.from, leg.to], Consistency::Session).await?;
+//! # Ok(())
+//! # }
+//! ```
+
+mod audit;
+mod client;
+mod connection;
+pub mod core;
+mod driver;
+mod error;
+mod feed;
+mod options;
+mod pin;
+mod profile;
+mod results;
+mod scan;
+
+pub use audit::AuditReport;
+pub use client::{Client, ResultStream};
+pub use error::ClientError;
+pub use feed::PaymentFeed;
+pub use mergeledger_protocol::client::Rejection;
+pub use mergeledger_protocol::config::{
+    AdminCommand, Asset, ClusterConfig, NodeRecord, ShardPlacement, TokenRecord,
+};
+pub use mergeledger_protocol::status::{HotAccount, NodeCounters, NodeStatus, SequencerStatus};
+pub use mergeledger_transport::Credentials;
+use mergeledger_types::PaymentId;
+pub use options::{ClientOptions, Consistency};
+pub use profile::Profile;
+pub use results::{AccountAtBlock, AccountsAtBlock, BatchResult, SubmitResult};
+pub use scan::AccountScan;
+
+pub use crate::core::ClientStatistics;
+
+/// Returns a new UUIDv7. Time-ordered IDs keep the cluster's duplicate check cheap.
+pub fn generate_payment_id() -> PaymentId {
+    PaymentId(uuid::Uuid::now_v7().as_u128())
+}

@@ -1,0 +1,336 @@
+//! The asynchronous API, and its back-pressure.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use mergeledger_protocol::client::{Answer, BlockSelector, Query, Request, Response};
+use mergeledger_protocol::{MAX_FRAME_BYTES, WIRE_VERSION};
+use mergeledger_transport::{Endpoint, TransportError};
+use mergeledger_types::{
+    AccountId, BlockNumber, MonotonicTime, NodeId, Operation, OperationTable, PaymentId, Principal,
+    Role, ShardId, StoredOperation,
+};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+
+use crate::connection::fetch_first_config;
+use crate::core::{CallId, ClientCore, Reply};
+use crate::driver::{Driver, Waiter};
+use crate::{
+    AccountAtBlock, AccountScan, AccountsAtBlock, AdminCommand, AuditReport, BatchResult,
+    ClientError, ClientOptions, ClientStatistics, ClusterConfig, Consistency, NodeRecord,
+    NodeStatus, PaymentFeed, Profile, SubmitResult,
+};
+
+/// For requests that a working node answers at once.
+pub(crate) const NODE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A session with one cluster. Dropping the last clone closes it.
+///
+/// Dropping a call's future does not withdraw the call: its operations may still commit.
+#[derive(Clone)]
+pub struct Client(Arc<Handle>);
+
+struct Handle {
+    driver: Arc<Driver>,
+    timeout: Duration,
+    /// One permit per pending operation or read key.
+    capacity: Arc<Semaphore>,
+    permit_count: usize,
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        self.driver.close();
+    }
+}
+
+/// The results of one submission, in the order of their arrival.
+pub struct ResultStream {
+    receiver: mpsc::UnboundedReceiver<Vec<(u32, SubmitResult)>>,
+}
+
+impl ResultStream {
+    /// Returns some results, each with its operation's index, or `None` once every operation has
+    /// had exactly one. Cancel safe.
+    pub async fn next_results(&mut self) -> Option<Vec<(u32, SubmitResult)>> {
+        self.receiver.recv().await
+    }
+}
+
+impl Client {
+    /// Fails at once if a seed belongs to another cluster or uses another wire version.
+    pub async fn connect(profile: &Profile, options: ClientOptions) -> Result<Self, ClientError> {
+        let convert_error = |error: TransportError| ClientError::Credentials(error.to_string());
+        let endpoint = Endpoint::new(&profile.credentials, WIRE_VERSION, MAX_FRAME_BYTES)
+            .map_err(convert_error)?;
+        let role = match profile.credentials.get_principal().map_err(convert_error)? {
+            Principal::Node(_) => Role::Admin,
+            Principal::Client { role, .. } => role,
+        };
+        let timeout = options.timeout;
+        let permit_count = options.max_pending_count.clamp(1, u32::MAX as usize);
+        let config = fetch_first_config(&endpoint, &profile.seed_addresses, timeout).await?;
+        let driver = Driver::spawn(
+            endpoint,
+            ClientCore::new(Arc::new(config), role, options, rand::random()),
+        );
+        Ok(Self(Arc::new(Handle {
+            driver,
+            timeout,
+            capacity: Arc::new(Semaphore::new(permit_count)),
+            permit_count,
+        })))
+    }
+
+    pub async fn submit(&self, operation: Operation) -> SubmitResult {
+        self.submit_batch(OperationTable::from_iter([operation])).await.get_result(0)
+    }
+
+    /// Submits operations, which are unordered and succeed or fail one by one. At
+    /// [`ClientOptions::max_pending_count`] it first waits for capacity, for up to the timeout.
+    pub async fn submit_batch(&self, operations: OperationTable) -> BatchResult {
+        let mut results = vec![SubmitResult::Unknown; operations.len()];
+        let permit = self.acquire_capacity(operations.len()).await;
+        let mut stream = self.start_submission(operations, permit.ok());
+        while let Some(chunk) = stream.next_results().await {
+            for (index, result) in chunk {
+                results[index as usize] = result;
+            }
+        }
+        BatchResult(results)
+    }
+
+    /// Submits at the call, and yields results as they arrive. It never waits: at
+    /// [`ClientOptions::max_pending_count`], nothing is sent and every result is `Unknown`.
+    pub fn submit_streaming(&self, operations: OperationTable) -> ResultStream {
+        let permit_count = self.get_permit_count(operations.len());
+        let permit = self.0.capacity.clone().try_acquire_many_owned(permit_count);
+        self.start_submission(operations, permit.ok())
+    }
+
+    /// Reads all accounts at one block.
+    pub async fn read_accounts(
+        &self,
+        ids: &[AccountId],
+        consistency: Consistency,
+    ) -> Result<AccountsAtBlock, ClientError> {
+        match self
+            .run_call(ids.len(), |core, now| core.read_accounts(now, ids, consistency))
+            .await?
+        {
+            Reply::Snapshot(snapshot) => Ok(snapshot),
+            _ => Err(ClientError::UnexpectedResponse),
+        }
+    }
+
+    /// Has the result of one `read_accounts` call per account, at the cost of a single call.
+    pub async fn read_accounts_independently(
+        &self,
+        ids: &[AccountId],
+        consistency: Consistency,
+    ) -> Result<Vec<AccountAtBlock>, ClientError> {
+        match self
+            .run_call(ids.len(), |core, now| {
+                core.read_accounts_independently(now, ids, consistency)
+            })
+            .await?
+        {
+            Reply::Accounts(accounts) => Ok(accounts),
+            _ => Err(ClientError::UnexpectedResponse),
+        }
+    }
+
+    /// `None` is not a refusal: the operation may still be in flight. Only `Cancel` rules that out.
+    pub async fn find_payments(
+        &self,
+        ids: &[PaymentId],
+        consistency: Consistency,
+    ) -> Result<Vec<Option<StoredOperation>>, ClientError> {
+        match self
+            .run_call(ids.len(), |core, now| core.find_payments(now, ids, consistency))
+            .await?
+        {
+            Reply::Payments(payments) => Ok(payments),
+            _ => Err(ClientError::UnexpectedResponse),
+        }
+    }
+
+    /// Starts reading every account at one block.
+    pub async fn scan_accounts(
+        &self,
+        consistency: Consistency,
+    ) -> Result<AccountScan, ClientError> {
+        AccountScan::start(self, consistency).await
+    }
+
+    /// Reads the outcomes of a block range, both ends included. Without `last_block` it never ends.
+    pub fn export_payments(
+        &self,
+        first_block: BlockNumber,
+        last_block: Option<BlockNumber>,
+    ) -> PaymentFeed {
+        PaymentFeed::new(self.clone(), first_block, last_block)
+    }
+
+    /// Checks limits, supply and replica agreement at the current block.
+    pub async fn audit(&self) -> Result<AuditReport, ClientError> {
+        crate::audit::run_audit(self).await
+    }
+
+    /// Returns a block that includes every commit that any client saw before the call.
+    pub async fn get_current_block(&self) -> Result<BlockNumber, ClientError> {
+        match self.send_request(Request::GetCurrentBlock).await? {
+            Response::CurrentBlock(block) => Ok(block),
+            _ => Err(ClientError::UnexpectedResponse),
+        }
+    }
+
+    /// Asks a node. The result is never older than an earlier one.
+    pub async fn get_config(&self) -> Result<Arc<ClusterConfig>, ClientError> {
+        self.send_request(Request::GetConfig).await?;
+        Ok(self.get_cached_config())
+    }
+
+    /// Returns the configuration in use, which any response from a node keeps up to date.
+    pub fn get_cached_config(&self) -> Arc<ClusterConfig> {
+        self.0.driver.read_core(|core| core.get_config().clone())
+    }
+
+    pub async fn get_node_statuses(&self) -> Vec<(NodeRecord, Result<NodeStatus, ClientError>)> {
+        let fetch_status = async |record: &NodeRecord| {
+            let result = match self
+                .send_request_to_node(record.id, Request::GetStatus, NODE_TIMEOUT)
+                .await
+            {
+                Ok(Response::Status(status)) => Ok(*status),
+                Ok(_) => Err(ClientError::UnexpectedResponse),
+                Err(error) => Err(error),
+            };
+            (record.clone(), result)
+        };
+        let config = self.get_cached_config();
+        let mut fetches = Vec::new();
+        for record in &config.nodes {
+            fetches.push(fetch_status(record));
+        }
+        join_all(fetches).await
+    }
+
+    /// After success, the cached configuration shows the change.
+    pub async fn administer(&self, command: AdminCommand) -> Result<(), ClientError> {
+        self.send_request(Request::Administer(command)).await?;
+        // The command has taken effect whether or not this refresh succeeds.
+        _ = self.get_config().await;
+        Ok(())
+    }
+
+    /// Returns the newest block in any outcome or answer so far.
+    pub fn get_newest_block(&self) -> Option<BlockNumber> {
+        self.0.driver.read_core(ClientCore::get_newest_block)
+    }
+
+    pub fn get_statistics(&self) -> ClientStatistics {
+        self.0.driver.read_core(ClientCore::get_statistics)
+    }
+
+    /// Ends the pending and future calls of all clones with `Unknown` or [`ClientError::Closed`].
+    pub async fn close(&self) {
+        self.0.capacity.close();
+        self.0.driver.close();
+    }
+
+    pub(crate) fn get_timeout(&self) -> Duration {
+        self.0.timeout
+    }
+
+    /// Sends a query to `node` once or, without one, to any replica with failover.
+    pub(crate) async fn send_query(
+        &self,
+        node: Option<(NodeId, Duration)>,
+        shard: ShardId,
+        block: BlockSelector,
+        query: Query,
+    ) -> Result<Answer, ClientError> {
+        let request = Request::Query { shard, block, query };
+        let response = match node {
+            Some((node, timeout)) => self.send_request_to_node(node, request, timeout).await?,
+            None => self.send_request(request).await?,
+        };
+        match response {
+            Response::Answer { answer, .. } => Ok(answer),
+            _ => Err(ClientError::UnexpectedResponse),
+        }
+    }
+
+    async fn send_request(&self, request: Request) -> Result<Response, ClientError> {
+        self.await_response(|core, now| core.send_request(now, request)).await
+    }
+
+    async fn send_request_to_node(
+        &self,
+        node: NodeId,
+        request: Request,
+        timeout: Duration,
+    ) -> Result<Response, ClientError> {
+        let timeout = timeout.min(self.0.timeout);
+        self.await_response(|core, now| core.send_request_to_node(now, node, request, timeout))
+            .await
+    }
+
+    async fn await_response(
+        &self,
+        start: impl FnOnce(&mut ClientCore, MonotonicTime) -> CallId,
+    ) -> Result<Response, ClientError> {
+        match self.run_call(0, start).await? {
+            Reply::Response(response) => Ok(response),
+            _ => Err(ClientError::UnexpectedResponse),
+        }
+    }
+
+    async fn run_call(
+        &self,
+        key_count: usize,
+        start: impl FnOnce(&mut ClientCore, MonotonicTime) -> CallId,
+    ) -> Result<Reply, ClientError> {
+        let permit = self.acquire_capacity(key_count).await?;
+        let (sender, receiver) = oneshot::channel();
+        self.0.driver.start_call(Waiter::Reply(sender), Some(permit), start);
+        receiver.await.unwrap_or(Err(ClientError::Closed))
+    }
+
+    fn start_submission(
+        &self,
+        operations: OperationTable,
+        permit: Option<OwnedSemaphorePermit>,
+    ) -> ResultStream {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        if permit.is_some() {
+            self.0.driver.start_call(Waiter::Results(sender), permit, |core, now| {
+                core.submit(now, &operations)
+            });
+        } else {
+            let indices = 0..operations.len() as u32;
+            _ = sender.send(indices.map(|index| (index, SubmitResult::Unknown)).collect());
+        }
+        ResultStream { receiver }
+    }
+
+    async fn acquire_capacity(
+        &self,
+        item_count: usize,
+    ) -> Result<OwnedSemaphorePermit, ClientError> {
+        let permit_count = self.get_permit_count(item_count);
+        if let Ok(permit) = self.0.capacity.clone().try_acquire_many_owned(permit_count) {
+            return Ok(permit);
+        }
+        let acquire = self.0.capacity.clone().acquire_many_owned(permit_count);
+        let result = tokio::time::timeout(self.0.timeout, acquire).await;
+        result.map_err(|_| ClientError::Timeout)?.map_err(|_| ClientError::Closed)
+    }
+
+    /// A call above the limit takes every permit, and so runs alone.
+    fn get_permit_count(&self, item_count: usize) -> u32 {
+        item_count.min(self.0.permit_count) as u32
+    }
+}

@@ -1,0 +1,148 @@
+//! Sockets: the first contact with a cluster, and the connection to one node.
+
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use mergeledger_protocol::client::{Rejection, Request, RequestFrame, Response, ResponseFrame};
+use mergeledger_protocol::config::ClusterConfig;
+use mergeledger_protocol::{DecodeError, decode, encode, encode_into};
+use mergeledger_transport::{Connection, Endpoint, FrameReader, Purpose, TransportError};
+use mergeledger_types::{NodeId, Principal};
+use rand::seq::SliceRandom;
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+
+use crate::ClientError;
+use crate::core::is_config_routable;
+
+/// Seeds are tried this far apart, so that usually only one is contacted.
+const SEED_STAGGER: Duration = Duration::from_millis(50);
+const SEED_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// Covers a restart, but reports a stopped cluster well before the timeout.
+const MAX_SEED_FAILURE_COUNT: u32 = 10;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConnectionError {
+    #[error(transparent)]
+    Transport(#[from] TransportError),
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+    #[error("the node closed the connection")]
+    Closed,
+    #[error("the address belongs to {0:?}")]
+    OtherNode(Principal),
+}
+
+/// Returns the configuration from the first seed that has one.
+pub async fn fetch_first_config(
+    endpoint: &Endpoint,
+    seed_addresses: &[String],
+    duration: Duration,
+) -> Result<ClusterConfig, ClientError> {
+    let mut addresses: Vec<_> = seed_addresses.iter().collect();
+    addresses.shuffle(&mut rand::rng());
+    let fetch_after_delay = |(index, address)| async move {
+        sleep(SEED_STAGGER * index).await;
+        fetch_seed_config(endpoint, address).await
+    };
+    let addresses = addresses.into_iter().map(String::as_str);
+    let mut attempts: FuturesUnordered<_> =
+        (0u32..).zip(addresses).map(fetch_after_delay).collect();
+    let find_config = async {
+        let mut messages = Vec::new();
+        while let Some(result) = attempts.next().await {
+            match result {
+                Err(ClientError::NoSeedReachable(message)) => messages.push(message),
+                result => return result,
+            }
+        }
+        let message = if messages.is_empty() {
+            "seed_addresses is empty".to_owned()
+        } else {
+            messages.join("; ")
+        };
+        Err(ClientError::NoSeedReachable(message))
+    };
+    timeout(duration, find_config).await.unwrap_or(Err(ClientError::Timeout))
+}
+
+async fn fetch_seed_config(
+    endpoint: &Endpoint,
+    address: &str,
+) -> Result<ClusterConfig, ClientError> {
+    let mut failure_count = 0;
+    loop {
+        match request_config(endpoint, address).await {
+            Ok(Some(Response::Config(config))) if is_config_routable(&config) => {
+                return Ok(*config);
+            }
+            Ok(Some(Response::Rejected(Rejection::Unavailable | Rejection::Overloaded))) => {}
+            Ok(Some(Response::Rejected(rejection))) => return Err(rejection.into()),
+            Ok(_) => return Err(ClientError::UnexpectedResponse),
+            Err(
+                error @ ConnectionError::Transport(
+                    TransportError::OtherCluster | TransportError::OtherVersion,
+                ),
+            ) => {
+                return Err(ClientError::Incompatible {
+                    address: address.to_owned(),
+                    message: error.to_string(),
+                });
+            }
+            Err(error) if failure_count == MAX_SEED_FAILURE_COUNT => {
+                return Err(ClientError::NoSeedReachable(format!("{address}: {error}")));
+            }
+            Err(_) => failure_count += 1,
+        }
+        sleep(SEED_RETRY_INTERVAL).await;
+    }
+}
+
+async fn request_config(
+    endpoint: &Endpoint,
+    address: &str,
+) -> Result<Option<Response>, ConnectionError> {
+    let mut connection = endpoint.connect(address, Purpose::Client).await?;
+    let frame = RequestFrame { requests: vec![(0, Request::GetConfig)] };
+    connection.writer.write_frame(&encode(&frame)).await?;
+    let frame = read_response_frame(&mut connection.reader).await?;
+    Ok(frame.responses.into_iter().next().map(|(_, response)| response))
+}
+
+/// Exchanges frames with a node until the connection fails or `request_frames` closes.
+pub async fn run_connection(
+    endpoint: &Endpoint,
+    node: NodeId,
+    address: &str,
+    mut request_frames: mpsc::UnboundedReceiver<RequestFrame>,
+    mut handle_frame: impl FnMut(ResponseFrame),
+) -> Result<(), ConnectionError> {
+    let Connection { principal, mut reader, mut writer, .. } =
+        endpoint.connect(address, Purpose::Client).await?;
+    if principal != Principal::Node(node) {
+        return Err(ConnectionError::OtherNode(principal));
+    }
+    let write_frames = async {
+        let mut buffer = Vec::new();
+        while let Some(frame) = request_frames.recv().await {
+            buffer.clear();
+            encode_into(&frame, &mut buffer);
+            writer.write_frame(&buffer).await?;
+        }
+        Ok(())
+    };
+    let read_frames = async {
+        loop {
+            handle_frame(read_response_frame(&mut reader).await?);
+        }
+    };
+    tokio::select! {
+        result = write_frames => result,
+        result = read_frames => result,
+    }
+}
+
+async fn read_response_frame(reader: &mut FrameReader) -> Result<ResponseFrame, ConnectionError> {
+    Ok(decode(&reader.read_frame().await?.ok_or(ConnectionError::Closed)?)?)
+}

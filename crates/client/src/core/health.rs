@@ -1,0 +1,187 @@
+//! The failure detector for one node, and the cluster progress that it is compared with.
+//!
+//! A late answer alone proves nothing, because the whole cluster may be stalled or saturated. A
+//! node is suspected only when it does worse than other nodes. See `journal/client-failover.md`.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use mergeledger_protocol::status::NodeStatus;
+use mergeledger_types::{BlockNumber, MonotonicTime};
+
+pub const PROBE_INTERVAL: Duration = Duration::from_millis(150);
+const PROBE_TIMEOUT: Duration = Duration::from_millis(250);
+/// TCP retransmits with a long backoff after a partition, so a new connection recovers sooner.
+const RECONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// Good probes must span this long before traffic returns. A relapse doubles it.
+const MIN_RECOVERY_DURATION: Duration = Duration::from_secs(2);
+const MAX_RECOVERY_DURATION: Duration = Duration::from_secs(16);
+/// A node may finish blocks this much later than the fastest node.
+const MAX_LAG: Duration = Duration::from_millis(200);
+
+/// In order of preference for routing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Condition {
+    Healthy,
+    /// Probes are good, but not yet for long enough.
+    Recovering,
+    /// Answers, but late.
+    Slow,
+    /// Answers, but is behind or does not serve.
+    Failing,
+    /// Silent or disconnected. Gets probes only.
+    Unreachable,
+}
+
+#[derive(Default)]
+pub struct ClusterProgress {
+    /// The newest block that any node is known to have finished.
+    pub finished_block: BlockNumber,
+    /// When any node last sent a frame.
+    pub last_frame_time: MonotonicTime,
+    /// A batch that a healthy node got before this time is in a finished block.
+    pub settled_time: MonotonicTime,
+    /// Future values of `settled_time`, each with the block that must finish first.
+    milestones: VecDeque<(BlockNumber, MonotonicTime)>,
+}
+
+impl ClusterProgress {
+    pub fn record_finished_block(&mut self, block: BlockNumber) {
+        self.finished_block = self.finished_block.max(block);
+        while let Some((_, time)) = self.milestones.pop_front_if(|entry| entry.0 <= block) {
+            self.settled_time = time;
+        }
+    }
+
+    fn record_status(&mut self, probe_time: MonotonicTime, status: &NodeStatus, slack_count: u64) {
+        // A batch can just miss the next cut, so the one after it is the first that must hold it.
+        let block = status.last_cut_block + 1 + slack_count;
+        let is_newest = self.milestones.back().is_none_or(|entry| entry.0 < block);
+        if is_newest && status.last_cut_block >= self.finished_block {
+            self.milestones.push_back((block, probe_time));
+        }
+        self.record_finished_block(status.finished_block);
+    }
+}
+
+struct Probe {
+    send_time: MonotonicTime,
+    /// The cluster's finished block at `send_time`, so that the probe's delay cannot look like lag.
+    reference_block: BlockNumber,
+}
+
+pub struct Health {
+    condition: Condition,
+    condition_time: MonotonicTime,
+    recovery_duration: Duration,
+    last_frame_time: MonotonicTime,
+    probe: Option<Probe>,
+    next_probe_time: MonotonicTime,
+    min_round_trip: Option<Duration>,
+}
+
+impl Default for Health {
+    fn default() -> Self {
+        Self {
+            condition: Condition::Healthy,
+            condition_time: MonotonicTime::default(),
+            recovery_duration: Duration::ZERO,
+            last_frame_time: MonotonicTime::default(),
+            probe: None,
+            next_probe_time: MonotonicTime::default(),
+            min_round_trip: None,
+        }
+    }
+}
+
+impl Health {
+    pub fn get_condition(&self) -> Condition {
+        self.condition
+    }
+
+    pub fn get_round_trip(&self) -> Duration {
+        self.min_round_trip.unwrap_or_default()
+    }
+
+    /// Returns true if the caller must send a probe now.
+    pub fn start_probe(&mut self, now: MonotonicTime, progress: &ClusterProgress) -> bool {
+        let is_due = self.probe.is_none() && now >= self.next_probe_time;
+        if is_due {
+            self.probe = Some(Probe { send_time: now, reference_block: progress.finished_block });
+            self.next_probe_time = now + PROBE_INTERVAL;
+        }
+        is_due
+    }
+
+    pub fn record_frame(&mut self, now: MonotonicTime) {
+        self.last_frame_time = now;
+    }
+
+    pub fn record_status(
+        &mut self,
+        now: MonotonicTime,
+        status: &NodeStatus,
+        block_interval: Duration,
+        progress: &mut ClusterProgress,
+    ) {
+        let Some(probe) = self.probe.take() else { return };
+        let round_trip = now - probe.send_time;
+        let is_late = round_trip > self.get_probe_timeout();
+        self.min_round_trip =
+            Some(self.min_round_trip.map_or(round_trip, |min| min.min(round_trip)));
+        let slack_count = MAX_LAG.as_micros().div_ceil(block_interval.as_micros().max(1)) as u64;
+        if !status.is_serving || status.finished_block + slack_count < probe.reference_block {
+            return self.set_condition(now, Condition::Failing);
+        }
+        progress.record_status(probe.send_time, status, slack_count);
+        let condition = match self.condition {
+            Condition::Healthy => Condition::Healthy,
+            _ if is_late => Condition::Slow,
+            Condition::Recovering if now - self.condition_time >= self.recovery_duration => {
+                Condition::Healthy
+            }
+            _ => Condition::Recovering,
+        };
+        self.set_condition(now, condition);
+    }
+
+    /// Suspects a node whose probe is overdue while another node answers. Returns true if the
+    /// caller must drop the connection.
+    pub fn check_probe(&mut self, now: MonotonicTime, progress: &ClusterProgress) -> bool {
+        let Some(Probe { send_time, .. }) = self.probe else { return false };
+        let timeout = self.get_probe_timeout();
+        // A frame from the second half of the wait shows that this process was not itself paused.
+        if now - send_time > timeout && progress.last_frame_time > send_time + timeout / 2 {
+            let is_silent = now - self.last_frame_time > timeout;
+            let condition = if is_silent { Condition::Unreachable } else { Condition::Slow };
+            self.degrade_condition(now, condition);
+        }
+        now - send_time.max(self.last_frame_time) > RECONNECT_TIMEOUT
+            || now - send_time > RECONNECT_TIMEOUT * 4
+    }
+
+    pub fn record_disconnect(&mut self, now: MonotonicTime) {
+        self.probe = None;
+        self.set_condition(now, Condition::Unreachable);
+    }
+
+    pub fn degrade_condition(&mut self, now: MonotonicTime, condition: Condition) {
+        self.set_condition(now, self.condition.max(condition));
+    }
+
+    fn set_condition(&mut self, now: MonotonicTime, condition: Condition) {
+        if condition == self.condition {
+            return;
+        }
+        if self.condition == Condition::Healthy {
+            let is_relapse = now - self.condition_time < MAX_RECOVERY_DURATION;
+            let duration = if is_relapse { self.recovery_duration * 2 } else { Duration::ZERO };
+            self.recovery_duration = duration.clamp(MIN_RECOVERY_DURATION, MAX_RECOVERY_DURATION);
+        }
+        (self.condition, self.condition_time) = (condition, now);
+    }
+
+    fn get_probe_timeout(&self) -> Duration {
+        PROBE_TIMEOUT + self.get_round_trip()
+    }
+}

@@ -1,0 +1,386 @@
+//! The client without I/O: routing, batching, retries and the newest block seen.
+//!
+//! The driver passes in calls, frames, disconnects and the time. It calls [`ClientCore::poll`] once
+//! the time reaches [`ClientCore::get_next_deadline`] (polling more often is harmless), and carries
+//! out the outputs in order. Equal inputs and seeds give equal outputs.
+//!
+//! Every call ends by its deadline. An operation is reported as refused only if the cluster refused
+//! it, and no read reflects a block older than one that the client had reported before the call.
+
+mod calls;
+mod dispatcher;
+mod health;
+mod monitor;
+mod pacer;
+mod reads;
+mod router;
+mod session;
+mod submissions;
+mod task;
+mod window;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use mergeledger_protocol::client::{Request, RequestFrame, Response, ResponseFrame};
+use mergeledger_protocol::config::ClusterConfig;
+use mergeledger_types::{
+    AccountId, BlockNumber, MonotonicTime, NodeId, OperationTable, PaymentId, Role, ShardId,
+    StoredOperation,
+};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use self::dispatcher::{Dispatcher, PROBE_REQUEST_ID};
+use self::health::Condition;
+use self::monitor::Monitor;
+use self::pacer::Schedule;
+use self::reads::Keys;
+use self::router::Router;
+pub(crate) use self::router::is_config_routable;
+use self::session::Session;
+use self::task::{Owner, Target, Task};
+use crate::{
+    AccountAtBlock, AccountsAtBlock, ClientError, ClientOptions, Consistency, SubmitResult,
+};
+
+/// Identifies a call in the outputs of its [`ClientCore`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CallId(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ClientOutput {
+    /// Open a connection. Frames for it follow at once, and the driver buffers them. If it fails,
+    /// now or later, the driver calls [`ClientCore::handle_disconnect`].
+    Connect {
+        node: NodeId,
+        address: String,
+    },
+    /// Drop the connection, and report nothing more from it.
+    Disconnect {
+        node: NodeId,
+    },
+    Send {
+        node: NodeId,
+        frame: RequestFrame,
+    },
+    /// Results of a submission, by index into its operations. Each index occurs exactly once.
+    Results {
+        call: CallId,
+        results: Vec<(u32, SubmitResult)>,
+        is_last: bool,
+    },
+    /// Ends any other call.
+    Reply {
+        call: CallId,
+        reply: Result<Reply, ClientError>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Reply {
+    /// For [`ClientCore::read_accounts`].
+    Snapshot(AccountsAtBlock),
+    /// For [`ClientCore::read_accounts_independently`].
+    Accounts(Vec<AccountAtBlock>),
+    /// For [`ClientCore::find_payments`].
+    Payments(Vec<Option<StoredOperation>>),
+    /// For [`ClientCore::send_request`] and [`ClientCore::send_request_to_node`]. It is never a
+    /// rejection, and its kind matches the request.
+    Response(Response),
+}
+
+/// Totals since the client was created.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ClientStatistics {
+    pub frame_count: u64,
+    pub probe_count: u64,
+    /// Includes resent operations.
+    pub sent_operation_count: u64,
+    pub resent_operation_count: u64,
+    pub overloaded_batch_count: u64,
+}
+
+pub struct ClientCore {
+    options: ClientOptions,
+    session: Session,
+    dispatcher: Dispatcher,
+    monitor: Monitor,
+    /// Its route also serves the requests that any node can answer.
+    home_shard: ShardId,
+    last_call: CallId,
+    next_deadline: Option<MonotonicTime>,
+    is_closed: bool,
+}
+
+impl ClientCore {
+    /// `config` may be out of date, and `role` is the one in the client's certificate.
+    pub fn new(config: Arc<ClusterConfig>, role: Role, options: ClientOptions, seed: u64) -> Self {
+        assert!(is_config_routable(&config), "config must have one replica per shard and row");
+        let mut random = SmallRng::seed_from_u64(seed);
+        let shard_count = config.get_shard_count();
+        let preferred_row =
+            options.preferred_row.unwrap_or_else(|| random.random_range(0..config.row_count));
+        Self {
+            session: Session::new(role, shard_count),
+            home_shard: ShardId(random.random_range(0..shard_count.0)),
+            dispatcher: Dispatcher::new(
+                Router::new(config, preferred_row),
+                options.timeout,
+                random,
+            ),
+            monitor: Monitor::default(),
+            options,
+            last_call: CallId(0),
+            next_deadline: None,
+            is_closed: false,
+        }
+    }
+
+    /// The driver provides back-pressure: the core accepts every call.
+    pub fn submit(&mut self, now: MonotonicTime, operations: &OperationTable) -> CallId {
+        let (call, deadline) = self.begin_call(now, self.options.timeout);
+        let send_batch = |task| self.dispatcher.add_task(task);
+        if self.session.submissions.add_call(call, deadline, operations, send_batch) {
+            self.request_poll(now);
+        }
+        call
+    }
+
+    /// Reads all accounts at one block.
+    pub fn read_accounts(
+        &mut self,
+        now: MonotonicTime,
+        ids: &[AccountId],
+        consistency: Consistency,
+    ) -> CallId {
+        self.begin_read(now, Keys::Snapshot(ids.to_vec()), consistency)
+    }
+
+    /// Reads each account at its own block.
+    pub fn read_accounts_independently(
+        &mut self,
+        now: MonotonicTime,
+        ids: &[AccountId],
+        consistency: Consistency,
+    ) -> CallId {
+        self.begin_read(now, Keys::Accounts(ids.to_vec()), consistency)
+    }
+
+    /// Looks up each ID at its own block.
+    pub fn find_payments(
+        &mut self,
+        now: MonotonicTime,
+        ids: &[PaymentId],
+        consistency: Consistency,
+    ) -> CallId {
+        self.begin_read(now, Keys::Payments(ids.to_vec()), consistency)
+    }
+
+    /// Sends a query to a replica of its shard, or another request to any node, with failover.
+    pub fn send_request(&mut self, now: MonotonicTime, request: Request) -> CallId {
+        let shard =
+            if let Request::Query { shard, .. } = request { shard } else { self.home_shard };
+        self.begin_request(now, Target::Shard(shard), request, self.options.timeout)
+    }
+
+    /// Sends a request to one node, once.
+    pub fn send_request_to_node(
+        &mut self,
+        now: MonotonicTime,
+        node: NodeId,
+        request: Request,
+        timeout: Duration,
+    ) -> CallId {
+        self.begin_request(now, Target::Node(node), request, timeout)
+    }
+
+    pub fn handle_frame(&mut self, now: MonotonicTime, node: NodeId, frame: ResponseFrame) {
+        let schedule = self.get_schedule();
+        let link = self.dispatcher.router.get_link(node);
+        link.health.record_frame(now);
+        link.pacer
+            .record_deadline(schedule, now + Duration::from_micros(frame.submit_deadline_micros));
+        self.dispatcher.progress.last_frame_time = now;
+        for (request_id, response) in frame.responses {
+            match response {
+                Response::Status(status) if request_id == PROBE_REQUEST_ID => {
+                    let link = self.dispatcher.router.get_link(node);
+                    link.health.record_status(
+                        now,
+                        &status,
+                        schedule.block_interval,
+                        &mut self.dispatcher.progress,
+                    );
+                    if status.is_serving {
+                        link.window.record_availability();
+                    }
+                }
+                response => self.session.handle_response(
+                    now,
+                    &mut self.dispatcher,
+                    node,
+                    request_id,
+                    response,
+                ),
+            }
+        }
+        if frame.config_version > self.get_config().version {
+            self.session.request_config(node);
+        }
+        self.request_poll(now);
+    }
+
+    pub fn handle_disconnect(&mut self, now: MonotonicTime, node: NodeId) {
+        self.dispatcher.handle_disconnect(now, node);
+        self.request_poll(now);
+    }
+
+    /// The next poll ends every unfinished call, and each later call, with `Unknown` or `Closed`.
+    pub fn close(&mut self, now: MonotonicTime) {
+        self.is_closed = true;
+        self.request_poll(now);
+    }
+
+    pub fn poll(&mut self, now: MonotonicTime, outputs: &mut Vec<ClientOutput>) {
+        if self.is_closed {
+            self.next_deadline = None;
+            return self.session.end_all_calls(&mut self.dispatcher, outputs);
+        }
+        self.monitor.check_nodes(now, &mut self.dispatcher, outputs);
+        self.session.deliver_outputs(now, &mut self.dispatcher, outputs);
+        self.session.start_internal_requests(
+            now,
+            now + self.options.timeout,
+            self.home_shard,
+            &mut self.dispatcher,
+        );
+        self.dispatcher.refresh_routes();
+        let flush_time = self.flush_links(now, outputs);
+        let failure_time = (!self.dispatcher.failures.is_empty()).then_some(now);
+        let monitor_time = self.monitor.get_next_deadline(&self.dispatcher);
+        let deadlines = [flush_time, failure_time, monitor_time, self.session.get_next_deadline()];
+        self.next_deadline = deadlines.into_iter().flatten().min();
+    }
+
+    /// Returns `None` while the client has nothing to do. Any input can move the deadline earlier.
+    pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
+        self.next_deadline
+    }
+
+    pub fn get_config(&self) -> &Arc<ClusterConfig> {
+        self.dispatcher.router.get_config()
+    }
+
+    /// Returns the newest block in any outcome or answer so far.
+    pub fn get_newest_block(&self) -> Option<BlockNumber> {
+        self.session.get_newest_block()
+    }
+
+    pub fn get_statistics(&self) -> ClientStatistics {
+        self.dispatcher.statistics
+    }
+
+    fn begin_call(&mut self, now: MonotonicTime, timeout: Duration) -> (CallId, MonotonicTime) {
+        self.last_call.0 += 1;
+        self.request_poll(if self.is_closed { now } else { now + timeout });
+        (self.last_call, now + timeout)
+    }
+
+    fn begin_read(&mut self, now: MonotonicTime, keys: Keys, consistency: Consistency) -> CallId {
+        let (call, deadline) = self.begin_call(now, self.options.timeout);
+        let minimum_block = consistency.get_minimum_block(self.get_newest_block());
+        if self.session.reads.add_call(call, deadline, keys, minimum_block) {
+            self.request_poll(now);
+        }
+        call
+    }
+
+    fn begin_request(
+        &mut self,
+        now: MonotonicTime,
+        target: Target,
+        request: Request,
+        timeout: Duration,
+    ) -> CallId {
+        assert!(!matches!(request, Request::Submit { .. }), "operations go through submit");
+        let (call, deadline) = self.begin_call(now, timeout);
+        self.dispatcher.add_task(Task { target, request, deadline, owner: Owner::Call(call) });
+        self.request_poll(now);
+        call
+    }
+
+    fn request_poll(&mut self, time: MonotonicTime) {
+        self.next_deadline = Some(self.next_deadline.map_or(time, |deadline| deadline.min(time)));
+    }
+
+    /// Flushes the links that are due, and returns the time of the next flush.
+    fn flush_links(
+        &mut self,
+        now: MonotonicTime,
+        outputs: &mut Vec<ClientOutput>,
+    ) -> Option<MonotonicTime> {
+        let schedule = self.get_schedule();
+        // For each node with staged work, whether that includes operations.
+        let mut staged = BTreeMap::<NodeId, bool>::new();
+        for (shard, &node) in (0..).map(ShardId).zip(self.dispatcher.router.get_routes()) {
+            let has_operations = self.session.submissions.has_staged_operations(shard);
+            if has_operations || self.session.reads.has_staged_keys(shard) {
+                *staged.entry(node).or_default() |= has_operations;
+            }
+        }
+        let (mut due_nodes, mut next_time) = (Vec::new(), None);
+        for (node, link) in self.dispatcher.router.iter_links() {
+            let is_reachable = link.health.get_condition() != Condition::Unreachable;
+            let can_send_batch =
+                is_reachable && !link.queued_batches.is_empty() && link.window.is_open(now);
+            let can_send_request = is_reachable && !link.queued_requests.is_empty();
+            let time = if link.is_urgent || link.needs_probe {
+                now
+            } else if can_send_batch || can_send_request || staged.contains_key(&node) {
+                let has_operations = can_send_batch || staged.get(&node) == Some(&true);
+                link.pacer.schedule_flush(
+                    now,
+                    schedule,
+                    link.health.get_round_trip(),
+                    has_operations,
+                )
+            } else {
+                link.pacer.cancel_flush();
+                continue;
+            };
+            if time <= now {
+                due_nodes.push(node);
+            } else {
+                next_time = Some(next_time.map_or(time, |other| time.min(other)));
+            }
+        }
+        for node in due_nodes {
+            self.seal_stages(node);
+            self.dispatcher.flush_link(now, schedule, node, outputs);
+        }
+        next_time
+    }
+
+    fn seal_stages(&mut self, node: NodeId) {
+        for shard in self.get_config().get_shard_count().iter_shards() {
+            if self.dispatcher.router.get_routes()[shard.to_index()] == node {
+                let batch = self.session.submissions.seal_batch(shard);
+                let tasks = self.session.reads.seal_queries(shard).chain(batch);
+                tasks.for_each(|task| self.dispatcher.add_task(task));
+            }
+        }
+    }
+
+    fn get_schedule(&self) -> Schedule {
+        let config = self.get_config();
+        let default_count = match config.nodes.len() / usize::from(config.row_count) {
+            0..=8 => 4,
+            9..=32 => 2,
+            _ => 1,
+        };
+        let flushes_per_block = self.options.flushes_per_block.unwrap_or(default_count).max(1);
+        Schedule { block_interval: config.block_interval, flushes_per_block }
+    }
+}

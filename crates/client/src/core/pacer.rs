@@ -1,0 +1,115 @@
+//! Decides when the next frame goes to one node.
+//!
+//! A frame costs a node far more than an operation does. A busy client therefore flushes in a few
+//! evenly spaced slots per block interval, one of them just before the node's submit deadline. An
+//! idle client flushes at once. See `journal/client-batching.md`.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use mergeledger_types::MonotonicTime;
+
+/// Frames with operations that an idle client may send outside the slots.
+const BURST_FRAME_COUNT: u32 = 4;
+const DEADLINE_SAMPLE_COUNT: usize = 8;
+/// Each key read delays the next read frame by this much, up to the next slot. A sequential caller
+/// hardly notices, while a high read rate converges on the slots.
+const SPACING_PER_READ_KEY: Duration = Duration::from_millis(1);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Schedule {
+    pub block_interval: Duration,
+    pub flushes_per_block: u32,
+}
+
+impl Schedule {
+    fn get_slot_length(&self) -> Duration {
+        (self.block_interval / self.flushes_per_block).max(Duration::from_micros(1))
+    }
+}
+
+#[derive(Default)]
+pub struct Pacer {
+    /// Recent estimates of the submit deadline, as offsets into the block interval.
+    phase_samples_micros: VecDeque<u64>,
+    phase_micros: u64,
+    /// Advances by one slot length per frame with operations, as in a leaky bucket.
+    drain_time: MonotonicTime,
+    next_read_time: MonotonicTime,
+    /// The time of the flush that waiting work was promised.
+    slot_time: Option<MonotonicTime>,
+}
+
+impl Pacer {
+    /// A frame's delay can only make the deadline look later. The best estimate is therefore the
+    /// sample that explains the others with the least total delay, modulo the block interval.
+    pub fn record_deadline(&mut self, schedule: Schedule, deadline: MonotonicTime) {
+        let interval_micros = (schedule.block_interval.as_micros() as u64).max(1);
+        let samples = &mut self.phase_samples_micros;
+        if samples.len() == DEADLINE_SAMPLE_COUNT {
+            samples.pop_front();
+        }
+        samples.push_back(deadline.0.as_micros() as u64 % interval_micros);
+        let sum_delays = |&phase: &u64| -> u64 {
+            samples.iter().map(|sample| (sample + interval_micros - phase) % interval_micros).sum()
+        };
+        self.phase_micros = samples.iter().copied().min_by_key(sum_delays).unwrap_or_default();
+    }
+
+    /// Returns when to flush the waiting operations or, without `has_operations`, the reads.
+    pub fn schedule_flush(
+        &mut self,
+        now: MonotonicTime,
+        schedule: Schedule,
+        round_trip: Duration,
+        has_operations: bool,
+    ) -> MonotonicTime {
+        let next_slot_time = self.get_next_slot_time(now, schedule, round_trip);
+        let slot_time = *self.slot_time.get_or_insert(next_slot_time);
+        let is_busy = self.drain_time - now >= schedule.get_slot_length() * BURST_FRAME_COUNT;
+        match (is_busy, has_operations) {
+            (true, _) => slot_time,
+            (false, true) => now,
+            (false, false) => slot_time.min(self.next_read_time),
+        }
+    }
+
+    pub fn record_flush(
+        &mut self,
+        now: MonotonicTime,
+        schedule: Schedule,
+        has_operations: bool,
+        read_key_count: usize,
+    ) {
+        self.slot_time = None;
+        if has_operations {
+            // The limit is above the burst, so a client that uses every slot stays busy.
+            let slot_length = schedule.get_slot_length();
+            let limit = now + slot_length * (BURST_FRAME_COUNT + 2);
+            self.drain_time = (self.drain_time.max(now) + slot_length).min(limit);
+        }
+        if read_key_count > 0 {
+            self.next_read_time = now + SPACING_PER_READ_KEY * read_key_count.min(1 << 16) as u32;
+        }
+    }
+
+    pub fn cancel_flush(&mut self) {
+        self.slot_time = None;
+    }
+
+    fn get_next_slot_time(
+        &self,
+        now: MonotonicTime,
+        schedule: Schedule,
+        round_trip: Duration,
+    ) -> MonotonicTime {
+        // The estimate is late by one network delay, and the frame needs another. The rest of the
+        // lead covers encoding, timer granularity and the node's input queue.
+        let lead = round_trip + schedule.block_interval / 25;
+        let slot_micros = schedule.get_slot_length().as_micros() as u64;
+        let interval_micros = (schedule.block_interval.as_micros() as u64).max(1);
+        let arrival_micros = (now + lead).0.as_micros() as u64 + interval_micros;
+        let elapsed_micros = (arrival_micros - self.phase_micros) % interval_micros % slot_micros;
+        now + Duration::from_micros(slot_micros - elapsed_micros)
+    }
+}

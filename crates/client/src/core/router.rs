@@ -1,0 +1,126 @@
+//! The client's view of the cluster: one link per node, and the replica that serves each shard.
+//!
+//! Shards go to the preferred row. Those of a suspected node are spread over the other rows.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use mergeledger_protocol::config::ClusterConfig;
+use mergeledger_types::{NodeId, ShardId};
+
+use super::health::{Condition, Health};
+use super::pacer::Pacer;
+use super::task::TaskId;
+use super::window::Window;
+
+#[derive(Default)]
+pub struct Link {
+    pub is_connected: bool,
+    pub health: Health,
+    pub pacer: Pacer,
+    pub window: Window,
+    /// Batches that wait for a flush and for the window, oldest first.
+    pub queued_batches: BTreeSet<TaskId>,
+    pub queued_requests: Vec<TaskId>,
+    /// The next flush must not wait for a slot.
+    pub is_urgent: bool,
+    pub needs_probe: bool,
+}
+
+pub struct Router {
+    config: Arc<ClusterConfig>,
+    preferred_row: usize,
+    /// Has every node of the configuration. Removed nodes stay, because tasks may name them.
+    links: BTreeMap<NodeId, Link>,
+    /// Indexed by shard.
+    routes: Vec<NodeId>,
+    /// The conditions that `routes` was computed from, in the order of `links`.
+    routed_conditions: Vec<Condition>,
+}
+
+impl Router {
+    pub fn new(config: Arc<ClusterConfig>, preferred_row: u8) -> Self {
+        let mut router = Self {
+            preferred_row: usize::from(preferred_row % config.row_count),
+            config: config.clone(),
+            links: BTreeMap::new(),
+            routes: Vec::new(),
+            routed_conditions: Vec::new(),
+        };
+        router.set_config(config);
+        router.refresh_routes();
+        router
+    }
+
+    pub fn get_config(&self) -> &Arc<ClusterConfig> {
+        &self.config
+    }
+
+    pub fn set_config(&mut self, config: Arc<ClusterConfig>) {
+        for node in &config.nodes {
+            self.links.entry(node.id).or_default();
+        }
+        self.config = config;
+        self.routed_conditions.clear();
+    }
+
+    pub fn get_link(&mut self, node: NodeId) -> &mut Link {
+        self.links.entry(node).or_default()
+    }
+
+    pub fn iter_links(&mut self) -> impl Iterator<Item = (NodeId, &mut Link)> {
+        self.links.iter_mut().map(|(&node, link)| (node, link))
+    }
+
+    pub fn get_condition(&self, node: NodeId) -> Condition {
+        self.links.get(&node).map_or(Condition::Unreachable, |link| link.health.get_condition())
+    }
+
+    /// Returns the node for each shard, in shard order.
+    pub fn get_routes(&self) -> &[NodeId] {
+        &self.routes
+    }
+
+    /// Returns true if the configuration or a node's condition changed since the last call.
+    pub fn refresh_routes(&mut self) -> bool {
+        let conditions = self.links.values().map(|link| link.health.get_condition());
+        if conditions.clone().eq(self.routed_conditions.iter().copied()) {
+            return false;
+        }
+        self.routed_conditions = conditions.collect();
+        let select_route = |shard| {
+            let best = self.iter_replicas(shard).min_by_key(|&node| self.get_condition(node));
+            best.expect("a shard has a replica")
+        };
+        self.routes = self.config.get_shard_count().iter_shards().map(select_route).collect();
+        true
+    }
+
+    /// Returns the best reachable replica other than `failed_node`. Ties go to the replica after
+    /// it, so that repeated failures visit every replica.
+    pub fn find_alternative(&self, shard: ShardId, failed_node: NodeId) -> Option<NodeId> {
+        let replicas = self.iter_replicas(shard);
+        let earlier = replicas.clone().take_while(|&node| node != failed_node);
+        let later = replicas.skip_while(|&node| node != failed_node).skip(1);
+        let best = later.chain(earlier).min_by_key(|&node| self.get_condition(node));
+        best.filter(|&node| self.get_condition(node) != Condition::Unreachable)
+    }
+
+    /// Yields the preferred row's replica, then the others in an order that varies by shard.
+    fn iter_replicas(&self, shard: ShardId) -> impl Iterator<Item = NodeId> + Clone {
+        let replicas = &self.config.get_placement(shard).replicas;
+        (0..replicas.len()).map(move |rank| {
+            let offset =
+                if rank == 0 { 0 } else { 1 + (rank + shard.to_index()) % (replicas.len() - 1) };
+            replicas[(self.preferred_row + offset) % replicas.len()]
+        })
+    }
+}
+
+/// Returns true if routing by `config` cannot index out of bounds.
+pub fn is_config_routable(config: &ClusterConfig) -> bool {
+    let row_count = usize::from(config.row_count);
+    row_count > 0
+        && (1..=usize::from(u16::MAX)).contains(&config.shards.len())
+        && config.shards.iter().all(|placement| placement.replicas.len() == row_count)
+}

@@ -1,0 +1,242 @@
+//! Passes responses and failures to the calls that wait for them, and tracks what they reveal: the
+//! newest block and the configuration.
+
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use mergeledger_protocol::client::{OperationResult, Rejection, Request, RequestId, Response};
+use mergeledger_protocol::config::ClusterConfig;
+use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, Role, ShardCount, ShardId};
+
+use super::dispatcher::Dispatcher;
+use super::reads::Reads;
+use super::router::is_config_routable;
+use super::submissions::Submissions;
+use super::task::{Owner, Target, Task, TaskId, TaskState, split_request_id};
+use super::{ClientOutput, Reply};
+use crate::{ClientError, SubmitResult};
+
+/// The answering node may itself be behind, so a refresh can need several requests.
+const CONFIG_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
+
+pub struct Session {
+    pub submissions: Submissions,
+    pub reads: Reads,
+    newest_block: Option<BlockNumber>,
+    replies: Vec<ClientOutput>,
+    /// A node that has shown a newer configuration, or has answered `WrongNode`.
+    config_source: Option<NodeId>,
+    next_refresh_time: MonotonicTime,
+}
+
+impl Session {
+    pub fn new(role: Role, shard_count: ShardCount) -> Self {
+        Self {
+            submissions: Submissions::new(role, shard_count),
+            reads: Reads::new(shard_count),
+            newest_block: None,
+            replies: Vec::new(),
+            config_source: None,
+            next_refresh_time: MonotonicTime::default(),
+        }
+    }
+
+    pub fn get_newest_block(&self) -> Option<BlockNumber> {
+        self.newest_block
+    }
+
+    pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
+        let refresh_time = self.config_source.map(|_| self.next_refresh_time);
+        let deadlines =
+            [self.submissions.get_next_deadline(), self.reads.get_next_deadline(), refresh_time];
+        deadlines.into_iter().flatten().min()
+    }
+
+    pub fn request_config(&mut self, source: NodeId) {
+        self.config_source = Some(source);
+    }
+
+    pub fn start_internal_requests(
+        &mut self,
+        now: MonotonicTime,
+        deadline: MonotonicTime,
+        home_shard: ShardId,
+        dispatcher: &mut Dispatcher,
+    ) {
+        if let Some(slots) = self.reads.start_barrier() {
+            let (target, owner) = (Target::Shard(home_shard), Owner::Barrier(slots));
+            dispatcher.add_task(Task {
+                target,
+                request: Request::GetCurrentBlock,
+                deadline,
+                owner,
+            });
+        }
+        if let Some(node) = self.config_source.take_if(|_| now >= self.next_refresh_time) {
+            self.next_refresh_time = now + CONFIG_REFRESH_INTERVAL;
+            let (target, owner) = (Target::Node(node), Owner::ConfigRefresh);
+            let deadline = now + CONFIG_REFRESH_INTERVAL * 10;
+            dispatcher.add_task(Task { target, request: Request::GetConfig, deadline, owner });
+        }
+    }
+
+    pub fn handle_response(
+        &mut self,
+        now: MonotonicTime,
+        dispatcher: &mut Dispatcher,
+        node: NodeId,
+        request_id: RequestId,
+        response: Response,
+    ) {
+        let (id, attempt_number) = split_request_id(request_id);
+        let Some(tracked) = dispatcher.get_task(id) else { return };
+        match response {
+            // The rejection of an abandoned attempt says nothing about the current one.
+            Response::Rejected(_)
+                if attempt_number != tracked.attempt_count
+                    || !matches!(tracked.state, TaskState::InFlight(_)) => {}
+            Response::Rejected(rejection) => {
+                if rejection == Rejection::WrongNode {
+                    self.request_config(node);
+                }
+                dispatcher.handle_rejection(now, id, rejection);
+            }
+            _ if !tracked.task.accepts_response(&response) => {
+                dispatcher.fail_task(id, ClientError::UnexpectedResponse)
+            }
+            Response::Executed { .. } | Response::Resolved { .. } => {
+                self.handle_outcomes(now, dispatcher, node, id, &response)
+            }
+            _ => {
+                let task = dispatcher.remove_task(id);
+                self.handle_answer(dispatcher, task.owner, response);
+            }
+        }
+    }
+
+    /// Delivers results and replies, and ends the calls whose deadline has passed.
+    pub fn deliver_outputs(
+        &mut self,
+        now: MonotonicTime,
+        dispatcher: &mut Dispatcher,
+        outputs: &mut Vec<ClientOutput>,
+    ) {
+        self.end_calls(now, &ClientError::Timeout, dispatcher, outputs);
+    }
+
+    pub fn end_all_calls(&mut self, dispatcher: &mut Dispatcher, outputs: &mut Vec<ClientOutput>) {
+        dispatcher.fail_all_tasks(&ClientError::Closed);
+        self.end_calls(MonotonicTime(Duration::MAX), &ClientError::Closed, dispatcher, outputs);
+    }
+
+    fn end_calls(
+        &mut self,
+        expiry_time: MonotonicTime,
+        expiry_error: &ClientError,
+        dispatcher: &mut Dispatcher,
+        outputs: &mut Vec<ClientOutput>,
+    ) {
+        for (task, error) in mem::take(&mut dispatcher.failures) {
+            self.handle_failure(task.owner, error);
+        }
+        self.submissions.deliver_results(expiry_time, outputs);
+        self.reads.deliver_replies(expiry_time, expiry_error, outputs);
+        outputs.append(&mut self.replies);
+    }
+
+    fn handle_outcomes(
+        &mut self,
+        now: MonotonicTime,
+        dispatcher: &mut Dispatcher,
+        node: NodeId,
+        id: TaskId,
+        response: &Response,
+    ) {
+        let Some(Owner::Batch(origins)) =
+            dispatcher.get_task(id).map(|tracked| &tracked.task.owner)
+        else {
+            unreachable!("only a batch accepts outcomes");
+        };
+        let (newest_block, may_be_pending) = match response {
+            Response::Executed { block, exceptions } => {
+                self.submissions.record_execution(origins, *block, exceptions);
+                (Some(*block), exceptions.iter().any(|entry| entry.1 == OperationResult::Deferred))
+            }
+            Response::Resolved { outcomes } => {
+                for &(index, outcome) in outcomes {
+                    let result = SubmitResult::Decided { outcome, is_replay: false };
+                    self.submissions.record_results(&[origins[index as usize]], &result);
+                }
+                (outcomes.iter().map(|entry| entry.1.get_block()).max(), true)
+            }
+            _ => unreachable!("the caller selects outcomes"),
+        };
+        let is_finished = !(may_be_pending && self.submissions.has_pending_operation(origins));
+        newest_block.inspect(|&block| self.record_block(dispatcher, block));
+        dispatcher.record_execution(now, node, id);
+        if is_finished {
+            dispatcher.remove_task(id);
+        }
+    }
+
+    fn handle_answer(&mut self, dispatcher: &mut Dispatcher, owner: Owner, response: Response) {
+        match &response {
+            Response::Answer { block, .. } => self.record_block(dispatcher, *block),
+            Response::Config(config) => install_config(dispatcher, config),
+            _ => {}
+        }
+        match (owner, response) {
+            (Owner::Read(selector, origins), Response::Answer { block, answer }) => {
+                self.reads.record_answer(selector, &origins, block, answer);
+            }
+            (Owner::Barrier(slots), Response::CurrentBlock(block)) => {
+                self.reads
+                    .finish_barrier(&slots, Ok(block.max(self.newest_block.unwrap_or(block))));
+            }
+            (Owner::Call(call), response) => {
+                self.replies
+                    .push(ClientOutput::Reply { call, reply: Ok(Reply::Response(response)) });
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_failure(&mut self, owner: Owner, error: ClientError) {
+        match (owner, error) {
+            // An earlier attempt may have executed, so no rejection of a batch is a refusal.
+            (Owner::Batch(origins), _) => {
+                self.submissions.record_results(&origins, &SubmitResult::Unknown)
+            }
+            (
+                Owner::Read(selector, origins),
+                ClientError::Rejected(Rejection::BlockTooOld { newest_block }),
+            ) => {
+                self.reads.restart_calls(selector, &origins, newest_block);
+            }
+            (Owner::Read(selector, origins), error) => {
+                self.reads.fail_calls(selector, &origins, &error)
+            }
+            (Owner::Barrier(slots), error) => self.reads.finish_barrier(&slots, Err(error)),
+            (Owner::Call(call), error) => {
+                self.replies.push(ClientOutput::Reply { call, reply: Err(error) })
+            }
+            (Owner::ConfigRefresh, _) => {}
+        }
+    }
+
+    fn record_block(&mut self, dispatcher: &mut Dispatcher, block: BlockNumber) {
+        self.newest_block = self.newest_block.max(Some(block));
+        dispatcher.progress.record_finished_block(block);
+    }
+}
+
+fn install_config(dispatcher: &mut Dispatcher, config: &ClusterConfig) {
+    let current = dispatcher.router.get_config();
+    if config.version > current.version
+        && config.shards.len() == current.shards.len()
+        && is_config_routable(config)
+    {
+        dispatcher.router.set_config(Arc::new(config.clone()));
+    }
+}

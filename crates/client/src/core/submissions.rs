@@ -1,0 +1,195 @@
+//! Submitted operations, from validation to their results.
+//!
+//! Operations of all calls are staged per shard and sealed into batches. Each operation gets
+//! exactly one result, however many attempts answer for it.
+
+use std::mem;
+
+use mergeledger_protocol::batch::{MAX_BATCH_OPERATION_COUNT, encode_batches};
+use mergeledger_protocol::client::{OperationResult, Request};
+use mergeledger_types::{
+    BlockNumber, MonotonicTime, OperationRow, OperationTable, Outcome, Role, ShardCount, ShardId,
+};
+
+use super::calls::{CallTable, Origin, Slot};
+use super::task::{Owner, Target, Task};
+use super::{CallId, ClientOutput};
+use crate::SubmitResult;
+
+pub struct Submissions {
+    role: Role,
+    shard_count: ShardCount,
+    calls: CallTable<Call>,
+    /// Indexed by shard.
+    stages: Vec<Stage>,
+    /// Calls with results to deliver.
+    ready_slots: Vec<Slot>,
+}
+
+struct Call {
+    id: CallId,
+    is_pending: Vec<bool>,
+    pending_count: usize,
+    results: Vec<(u32, SubmitResult)>,
+}
+
+/// The next batch of one shard.
+#[derive(Default)]
+struct Stage {
+    operations: OperationTable,
+    origins: Vec<Origin>,
+    /// The deadline of the newest call.
+    deadline: MonotonicTime,
+}
+
+impl Submissions {
+    pub fn new(role: Role, shard_count: ShardCount) -> Self {
+        let stages = shard_count.iter_shards().map(|_| Stage::default()).collect();
+        Self { role, shard_count, calls: CallTable::default(), stages, ready_slots: Vec::new() }
+    }
+
+    /// Stages the valid operations, and passes each batch that fills up to `send_batch`. Returns
+    /// true if the call needs a poll before the next scheduled one.
+    pub fn add_call(
+        &mut self,
+        id: CallId,
+        deadline: MonotonicTime,
+        operations: &OperationTable,
+        mut send_batch: impl FnMut(Task),
+    ) -> bool {
+        let pending_count = operations.len();
+        assert!(u32::try_from(pending_count).is_ok(), "a call has fewer than 2^32 operations");
+        let call =
+            Call { id, is_pending: vec![true; pending_count], pending_count, results: vec![] };
+        let slot = self.calls.insert_call(deadline, call);
+        if operations.is_empty() {
+            self.ready_slots.push(slot);
+        }
+        let mut has_new_stage = false;
+        for (index, row) in operations.get_rows().iter().enumerate() {
+            let origin = Origin { slot, index: index as u32 };
+            if let Err(result) = check_operation(self.role, operations, row) {
+                self.record_results(&[origin], &result);
+                continue;
+            }
+            let shard = self.shard_count.get_payment_shard(row.id);
+            let stage = &mut self.stages[shard.to_index()];
+            has_new_stage |= stage.origins.is_empty();
+            stage.operations.push_from(operations, index);
+            stage.origins.push(origin);
+            stage.deadline = deadline;
+            if stage.origins.len() == MAX_BATCH_OPERATION_COUNT {
+                send_batch(stage.seal_batch(shard));
+                has_new_stage = true;
+            }
+        }
+        has_new_stage || !self.ready_slots.is_empty()
+    }
+
+    pub fn has_staged_operations(&self, shard: ShardId) -> bool {
+        !self.stages[shard.to_index()].origins.is_empty()
+    }
+
+    pub fn seal_batch(&mut self, shard: ShardId) -> Option<Task> {
+        self.has_staged_operations(shard).then(|| self.stages[shard.to_index()].seal_batch(shard))
+    }
+
+    /// `exceptions` must be sorted and within the batch.
+    pub fn record_execution(
+        &mut self,
+        origins: &[Origin],
+        block: BlockNumber,
+        exceptions: &[(u32, OperationResult)],
+    ) {
+        let outcome = Outcome::Committed { block };
+        let committed = SubmitResult::Decided { outcome, is_replay: false };
+        let mut run_start = 0;
+        for &(index, exception) in exceptions {
+            let index = index as usize;
+            self.record_results(&origins[run_start..index], &committed);
+            run_start = index + 1;
+            let (outcome, is_replay) = match exception {
+                OperationResult::Refused(refusal) => (Outcome::Refused { block, refusal }, false),
+                OperationResult::Replayed(outcome) => (outcome, true),
+                OperationResult::Deferred => continue,
+            };
+            let result = SubmitResult::Decided { outcome, is_replay };
+            self.record_results(&origins[index..=index], &result);
+        }
+        self.record_results(&origins[run_start..], &committed);
+    }
+
+    /// Gives `result` to each operation that has none yet.
+    pub fn record_results(&mut self, origins: &[Origin], result: &SubmitResult) {
+        for run in origins.chunk_by(|left, right| left.slot == right.slot) {
+            let Some(call) = self.calls.get_call(run[0].slot) else { continue };
+            let previous_count = call.results.len();
+            for origin in run {
+                if mem::take(&mut call.is_pending[origin.index as usize]) {
+                    call.results.push((origin.index, result.clone()));
+                }
+            }
+            call.pending_count -= call.results.len() - previous_count;
+            if previous_count == 0 && !call.results.is_empty() {
+                self.ready_slots.push(run[0].slot);
+            }
+        }
+    }
+
+    pub fn has_pending_operation(&mut self, origins: &[Origin]) -> bool {
+        origins.iter().any(|origin| {
+            let call = self.calls.get_call(origin.slot);
+            call.is_some_and(|call| call.is_pending[origin.index as usize])
+        })
+    }
+
+    /// Delivers the recorded results, then ends the calls whose deadline is at most `expiry_time`.
+    pub fn deliver_results(&mut self, expiry_time: MonotonicTime, outputs: &mut Vec<ClientOutput>) {
+        for slot in self.ready_slots.drain(..) {
+            let call = self.calls.get_call(slot).expect("a call is ready at most once");
+            let (results, is_last) = (mem::take(&mut call.results), call.pending_count == 0);
+            outputs.push(ClientOutput::Results { call: call.id, results, is_last });
+            if is_last {
+                self.calls.remove_call(slot);
+            }
+        }
+        while let Some(call) = self.calls.remove_expired_call(expiry_time) {
+            let pending = (0..).zip(call.is_pending).filter(|&(_, is_pending)| is_pending);
+            let results = pending.map(|(index, _)| (index, SubmitResult::Unknown)).collect();
+            outputs.push(ClientOutput::Results { call: call.id, results, is_last: true });
+        }
+    }
+
+    pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
+        self.calls.get_next_deadline()
+    }
+}
+
+impl Stage {
+    fn seal_batch(&mut self, shard: ShardId) -> Task {
+        let mut batch = Vec::new();
+        encode_batches(&self.operations, &mut batch);
+        let owner = Owner::Batch(self.origins.clone());
+        self.operations.clear();
+        self.origins.clear();
+        let request = Request::Submit { shard, batch: batch.into() };
+        Task { target: Target::Shard(shard), request, deadline: self.deadline, owner }
+    }
+}
+
+#[inline]
+fn check_operation(
+    role: Role,
+    operations: &OperationTable,
+    row: &OperationRow,
+) -> Result<(), SubmitResult> {
+    let (validity, required_role) = match row.get_plain_leg() {
+        Some(leg) => (leg.validate(), Role::Pay),
+        None => {
+            let body = operations.get_extended_body(row).expect("a row has a leg or a body");
+            (body.validate(), body.get_required_role())
+        }
+    };
+    validity.map_err(SubmitResult::Invalid)?;
+    if role >= required_role { Ok(()) } else { Err(SubmitResult::Forbidden { required_role }) }
+}

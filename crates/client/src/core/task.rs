@@ -1,0 +1,140 @@
+//! A request together with what its retries need.
+
+use std::time::Duration;
+
+use mergeledger_protocol::client::{Answer, BlockSelector, Query, Request, RequestId, Response};
+use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
+
+use super::CallId;
+use super::calls::{Origin, Slot};
+
+/// Starts at 1. A request ID is a task ID and an attempt number, so late answers need no table.
+pub type TaskId = u64;
+const ATTEMPT_BITS: u32 = 16;
+
+pub fn join_request_id(task: TaskId, attempt_number: u16) -> RequestId {
+    task << ATTEMPT_BITS | u64::from(attempt_number)
+}
+
+pub fn split_request_id(request: RequestId) -> (TaskId, u16) {
+    (request >> ATTEMPT_BITS, request as u16)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Target {
+    /// Any replica, with failover.
+    Shard(ShardId),
+    /// This node only, and one attempt only.
+    Node(NodeId),
+}
+
+/// The consumer of a task's responses.
+pub enum Owner {
+    Batch(Vec<Origin>),
+    Read(BlockSelector, Vec<Origin>),
+    Barrier(Vec<Slot>),
+    ConfigRefresh,
+    Call(CallId),
+}
+
+pub struct Task {
+    pub target: Target,
+    pub request: Request,
+    pub deadline: MonotonicTime,
+    pub owner: Owner,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum TaskState {
+    Queued,
+    Backoff { until: MonotonicTime },
+    InFlight(Attempt),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Attempt {
+    pub node: NodeId,
+    /// When the wait began. For deferred operations, that is when their deferral must end.
+    pub start_time: MonotonicTime,
+    /// The attempt's share of the node's window.
+    pub operation_count: usize,
+}
+
+pub struct TrackedTask {
+    pub task: Task,
+    pub state: TaskState,
+    pub attempt_count: u16,
+    /// The node of the last attempt, if the next one should go elsewhere.
+    pub failed_node: Option<NodeId>,
+}
+
+impl TrackedTask {
+    /// Returns the time after which a request counts as lost even if its node seems healthy.
+    pub fn get_attempt_timeout(&self, block_interval: Duration) -> Duration {
+        (Duration::from_secs(2) + block_interval * 5) * u32::from(self.attempt_count.clamp(1, 4))
+    }
+}
+
+impl Task {
+    pub fn get_operation_count(&self) -> usize {
+        if let Owner::Batch(origins) = &self.owner { origins.len() } else { 0 }
+    }
+
+    pub fn get_read_key_count(&self) -> usize {
+        if let Owner::Read(_, origins) = &self.owner { origins.len() } else { 0 }
+    }
+
+    /// Returns an upper bound for a bulk request, and a typical size for any other.
+    pub fn estimate_bytes(&self) -> usize {
+        match &self.request {
+            Request::Submit { batch, .. } => 32 + batch.len(),
+            _ => 64 + self.get_read_key_count() * 19,
+        }
+    }
+
+    /// Checks the kind, block and length of a response that is not a rejection.
+    pub fn accepts_response(&self, response: &Response) -> bool {
+        match (&self.request, response) {
+            (Request::Query { block: selector, query, .. }, Response::Answer { block, answer }) => {
+                // An export may stop early, and names the block that it reached in its answer.
+                matches!(query, Query::ExportPayments { .. })
+                    && matches!(answer, Answer::ExportedBlocks { .. })
+                    || is_block_selected(*selector, *block) && is_answer_complete(query, answer)
+            }
+            (Request::Submit { .. }, Response::Executed { exceptions, .. }) => {
+                exceptions.is_sorted_by(|left, right| left.0 < right.0)
+                    && exceptions.last().is_none_or(|entry| self.has_operation(entry.0))
+            }
+            (Request::Submit { .. }, Response::Resolved { outcomes }) => {
+                outcomes.iter().all(|entry| self.has_operation(entry.0))
+            }
+            (Request::GetCurrentBlock, Response::CurrentBlock(_))
+            | (Request::GetConfig, Response::Config(_))
+            | (Request::GetStatus, Response::Status(_))
+            | (Request::Administer(_), Response::Administered) => true,
+            _ => false,
+        }
+    }
+
+    fn has_operation(&self, index: u32) -> bool {
+        (index as usize) < self.get_operation_count()
+    }
+}
+
+fn is_block_selected(selector: BlockSelector, block: BlockNumber) -> bool {
+    match selector {
+        BlockSelector::AtLeast(minimum) => block >= minimum,
+        BlockSelector::Exactly(expected) => block == expected,
+    }
+}
+
+fn is_answer_complete(query: &Query, answer: &Answer) -> bool {
+    match (query, answer) {
+        (Query::ReadAccounts(ids), Answer::Accounts(accounts)) => ids.len() == accounts.len(),
+        (Query::FindPayments(ids), Answer::Payments(payments)) => ids.len() == payments.len(),
+        (Query::PinBlock, Answer::Pinned)
+        | (Query::ScanAccounts { .. }, Answer::AccountPage { .. })
+        | (Query::Summarize, Answer::Summary(_)) => true,
+        _ => false,
+    }
+}

@@ -1,0 +1,187 @@
+//! Runs a [`ClientCore`] on tokio.
+//!
+//! Callers and connections pass their inputs to the core directly, under one lock per call or
+//! frame. One task polls the core at its deadlines, and routes the outputs.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use mergeledger_protocol::client::RequestFrame;
+use mergeledger_transport::Endpoint;
+use mergeledger_types::{MonotonicTime, NodeId};
+use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc, oneshot};
+use tokio::task::AbortHandle;
+use tokio::time::{Instant, timeout_at};
+
+use crate::connection::run_connection;
+use crate::core::{CallId, ClientCore, ClientOutput, Reply};
+use crate::{ClientError, SubmitResult};
+
+pub struct Driver {
+    endpoint: Endpoint,
+    start_time: Instant,
+    state: Mutex<State>,
+    deadline_changed: Notify,
+}
+
+struct State {
+    core: ClientCore,
+    waiters: BTreeMap<CallId, (Waiter, Option<OwnedSemaphorePermit>)>,
+    links: BTreeMap<NodeId, Link>,
+    is_closed: bool,
+}
+
+pub enum Waiter {
+    Results(mpsc::UnboundedSender<Vec<(u32, SubmitResult)>>),
+    Reply(oneshot::Sender<Result<Reply, ClientError>>),
+}
+
+/// The channel needs no bound: the core limits what it sends to a node that does not answer.
+struct Link {
+    frames: mpsc::UnboundedSender<RequestFrame>,
+    task: AbortHandle,
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+/// Ends all calls when the polling task is dropped with its runtime, so that none hangs.
+struct CloseGuard(Arc<Driver>);
+
+impl Drop for CloseGuard {
+    fn drop(&mut self) {
+        self.0.close();
+    }
+}
+
+impl Driver {
+    pub fn spawn(endpoint: Endpoint, core: ClientCore) -> Arc<Self> {
+        let state =
+            State { core, waiters: BTreeMap::new(), links: BTreeMap::new(), is_closed: false };
+        let driver = Arc::new(Self {
+            endpoint,
+            start_time: Instant::now(),
+            state: Mutex::new(state),
+            deadline_changed: Notify::new(),
+        });
+        let guard = CloseGuard(driver.clone());
+        tokio::spawn(async move { guard.0.run_polls().await });
+        driver
+    }
+
+    /// Starts a call, and holds `permit` until it ends.
+    pub fn start_call(
+        self: &Arc<Self>,
+        waiter: Waiter,
+        permit: Option<OwnedSemaphorePermit>,
+        start: impl FnOnce(&mut ClientCore, MonotonicTime) -> CallId,
+    ) {
+        self.update_state(|state, now| {
+            let call = start(&mut state.core, now);
+            state.waiters.insert(call, (waiter, permit));
+            if state.is_closed {
+                self.poll_core(state);
+            }
+        });
+    }
+
+    pub fn read_core<T>(&self, read: impl FnOnce(&ClientCore) -> T) -> T {
+        read(&self.lock_state().core)
+    }
+
+    pub fn close(self: &Arc<Self>) {
+        let mut state = self.lock_state();
+        state.is_closed = true;
+        state.core.close(self.get_time());
+        self.poll_core(&mut state);
+        state.links.clear();
+        self.deadline_changed.notify_one();
+    }
+
+    async fn run_polls(self: &Arc<Self>) {
+        loop {
+            let deadline = {
+                let mut state = self.lock_state();
+                if state.is_closed {
+                    return;
+                }
+                self.poll_core(&mut state);
+                state.core.get_next_deadline()
+            };
+            let notified = self.deadline_changed.notified();
+            match deadline.and_then(|deadline| self.start_time.checked_add(deadline.0)) {
+                Some(instant) => _ = timeout_at(instant, notified).await,
+                None => notified.await,
+            }
+        }
+    }
+
+    fn poll_core(self: &Arc<Self>, state: &mut State) {
+        let mut outputs = Vec::new();
+        state.core.poll(self.get_time(), &mut outputs);
+        // A send fails only if the caller gave up, or if the connection is about to report its end.
+        for output in outputs {
+            match output {
+                ClientOutput::Connect { node, address } => {
+                    _ = state.links.insert(node, self.open_link(node, address))
+                }
+                ClientOutput::Disconnect { node } => _ = state.links.remove(&node),
+                ClientOutput::Send { node, frame } => _ = state.links[&node].frames.send(frame),
+                ClientOutput::Results { call, results, is_last } => {
+                    if let (Waiter::Results(sender), _) = &state.waiters[&call] {
+                        _ = sender.send(results);
+                    }
+                    if is_last {
+                        state.waiters.remove(&call);
+                    }
+                }
+                ClientOutput::Reply { call, reply } => {
+                    if let Some((Waiter::Reply(sender), _)) = state.waiters.remove(&call) {
+                        _ = sender.send(reply);
+                    }
+                }
+            }
+        }
+    }
+
+    fn open_link(self: &Arc<Self>, node: NodeId, address: String) -> Link {
+        let (frames, receiver) = mpsc::unbounded_channel();
+        let driver = self.clone();
+        let task = tokio::spawn(async move {
+            let handle_frame =
+                |frame| driver.update_state(|state, now| state.core.handle_frame(now, node, frame));
+            let result =
+                run_connection(&driver.endpoint, node, &address, receiver, handle_frame).await;
+            tracing::debug!(%node, address, ?result, "connection ended");
+            driver.update_state(|state, now| {
+                // The core may have replaced this connection already.
+                if state.links.get(&node).is_some_and(|link| link.task.id() == tokio::task::id()) {
+                    state.links.remove(&node);
+                    state.core.handle_disconnect(now, node);
+                }
+            });
+        });
+        Link { frames, task: task.abort_handle() }
+    }
+
+    fn update_state(&self, update: impl FnOnce(&mut State, MonotonicTime)) {
+        let mut state = self.lock_state();
+        let previous_deadline = state.core.get_next_deadline();
+        // Reading the clock under the lock keeps the core's time monotonic.
+        update(&mut state, self.get_time());
+        if state.core.get_next_deadline() != previous_deadline {
+            self.deadline_changed.notify_one();
+        }
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("the client core does not panic")
+    }
+
+    fn get_time(&self) -> MonotonicTime {
+        MonotonicTime(self.start_time.elapsed())
+    }
+}

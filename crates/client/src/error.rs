@@ -1,0 +1,30 @@
+//! Errors of calls other than submissions, whose failures are results.
+
+use std::path::PathBuf;
+
+use mergeledger_protocol::client::Rejection;
+use mergeledger_types::{NodeId, ShardId};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ClientError {
+    #[error("profile {}: {message}", path.display())]
+    Profile { path: PathBuf, message: String },
+    #[error("invalid credentials: {0}")]
+    Credentials(String),
+    #[error("{address} is incompatible with this client: {message}")]
+    Incompatible { address: String, message: String },
+    #[error("no seed address answered: {0}")]
+    NoSeedReachable(String),
+    #[error("node {0} is unreachable")]
+    NodeUnreachable(NodeId),
+    #[error("no replica of shard {0} can serve the block")]
+    ShardUnavailable(ShardId),
+    #[error("the cluster did not answer before the timeout")]
+    Timeout,
+    #[error("the client is closed")]
+    Closed,
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+    #[error("the node's response does not match the request")]
+    UnexpectedResponse,
+}

@@ -1,0 +1,113 @@
+//! Merges the shards' histories into one gap-free sequence, ordered by block and then by shard.
+
+use std::collections::VecDeque;
+
+use futures_util::future::try_join_all;
+use mergeledger_protocol::batch::decode_batches;
+use mergeledger_protocol::client::{Answer, BlockSelector, ExportedBlock, Query};
+use mergeledger_types::{BlockNumber, DecidedBlock, OperationTable, ShardId};
+
+use crate::{Client, ClientError};
+
+pub struct PaymentFeed {
+    client: Client,
+    /// Every earlier block has been returned.
+    next_block: BlockNumber,
+    last_block: Option<BlockNumber>,
+    /// Indexed by shard.
+    cursors: Vec<ShardCursor>,
+}
+
+/// Holds at most one answer, because only a shard without buffered blocks is queried.
+struct ShardCursor {
+    shard: ShardId,
+    /// The first block that has not been fetched.
+    next_block: BlockNumber,
+    blocks: VecDeque<ExportedBlock>,
+}
+
+impl PaymentFeed {
+    pub(crate) fn new(
+        client: Client,
+        first_block: BlockNumber,
+        last_block: Option<BlockNumber>,
+    ) -> Self {
+        let next_block = first_block.max(BlockNumber(1));
+        let shards = client.get_cached_config().get_shard_count().iter_shards();
+        let cursors = shards
+            .map(|shard| ShardCursor { shard, next_block, blocks: VecDeque::new() })
+            .collect();
+        Self { client, next_block, last_block, cursors }
+    }
+
+    /// Returns the first block that has not been returned.
+    pub fn get_next_block(&self) -> BlockNumber {
+        self.next_block
+    }
+
+    /// Waits for the next non-empty blocks, with one entry per block and shard, or returns `None`
+    /// after the last block. A block is never split between calls. It is cancel safe, and can be
+    /// called again after an error.
+    pub async fn next_blocks(&mut self) -> Result<Option<Vec<DecidedBlock>>, ClientError> {
+        while self.last_block.is_none_or(|last_block| self.next_block <= last_block) {
+            let mut fetches = Vec::new();
+            for cursor in &mut self.cursors {
+                if cursor.next_block == self.next_block {
+                    fetches.push(cursor.fetch_blocks(&self.client, self.last_block));
+                }
+            }
+            try_join_all(fetches).await?;
+            let blocks = self.take_complete_blocks()?;
+            if !blocks.is_empty() {
+                return Ok(Some(blocks));
+            }
+        }
+        Ok(None)
+    }
+
+    fn take_complete_blocks(&mut self) -> Result<Vec<DecidedBlock>, ClientError> {
+        let end_block =
+            self.cursors.iter().map(|cursor| cursor.next_block).min().expect("there is a shard");
+        let buffered = self.cursors.iter().flat_map(|cursor| &cursor.blocks);
+        let complete = buffered.filter(|exported| exported.block < end_block);
+        let mut blocks = complete.map(decode_block).collect::<Result<Vec<_>, _>>()?;
+        // The sort is stable, so shards stay in order.
+        blocks.sort_by_key(|decided| decided.block);
+        for cursor in &mut self.cursors {
+            cursor.blocks.retain(|exported| exported.block >= end_block);
+        }
+        self.next_block = end_block;
+        Ok(blocks)
+    }
+}
+
+impl ShardCursor {
+    async fn fetch_blocks(
+        &mut self,
+        client: &Client,
+        range_end: Option<BlockNumber>,
+    ) -> Result<(), ClientError> {
+        let first_block = self.next_block;
+        let selector =
+            range_end.map_or(BlockSelector::AtLeast(first_block), BlockSelector::Exactly);
+        match client
+            .send_query(None, self.shard, selector, Query::ExportPayments { first_block })
+            .await?
+        {
+            Answer::ExportedBlocks { blocks, last_block } if last_block >= first_block => {
+                self.blocks.extend(blocks);
+                self.next_block = last_block + 1;
+                Ok(())
+            }
+            _ => Err(ClientError::UnexpectedResponse),
+        }
+    }
+}
+
+fn decode_block(exported: &ExportedBlock) -> Result<DecidedBlock, ClientError> {
+    let mut operations = OperationTable::default();
+    decode_batches(&exported.batches, &mut operations)
+        .map_err(|_| ClientError::UnexpectedResponse)?;
+    let ExportedBlock { block, timestamp_micros, .. } = *exported;
+    Ok(DecidedBlock { block, timestamp_micros, operations, refusals: exported.refusals.clone() })
+}

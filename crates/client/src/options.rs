@@ -1,0 +1,54 @@
+//! Settings of a client and of one read.
+
+use std::time::Duration;
+
+use mergeledger_types::BlockNumber;
+
+#[derive(Clone, Debug)]
+pub struct ClientOptions {
+    /// After this long, an operation without an outcome is `Unknown` and any other call fails.
+    pub timeout: Duration,
+    /// The row that serves this client while its nodes are healthy. The default is random.
+    pub preferred_row: Option<u8>,
+    /// Frames that a busy client sends to each node per block interval. The default is 4 for rows
+    /// of up to 8 nodes, 2 for up to 32, and 1 above that. See `journal/client-batching.md`.
+    pub flushes_per_block: Option<u32>,
+    /// Bounds the operations and read keys of unfinished calls, at about 60 bytes per operation.
+    pub max_pending_count: usize,
+}
+
+impl Default for ClientOptions {
+    fn default() -> Self {
+        Self {
+            timeout: Duration::from_secs(30),
+            preferred_row: None,
+            flushes_per_block: None,
+            max_pending_count: 1 << 22,
+        }
+    }
+}
+
+/// The oldest block that a read may reflect. It is never older than the newest block seen.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Consistency {
+    /// The newest block that this client has seen, or `Current` if it has seen none.
+    #[default]
+    Session,
+    /// Includes every commit that any client saw before the call. Costs a sequencer round trip.
+    Current,
+    AtLeast(BlockNumber),
+}
+
+impl Consistency {
+    /// Returns `None` if the read needs a sequencer barrier.
+    pub(crate) fn get_minimum_block(
+        self,
+        newest_block: Option<BlockNumber>,
+    ) -> Option<BlockNumber> {
+        match self {
+            Self::Session => newest_block,
+            Self::Current => None,
+            Self::AtLeast(block) => newest_block.max(Some(block)),
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! Keeps one block readable on every reachable replica, for a scan or an audit.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use mergeledger_protocol::client::{BlockSelector, PIN_TIMEOUT, Query};
+use mergeledger_types::{BlockNumber, NodeId, ShardId};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+use crate::client::NODE_TIMEOUT;
+use crate::{Client, ClientError, Consistency, Rejection};
+
+const PIN_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Renews its pins until it is dropped.
+pub struct PinnedBlock {
+    pub block: BlockNumber,
+    /// The replicas that hold a pin, by shard. Every shard has one.
+    pub holders: Arc<Vec<Vec<NodeId>>>,
+    /// Nodes with a replica that holds no pin.
+    pub missing_nodes: BTreeSet<NodeId>,
+    _renewal: JoinSet<()>,
+}
+
+impl PinnedBlock {
+    pub async fn acquire(client: &Client, consistency: Consistency) -> Result<Self, ClientError> {
+        let deadline = Instant::now() + client.get_timeout().min(Duration::from_secs(3600));
+        loop {
+            // The newest block seen may be unreadable by now, and the current one satisfies every
+            // consistency level.
+            let current_block = client.get_current_block().await?;
+            let minimum_block = consistency.get_minimum_block(client.get_newest_block());
+            match Self::try_acquire(client, minimum_block.unwrap_or_default().max(current_block))
+                .await
+            {
+                Err(ClientError::ShardUnavailable(_)) if Instant::now() < deadline => {
+                    sleep(PIN_RETRY_INTERVAL).await
+                }
+                result => return result,
+            }
+        }
+    }
+
+    async fn try_acquire(client: &Client, block: BlockNumber) -> Result<Self, ClientError> {
+        let config = client.get_cached_config();
+        let mut holders: Vec<_> =
+            config.shards.iter().map(|shard| shard.replicas.clone()).collect();
+        let mut missing_nodes = BTreeSet::new();
+        for (shard, node, error) in pin_replicas(client, block, &holders).await {
+            if matches!(error, ClientError::Closed | ClientError::Rejected(Rejection::Revoked)) {
+                return Err(error);
+            }
+            missing_nodes.insert(node);
+            holders[shard.to_index()].retain(|&holder| holder != node);
+            if holders[shard.to_index()].is_empty() {
+                return Err(ClientError::ShardUnavailable(shard));
+            }
+        }
+        let holders = Arc::new(holders);
+        let mut renewal = JoinSet::new();
+        renewal.spawn(renew_pins(client.clone(), block, holders.clone()));
+        Ok(Self { block, holders, missing_nodes, _renewal: renewal })
+    }
+}
+
+async fn renew_pins(client: Client, block: BlockNumber, holders: Arc<Vec<Vec<NodeId>>>) {
+    loop {
+        sleep(PIN_TIMEOUT / 5).await;
+        // A lost pin fails the query that needs it, which then moves to another replica.
+        pin_replicas(&client, block, &holders).await;
+    }
+}
+
+/// Returns the failures.
+async fn pin_replicas(
+    client: &Client,
+    block: BlockNumber,
+    holders: &[Vec<NodeId>],
+) -> Vec<(ShardId, NodeId, ClientError)> {
+    let pin_replica = |(shard, node)| async move {
+        let target = Some((node, NODE_TIMEOUT));
+        let result =
+            client.send_query(target, shard, BlockSelector::Exactly(block), Query::PinBlock).await;
+        result.err().map(|error| (shard, node, error))
+    };
+    join_all(list_replicas(holders).into_iter().map(pin_replica))
+        .await
+        .into_iter()
+        .flatten()
+        .collect()
+}
+
+/// Flattens `holders`, which is indexed by shard.
+pub fn list_replicas(holders: &[Vec<NodeId>]) -> Vec<(ShardId, NodeId)> {
+    let shards = (0..).map(ShardId).zip(holders);
+    shards.flat_map(|(shard, nodes)| nodes.iter().map(move |&node| (shard, node))).collect()
+}

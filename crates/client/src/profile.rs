@@ -1,0 +1,46 @@
+//! The file that tells a client where the cluster is and who the client is.
+
+use std::error::Error;
+use std::io::Write;
+use std::path::Path;
+
+use mergeledger_transport::Credentials;
+use serde::{Deserialize, Serialize};
+
+use crate::ClientError;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Profile {
+    /// `host:port` of some nodes. The client learns the others from the first one that answers.
+    pub seed_addresses: Vec<String>,
+    pub credentials: Credentials,
+}
+
+impl Profile {
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, ClientError> {
+        access_file(path.as_ref(), |path| {
+            // The error's full text would quote the file, and so possibly the private key.
+            let text = std::fs::read_to_string(path)?;
+            Ok(toml::from_str(&text).map_err(|error| error.message().to_owned())?)
+        })
+    }
+
+    /// Replaces the file atomically. Only its owner can read it, because it holds a private key.
+    pub fn save(&self, path: impl AsRef<Path>) -> Result<(), ClientError> {
+        access_file(path.as_ref(), |path| {
+            let mut file = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
+            file.write_all(toml::to_string(self)?.as_bytes())?;
+            file.as_file().sync_all()?;
+            file.persist(path)?;
+            Ok(())
+        })
+    }
+}
+
+fn access_file<T>(
+    path: &Path,
+    access: impl FnOnce(&Path) -> Result<T, Box<dyn Error>>,
+) -> Result<T, ClientError> {
+    access(path)
+        .map_err(|error| ClientError::Profile { path: path.to_owned(), message: error.to_string() })
+}

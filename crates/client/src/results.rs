@@ -1,0 +1,61 @@
+//! What submissions and reads return.
+
+use mergeledger_types::{Account, BlockNumber, InvalidOperation, Outcome, Role};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum SubmitResult {
+    /// Final. `is_replay` means that the cluster had seen the ID before, possibly in an earlier
+    /// attempt of the same call.
+    Decided { outcome: Outcome, is_replay: bool },
+    /// Not sent; nothing is stored.
+    Invalid(InvalidOperation),
+    /// Not executed; nothing is stored.
+    Forbidden { required_role: Role },
+    /// The operation may or may not commit. Resend it or cancel it to get its outcome.
+    Unknown,
+}
+
+impl SubmitResult {
+    pub fn get_outcome(&self) -> Option<Outcome> {
+        match *self {
+            Self::Decided { outcome, .. } => Some(outcome),
+            _ => None,
+        }
+    }
+}
+
+/// One result per operation, in input order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BatchResult(pub(crate) Vec<SubmitResult>);
+
+impl BatchResult {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn get_result(&self, index: usize) -> SubmitResult {
+        self.0[index].clone()
+    }
+
+    pub fn iter_results(&self) -> impl ExactSizeIterator<Item = SubmitResult> + '_ {
+        self.0.iter().cloned()
+    }
+}
+
+/// Accounts in request order, all as of one block. `None` is an account that does not exist.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AccountsAtBlock {
+    pub block: BlockNumber,
+    pub accounts: Vec<Option<Account>>,
+}
+
+/// The result of one of several independent reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AccountAtBlock {
+    pub block: BlockNumber,
+    pub account: Option<Account>,
+}

@@ -1,0 +1,121 @@
+//! Reads every account exactly once, at one block.
+//!
+//! A cursor means something only to the replica that issued it. A shard is therefore read whole
+//! before any of it is returned, so that a failover can start the shard over on another replica.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use mergeledger_protocol::client::{Answer, BlockSelector, Query};
+use mergeledger_types::{Account, BlockNumber, NodeId, ShardId};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+use crate::pin::PinnedBlock;
+use crate::{Client, ClientError, Consistency, Rejection};
+
+/// Bounds the memory of a scan, and its load on the cluster.
+const CONCURRENT_SHARD_COUNT: usize = 6;
+const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+type Pages = Vec<Vec<Account>>;
+
+pub struct AccountScan {
+    client: Client,
+    pin: PinnedBlock,
+    next_shard_index: usize,
+    shard_scans: JoinSet<Result<Pages, ClientError>>,
+    pages: VecDeque<Vec<Account>>,
+    error: Option<ClientError>,
+}
+
+impl AccountScan {
+    pub(crate) async fn start(
+        client: &Client,
+        consistency: Consistency,
+    ) -> Result<Self, ClientError> {
+        Ok(Self {
+            client: client.clone(),
+            pin: PinnedBlock::acquire(client, consistency).await?,
+            next_shard_index: 0,
+            shard_scans: JoinSet::new(),
+            pages: VecDeque::new(),
+            error: None,
+        })
+    }
+
+    pub fn get_block(&self) -> BlockNumber {
+        self.pin.block
+    }
+
+    /// Returns some accounts in no particular order, or `None` after the last one. An error is final.
+    pub async fn next_page(&mut self) -> Result<Option<Vec<Account>>, ClientError> {
+        while self.pages.is_empty() && self.error.is_none() {
+            self.start_shard_scans();
+            let Some(result) = self.shard_scans.join_next().await else { break };
+            match result.unwrap_or(Err(ClientError::Closed)) {
+                Ok(pages) => self.pages.extend(pages.into_iter().filter(|page| !page.is_empty())),
+                Err(error) => self.error = Some(error),
+            }
+        }
+        self.error.clone().map_or(Ok(self.pages.pop_front()), Err)
+    }
+
+    fn start_shard_scans(&mut self) {
+        while self.shard_scans.len() < CONCURRENT_SHARD_COUNT
+            && let Some(holders) = self.pin.holders.get(self.next_shard_index)
+        {
+            let shard = ShardId(self.next_shard_index as u16);
+            let mut nodes = holders.clone();
+            nodes.rotate_left(self.next_shard_index % holders.len());
+            self.shard_scans.spawn(scan_shard(self.client.clone(), self.pin.block, shard, nodes));
+            self.next_shard_index += 1;
+        }
+    }
+}
+
+async fn scan_shard(
+    client: Client,
+    block: BlockNumber,
+    shard: ShardId,
+    nodes: Vec<NodeId>,
+) -> Result<Pages, ClientError> {
+    let start_time = Instant::now();
+    loop {
+        for &node in &nodes {
+            match scan_replica(&client, block, shard, node).await {
+                result @ (Ok(_)
+                | Err(ClientError::Closed | ClientError::Rejected(Rejection::Revoked))) => {
+                    return result;
+                }
+                Err(error) => tracing::debug!(%shard, %node, %error, "account scan failed"),
+            }
+        }
+        if start_time.elapsed() >= client.get_timeout() {
+            return Err(ClientError::ShardUnavailable(shard));
+        }
+        sleep(RETRY_INTERVAL).await;
+    }
+}
+
+async fn scan_replica(
+    client: &Client,
+    block: BlockNumber,
+    shard: ShardId,
+    node: NodeId,
+) -> Result<Pages, ClientError> {
+    let (mut pages, mut remaining) = (Vec::new(), Some(0));
+    while let Some(cursor) = remaining {
+        let query = Query::ScanAccounts { cursor };
+        let answer = client
+            .send_query(Some((node, PAGE_TIMEOUT)), shard, BlockSelector::Exactly(block), query)
+            .await?;
+        let Answer::AccountPage { accounts, next_cursor } = answer else {
+            return Err(ClientError::UnexpectedResponse);
+        };
+        pages.push(accounts);
+        remaining = next_cursor;
+    }
+    Ok(pages)
+}
