@@ -1,5 +1,72 @@
-//! HTTP/JSON gateway over the client.
+//! The HTTP/JSON gateway: a stateless translation between HTTP and the client.
+//!
+//! The gateway's client has the role admin, so the gateway itself checks every request against the
+//! role of its bearer token. It knows nothing of the node in whose process it runs.
 
+mod accounts;
+mod authentication;
+mod batch;
+mod body;
+pub mod limits;
+mod openapi;
+mod payments;
+mod problem;
+mod reads;
+mod submission;
 mod token;
 
+use std::sync::Arc;
+
+use axum::http::{StatusCode, header};
+use axum::{Router, middleware, routing::get};
+use mergeledger_client::Client;
+use tokio::sync::Semaphore;
+use utoipa::OpenApi;
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use crate::authentication::{TokenCache, authenticate_request};
+use crate::problem::Problem;
+
 pub use token::generate_token;
+
+struct Gateway {
+    client: Client,
+    tokens: TokenCache,
+    /// One permit for each byte of the request bodies that are in progress.
+    body_budget: Arc<Semaphore>,
+}
+
+type SharedGateway = Arc<Gateway>;
+
+/// Creates all `/v1` routes, `/openapi.json`, and the fallback for unknown paths.
+pub fn create_router(client: Client) -> Router {
+    let gateway = Arc::new(Gateway {
+        tokens: TokenCache::new(client.clone()),
+        body_budget: Arc::new(Semaphore::new(limits::MAX_PENDING_BODY_BYTES)),
+        client,
+    });
+    let (router, document) = create_routes().split_for_parts();
+    let document = axum::body::Bytes::from(document.to_json().expect("the document serializes"));
+    router
+        .route_layer(middleware::from_fn_with_state(gateway.clone(), authenticate_request))
+        .route("/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], document)))
+        .method_not_allowed_fallback(async || {
+            let detail = "the header Allow lists the methods of this path";
+            Problem::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", detail)
+        })
+        .fallback(async || {
+            Problem::new(StatusCode::NOT_FOUND, "route_not_found", "/openapi.json lists the routes")
+        })
+        .with_state(gateway)
+}
+
+fn create_routes() -> OpenApiRouter<SharedGateway> {
+    OpenApiRouter::with_openapi(openapi::Document::openapi())
+        .routes(routes!(batch::submit_operations))
+        .routes(routes!(payments::create_payment))
+        .routes(routes!(payments::get_payment))
+        .routes(routes!(payments::cancel_payment))
+        .routes(routes!(accounts::create_account, accounts::list_accounts))
+        .routes(routes!(accounts::get_account, accounts::update_account))
+        .routes(routes!(accounts::list_assets))
+}

@@ -1,7 +1,7 @@
 //! Bearer tokens. The cluster stores only the BLAKE3 hash of a token, so the configuration, which
 //! every client can read, reveals no secret.
 
-use mergeledger_protocol::config::TokenRecord;
+use mergeledger_client::TokenRecord;
 use mergeledger_types::Role;
 use rand::distr::{Alphanumeric, SampleString};
 

@@ -1,0 +1,153 @@
+//! The routes under `/v1/accounts`, and `/v1/assets`.
+
+use axum::Json;
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Extension, Path, Query, State};
+use axum::http::StatusCode;
+use mergeledger_schema::request::{AccountPatch, parse_account_patch, parse_new_account};
+use mergeledger_schema::response::{
+    AccountListResponse, AccountResponse, AssetResponse, ResultResponse,
+};
+use mergeledger_schema::{FieldError, parse_integer};
+use mergeledger_types::{AccountId, Role};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::authentication::require_role;
+use crate::body::RequestText;
+use crate::limits::MAX_READ_ACCOUNT_COUNT;
+use crate::openapi::{LookupProblems, NewAccountRequest, WriteProblems};
+use crate::reads::{ReadConsistency, ReadParameters};
+use crate::submission::{IdempotencyKey, SubmitResponse, submit_operation};
+use crate::{SharedGateway, problem::Problem};
+
+/// Create an account
+///
+/// Without `Idempotency-Key`, a retry after a lost reply is refused as `account_exists`.
+#[utoipa::path(
+    post,
+    path = "/v1/accounts",
+    tag = "accounts",
+    params(("Idempotency-Key" = Option<String>, Header, nullable = false, min_length = 1, max_length = 255)),
+    request_body = NewAccountRequest,
+    responses(
+        (status = CREATED, description = "Committed", body = ResultResponse),
+        (status = OK, description = "Committed by an earlier submission", body = ResultResponse),
+        WriteProblems
+    )
+)]
+pub(crate) async fn create_account(
+    State(gateway): State<SharedGateway>,
+    Extension(role): Extension<Role>,
+    key: IdempotencyKey,
+    request: RequestText,
+) -> SubmitResponse {
+    require_role(role, Role::Pay, "creating an account")?;
+    let body = parse_new_account(&request.text)?;
+    submit_operation(&gateway, role, key.unwrap_or_generate(), body).await
+}
+
+/// Change an account's limits or freezes
+///
+/// The change governs the block that the reply names, and every later one.
+#[utoipa::path(
+    patch,
+    path = "/v1/accounts/{id}",
+    tag = "accounts",
+    params(
+        ("id" = String, Path, pattern = "^[0-9]{1,20}$"),
+        ("Idempotency-Key" = Option<String>, Header, nullable = false, min_length = 1, max_length = 255)
+    ),
+    request_body = AccountPatch,
+    responses((status = OK, description = "Committed", body = ResultResponse), WriteProblems)
+)]
+pub(crate) async fn update_account(
+    State(gateway): State<SharedGateway>,
+    Extension(role): Extension<Role>,
+    path: Result<Path<String>, PathRejection>,
+    key: IdempotencyKey,
+    request: RequestText,
+) -> SubmitResponse {
+    require_role(role, Role::Admin, "updating an account")?;
+    let body = parse_account_patch(&request.text, parse_account_id("id", &path?)?)?;
+    submit_operation(&gateway, role, key.unwrap_or_generate(), body).await
+}
+
+/// Get an account
+#[utoipa::path(
+    get,
+    path = "/v1/accounts/{id}",
+    tag = "accounts",
+    params(("id" = String, Path, pattern = "^[0-9]{1,20}$"), ReadParameters),
+    responses((status = OK, description = "The account", body = AccountResponse), LookupProblems)
+)]
+pub(crate) async fn get_account(
+    State(gateway): State<SharedGateway>,
+    path: Result<Path<String>, PathRejection>,
+    ReadConsistency(consistency): ReadConsistency,
+) -> Result<Json<AccountResponse>, Problem> {
+    let id = parse_account_id("id", &path?)?;
+    let mut answer = gateway.client.read_accounts(&[id], consistency).await?;
+    match answer.accounts.pop().flatten() {
+        Some(account) => Ok(Json(AccountResponse::new(&account, answer.block))),
+        None => {
+            let detail = format!("account {id} does not exist at block {}", answer.block);
+            let problem = Problem::new(StatusCode::NOT_FOUND, "account_not_found", detail);
+            Err(problem.with_block(answer.block.0))
+        }
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct ListParameters {
+    /// Up to 2,500 account IDs, separated by commas.
+    #[param(pattern = "^[0-9]{1,20}(,[0-9]{1,20})*$", example = "7,8")]
+    ids: String,
+}
+
+/// Get several accounts at one block
+#[utoipa::path(
+    get,
+    path = "/v1/accounts",
+    tag = "accounts",
+    params(ListParameters, ReadParameters),
+    responses((status = OK, description = "The accounts", body = AccountListResponse), LookupProblems)
+)]
+pub(crate) async fn list_accounts(
+    State(gateway): State<SharedGateway>,
+    query: Result<Query<ListParameters>, QueryRejection>,
+    ReadConsistency(consistency): ReadConsistency,
+) -> Result<Json<AccountListResponse>, Problem> {
+    let query = query?;
+    if query.ids.split(',').count() > MAX_READ_ACCOUNT_COUNT {
+        return Err(Problem::from_exceeded_limit(MAX_READ_ACCOUNT_COUNT, "account IDs"));
+    }
+    let ids = query.ids.split(',').map(|text| parse_account_id("ids", text));
+    let ids = ids.collect::<Result<Vec<_>, _>>()?;
+    let answer = gateway.client.read_accounts(&ids, consistency).await?;
+    Ok(Json(AccountListResponse::new(&ids, &answer.accounts, answer.block)))
+}
+
+#[derive(Serialize, ToSchema)]
+pub(crate) struct AssetListResponse {
+    assets: Vec<AssetResponse>,
+}
+
+/// List the registered assets
+#[utoipa::path(
+    get,
+    path = "/v1/assets",
+    tag = "accounts",
+    responses((status = OK, description = "The assets", body = AssetListResponse), LookupProblems)
+)]
+pub(crate) async fn list_assets(
+    State(gateway): State<SharedGateway>,
+) -> Result<Json<AssetListResponse>, Problem> {
+    let config = gateway.client.get_config().await?;
+    Ok(Json(AssetListResponse { assets: config.assets.iter().map(AssetResponse::from).collect() }))
+}
+
+fn parse_account_id(field: &str, text: &str) -> Result<AccountId, FieldError> {
+    parse_integer(text).map(AccountId).map_err(|message| FieldError::new(field, message))
+}

@@ -1,0 +1,113 @@
+//! Reads request bodies within the limits on size, time and total memory.
+
+use axum::body::{Body, HttpBody};
+use axum::extract::{FromRequest, Request};
+use axum::http::{StatusCode, header};
+use futures_util::StreamExt;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::timeout;
+
+use crate::limits::{BODY_TIMEOUT, MAX_SINGLE_BODY_BYTES};
+use crate::{SharedGateway, problem::Problem};
+
+/// A pending request holds about this much memory besides its body.
+const REQUEST_OVERHEAD_BYTES: usize = 4 << 10;
+
+/// A UTF-8 body of at most `MAX_BYTES`. `Content-Type` is not checked, because curl's default is
+/// wrong, and bearer tokens leave no cross-site request to guard against.
+pub(crate) struct RequestText<const MAX_BYTES: usize = MAX_SINGLE_BODY_BYTES> {
+    pub text: String,
+    /// The handler keeps this until it has answered.
+    pub _budget: OwnedSemaphorePermit,
+}
+
+impl<const MAX_BYTES: usize> FromRequest<SharedGateway> for RequestText<MAX_BYTES> {
+    type Rejection = Problem;
+
+    async fn from_request(request: Request, gateway: &SharedGateway) -> Result<Self, Problem> {
+        let declared_bytes = usize::try_from(request.body().size_hint().lower());
+        let declared_bytes = declared_bytes.unwrap_or(usize::MAX);
+        let admission = check_length(declared_bytes, MAX_BYTES)
+            .and_then(|()| reserve_bytes(gateway, declared_bytes + REQUEST_OVERHEAD_BYTES));
+        let mut budget = match admission {
+            Ok(budget) => budget,
+            Err(problem) => {
+                discard_body(request);
+                return Err(problem);
+            }
+        };
+        let reading = read_body(request.into_body(), MAX_BYTES, gateway, &mut budget);
+        let bytes = timeout(BODY_TIMEOUT, reading).await.map_err(|_| {
+            let detail = format!("the body did not arrive within {BODY_TIMEOUT:?}");
+            Problem::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", detail)
+        })??;
+        let mut text = String::from_utf8(bytes).map_err(|error| {
+            Problem::from_invalid_request(format!("body is not UTF-8: {error}"))
+        })?;
+        if text.starts_with('\u{feff}') {
+            text.remove(0);
+        }
+        Ok(Self { text, _budget: budget })
+    }
+}
+
+async fn read_body(
+    body: Body,
+    max_bytes: usize,
+    gateway: &SharedGateway,
+    budget: &mut OwnedSemaphorePermit,
+) -> Result<Vec<u8>, Problem> {
+    let mut bytes = Vec::with_capacity(budget.num_permits() - REQUEST_OVERHEAD_BYTES);
+    let mut chunks = body.into_data_stream();
+    while let Some(chunk) = chunks.next().await {
+        let chunk = chunk.map_err(|error| Problem::from_invalid_request(error.to_string()))?;
+        // A chunked body declares no length, so the limits apply as it arrives.
+        let length = bytes.len() + chunk.len();
+        let missing_bytes = (length + REQUEST_OVERHEAD_BYTES).saturating_sub(budget.num_permits());
+        match check_length(length, max_bytes).and_then(|()| reserve_bytes(gateway, missing_bytes)) {
+            Ok(permit) => budget.merge(permit),
+            Err(problem) => {
+                drain_in_background(Body::from_stream(chunks));
+                return Err(problem);
+            }
+        }
+        bytes.extend_from_slice(&chunk);
+    }
+    Ok(bytes)
+}
+
+fn check_length(byte_count: usize, max_bytes: usize) -> Result<(), Problem> {
+    if byte_count > max_bytes {
+        Err(Problem::from_exceeded_limit(max_bytes, "bytes"))
+    } else {
+        Ok(())
+    }
+}
+
+fn reserve_bytes(
+    gateway: &SharedGateway,
+    byte_count: usize,
+) -> Result<OwnedSemaphorePermit, Problem> {
+    let permit_count = u32::try_from(byte_count).expect("every body limit is below 4 GiB");
+    gateway.body_budget.clone().try_acquire_many_owned(permit_count).map_err(|_| {
+        let detail = "too many requests are in progress; nothing was submitted";
+        Problem::new(StatusCode::TOO_MANY_REQUESTS, "overloaded", detail)
+    })
+}
+
+/// Lets a rejection reach a caller that is still sending: closing a socket with unread input
+/// resets the connection, and many HTTP libraries then report that instead of the response.
+pub(crate) fn discard_body(request: Request) {
+    // After `Expect: 100-continue` the caller sends nothing unless the body is polled.
+    if !request.headers().contains_key(header::EXPECT) && !request.body().is_end_stream() {
+        drain_in_background(request.into_body());
+    }
+}
+
+fn drain_in_background(body: Body) {
+    let mut chunks = body.into_data_stream();
+    tokio::spawn(timeout(
+        BODY_TIMEOUT,
+        async move { while let Some(Ok(_)) = chunks.next().await {} },
+    ));
+}

@@ -1,0 +1,27 @@
+//! The gateway's limits. `docs/api.md` states them for callers.
+
+use std::time::Duration;
+
+/// More operations in one batch get 413.
+pub const MAX_BATCH_OPERATION_COUNT: usize = 100_000;
+
+/// A longer body of a batch gets 413.
+pub const MAX_BATCH_BODY_BYTES: usize = 64 << 20;
+
+/// A longer body on any other route gets 413.
+pub const MAX_SINGLE_BODY_BYTES: usize = 64 << 10;
+
+/// More IDs in one read get 413. This many IDs of 20 digits fit into a 64 KiB request line.
+pub const MAX_READ_ACCOUNT_COUNT: usize = 2_500;
+
+/// A request gets 429 if the bodies of all unanswered requests would exceed this.
+pub const MAX_PENDING_BODY_BYTES: usize = 512 << 20;
+
+/// A body that takes longer to arrive gets 408.
+pub const BODY_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A read waits for a `min_block` that is at most this far ahead of the ledger, and else gets 422.
+pub const MAX_FUTURE_BLOCK_COUNT: u64 = 10;
+
+/// A gateway accepts a token for at most this long after fetching a configuration that has it.
+pub const TOKEN_LEASE: Duration = Duration::from_secs(1);

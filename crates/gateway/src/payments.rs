@@ -1,0 +1,113 @@
+//! The routes under `/v1/payments`.
+
+use axum::Json;
+use axum::extract::rejection::PathRejection;
+use axum::extract::{Extension, Path, State};
+use axum::http::StatusCode;
+use mergeledger_schema::request::Envelope;
+use mergeledger_schema::response::{OperationType, PaymentResponse, ResultResponse};
+use mergeledger_schema::{FieldError, OperationId};
+use mergeledger_types::{Body, Role};
+
+use crate::authentication::require_role;
+use crate::body::RequestText;
+use crate::openapi::{LookupProblems, PaymentRequest, WriteProblems};
+use crate::reads::{ReadConsistency, ReadParameters};
+use crate::submission::{IDEMPOTENCY_KEY, IdempotencyKey, SubmitResponse, submit_operation};
+use crate::{SharedGateway, problem::Problem};
+
+/// Submit one payment
+///
+/// The payment's ID is the header `Idempotency-Key`, or else the field `id`.
+#[utoipa::path(
+    post,
+    path = "/v1/payments",
+    tag = "payments",
+    params(("Idempotency-Key" = Option<String>, Header, nullable = false, min_length = 1, max_length = 255)),
+    request_body = PaymentRequest,
+    responses(
+        (status = CREATED, description = "Committed", body = ResultResponse),
+        (status = OK, description = "Committed by an earlier submission", body = ResultResponse),
+        WriteProblems
+    )
+)]
+pub(crate) async fn create_payment(
+    State(gateway): State<SharedGateway>,
+    Extension(role): Extension<Role>,
+    key: IdempotencyKey,
+    request: RequestText,
+) -> SubmitResponse {
+    require_role(role, Role::Pay, "submitting a payment")?;
+    let envelope = Envelope::parse_json(&request.text)?;
+    let id = choose_id(key, &envelope)?;
+    let body = envelope.parse_body(Some(OperationType::Transfer))?;
+    if !matches!(body, Body::Transfer { .. } | Body::Mint(_) | Body::Burn(_)) {
+        return Err(FieldError::new("type", "expected transfer, mint or burn").into());
+    }
+    submit_operation(&gateway, role, id, body).await
+}
+
+fn choose_id(key: IdempotencyKey, envelope: &Envelope) -> Result<OperationId, FieldError> {
+    let body_id = envelope.has_id().then(|| envelope.parse_id()).transpose()?;
+    match (key.0, body_id) {
+        (Some(key), Some(id)) if key.id != id => {
+            Err(FieldError::new("id", format!("differs from the header {IDEMPOTENCY_KEY}")))
+        }
+        (Some(key), _) => Ok(key),
+        (None, Some(id)) => {
+            Ok(OperationId { id, text: envelope.id.as_deref().unwrap_or_default().to_owned() })
+        }
+        (None, None) => {
+            let message = "missing header; without it, a retry could pay twice";
+            Err(FieldError::new(IDEMPOTENCY_KEY, message))
+        }
+    }
+}
+
+/// Get an operation and its outcome
+///
+/// 404 is not a refusal: the operation may still be on its way. Cancel it for a definite answer.
+#[utoipa::path(
+    get,
+    path = "/v1/payments/{id}",
+    tag = "payments",
+    params(("id" = String, Path, min_length = 1, max_length = 255), ReadParameters),
+    responses((status = OK, description = "The stored operation", body = PaymentResponse), LookupProblems)
+)]
+pub(crate) async fn get_payment(
+    State(gateway): State<SharedGateway>,
+    path: Result<Path<String>, PathRejection>,
+    ReadConsistency(consistency): ReadConsistency,
+) -> Result<Json<PaymentResponse>, Problem> {
+    let OperationId { id, text } = parse_path_id(path)?;
+    match gateway.client.find_payments(&[id], consistency).await?.pop().flatten() {
+        Some(stored) => Ok(Json(PaymentResponse::new(Some(text), &stored))),
+        None => {
+            let detail = "the ID has no outcome yet, which is not a refusal; resend or cancel it";
+            Err(Problem::new(StatusCode::NOT_FOUND, "payment_not_found", detail))
+        }
+    }
+}
+
+/// Make an ID's outcome definite
+///
+/// An ID that has no outcome is refused as `cancelled` forever. An ID that has one keeps it: this
+/// does not reverse a committed payment.
+#[utoipa::path(
+    post,
+    path = "/v1/payments/{id}/cancel",
+    tag = "payments",
+    params(("id" = String, Path, min_length = 1, max_length = 255)),
+    responses((status = OK, description = "The ID's final outcome", body = ResultResponse), WriteProblems)
+)]
+pub(crate) async fn cancel_payment(
+    State(gateway): State<SharedGateway>,
+    Extension(role): Extension<Role>,
+    path: Result<Path<String>, PathRejection>,
+) -> SubmitResponse {
+    submit_operation(&gateway, role, parse_path_id(path)?, Body::Cancel).await
+}
+
+fn parse_path_id(path: Result<Path<String>, PathRejection>) -> Result<OperationId, Problem> {
+    Ok(path?.parse().map_err(|message: String| FieldError::new("id", message))?)
+}

@@ -1,0 +1,49 @@
+//! The `min_block` parameter of every read.
+
+use axum::extract::{FromRequestParts, Query};
+use axum::http::{StatusCode, request::Parts};
+use mergeledger_client::Consistency;
+use mergeledger_types::BlockNumber;
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use crate::limits::MAX_FUTURE_BLOCK_COUNT;
+use crate::{SharedGateway, problem::Problem};
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct ReadParameters {
+    /// The answer reflects this block or a later one. Without it, the answer reflects every commit
+    /// that was reported before the request.
+    min_block: Option<u64>,
+}
+
+pub(crate) struct ReadConsistency(pub Consistency);
+
+impl FromRequestParts<SharedGateway> for ReadConsistency {
+    type Rejection = Problem;
+
+    async fn from_request_parts(
+        parts: &mut Parts,
+        gateway: &SharedGateway,
+    ) -> Result<Self, Problem> {
+        let Query(ReadParameters { min_block }) = Query::try_from_uri(&parts.uri)?;
+        let Some(min_block) = min_block.map(BlockNumber) else {
+            return Ok(Self(Consistency::Current));
+        };
+        // A block from another cluster, or a typing error, must not wait until the timeout.
+        let is_near = |block: BlockNumber| min_block <= block + MAX_FUTURE_BLOCK_COUNT;
+        if !gateway.client.get_newest_block().is_some_and(is_near) {
+            let current_block = gateway.client.get_current_block().await?;
+            if !is_near(current_block) {
+                let detail = format!("min_block is {min_block}; the ledger is at {current_block}");
+                return Err(Problem::new(
+                    StatusCode::UNPROCESSABLE_ENTITY,
+                    "block_in_future",
+                    detail,
+                ));
+            }
+        }
+        Ok(Self(Consistency::AtLeast(min_block)))
+    }
+}

@@ -1,0 +1,82 @@
+//! What the single-resource routes share: the `Idempotency-Key` header, and the mapping from an
+//! operation's result to an HTTP status. Concurrent calls share the client's batches.
+
+use axum::Json;
+use axum::extract::FromRequestParts;
+use axum::http::{StatusCode, request::Parts};
+use mergeledger_client::{SubmitResult, generate_payment_id};
+use mergeledger_schema::response::ResultResponse;
+use mergeledger_schema::{FieldError, OperationId};
+use mergeledger_types::{Body, Operation, Outcome, RefusalReason, Role};
+
+use crate::authentication::require_role;
+use crate::{Gateway, problem::Problem};
+
+pub(crate) const IDEMPOTENCY_KEY: &str = "Idempotency-Key";
+
+pub(crate) type SubmitResponse = Result<(StatusCode, Json<ResultResponse>), Problem>;
+
+pub(crate) struct IdempotencyKey(pub Option<OperationId>);
+
+impl IdempotencyKey {
+    pub fn unwrap_or_generate(self) -> OperationId {
+        self.0.unwrap_or_else(|| generate_payment_id().into())
+    }
+}
+
+impl<S: Sync> FromRequestParts<S> for IdempotencyKey {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
+        let mut values = parts.headers.get_all(IDEMPOTENCY_KEY).iter();
+        let key = match (values.next(), values.next()) {
+            (None, _) => return Ok(Self(None)),
+            (Some(value), None) => parse_key(value.as_bytes()),
+            (Some(_), Some(_)) => Err("the header occurs more than once".to_owned()),
+        };
+        Ok(Self(Some(key.map_err(|message| FieldError::new(IDEMPOTENCY_KEY, message))?)))
+    }
+}
+
+/// The IETF draft puts the key in quotes, and most callers do not. Both spell the same key.
+fn parse_key(value: &[u8]) -> Result<OperationId, String> {
+    let text = str::from_utf8(value).map_err(|error| error.to_string())?;
+    text.strip_prefix('"').and_then(|text| text.strip_suffix('"')).unwrap_or(text).parse()
+}
+
+/// Returns 201 for a new resource, 200 for any other success, and a problem for a refusal.
+pub(crate) async fn submit_operation(
+    gateway: &Gateway,
+    role: Role,
+    OperationId { id, text }: OperationId,
+    body: Body,
+) -> SubmitResponse {
+    require_role(role, body.get_required_role(), "this operation")?;
+    let is_cancel = body == Body::Cancel;
+    let is_update = matches!(body, Body::UpdateAccount { .. });
+    let result = gateway.client.submit(Operation { id, body }).await;
+    let response = ResultResponse::new(Some(text), &result);
+    let problem = match result {
+        SubmitResult::Decided { .. } if is_cancel => return Ok((StatusCode::OK, Json(response))),
+        SubmitResult::Decided { outcome: Outcome::Committed { .. }, is_replay } => {
+            let status = if is_replay || is_update { StatusCode::OK } else { StatusCode::CREATED };
+            return Ok((status, Json(response)));
+        }
+        SubmitResult::Decided { outcome: Outcome::Refused { refusal, .. }, .. } => {
+            let detail = match refusal.reason {
+                RefusalReason::IdConflict => "the ID was used for other content, which stands",
+                _ => "the refusal is final for this ID; use a new ID to try again",
+            };
+            Problem::new(StatusCode::UNPROCESSABLE_ENTITY, refusal.reason.as_str(), detail)
+        }
+        SubmitResult::Invalid(error) => return Err(FieldError::from(error).into()),
+        SubmitResult::Forbidden { .. } => {
+            Problem::new(StatusCode::FORBIDDEN, "forbidden", "the gateway's own role is too low")
+        }
+        SubmitResult::Unknown => {
+            let detail = "the operation may or may not apply; resend it with the same ID";
+            Problem::new(StatusCode::SERVICE_UNAVAILABLE, "outcome_unknown", detail)
+        }
+    };
+    Err(problem.with_result(response))
+}

@@ -1,0 +1,77 @@
+//! The mapping from a caller's string to the 128-bit ID that the ledger stores.
+
+use std::str::FromStr;
+
+use mergeledger_types::PaymentId;
+use uuid::{Uuid, fmt::Hyphenated, uuid};
+
+pub const MAX_ID_BYTES: usize = 255;
+
+/// Stored IDs depend on this value, so it can never change.
+const ID_NAMESPACE: Uuid = uuid!("6d657267-656c-4564-a765-722d69647331");
+
+/// An operation ID, with the caller's spelling.
+///
+/// A UUID in the hyphenated form, in either case, is itself. Any other string maps to the version 5
+/// UUID (RFC 9562) of its UTF-8 bytes in a fixed namespace.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OperationId {
+    pub id: PaymentId,
+    pub text: String,
+}
+
+impl OperationId {
+    pub fn derive_payment_id(text: &str) -> Result<PaymentId, String> {
+        if !(1..=MAX_ID_BYTES).contains(&text.len()) {
+            return Err(format!("expected 1 to {MAX_ID_BYTES} bytes, got {}", text.len()));
+        }
+        let parsed = (text.len() == Hyphenated::LENGTH).then(|| Uuid::try_parse(text).ok());
+        let uuid = parsed.flatten().unwrap_or_else(|| Uuid::new_v5(&ID_NAMESPACE, text.as_bytes()));
+        Ok(PaymentId(uuid.as_u128()))
+    }
+}
+
+impl FromStr for OperationId {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        Ok(Self { id: Self::derive_payment_id(text)?, text: text.to_owned() })
+    }
+}
+
+impl From<PaymentId> for OperationId {
+    fn from(id: PaymentId) -> Self {
+        Self { id, text: id.to_string() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn derive_uuid(text: &str) -> String {
+        OperationId::derive_payment_id(text).unwrap().to_string()
+    }
+
+    #[test]
+    fn hyphenated_uuid_maps_to_itself_in_either_case() {
+        let uuid = "0190163d-8694-739b-aea5-966c26f8ad91";
+        assert_eq!(derive_uuid(uuid), uuid);
+        assert_eq!(derive_uuid(&uuid.to_uppercase()), uuid);
+        assert_ne!(derive_uuid(&uuid.replace('-', "")), uuid);
+    }
+
+    /// The expected values come from Python's `uuid.uuid5`.
+    #[test]
+    fn other_strings_map_to_version_5_uuids() {
+        assert_eq!(derive_uuid("order-1"), "30bd511c-e53a-582c-9279-aff857ef71bd");
+        assert_eq!(derive_uuid("überweisung 7"), "e2aa50dd-a539-5f21-a090-e7d5f985a802");
+    }
+
+    #[test]
+    fn length_is_bounded_in_bytes() {
+        assert!(OperationId::from_str("").is_err());
+        assert!(OperationId::from_str(&"x".repeat(255)).is_ok());
+        assert!(OperationId::from_str(&"ü".repeat(128)).is_err());
+    }
+}

@@ -1,0 +1,44 @@
+//! The public text and JSON forms of operations, results and accounts.
+//!
+//! The HTTP gateway, the command line and the file formats share these definitions, so a value has
+//! one spelling and one error message everywhere. Nothing here does I/O.
+
+mod asset;
+mod id;
+mod integer;
+pub mod request;
+pub mod response;
+
+pub use asset::{find_asset, format_major_units};
+pub use id::{MAX_ID_BYTES, OperationId};
+pub use integer::{Decimal, Integer, parse_integer};
+
+/// Why one value was rejected.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{field}: {message}")]
+pub struct FieldError {
+    /// The column name or the JSON path, such as `legs[0].amount`.
+    pub field: String,
+    pub message: String,
+}
+
+impl FieldError {
+    pub fn new(field: impl Into<String>, message: impl Into<String>) -> Self {
+        Self { field: field.into(), message: message.into() }
+    }
+}
+
+impl From<mergeledger_types::InvalidOperation> for FieldError {
+    fn from(error: mergeledger_types::InvalidOperation) -> Self {
+        Self::new(error.get_field_name(), error.to_string())
+    }
+}
+
+/// Quotes untrusted text for a message: control characters are escaped and the length is bounded.
+pub fn quote_text(text: &str) -> String {
+    const MAX_CHARACTER_COUNT: usize = 64;
+    match text.char_indices().nth(MAX_CHARACTER_COUNT) {
+        Some((offset, _)) => format!("{:?}...", &text[..offset]),
+        None => format!("{text:?}"),
+    }
+}
