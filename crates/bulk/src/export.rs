@@ -1,0 +1,183 @@
+//! Exports all balances at one block, and the feed of outcomes in block order.
+//!
+//! Fetching, encoding and writing overlap, and encoding uses several threads, but the output keeps
+//! the order of the input. A slow reader slows the export down; nothing is dropped.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use futures_util::{Stream, TryStreamExt, stream};
+use mergeledger_client::{Client, ClientError, Consistency};
+use mergeledger_schema::Decimal;
+use mergeledger_schema::response::{AccountResponse, PaymentResponse};
+use mergeledger_types::{AccountId, BlockNumber, Body, DecidedBlock, StoredOperation};
+use serde::Serialize;
+use tokio::task::spawn_blocking;
+
+use crate::encoder::{Format, RowEncoder};
+use crate::{BulkError, join_task};
+
+const BALANCE_COLUMNS: &str = "id,asset,balance,block,floor,ceiling,debit_cap_per_block,\
+                               credit_cap_per_block,debits_frozen,credits_frozen,reference";
+const PAYMENT_COLUMNS: &str =
+    "id,kind,from,to,amount,asset,status,block,reason,account,code,reference,timestamp";
+
+const CONCURRENT_CHUNK_COUNT: usize = 8;
+
+/// Encoded rows, to be written in the order in which they are yielded.
+pub struct Chunk {
+    pub bytes: Vec<u8>,
+    /// The accounts or operations in `bytes`.
+    pub record_count: u64,
+    /// The output is complete through this block once `bytes` is written. Only in the payment feed.
+    pub last_block: Option<BlockNumber>,
+}
+
+#[derive(Clone, Debug)]
+pub struct PaymentFilter {
+    pub first_block: BlockNumber,
+    /// `None` follows the ledger forever.
+    pub last_block: Option<BlockNumber>,
+    /// Keeps the operations that name any of these accounts. Empty keeps all.
+    pub accounts: Vec<AccountId>,
+}
+
+pub fn encode_balance_header(format: Format) -> Vec<u8> {
+    format.encode_header(BALANCE_COLUMNS)
+}
+
+pub fn encode_payment_header(format: Format) -> Vec<u8> {
+    format.encode_header(PAYMENT_COLUMNS)
+}
+
+/// Yields every account as of the current block, in no particular order.
+pub async fn export_balances(
+    client: &Client,
+    format: Format,
+) -> Result<impl Stream<Item = Result<Chunk, BulkError>>, BulkError> {
+    let scan = client.scan_accounts(Consistency::Current).await?;
+    let block = scan.get_block();
+    let pages = stream::try_unfold(scan, async |mut scan| {
+        Ok(scan.next_page().await?.map(|page| (page, scan)))
+    });
+    let chunks = encode_in_parallel(pages, move |accounts| {
+        let mut encoder = RowEncoder::new(format);
+        accounts
+            .iter()
+            .for_each(|account| encoder.encode_row(&AccountResponse::new(account, block)));
+        Chunk { bytes: encoder.into_bytes(), record_count: accounts.len() as u64, last_block: None }
+    });
+    Ok(chunks)
+}
+
+/// Yields every stored operation of the range once: by block, then by shard. Each chunk holds whole
+/// blocks.
+pub fn export_payments(
+    client: &Client,
+    format: Format,
+    PaymentFilter { first_block, last_block, mut accounts }: PaymentFilter,
+) -> impl Stream<Item = Result<Chunk, BulkError>> {
+    accounts.sort_unstable();
+    let feed = client.export_payments(first_block, last_block);
+    let batches = stream::try_unfold(feed, async |mut feed| {
+        Ok(feed.next_blocks().await?.map(|blocks| (blocks, feed)))
+    });
+    encode_in_parallel(batches, move |blocks| encode_blocks(&blocks, format, &accounts))
+}
+
+fn encode_in_parallel<T: Send + 'static>(
+    inputs: impl Stream<Item = Result<T, ClientError>>,
+    encode: impl FnOnce(T) -> Chunk + Clone + Send + 'static,
+) -> impl Stream<Item = Result<Chunk, BulkError>> {
+    let start_encoding = move |input| {
+        let encode = encode.clone();
+        let task = spawn_blocking(move || encode(input));
+        async { Ok(join_task(task).await) }
+    };
+    inputs.map_ok(start_encoding).try_buffered(CONCURRENT_CHUNK_COUNT).err_into()
+}
+
+fn encode_blocks(blocks: &[DecidedBlock], format: Format, accounts: &[AccountId]) -> Chunk {
+    let mut encoder = RowEncoder::new(format);
+    let mut record_count = 0;
+    for block in blocks {
+        let time = UNIX_EPOCH + Duration::from_micros(block.timestamp_micros);
+        let timestamp = humantime::format_rfc3339_micros(time).to_string();
+        for index in 0..block.operations.len() {
+            let stored = block.get_stored_operation(index);
+            if !accounts.is_empty() && !names_any_account(&stored.operation.body, accounts) {
+                continue;
+            }
+            record_count += 1;
+            match format {
+                Format::Csv => encode_csv_rows(&mut encoder, &stored, &timestamp),
+                Format::JsonLines => encoder.encode_row(&PaymentResponse {
+                    timestamp: Some(timestamp.clone()),
+                    ..PaymentResponse::new(None, &stored)
+                }),
+            }
+        }
+    }
+    let last_block = blocks.last().map(|block| block.block);
+    Chunk { bytes: encoder.into_bytes(), record_count, last_block }
+}
+
+/// `accounts` is sorted.
+fn names_any_account(body: &Body, accounts: &[AccountId]) -> bool {
+    let is_selected = |account| accounts.binary_search(account).is_ok();
+    match body {
+        Body::Transfer { legs, .. } => {
+            legs.iter().any(|leg| is_selected(&leg.from) || is_selected(&leg.to))
+        }
+        Body::Mint(change) | Body::Burn(change) => is_selected(&change.account),
+        Body::CreateAccount { account, .. } | Body::UpdateAccount { account, .. } => {
+            is_selected(account)
+        }
+        Body::Cancel => false,
+    }
+}
+
+/// The first six columns are those of a payments file.
+#[derive(Serialize)]
+struct PaymentRow<'a> {
+    id: &'a str,
+    kind: &'static str,
+    from: Option<Decimal<u64>>,
+    to: Option<Decimal<u64>>,
+    amount: Option<Decimal<u64>>,
+    asset: Option<u32>,
+    status: &'static str,
+    block: u64,
+    reason: Option<&'static str>,
+    account: Option<Decimal<u64>>,
+    code: Option<u16>,
+    reference: Option<Decimal<u128>>,
+    timestamp: &'a str,
+}
+
+/// Encodes one row per leg.
+fn encode_csv_rows(encoder: &mut RowEncoder, stored: &StoredOperation, timestamp: &str) {
+    let payment = PaymentResponse::new(None, stored);
+    let mut row = PaymentRow {
+        id: &payment.id,
+        kind: payment.operation_type.as_str(),
+        from: payment.from,
+        to: payment.to,
+        amount: payment.amount,
+        asset: payment.asset,
+        status: payment.status.as_str(),
+        block: payment.block,
+        reason: payment.reason,
+        account: payment.account,
+        code: payment.code,
+        reference: payment.reference,
+        timestamp,
+    };
+    if payment.legs.is_empty() {
+        encoder.encode_row(&row);
+    }
+    for leg in &payment.legs {
+        (row.from, row.to, row.amount, row.asset) =
+            (Some(leg.from), Some(leg.to), Some(leg.amount), Some(leg.asset));
+        encoder.encode_row(&row);
+    }
+}

@@ -1,0 +1,232 @@
+//! Rows of an accounts file.
+//!
+//! A row becomes up to three operations, each awaited before the next: the creation, the opening
+//! mint (a burn for a negative balance), and an update if a cap or a freeze had to wait for that.
+//! Their IDs derive from the account ID alone, so no rerun or edit of the file can mint twice.
+//! Refusals are final too, so the check rejects every row that the ledger would refuse for its
+//! own content.
+
+use mergeledger_client::Asset;
+use mergeledger_client::{Client, Consistency, SubmitResult};
+use mergeledger_schema::{FieldError, find_asset, parse_integer, quote_text};
+use mergeledger_types::{
+    AccountId, AssetId, Body, Limits, MAX_AMOUNT, Operation, Outcome, PaymentId, Refusal,
+    RefusalReason, SupplyChange,
+};
+
+use super::{ImportOptions, Record, Stage, Totals};
+use crate::rows::Row;
+
+const ASSET: usize = 1;
+const OPENING_BALANCE: usize = 2;
+const FLOOR: usize = 3;
+const CEILING: usize = 4;
+const DEBIT_CAP: usize = 5;
+const CREDIT_CAP: usize = 6;
+const DEBITS_FROZEN: usize = 7;
+const CREDITS_FROZEN: usize = 8;
+const REFERENCE: usize = 9;
+
+pub(super) struct AccountRecord {
+    account: AccountId,
+    asset: AssetId,
+    opening_balance: i64,
+    limits: Limits,
+    reference: u128,
+}
+
+/// The values are part of stored IDs, so they can never change.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Step {
+    Create = 1,
+    Open = 2,
+    Restrict = 3,
+}
+
+/// Returns the version 8 UUID `00000000-0000-8AAA-8AAA-AAAAAAAAAASS`, where `A` are the account's
+/// hexadecimal digits and `S` the step's. IDs ascend with the account, so history can prune by range.
+fn derive_operation_id(account: AccountId, step: Step) -> PaymentId {
+    const VERSION_AND_VARIANT: u128 = 0x8000_8000_0000_0000_0000;
+    let (high_bits, low_bits) = (account.0 >> 52, account.0 & ((1 << 52) - 1));
+    let account_bits = u128::from(high_bits) << 64 | u128::from(low_bits) << 8;
+    PaymentId(VERSION_AND_VARIANT | account_bits | step as u128)
+}
+
+impl AccountRecord {
+    /// Returns the limits without the cap or freeze that would refuse the opening balance.
+    fn get_opening_limits(&self) -> Limits {
+        let mut limits = self.limits;
+        let (cap, is_frozen) = match self.opening_balance {
+            0 => return limits,
+            1.. => (&mut limits.credit_cap_per_block, &mut limits.credits_frozen),
+            ..0 => (&mut limits.debit_cap_per_block, &mut limits.debits_frozen),
+        };
+        cap.take_if(|cap| *cap < self.opening_balance.unsigned_abs());
+        *is_frozen = false;
+        limits
+    }
+
+    fn create_operation(&self, step: Step) -> Option<Operation> {
+        let Self { account, asset, opening_balance, limits, reference } = *self;
+        let amount = opening_balance.unsigned_abs();
+        let change = SupplyChange { account, amount, asset, code: 0, reference: 0 };
+        let body = match step {
+            Step::Create => {
+                Body::CreateAccount { account, asset, limits: self.get_opening_limits(), reference }
+            }
+            Step::Open if opening_balance > 0 => Body::Mint(change),
+            Step::Open if opening_balance < 0 => Body::Burn(change),
+            Step::Restrict if limits != self.get_opening_limits() => {
+                Body::UpdateAccount { account, patch: limits.into() }
+            }
+            Step::Open | Step::Restrict => return None,
+        };
+        Some(Operation { id: derive_operation_id(account, step), body })
+    }
+}
+
+impl Record for AccountRecord {
+    type Key = AccountId;
+    const COLUMNS: &[&str] = &[
+        "id",
+        "asset",
+        "opening_balance",
+        "floor",
+        "ceiling",
+        "debit_cap_per_block",
+        "credit_cap_per_block",
+        "debits_frozen",
+        "credits_frozen",
+        "reference",
+    ];
+    const REQUIRED_COLUMNS: &[&str] = &["id", "asset"];
+    const WINDOW_SIZE: usize = 1 << 16;
+    const CONCURRENT_WINDOW_COUNT: usize = 16;
+
+    fn parse_key(text: &str) -> Result<AccountId, String> {
+        parse_integer(text).map(AccountId)
+    }
+
+    fn parse_row(account: AccountId, row: &Row, assets: &[Asset]) -> Result<Self, FieldError> {
+        let asset = row.parse_required(ASSET, |text| find_asset(assets, text))?.id;
+        let opening_balance = row.parse_integer(OPENING_BALANCE)?.unwrap_or(0);
+        let defaults = Limits::default();
+        let limits = Limits {
+            floor: row.parse_integer(FLOOR)?.unwrap_or(defaults.floor),
+            ceiling: row.parse_integer(CEILING)?.unwrap_or(defaults.ceiling),
+            debit_cap_per_block: row.parse_integer(DEBIT_CAP)?,
+            credit_cap_per_block: row.parse_integer(CREDIT_CAP)?,
+            debits_frozen: row.parse_optional(DEBITS_FROZEN, parse_boolean)?.unwrap_or(false),
+            credits_frozen: row.parse_optional(CREDITS_FROZEN, parse_boolean)?.unwrap_or(false),
+        };
+        let reference = row.parse_integer(REFERENCE)?.unwrap_or(0);
+        Body::CreateAccount { account, asset, limits, reference }.validate()?;
+        let (floor, ceiling) = (limits.floor.max(-(MAX_AMOUNT as i64)), limits.ceiling);
+        if !(floor..=ceiling).contains(&opening_balance) {
+            let message =
+                format!("{opening_balance} is outside floor {floor} and ceiling {ceiling}");
+            return Err(row.create_error(OPENING_BALANCE, message));
+        }
+        Ok(Self { account, asset, opening_balance, limits, reference })
+    }
+
+    fn append_row(&mut self, _: Self) -> Result<(), FieldError> {
+        Err(FieldError::new("id", format!("account {} repeats the previous row", self.account)))
+    }
+
+    fn add_to_totals(&self, totals: &mut Totals) {
+        let total = totals.count_row(self.asset);
+        let sum = if self.opening_balance < 0 { &mut total.burned } else { &mut total.minted };
+        sum.0 += u128::from(self.opening_balance.unsigned_abs());
+    }
+
+    async fn apply_window(
+        client: &Client,
+        records: &[&Self],
+        _: &ImportOptions,
+    ) -> Vec<Option<SubmitResult>> {
+        let mut results = vec![None; records.len()];
+        for step in [Step::Create, Step::Open, Step::Restrict] {
+            let mut stage = Stage::default();
+            for (index, record) in records.iter().enumerate() {
+                let outcome = results[index].as_ref().and_then(SubmitResult::get_outcome);
+                let is_ready =
+                    step == Step::Create || matches!(outcome, Some(Outcome::Committed { .. }));
+                if is_ready && let Some(operation) = record.create_operation(step) {
+                    stage.push_operation(index, operation);
+                }
+            }
+            stage.submit_stage(client, &mut results).await;
+        }
+        detect_removed_openings(client, records, &mut results).await;
+        results
+    }
+}
+
+/// A row whose opening balance was edited to 0 submits nothing that could conflict with the earlier
+/// mint, so that conflict needs a lookup.
+async fn detect_removed_openings(
+    client: &Client,
+    records: &[&AccountRecord],
+    results: &mut [Option<SubmitResult>],
+) {
+    let is_candidate = |&index: &usize| {
+        let is_replayed = matches!(
+            results[index],
+            Some(SubmitResult::Decided { outcome: Outcome::Committed { .. }, is_replay: true })
+        );
+        is_replayed && records[index].opening_balance == 0
+    };
+    let indices: Vec<usize> = (0..records.len()).filter(is_candidate).collect();
+    if indices.is_empty() {
+        return;
+    }
+    let get_opening_id = |&index: &usize| derive_operation_id(records[index].account, Step::Open);
+    let ids: Vec<_> = indices.iter().map(get_opening_id).collect();
+    let Ok(openings) = client.find_payments(&ids, Consistency::Session).await else {
+        return indices.iter().for_each(|&index| results[index] = Some(SubmitResult::Unknown));
+    };
+    for (index, opening) in indices.into_iter().zip(openings) {
+        if let Some(Outcome::Committed { block }) = opening.map(|stored| stored.outcome) {
+            let refusal = Refusal { reason: RefusalReason::IdConflict, account: None };
+            let outcome = Outcome::Refused { block, refusal };
+            results[index] = Some(SubmitResult::Decided { outcome, is_replay: false });
+        }
+    }
+}
+
+fn parse_boolean(text: &str) -> Result<bool, String> {
+    match text.to_ascii_lowercase().as_str() {
+        "true" | "yes" | "1" => Ok(true),
+        "false" | "no" | "0" => Ok(false),
+        _ => Err(format!("expected true or false, got {}", quote_text(text))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn operation_ids_are_fixed() {
+        let id = derive_operation_id(AccountId(0x0123_4567_89ab_cdef), Step::Open);
+        assert_eq!(id.to_string(), "00000000-0000-8012-8345-6789abcdef02");
+    }
+
+    #[test]
+    fn cap_below_the_opening_balance_is_set_after_the_mint() {
+        let limits = Limits { credit_cap_per_block: Some(10), ..Limits::default() };
+        let (account, asset) = (AccountId(7), AssetId(1));
+        let create_record = |opening_balance| AccountRecord {
+            account,
+            asset,
+            opening_balance,
+            limits,
+            reference: 0,
+        };
+        assert_eq!(create_record(10).create_operation(Step::Restrict), None);
+        assert_eq!(create_record(11).get_opening_limits(), Limits::default());
+        let update = create_record(11).create_operation(Step::Restrict).unwrap();
+        assert_eq!(update.body, Body::UpdateAccount { account, patch: limits.into() });
+    }
+}

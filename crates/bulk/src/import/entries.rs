@@ -1,0 +1,184 @@
+//! Groups rows into entries, and finds IDs that repeat anywhere in the file.
+
+use std::fs::File;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::{mem, ops::ControlFlow};
+
+use mergeledger_client::Asset;
+use mergeledger_schema::{FieldError, quote_text};
+use smallvec::{SmallVec, smallvec};
+use tokio::sync::mpsc;
+use tokio::task::{JoinHandle, spawn_blocking};
+
+use super::results::RowResult;
+use super::{ImportOptions, ImportReport, Record, RowError};
+use crate::BulkError;
+use crate::rows::{Columns, Row, RowReader};
+
+const ID_COLUMN: usize = 0;
+const PROGRESS_INTERVAL: u64 = 1 << 16;
+
+/// Consecutive rows with one ID. If any of them is invalid, all are.
+pub(super) struct Entry<R: Record> {
+    pub lines: SmallVec<[u64; 2]>,
+    /// The file's spelling.
+    pub id: String,
+    pub record: Result<R, Box<RowError>>,
+    key: Option<R::Key>,
+}
+
+impl<R: Record> Entry<R> {
+    fn parse_row(row: &Row, assets: &[Asset]) -> Self {
+        let key = row.parse_required(ID_COLUMN, R::parse_key);
+        let record = match (&row.error, &key) {
+            (Some(error), _) | (None, Err(error)) => Err(error.clone()),
+            (None, Ok(key)) => R::parse_row(*key, row, assets),
+        };
+        Self {
+            lines: smallvec![row.line],
+            id: row.get_text(ID_COLUMN).unwrap_or_default().to_owned(),
+            record: record.map_err(|error| RowError::new(row.line, error)),
+            key: key.ok(),
+        }
+    }
+
+    fn append_entry(&mut self, next: Self) {
+        let line = next.lines[0];
+        self.lines.push(line);
+        let Ok(record) = &mut self.record else { return };
+        let append_row = |next| record.append_row(next).map_err(|error| RowError::new(line, error));
+        if let Err(error) = next.record.and_then(append_row) {
+            self.record = Err(error);
+        }
+    }
+}
+
+/// An input file that can be read several times.
+pub(super) struct Source<R: Record> {
+    pub options: ImportOptions,
+    pub assets: Vec<Asset>,
+    /// Sorted. Every entry with such a key is invalid, because none is more right than another.
+    repeated_keys: Vec<R::Key>,
+    is_stopped: AtomicBool,
+}
+
+impl<R: Record> Source<R> {
+    pub fn new(options: ImportOptions, assets: Vec<Asset>) -> Self {
+        Self { options, assets, repeated_keys: Vec::new(), is_stopped: AtomicBool::new(false) }
+    }
+
+    /// The first pass. It holds one key per entry: 8 bytes for an account, 16 for a payment.
+    pub fn check_file(&mut self, on_progress: impl Fn(u64)) -> Result<ImportReport, BulkError> {
+        let (report, mut keys) = self.count_entries(&on_progress)?;
+        keys.sort_unstable();
+        self.repeated_keys =
+            keys.chunk_by(PartialEq::eq).filter_map(|run| run.get(1).copied()).collect();
+        drop(keys);
+        if self.repeated_keys.is_empty() {
+            Ok(report)
+        } else {
+            Ok(self.count_entries(&on_progress)?.0)
+        }
+    }
+
+    fn count_entries(
+        &self,
+        on_progress: impl Fn(u64),
+    ) -> Result<(ImportReport, Vec<R::Key>), BulkError> {
+        let (mut report, mut keys) = (ImportReport::default(), Vec::new());
+        self.visit_entries(|entry| {
+            let result = entry
+                .record
+                .as_ref()
+                .map_or_else(|error| RowResult::Invalid(error), |_| RowResult::Valid);
+            report.count_entry(&entry, &result);
+            keys.extend(entry.key);
+            if report.records % PROGRESS_INTERVAL == 0 {
+                on_progress(report.rows);
+            }
+            ControlFlow::Continue(())
+        })?;
+        Ok((report, keys))
+    }
+
+    pub fn spawn_window_reader(
+        self: &Arc<Self>,
+        sender: mpsc::Sender<Vec<Entry<R>>>,
+    ) -> JoinHandle<Result<(), BulkError>> {
+        let source = self.clone();
+        spawn_blocking(move || {
+            let mut window = Vec::new();
+            source.visit_entries(|entry| {
+                if window.len() == R::WINDOW_SIZE {
+                    let full_window = mem::replace(&mut window, Vec::with_capacity(R::WINDOW_SIZE));
+                    if sender.blocking_send(full_window).is_err() {
+                        return ControlFlow::Break(());
+                    }
+                }
+                window.push(entry);
+                ControlFlow::Continue(())
+            })?;
+            // The receiver is gone only after an error of its own.
+            let _ = sender.blocking_send(window);
+            Ok(())
+        })
+    }
+
+    /// Windows that start after this call are skipped.
+    pub fn stop_applying(&self) {
+        self.is_stopped.store(true, Ordering::SeqCst);
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.is_stopped.load(Ordering::SeqCst)
+    }
+
+    fn visit_entries(
+        &self,
+        mut visit: impl FnMut(Entry<R>) -> ControlFlow<()>,
+    ) -> Result<(), BulkError> {
+        let mut reader = self.open_reader()?;
+        let mut pending: Option<Entry<R>> = None;
+        while let Some(row) = reader.read_row()? {
+            let entry = Entry::parse_row(row, &self.assets);
+            match &mut pending {
+                Some(previous) if entry.key.is_some() && entry.key == previous.key => {
+                    previous.append_entry(entry);
+                }
+                _ => {
+                    if let Some(complete) = pending.replace(entry)
+                        && visit(self.reject_repeated_key(complete)).is_break()
+                    {
+                        return Ok(());
+                    }
+                }
+            }
+        }
+        let message = "the file has a header but no rows".to_owned();
+        let last = pending.ok_or(BulkError::Malformed { line: reader.get_line(), message })?;
+        let _ = visit(self.reject_repeated_key(last));
+        Ok(())
+    }
+
+    fn open_reader(&self) -> Result<RowReader, BulkError> {
+        if !std::fs::metadata(&self.options.input_path)?.is_file() {
+            return Err(BulkError::NotRegularFile);
+        }
+        let columns = Columns {
+            names: R::COLUMNS,
+            required_names: R::REQUIRED_COLUMNS,
+            ignored_names: self.options.ignored_columns.clone(),
+        };
+        RowReader::new(File::open(&self.options.input_path)?, columns)
+    }
+
+    fn reject_repeated_key(&self, mut entry: Entry<R>) -> Entry<R> {
+        let is_repeated = |key| self.repeated_keys.binary_search(&key).is_ok();
+        if entry.record.is_ok() && entry.key.is_some_and(is_repeated) {
+            let message = format!("{} also occurs elsewhere in the file", quote_text(&entry.id));
+            entry.record = Err(RowError::new(entry.lines[0], FieldError::new("id", message)));
+        }
+        entry
+    }
+}

@@ -1,0 +1,197 @@
+//! Imports a file in two passes: the first checks every row, and the second applies them.
+//!
+//! By default one invalid row stops the import before anything is applied. Payments are final, and
+//! a defect in one row, such as the amount `12.50`, often means that others, such as `12`, parse but
+//! are wrong.
+
+mod accounts;
+mod entries;
+mod payments;
+mod report;
+mod results;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use futures_util::{StreamExt, stream};
+use mergeledger_client::Asset;
+use mergeledger_client::{Client, SubmitResult};
+use mergeledger_schema::FieldError;
+use mergeledger_types::{Operation, OperationTable};
+use tokio::task::spawn_blocking;
+
+use self::entries::{Entry, Source};
+use self::results::{ResultsFile, RowResult};
+use crate::rows::Row;
+use crate::{BulkError, join_task};
+
+pub use report::{AssetTotal, ImportReport, RowError, Totals};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FileKind {
+    Accounts,
+    Payments,
+}
+
+#[derive(Clone, Debug)]
+pub struct ImportOptions {
+    pub input_path: PathBuf,
+    /// JSON Lines if the name ends in `.jsonl`, and CSV otherwise.
+    pub results_path: Option<PathBuf>,
+    pub is_dry_run: bool,
+    /// Applies the valid rows even if others are invalid.
+    pub skips_invalid_rows: bool,
+    pub ignored_columns: Vec<String>,
+    /// The longest chain of payments, each funding the next, that is applied in file order.
+    pub ordering_depth: u8,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum ImportProgress {
+    Checking { row_count: u64 },
+    Applying { row_count: u64, total_row_count: u64 },
+}
+
+/// What one or more consecutive rows with the same `id` describe.
+trait Record: Sized + Send + Sync + 'static {
+    type Key: Copy + Ord + Send + Sync;
+    const COLUMNS: &[&str];
+    const REQUIRED_COLUMNS: &[&str];
+    /// Records that are applied together.
+    const WINDOW_SIZE: usize;
+    const CONCURRENT_WINDOW_COUNT: usize;
+
+    fn parse_key(text: &str) -> Result<Self::Key, String>;
+    fn parse_row(key: Self::Key, row: &Row, assets: &[Asset]) -> Result<Self, FieldError>;
+    /// Merges the next row, which has the same key.
+    fn append_row(&mut self, next: Self) -> Result<(), FieldError>;
+    fn add_to_totals(&self, totals: &mut Totals);
+    /// Returns one result per record: `None` if it was not submitted.
+    fn apply_window(
+        client: &Client,
+        records: &[&Self],
+        options: &ImportOptions,
+    ) -> impl Future<Output = Vec<Option<SubmitResult>>> + Send;
+}
+
+pub async fn import_file(
+    client: &Client,
+    kind: FileKind,
+    options: ImportOptions,
+    on_progress: impl Fn(ImportProgress) + Clone + Send + 'static,
+) -> Result<ImportReport, BulkError> {
+    match kind {
+        FileKind::Accounts => {
+            import_records::<accounts::AccountRecord>(client, options, on_progress).await
+        }
+        FileKind::Payments => {
+            import_records::<payments::PaymentRecord>(client, options, on_progress).await
+        }
+    }
+}
+
+async fn import_records<R: Record>(
+    client: &Client,
+    options: ImportOptions,
+    on_progress: impl Fn(ImportProgress) + Clone + Send + 'static,
+) -> Result<ImportReport, BulkError> {
+    let mut source = Source::<R>::new(options, client.get_config().await?.assets.clone());
+    let on_check_progress = on_progress.clone();
+    let check = spawn_blocking(move || {
+        let report = source
+            .check_file(|row_count| on_check_progress(ImportProgress::Checking { row_count }));
+        report.map(|report| (Arc::new(source), report))
+    });
+    let (source, check_report) = join_task(check).await?;
+    let options = &source.options;
+    let is_applied =
+        !options.is_dry_run && (check_report.invalid == 0 || options.skips_invalid_rows);
+    let mut report = if !options.is_dry_run || options.results_path.is_some() {
+        let total_row_count = check_report.rows;
+        let on_progress =
+            |row_count| on_progress(ImportProgress::Applying { row_count, total_row_count });
+        process_windows(is_applied.then_some(client), &source, on_progress).await?
+    } else {
+        check_report
+    };
+    report.finish_report(options, &source.assets);
+    Ok(report)
+}
+
+/// The second pass. Without a client it only writes the results of the check.
+async fn process_windows<R: Record>(
+    client: Option<&Client>,
+    source: &Arc<Source<R>>,
+    on_progress: impl Fn(u64),
+) -> Result<ImportReport, BulkError> {
+    let mut results_file = ResultsFile::create(&source.options).await?;
+    let (sender, mut receiver) = tokio::sync::mpsc::channel(1);
+    let reader = source.spawn_window_reader(sender);
+    let mut windows = stream::poll_fn(move |context| receiver.poll_recv(context))
+        .map(|entries| {
+            join_task(tokio::spawn(process_window(client.cloned(), source.clone(), entries)))
+        })
+        .buffered(R::CONCURRENT_WINDOW_COUNT);
+    let mut report = ImportReport::default();
+    while let Some((window_report, results)) = windows.next().await {
+        results_file.write_rows(&results).await?;
+        if window_report.unknown > 0 || window_report.is_forbidden {
+            // Each further window would wait for the timeout, or depend on rows without an outcome.
+            source.stop_applying();
+        }
+        report.merge_report(window_report);
+        on_progress(report.rows);
+    }
+    join_task(reader).await?;
+    Ok(report)
+}
+
+/// Returns the window's counts and its encoded results.
+async fn process_window<R: Record>(
+    client: Option<Client>,
+    source: Arc<Source<R>>,
+    entries: Vec<Entry<R>>,
+) -> (ImportReport, Vec<u8>) {
+    let options = &source.options;
+    let mut results = Vec::new().into_iter();
+    if let Some(client) = client.filter(|_| !source.is_stopped()) {
+        let records: Vec<&R> =
+            entries.iter().filter_map(|entry| entry.record.as_ref().ok()).collect();
+        results = R::apply_window(&client, &records, options).await.into_iter();
+    }
+    let mut report = ImportReport::default();
+    let mut encoder = results::ResultsEncoder::new(options);
+    for entry in &entries {
+        let result = match &entry.record {
+            Err(error) => RowResult::Invalid(error),
+            Ok(_) if options.is_dry_run => RowResult::Valid,
+            Ok(_) => results.next().flatten().map_or(RowResult::Skipped, RowResult::Submitted),
+        };
+        report.count_entry(entry, &result);
+        encoder.encode_entry(entry, &result);
+    }
+    (report, encoder.into_bytes())
+}
+
+/// Operations that are submitted together, each for the record with the same position in `indices`.
+#[derive(Default)]
+struct Stage {
+    indices: Vec<usize>,
+    operations: OperationTable,
+}
+
+impl Stage {
+    fn push_operation(&mut self, record_index: usize, operation: Operation) {
+        self.indices.push(record_index);
+        self.operations.push_operation(operation);
+    }
+
+    /// Overwrites the results of this stage's records, and returns whether all have an outcome.
+    async fn submit_stage(self, client: &Client, results: &mut [Option<SubmitResult>]) -> bool {
+        let stage_results = client.submit_batch(self.operations).await;
+        for (index, result) in self.indices.into_iter().zip(stage_results.iter_results()) {
+            results[index] = Some(result);
+        }
+        stage_results.iter_results().all(|result| result.get_outcome().is_some())
+    }
+}

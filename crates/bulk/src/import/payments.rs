@@ -1,0 +1,200 @@
+//! Rows of a payments file.
+//!
+//! The ledger does not order a batch, and a credit is spendable only in the next block. A file
+//! does have an order, and a refusal is final, so a payment waits for the earlier rows that credit
+//! an account which it debits.
+
+use foldhash::HashMap;
+use mergeledger_client::Asset;
+use mergeledger_client::{Client, SubmitResult};
+use mergeledger_schema::{FieldError, OperationId, find_asset, parse_integer, quote_text};
+use mergeledger_types::{AccountId, Body, Leg, Operation, PaymentId, SupplyChange};
+use smallvec::smallvec;
+
+use super::{ImportOptions, Record, Stage, Totals};
+use crate::rows::Row;
+
+const KIND: usize = 1;
+const FROM: usize = 2;
+const TO: usize = 3;
+const AMOUNT: usize = 4;
+const ASSET: usize = 5;
+const CODE: usize = 6;
+const REFERENCE: usize = 7;
+
+/// A transfer, a mint or a burn.
+pub(super) struct PaymentRecord(Operation);
+
+impl Record for PaymentRecord {
+    type Key = PaymentId;
+    const COLUMNS: &[&str] = &["id", "kind", "from", "to", "amount", "asset", "code", "reference"];
+    const REQUIRED_COLUMNS: &[&str] = &["id", "amount", "asset"];
+    const WINDOW_SIZE: usize = 1 << 18;
+    /// A window may spend what any earlier one credits.
+    const CONCURRENT_WINDOW_COUNT: usize = 1;
+
+    fn parse_key(text: &str) -> Result<PaymentId, String> {
+        if is_scientific_notation(text) {
+            let text = quote_text(text);
+            return Err(format!(
+                "{text} is a number that a spreadsheet has rounded; format the column as text"
+            ));
+        }
+        if text.contains(['\r', '\n']) {
+            return Err(format!("{} has a line break; is a quote unclosed?", quote_text(text)));
+        }
+        OperationId::derive_payment_id(text)
+    }
+
+    fn parse_row(id: PaymentId, row: &Row, assets: &[Asset]) -> Result<Self, FieldError> {
+        let parse_account = |column| row.parse_required(column, parse_integer).map(AccountId);
+        let amount = row.parse_required(AMOUNT, parse_integer)?;
+        let asset = row.parse_required(ASSET, |text| find_asset(assets, text))?.id;
+        let code = row.parse_integer(CODE)?.unwrap_or(0);
+        let reference = row.parse_integer(REFERENCE)?.unwrap_or(0);
+        let parse_change = |column, unused_column| match row.get_text(unused_column) {
+            Some(_) => Err(row.create_error(unused_column, "must be empty for this kind")),
+            None => {
+                Ok(SupplyChange { account: parse_account(column)?, amount, asset, code, reference })
+            }
+        };
+        let body = match row.get_text(KIND).unwrap_or("transfer") {
+            kind if kind.eq_ignore_ascii_case("transfer") => {
+                let leg = Leg { from: parse_account(FROM)?, to: parse_account(TO)?, amount, asset };
+                Body::Transfer { legs: smallvec![leg], code, reference }
+            }
+            kind if kind.eq_ignore_ascii_case("mint") => Body::Mint(parse_change(TO, FROM)?),
+            kind if kind.eq_ignore_ascii_case("burn") => Body::Burn(parse_change(FROM, TO)?),
+            kind => {
+                let message = format!("expected transfer, mint or burn, got {}", quote_text(kind));
+                return Err(row.create_error(KIND, message));
+            }
+        };
+        body.validate()?;
+        Ok(Self(Operation { id, body }))
+    }
+
+    fn append_row(&mut self, next: Self) -> Result<(), FieldError> {
+        let (
+            Body::Transfer { legs, code, reference },
+            Body::Transfer { legs: next_legs, code: next_code, reference: next_reference },
+        ) = (&mut self.0.body, next.0.body)
+        else {
+            return Err(FieldError::new(
+                "id",
+                "repeats the previous row, but only a transfer has several legs",
+            ));
+        };
+        if ![(0, 0), (*code, *reference)].contains(&(next_code, next_reference)) {
+            return Err(FieldError::new("code", "code or reference differs from the first leg's"));
+        }
+        if legs.contains(&next_legs[0]) {
+            let message =
+                "repeats a leg of this payment exactly; delete the row, or add up the amounts";
+            return Err(FieldError::new("row", message));
+        }
+        legs.extend(next_legs);
+        Ok(self.0.body.validate()?)
+    }
+
+    fn add_to_totals(&self, totals: &mut Totals) {
+        match &self.0.body {
+            Body::Transfer { legs, .. } => {
+                for leg in legs {
+                    totals.count_row(leg.asset).transferred.0 += u128::from(leg.amount);
+                }
+            }
+            Body::Mint(change) => {
+                totals.count_row(change.asset).minted.0 += u128::from(change.amount)
+            }
+            Body::Burn(change) => {
+                totals.count_row(change.asset).burned.0 += u128::from(change.amount)
+            }
+            _ => unreachable!("a payments file has no other kind"),
+        }
+    }
+
+    async fn apply_window(
+        client: &Client,
+        records: &[&Self],
+        options: &ImportOptions,
+    ) -> Vec<Option<SubmitResult>> {
+        let mut results = vec![None; records.len()];
+        for stage in plan_stages(records, options.ordering_depth) {
+            if !stage.submit_stage(client, &mut results).await {
+                break;
+            }
+        }
+        results
+    }
+}
+
+/// Puts each payment in the first stage after those of the earlier credits to its debited accounts,
+/// or else in the last stage.
+fn plan_stages(records: &[&PaymentRecord], max_stage_count: u8) -> Vec<Stage> {
+    let last_stage = usize::from(max_stage_count.saturating_sub(1));
+    let mut stages: Vec<Stage> = Vec::new();
+    let mut spendable_stages = HashMap::<AccountId, usize>::default();
+    for (index, PaymentRecord(operation)) in records.iter().enumerate() {
+        let (legs, debit, credit): (&[Leg], _, _) = match &operation.body {
+            Body::Transfer { legs, .. } => (legs, None, None),
+            Body::Mint(change) => (&[], None, Some(change.account)),
+            Body::Burn(change) => (&[], Some(change.account), None),
+            _ => unreachable!("a payments file has no other kind"),
+        };
+        let debits = legs.iter().map(|leg| leg.from).chain(debit);
+        let stage = debits.filter_map(|account| spendable_stages.get(&account).copied()).max();
+        let stage = stage.unwrap_or(0).min(last_stage);
+        for account in legs.iter().map(|leg| leg.to).chain(credit) {
+            let spendable_stage = spendable_stages.entry(account).or_default();
+            *spendable_stage = (stage + 1).max(*spendable_stage);
+        }
+        stages.resize_with(stages.len().max(stage + 1), Stage::default);
+        stages[stage].push_operation(index, operation.clone());
+    }
+    stages
+}
+
+/// Matches how spreadsheets print a long number, such as `1.23457E+17`.
+fn is_scientific_notation(text: &str) -> bool {
+    text.split_once('+').is_some_and(|(mantissa, exponent)| {
+        let is_number = |text: &str| text.replace(',', ".").parse::<f64>().is_ok();
+        mantissa.strip_suffix(['E', 'e']).is_some_and(is_number) && is_number(exponent)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use mergeledger_types::AssetId;
+
+    use super::*;
+
+    fn plan_transfers(transfers: &[(u64, u64)], max_stage_count: u8) -> Vec<Vec<usize>> {
+        let create_record = |&(from, to)| {
+            let leg =
+                Leg { from: AccountId(from), to: AccountId(to), amount: 1, asset: AssetId(1) };
+            PaymentRecord(Operation { id: PaymentId(0), body: leg.into() })
+        };
+        let records: Vec<_> = transfers.iter().map(create_record).collect();
+        let stages = plan_stages(&records.iter().collect::<Vec<_>>(), max_stage_count);
+        stages.into_iter().map(|stage| stage.indices).collect()
+    }
+
+    #[test]
+    fn payment_waits_for_the_rows_that_fund_it() {
+        let transfers = [(1, 2), (2, 3), (1, 4), (3, 5), (2, 6)];
+        assert_eq!(plan_transfers(&transfers, 8), [vec![0, 2], vec![1, 4], vec![3]]);
+        assert_eq!(plan_transfers(&transfers, 2), [vec![0, 2], vec![1, 3, 4]]);
+        assert_eq!(plan_transfers(&transfers, 1), [vec![0, 1, 2, 3, 4]]);
+    }
+
+    #[test]
+    fn rounded_numbers_are_not_ids() {
+        for text in ["1E+15", "1.23457E+17", "1,2E+17"] {
+            assert!(PaymentRecord::parse_key(text).is_err(), "{text} was accepted");
+        }
+        for text in ["1e15", "CODE+1", "+4912345"] {
+            assert!(PaymentRecord::parse_key(text).is_ok(), "{text} was rejected");
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! The counts and totals of an import.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use mergeledger_client::Asset;
+use mergeledger_client::SubmitResult;
+use mergeledger_schema::{Decimal, FieldError};
+use mergeledger_types::AssetId;
+use serde::Serialize;
+
+use super::{Entry, ImportOptions, Record, RowResult};
+
+const MAX_LISTED_ERROR_COUNT: usize = 100;
+
+/// The fields from `valid` to `skipped` count rows by status, and add up to `rows`.
+#[derive(Debug, Default, Serialize)]
+pub struct ImportReport {
+    pub dry_run: bool,
+    pub rows: u64,
+    /// Accounts or payments. Fewer than `rows` if a payment has several legs.
+    pub records: u64,
+    /// Only in a dry run.
+    pub valid: u64,
+    pub invalid: u64,
+    pub committed: u64,
+    pub refused: u64,
+    pub unknown: u64,
+    /// Not submitted, because other rows are invalid, unknown or forbidden.
+    pub skipped: u64,
+    /// The committed rows that an earlier run had applied.
+    pub replayed: u64,
+    pub refusal_reasons: BTreeMap<&'static str, u64>,
+    /// Of the committed rows, or of the valid rows in a dry run.
+    pub totals: Totals,
+    /// The first errors. The results file has all of them.
+    pub errors: Vec<RowError>,
+    pub results_file: Option<PathBuf>,
+    /// The profile's role is too low for some rows, which count as invalid.
+    #[serde(skip)]
+    pub is_forbidden: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct RowError {
+    pub line: u64,
+    pub field: String,
+    pub message: String,
+}
+
+impl RowError {
+    pub(super) fn new(line: u64, FieldError { field, message }: FieldError) -> Box<Self> {
+        Box::new(Self { line, field, message })
+    }
+}
+
+impl std::fmt::Display for RowError {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "line {}: {}: {}", self.line, self.field, self.message)
+    }
+}
+
+/// Sorted by asset.
+#[derive(Debug, Default, Serialize)]
+pub struct Totals(pub Vec<AssetTotal>);
+
+/// Amounts are in minor units.
+#[derive(Debug, Default, Serialize)]
+pub struct AssetTotal {
+    pub asset: u32,
+    pub code: String,
+    pub scale: u8,
+    pub rows: u64,
+    pub minted: Decimal<u128>,
+    pub burned: Decimal<u128>,
+    pub transferred: Decimal<u128>,
+}
+
+impl Totals {
+    pub(super) fn count_row(&mut self, asset: AssetId) -> &mut AssetTotal {
+        let total = self.get_total(asset.0);
+        total.rows += 1;
+        total
+    }
+
+    fn get_total(&mut self, asset: u32) -> &mut AssetTotal {
+        let index =
+            self.0.binary_search_by_key(&asset, |total| total.asset).unwrap_or_else(|index| {
+                self.0.insert(index, AssetTotal { asset, ..AssetTotal::default() });
+                index
+            });
+        &mut self.0[index]
+    }
+}
+
+impl ImportReport {
+    pub(super) fn count_entry<R: Record>(&mut self, entry: &Entry<R>, result: &RowResult) {
+        let row_count = entry.lines.len() as u64;
+        self.rows += row_count;
+        self.records += 1;
+        let mut add_to_totals =
+            || entry.record.iter().for_each(|record| record.add_to_totals(&mut self.totals));
+        let counter = match result {
+            RowResult::Valid => {
+                add_to_totals();
+                &mut self.valid
+            }
+            RowResult::Submitted(SubmitResult::Decided { outcome, is_replay }) => match outcome
+                .get_refusal()
+            {
+                None => {
+                    add_to_totals();
+                    self.replayed += if *is_replay { row_count } else { 0 };
+                    &mut self.committed
+                }
+                Some(refusal) => {
+                    *self.refusal_reasons.entry(refusal.reason.as_str()).or_default() += row_count;
+                    &mut self.refused
+                }
+            },
+            RowResult::Invalid(error) => {
+                if self.errors.len() < MAX_LISTED_ERROR_COUNT {
+                    self.errors.push((*error).clone());
+                }
+                &mut self.invalid
+            }
+            RowResult::Submitted(SubmitResult::Forbidden { .. }) => {
+                self.is_forbidden = true;
+                &mut self.invalid
+            }
+            RowResult::Submitted(SubmitResult::Invalid(_)) => &mut self.invalid,
+            RowResult::Submitted(SubmitResult::Unknown) => &mut self.unknown,
+            RowResult::Skipped => &mut self.skipped,
+        };
+        *counter += row_count;
+    }
+
+    pub(super) fn merge_report(&mut self, later: Self) {
+        self.rows += later.rows;
+        self.records += later.records;
+        self.valid += later.valid;
+        self.invalid += later.invalid;
+        self.committed += later.committed;
+        self.refused += later.refused;
+        self.unknown += later.unknown;
+        self.skipped += later.skipped;
+        self.replayed += later.replayed;
+        self.is_forbidden |= later.is_forbidden;
+        for (reason, row_count) in later.refusal_reasons {
+            *self.refusal_reasons.entry(reason).or_default() += row_count;
+        }
+        for addend in later.totals.0 {
+            let total = self.totals.get_total(addend.asset);
+            total.rows += addend.rows;
+            total.minted.0 += addend.minted.0;
+            total.burned.0 += addend.burned.0;
+            total.transferred.0 += addend.transferred.0;
+        }
+        self.errors.extend(later.errors);
+        self.errors.truncate(MAX_LISTED_ERROR_COUNT);
+    }
+
+    pub(super) fn finish_report(&mut self, options: &ImportOptions, assets: &[Asset]) {
+        (self.dry_run, self.results_file) = (options.is_dry_run, options.results_path.clone());
+        for total in &mut self.totals.0 {
+            let asset = assets.iter().find(|asset| asset.id.0 == total.asset);
+            let asset = asset.expect("a valid row has a registered asset");
+            (total.code, total.scale) = (asset.code.clone(), asset.scale);
+        }
+    }
+}

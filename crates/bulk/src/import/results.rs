@@ -1,0 +1,103 @@
+//! The results file: one row for each input row, in input order.
+
+use std::borrow::Cow;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use mergeledger_client::SubmitResult;
+use mergeledger_schema::{Decimal, response::ResultResponse};
+use serde::Serialize;
+use tokio::{fs::File, io::AsyncWriteExt};
+
+use super::{Entry, ImportOptions, Record, RowError};
+use crate::BulkError;
+use crate::encoder::{Format, RowEncoder};
+
+const COLUMNS: &str = "line,id,status,block,replayed,reason,account,message";
+
+pub(super) enum RowResult<'a> {
+    Valid,
+    Invalid(&'a RowError),
+    Skipped,
+    Submitted(SubmitResult),
+}
+
+#[derive(Default, Serialize)]
+struct ResultRow<'a> {
+    line: u64,
+    id: Cow<'a, str>,
+    status: &'static str,
+    block: Option<u64>,
+    replayed: Option<bool>,
+    reason: Option<&'static str>,
+    account: Option<Decimal<u64>>,
+    /// Never starts with the caller's text.
+    message: Option<String>,
+}
+
+fn get_format(path: &Path) -> Format {
+    let is_json = path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("jsonl"));
+    if is_json { Format::JsonLines } else { Format::Csv }
+}
+
+/// Encodes nothing if no results file is requested.
+pub(super) struct ResultsEncoder(Option<(Format, RowEncoder)>);
+
+impl ResultsEncoder {
+    pub fn new(options: &ImportOptions) -> Self {
+        let format = options.results_path.as_deref().map(get_format);
+        Self(format.map(|format| (format, RowEncoder::new(format))))
+    }
+
+    pub fn encode_entry<R: Record>(&mut self, entry: &Entry<R>, result: &RowResult) {
+        let Some((format, encoder)) = &mut self.0 else { return };
+        let mut row = ResultRow { id: format.escape_formula(&entry.id), ..ResultRow::default() };
+        match result {
+            RowResult::Valid => row.status = "valid",
+            RowResult::Skipped => row.status = "skipped",
+            RowResult::Invalid(error) => {
+                (row.status, row.message) = ("invalid", Some(error.to_string()))
+            }
+            RowResult::Submitted(result) => {
+                let ResultResponse { status, block, replayed, reason, account, message, .. } =
+                    ResultResponse::new(None, result);
+                let (status, replayed) = (status.as_str(), replayed.then_some(true));
+                row = ResultRow { status, block, replayed, reason, account, message, ..row };
+            }
+        }
+        for &line in &entry.lines {
+            row.line = line;
+            encoder.encode_row(&row);
+        }
+    }
+
+    pub fn into_bytes(self) -> Vec<u8> {
+        self.0.map(|(_, encoder)| encoder.into_bytes()).unwrap_or_default()
+    }
+}
+
+pub(super) struct ResultsFile(Option<(PathBuf, File)>);
+
+impl ResultsFile {
+    /// Runs before anything is submitted, so that a bad path costs nothing.
+    pub async fn create(options: &ImportOptions) -> Result<Self, BulkError> {
+        let Some(path) = &options.results_path else { return Ok(Self(None)) };
+        if same_file::is_same_file(path, &options.input_path).unwrap_or(false) {
+            return Err(convert_error(path, io::Error::other("it is the input file")));
+        }
+        let file = File::create(path).await.map_err(|error| convert_error(path, error))?;
+        let mut results_file = Self(Some((path.clone(), file)));
+        results_file.write_rows(&get_format(path).encode_header(COLUMNS)).await?;
+        Ok(results_file)
+    }
+
+    pub async fn write_rows(&mut self, bytes: &[u8]) -> Result<(), BulkError> {
+        let Some((path, file)) = &mut self.0 else { return Ok(()) };
+        file.write_all(bytes).await.map_err(|error| convert_error(path, error))?;
+        file.flush().await.map_err(|error| convert_error(path, error))
+    }
+}
+
+fn convert_error(path: &Path, error: io::Error) -> BulkError {
+    BulkError::OutputFile { path: path.to_owned(), error }
+}

@@ -1,0 +1,37 @@
+//! Import and export of accounts and payments, as CSV or JSON Lines.
+//!
+//! Both directions stream. An import keeps no state outside the ledger: every operation's ID comes
+//! from the file, so running an import again resumes it and applies nothing twice.
+
+mod encoder;
+pub mod export;
+pub mod import;
+mod rows;
+
+use std::{io, path::PathBuf};
+
+use mergeledger_client::ClientError;
+
+pub use encoder::Format;
+
+#[derive(Debug, thiserror::Error)]
+pub enum BulkError {
+    #[error("cannot read the input: {0}")]
+    Input(#[from] io::Error),
+    /// The file as a whole is unusable. An error in one row is a result, not a `BulkError`.
+    #[error("line {line}: {message}")]
+    Malformed { line: u64, message: String },
+    #[error("the input must be a regular file, because it is read once to check and once to apply")]
+    NotRegularFile,
+    #[error("cannot write {}: {error}", path.display())]
+    OutputFile { path: PathBuf, error: io::Error },
+    #[error("cannot write the output: {0}")]
+    Output(io::Error),
+    #[error(transparent)]
+    Client(#[from] ClientError),
+}
+
+/// Returns a task's value, and passes its panic on.
+async fn join_task<T>(task: tokio::task::JoinHandle<T>) -> T {
+    task.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+}

@@ -1,0 +1,215 @@
+//! CSV rows, with exact line numbers.
+
+use std::io::BufRead;
+
+use csv_core::ReadRecordResult;
+use mergeledger_schema::quote_text;
+
+use super::{Columns, MAX_ROW_BYTES, Row, is_same_name};
+use crate::BulkError;
+
+const DELIMITERS: [u8; 4] = *b",;\t|";
+const MAX_FIELD_COUNT: usize = 1 << 15;
+
+/// Returns the delimiter under which a header appears earliest.
+pub(super) fn detect_delimiter(prefix: &[u8]) -> Option<u8> {
+    let find_header_line = |delimiter| {
+        let (mut records, mut input) = (RecordReader::new(delimiter), prefix);
+        while records.read_record(&mut input).ok()? {
+            if records.is_header() {
+                return Some((records.record_line, delimiter));
+            }
+        }
+        None
+    };
+    DELIMITERS.into_iter().filter_map(find_header_line).min().map(|(_, delimiter)| delimiter)
+}
+
+pub(super) struct CsvDecoder {
+    pub header_line: u64,
+    records: RecordReader,
+    /// By position in the file.
+    targets: Vec<Target>,
+    header_bytes: Vec<u8>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Target {
+    Column(usize),
+    Ignored,
+    /// Spreadsheets add such columns. Their fields must be empty.
+    Unnamed,
+}
+
+impl CsvDecoder {
+    /// Reads up to and including the header.
+    pub fn new(
+        input: &mut impl BufRead,
+        delimiter: u8,
+        columns: &Columns,
+    ) -> Result<Self, BulkError> {
+        let mut records = RecordReader::new(delimiter);
+        while records.read_record(input)? && !records.is_header() {
+            // Sorting a sheet can move the header below rows, which must not pass for a title.
+            if records.iter_fields().any(|field| field.trim().parse::<u64>().is_ok()) {
+                return Err(records.create_error("this row is above the header; move or delete it"));
+            }
+        }
+        let targets =
+            map_header(&records, columns).map_err(|message| records.create_error(message))?;
+        let (header_line, header_bytes) = (records.record_line, records.get_bytes().to_vec());
+        Ok(Self { header_line, records, targets, header_bytes })
+    }
+
+    /// Skips blank rows, and the repeated headers of concatenated files.
+    pub fn decode_row(
+        &mut self,
+        input: &mut impl BufRead,
+        row: &mut Row,
+    ) -> Result<bool, BulkError> {
+        while self.records.read_record(input)? {
+            let bytes = self.records.get_bytes();
+            if !bytes.trim_ascii().is_empty() && bytes != self.header_bytes {
+                self.copy_fields(row);
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn copy_fields(&self, row: &mut Row) {
+        row.reset_fields(self.records.record_line);
+        let (actual_count, expected_count) = (self.records.field_count, self.targets.len());
+        if actual_count > expected_count {
+            let counts = format!("has {actual_count} fields, but the header has {expected_count}");
+            row.set_error("row", counts + "; remove thousands separators and stray delimiters");
+        }
+        for (position, (bytes, target)) in self.records.iter_bytes().zip(&self.targets).enumerate()
+        {
+            match (*target, str::from_utf8(bytes).map(str::trim)) {
+                (Target::Ignored, _) | (_, Ok("")) => {}
+                (Target::Column(column), Ok(text)) => row.set_field(column, text),
+                (Target::Column(column), Err(_)) => {
+                    row.set_error(row.names[column], "is not UTF-8; save the file as CSV UTF-8");
+                }
+                (Target::Unnamed, _) => {
+                    let number = position + 1;
+                    row.set_error("row", format!("column {number} has a value but no header"));
+                }
+            }
+        }
+    }
+}
+
+fn map_header(header: &RecordReader, columns: &Columns) -> Result<Vec<Target>, String> {
+    let mut targets = Vec::new();
+    for name in header.iter_fields() {
+        let target = match name.trim() {
+            "" => Target::Unnamed,
+            name => columns.find_index(name)?.map_or(Target::Ignored, Target::Column),
+        };
+        if matches!(target, Target::Column(_)) && targets.contains(&target) {
+            return Err(format!("the column {} occurs twice", quote_text(&name)));
+        }
+        targets.push(target);
+    }
+    for (index, name) in columns.names.iter().enumerate() {
+        if columns.required_names.contains(name) && !targets.contains(&Target::Column(index)) {
+            return Err(format!("the header lacks the column {name}"));
+        }
+    }
+    Ok(targets)
+}
+
+/// Drives `csv_core`. The `csv` crate's own reader is unsuitable, because it allocates without
+/// bound after an unclosed quote, and its line numbers are off after CRLF and blank lines.
+struct RecordReader {
+    parser: csv_core::Reader,
+    bytes: Vec<u8>,
+    field_ends: Vec<usize>,
+    field_count: usize,
+    record_line: u64,
+    lines: LineCounter,
+}
+
+/// Counts LF, CRLF and CR as one line break each.
+#[derive(Default)]
+struct LineCounter {
+    break_count: u64,
+    previous_byte: u8,
+}
+
+impl LineCounter {
+    fn count_breaks(&mut self, bytes: &[u8]) {
+        for &byte in bytes {
+            let is_break = byte == b'\r' || (byte == b'\n' && self.previous_byte != b'\r');
+            self.break_count += u64::from(is_break);
+            self.previous_byte = byte;
+        }
+    }
+}
+
+impl RecordReader {
+    fn new(delimiter: u8) -> Self {
+        Self {
+            parser: csv_core::ReaderBuilder::new().delimiter(delimiter).build(),
+            bytes: vec![0; MAX_ROW_BYTES],
+            field_ends: vec![0; MAX_FIELD_COUNT],
+            field_count: 0,
+            record_line: 0,
+            lines: LineCounter::default(),
+        }
+    }
+
+    fn read_record(&mut self, input: &mut impl BufRead) -> Result<bool, BulkError> {
+        while let Some(&byte @ (b'\r' | b'\n')) = input.fill_buf()?.first() {
+            self.lines.count_breaks(&[byte]);
+            input.consume(1);
+        }
+        (self.record_line, self.field_count) = (self.lines.break_count + 1, 0);
+        let mut byte_count = 0;
+        loop {
+            let chunk = input.fill_buf()?;
+            let (bytes, ends) =
+                (&mut self.bytes[byte_count..], &mut self.field_ends[self.field_count..]);
+            let (result, consumed_count, written_count, end_count) =
+                self.parser.read_record(chunk, bytes, ends);
+            self.lines.count_breaks(&chunk[..consumed_count]);
+            input.consume(consumed_count);
+            byte_count += written_count;
+            self.field_count += end_count;
+            match result {
+                ReadRecordResult::InputEmpty => {}
+                ReadRecordResult::Record => return Ok(true),
+                ReadRecordResult::End => return Ok(false),
+                ReadRecordResult::OutputFull | ReadRecordResult::OutputEndsFull => {
+                    let message =
+                        format!("the row exceeds {MAX_ROW_BYTES} bytes; is a quote unclosed?");
+                    return Err(self.create_error(message));
+                }
+            }
+        }
+    }
+
+    /// Returns the fields, concatenated.
+    fn get_bytes(&self) -> &[u8] {
+        &self.bytes[..self.field_ends[..self.field_count].last().copied().unwrap_or(0)]
+    }
+
+    fn iter_bytes(&self) -> impl Iterator<Item = &[u8]> {
+        let ends = self.field_ends[..self.field_count].iter();
+        ends.scan(0, |start, &end| Some(&self.bytes[std::mem::replace(start, end)..end]))
+    }
+
+    fn iter_fields(&self) -> impl Iterator<Item = std::borrow::Cow<'_, str>> {
+        self.iter_bytes().map(String::from_utf8_lossy)
+    }
+
+    fn is_header(&self) -> bool {
+        self.iter_fields().any(|name| is_same_name(&name, "id"))
+    }
+
+    fn create_error(&self, message: impl Into<String>) -> BulkError {
+        BulkError::Malformed { line: self.record_line, message: message.into() }
+    }
+}

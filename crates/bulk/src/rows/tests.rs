@@ -1,0 +1,91 @@
+use proptest::prelude::*;
+
+use super::*;
+
+/// Formats each row as `line:id/amount`, or `line:error`.
+fn read_rows(bytes: impl Into<Vec<u8>>) -> Result<Vec<String>, BulkError> {
+    let ignored_names = vec!["memo".to_owned()];
+    let columns = Columns { names: &["id", "net_amount"], required_names: &["id"], ignored_names };
+    let mut reader = RowReader::new(Cursor::new(bytes.into()), columns)?;
+    let mut rows = Vec::new();
+    while let Some(row) = reader.read_row()? {
+        let [id, amount] = [0, 1].map(|column| row.get_text(column).unwrap_or_default());
+        let content = row.error.as_ref().map_or(format!("{id}/{amount}"), ToString::to_string);
+        rows.push(format!("{}:{content}", row.line));
+    }
+    Ok(rows)
+}
+
+fn encode_utf16(text: &str) -> Vec<u8> {
+    text.encode_utf16().flat_map(u16::to_le_bytes).collect()
+}
+
+#[test]
+fn spreadsheet_spellings_give_the_clean_rows() {
+    for text in [
+        "id,net_amount\nä,5\nb,\n",
+        "\u{feff}id,net_amount\r\nä,5\r\nb,",
+        "id;net_amount\rä;5\rb\r",
+        "ID\tNet Amount\t\nä\t5\t\nb\t\t\n",
+        "\"net_amount\" , id\n 5 ,\"ä\"\n,b\n,\n \n",
+        "id,memo,net_amount\nä,\"x,y\",5\nb,,\nid,memo,net_amount\n",
+        "\n{\"id\": \"\\u00e4\", \"net_amount\": 5}\r\n{\"id\": \"b\", \"net_amount\": null}",
+    ] {
+        assert_eq!(read_rows(text).unwrap(), ["2:ä/5", "3:b/"], "for {text:?}");
+    }
+    let utf16 = encode_utf16("\u{feff}id\tnet_amount\r\nä\t5\r\n");
+    assert_eq!(read_rows(utf16).unwrap(), ["2:ä/5"]);
+}
+
+#[test]
+fn line_numbers_count_titles_blank_lines_and_quoted_breaks() {
+    let text = "sep=;\nPayroll, May\n\nid;memo\n\na;\"x\ny\"\n;\nb;\n";
+    for line_break in ["\n", "\r\n", "\r"] {
+        assert_eq!(read_rows(text.replace('\n', line_break)).unwrap(), ["6:a/", "9:b/"]);
+    }
+}
+
+#[test]
+fn defective_row_names_its_cause() {
+    for (bytes, expected) in [
+        (&b"id,net_amount\na,1,000\n"[..], "2:row: has 3 fields"),
+        (b"id,net_amount,\na,1,000\n", "2:row: column 3 has a value but no header"),
+        (b"id,net_amount\n\xe4,1\n", "2:id: is not UTF-8"),
+        (b"{\"id\": 1, \"id\": 2}", "1:id: occurs twice"),
+        (b"{\"id\": 1} {\"id\": 2}", "1:row: expected one JSON object per line"),
+        (b"{\"id\": 1, \"amont\": 2}", "1:row: unknown column \"amont\""),
+    ] {
+        let rows = read_rows(bytes).unwrap();
+        assert!(rows[0].starts_with(expected), "expected {expected}, got {rows:?}");
+    }
+}
+
+#[test]
+fn defective_file_names_its_cause() {
+    let unclosed_quote = format!("id\n\"a\n{}", "b\n".repeat(MAX_ROW_BYTES));
+    for (text, expected) in [
+        ("", "line 1: the file is empty"),
+        ("7,5\n8,5\n", "line 1: no header row"),
+        ("7,5\nid,net_amount\n", "line 1: this row is above the header"),
+        ("id,net_amont\n", "line 1: unknown column \"net_amont\""),
+        ("id,ID\n", "line 1: the column \"ID\" occurs twice"),
+        ("[{\"id\": 1}]", "line 1: the file is a JSON array"),
+        ("PK\x03\x04\0\0", "line 1: the file is not UTF-8 text"),
+        (&unclosed_quote, "line 2: the row exceeds"),
+    ] {
+        let message = read_rows(text).unwrap_err().to_string();
+        assert!(message.starts_with(expected), "expected {expected}, got {message}");
+    }
+}
+
+proptest! {
+    #[test]
+    fn arbitrary_bytes_give_at_most_one_row_per_line(
+        prefix in prop::sample::select(&["", "id,net_amount\n", "{"][..]),
+        bytes in prop::collection::vec(prop::sample::select(&b"\",;\r\n{}:\\1a \xff\0"[..]), 0..200),
+    ) {
+        let line_count = 1 + bytes.iter().filter(|byte| b"\r\n".contains(byte)).count();
+        let rows = read_rows([prefix.as_bytes(), &bytes].concat()).unwrap_or_default();
+        prop_assert!(rows.len() <= line_count);
+    }
+}
