@@ -2,6 +2,11 @@
 
 use std::{path::PathBuf, time::Duration};
 
+use anyhow::Context;
+use mergeledger_client::{Client, ClientOptions, Profile};
+use mergeledger_schema::response::get_role_name;
+use mergeledger_types::Role;
+
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Global options")]
 pub struct GlobalOptions {
@@ -17,4 +22,24 @@ pub struct GlobalOptions {
     /// Print results and logs as JSON
     #[arg(long, global = true)]
     pub json: bool,
+}
+
+impl GlobalOptions {
+    pub fn load_profile(&self) -> anyhow::Result<Profile> {
+        let path = self.profile.as_ref().context(
+            "no profile: pass --profile FILE or set MERGELEDGER_PROFILE; \
+             `mergeledger local start` and `mergeledger init` write one",
+        )?;
+        Ok(Profile::load(path)?)
+    }
+
+    pub async fn connect_client(&self) -> anyhow::Result<Client> {
+        let options = ClientOptions { timeout: self.timeout, ..ClientOptions::default() };
+        Ok(Client::connect(&self.load_profile()?, options).await?)
+    }
+}
+
+pub fn parse_role(text: &str) -> Result<Role, &'static str> {
+    let mut roles = [Role::Read, Role::Pay, Role::Mint, Role::Admin].into_iter();
+    roles.find(|&role| get_role_name(role) == text).ok_or("expected read, pay, mint or admin")
 }

@@ -1,0 +1,186 @@
+//! `mergeledger account`.
+
+use anyhow::bail;
+use mergeledger_client::{AccountsAtBlock, Client, Consistency};
+use mergeledger_schema::parse_integer;
+use mergeledger_schema::response::AccountListResponse;
+use mergeledger_types::{AccountId, BlockNumber, Body, Limits, LimitsPatch};
+
+use crate::exit::{CommandResult, ExitStatus};
+use crate::options::GlobalOptions;
+use crate::output::{Table, print_result};
+use crate::submission::{
+    IdArgument, format_amount, parse_account_id, parse_asset, submit_operation,
+};
+
+#[derive(clap::Subcommand)]
+pub enum Arguments {
+    /// Create an account with balance 0
+    Create {
+        #[command(flatten)]
+        target: Target,
+        /// The asset's ID or code
+        #[arg(long)]
+        asset: String,
+        #[command(flatten)]
+        limits: LimitArguments,
+        /// Your own 128-bit number, stored with the account
+        #[arg(long, default_value = "0", value_parser = parse_integer::<u128>)]
+        reference: u128,
+    },
+    /// Show balances and limits, all at one block
+    Get {
+        #[arg(required = true, value_parser = parse_account_id)]
+        accounts: Vec<AccountId>,
+        /// Read at this block or a later one [default: the current block]
+        #[arg(long, value_name = "BLOCK")]
+        min_block: Option<BlockNumber>,
+    },
+    /// Change an account's limits
+    #[command(mut_group("LimitArguments", |group| group.required(true)))]
+    Update {
+        #[command(flatten)]
+        target: Target,
+        #[command(flatten)]
+        limits: LimitArguments,
+    },
+    /// Refuse an account's debits and credits, from the printed block on
+    Freeze(FreezeArguments),
+    /// Undo a freeze
+    Unfreeze(FreezeArguments),
+}
+
+#[derive(clap::Args)]
+pub struct Target {
+    /// The account's ID, from 0 to 2^64 - 1
+    #[arg(value_parser = parse_account_id)]
+    account: AccountId,
+    #[command(flatten)]
+    id: IdArgument,
+}
+
+#[derive(clap::Args)]
+pub struct LimitArguments {
+    /// The lowest balance; negative allows an overdraft
+    #[arg(long, value_name = "AMOUNT", allow_negative_numbers = true, value_parser = parse_integer::<i64>)]
+    floor: Option<i64>,
+    /// The highest balance
+    #[arg(long, value_name = "AMOUNT", allow_negative_numbers = true, value_parser = parse_integer::<i64>)]
+    ceiling: Option<i64>,
+    /// The most that one block may debit, or `none`
+    #[arg(long, value_name = "AMOUNT", value_parser = parse_cap)]
+    debit_cap_per_block: Option<Cap>,
+    /// The most that one block may credit, or `none`
+    #[arg(long, value_name = "AMOUNT", value_parser = parse_cap)]
+    credit_cap_per_block: Option<Cap>,
+}
+
+type Cap = Option<u64>;
+
+fn parse_cap(text: &str) -> Result<Cap, String> {
+    (text != "none").then(|| parse_integer(text)).transpose()
+}
+
+impl From<LimitArguments> for LimitsPatch {
+    fn from(arguments: LimitArguments) -> Self {
+        let LimitArguments { floor, ceiling, debit_cap_per_block, credit_cap_per_block } =
+            arguments;
+        Self { floor, ceiling, debit_cap_per_block, credit_cap_per_block, ..Self::default() }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct FreezeArguments {
+    #[command(flatten)]
+    target: Target,
+    /// Only debits
+    #[arg(long, conflicts_with = "credits")]
+    debits: bool,
+    /// Only credits
+    #[arg(long)]
+    credits: bool,
+}
+
+impl FreezeArguments {
+    fn into_update(self, is_frozen: bool) -> (Target, LimitsPatch) {
+        let debits_frozen = (!self.credits).then_some(is_frozen);
+        let credits_frozen = (!self.debits).then_some(is_frozen);
+        (self.target, LimitsPatch { debits_frozen, credits_frozen, ..LimitsPatch::default() })
+    }
+}
+
+pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> CommandResult {
+    let client = options.connect_client().await?;
+    let (Target { account, id }, patch) = match arguments {
+        Arguments::Get { accounts, min_block } => {
+            return print_accounts(options, &client, &accounts, min_block).await;
+        }
+        Arguments::Create { target: Target { account, id }, asset, limits, reference } => {
+            let asset = parse_asset(&client, &asset)?;
+            let limits = Limits::default().apply_patch(&limits.into());
+            let body = Body::CreateAccount { account, asset, limits, reference };
+            return submit_operation(options, &client, id, body).await;
+        }
+        Arguments::Update { target, limits } => (target, limits.into()),
+        Arguments::Freeze(arguments) => arguments.into_update(true),
+        Arguments::Unfreeze(arguments) => arguments.into_update(false),
+    };
+    submit_operation(options, &client, id, Body::UpdateAccount { account, patch }).await
+}
+
+async fn print_accounts(
+    options: &GlobalOptions,
+    client: &Client,
+    ids: &[AccountId],
+    min_block: Option<BlockNumber>,
+) -> CommandResult {
+    let consistency = min_block.map_or(Consistency::Current, Consistency::AtLeast);
+    let answer = client.read_accounts(ids, consistency).await?;
+    let response = AccountListResponse::new(ids, &answer.accounts, answer.block);
+    let table = create_table(client, &answer);
+    match (ids, response.accounts.first()) {
+        ([_], Some(account)) => print_result(options, account, table)?,
+        ([_], None) => {}
+        _ => print_result(options, &response, table)?,
+    }
+    if !response.missing.is_empty() {
+        let missing: Vec<_> = response.missing.iter().map(ToString::to_string).collect();
+        bail!("no account at block {} has the ID {}", answer.block, missing.join(", "));
+    }
+    Ok(ExitStatus::Success)
+}
+
+fn create_table(client: &Client, answer: &AccountsAtBlock) -> Table<8> {
+    let mut table = Table::new([
+        "ID",
+        "BALANCE",
+        "FLOOR",
+        "CEILING",
+        "DEBIT CAP",
+        "CREDIT CAP",
+        "FROZEN",
+        "BLOCK",
+    ]);
+    let format_limit =
+        |limit: Option<i128>| limit.map_or("-".to_owned(), |limit| limit.to_string());
+    for account in answer.accounts.iter().flatten() {
+        let limits = account.limits;
+        let frozen = match (limits.debits_frozen, limits.credits_frozen) {
+            (true, true) => "both",
+            (true, false) => "debits",
+            (false, true) => "credits",
+            (false, false) => "-",
+        };
+        table.add_row([
+            &account.id,
+            &format_amount(client, account.balance.into(), account.asset),
+            &limits.floor,
+            &format_limit((limits.ceiling != i64::MAX).then_some(limits.ceiling.into())),
+            &format_limit(limits.debit_cap_per_block.map(i128::from)),
+            &format_limit(limits.credit_cap_per_block.map(i128::from)),
+            &frozen,
+            &answer.block,
+        ]);
+    }
+    table
+}

@@ -1,0 +1,169 @@
+//! `mergeledger import`.
+
+use std::fmt::{self, Display};
+use std::path::PathBuf;
+
+use anyhow::Context;
+use indicatif::ProgressBar;
+use mergeledger_bulk::import::{
+    FileKind, ImportOptions, ImportProgress, ImportReport, import_file,
+};
+use mergeledger_schema::{Decimal, format_major_units};
+
+use crate::exit::{CommandResult, ExitStatus};
+use crate::options::GlobalOptions;
+use crate::output::{Table, create_progress_bar, print_result};
+
+#[derive(clap::Subcommand)]
+pub enum Arguments {
+    /// Create accounts and mint their opening balances
+    ///
+    /// Columns: id, asset, and optionally opening_balance, floor, ceiling, debit_cap_per_block,
+    /// credit_cap_per_block, debits_frozen, credits_frozen, reference. Amounts are in minor units.
+    /// To resume, run the same command again: nothing is applied twice.
+    Accounts(FileArguments),
+    /// Submit transfers, mints and burns
+    ///
+    /// Columns: id, from, to, amount, asset, and optionally kind (transfer, mint or burn), code,
+    /// reference. Consecutive rows with one id are the legs of one payment. Amounts are in minor
+    /// units. To resume, run the same command again: nothing is applied twice.
+    Payments {
+        #[command(flatten)]
+        file: FileArguments,
+        /// The longest chain of payments, each funding the next, to apply in file order; 1 is fastest
+        #[arg(long, default_value_t = 8, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
+        ordering_depth: u8,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct FileArguments {
+    /// CSV with a header row, or JSON Lines
+    file: PathBuf,
+    /// List the invalid rows and the totals per asset, and apply nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// Where to write each row's result; JSON Lines if named *.jsonl [default: FILE.results.csv]
+    #[arg(long, value_name = "FILE")]
+    results: Option<PathBuf>,
+    /// Apply the valid rows even if others are invalid
+    #[arg(long)]
+    skip_invalid: bool,
+    /// A column to ignore, such as a name or a memo
+    #[arg(long = "ignore-column", value_name = "NAME")]
+    ignored_columns: Vec<String>,
+}
+
+pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> CommandResult {
+    let (kind, arguments, ordering_depth) = match arguments {
+        Arguments::Accounts(file) => (FileKind::Accounts, file, 1),
+        Arguments::Payments { file, ordering_depth } => (FileKind::Payments, file, ordering_depth),
+    };
+    let FileArguments { file, dry_run, results, skip_invalid, ignored_columns } = arguments;
+    let import_options = ImportOptions {
+        results_path: results
+            .or_else(|| (!dry_run).then(|| file.with_added_extension("results.csv"))),
+        input_path: file.clone(),
+        is_dry_run: dry_run,
+        skips_invalid_rows: skip_invalid,
+        ignored_columns,
+        ordering_depth,
+    };
+    let client = options.connect_client().await?;
+    let bar = create_progress_bar("checking", Some(1));
+    let shared_bar = bar.clone();
+    let on_progress = move |progress| show_progress(&shared_bar, progress);
+    let report = import_file(&client, kind, import_options, on_progress).await;
+    bar.finish_and_clear();
+    let report = report.with_context(|| format!("cannot import {}", file.display()))?;
+    print_result(options, &report, ReportText(&report))?;
+    Ok(match report {
+        ImportReport { unknown: 1.., .. } => ExitStatus::Unknown,
+        ImportReport { invalid: 1.., .. } => ExitStatus::Error,
+        ImportReport { refused: 1.., .. } => ExitStatus::Refused,
+        _ => ExitStatus::Success,
+    })
+}
+
+fn show_progress(bar: &ProgressBar, progress: ImportProgress) {
+    match progress {
+        ImportProgress::Checking { row_count } => {
+            bar.set_message(format!("checked {row_count} rows"))
+        }
+        ImportProgress::Applying { row_count, total_row_count } => {
+            bar.set_message(format!("{row_count} of {total_row_count} rows"));
+            bar.set_length(total_row_count);
+            bar.set_position(row_count);
+        }
+    }
+}
+
+struct ReportText<'a>(&'a ImportReport);
+
+impl Display for ReportText<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let report = self.0;
+        for error in &report.errors {
+            writeln!(formatter, "{error}")?;
+        }
+        writeln!(formatter, "{} rows: {}", report.rows, format_counts(report))?;
+        for (reason, row_count) in &report.refusal_reasons {
+            writeln!(formatter, "  {row_count} refused as {reason}")?;
+        }
+        if !report.totals.0.is_empty() {
+            write!(formatter, "{}", create_totals_table(report))?;
+        }
+        if let Some(path) = &report.results_file {
+            writeln!(formatter, "Results: {}", path.display())?;
+        }
+        formatter.write_str(get_advice(report))
+    }
+}
+
+fn format_counts(report: &ImportReport) -> String {
+    let counts = [
+        (report.valid, "valid"),
+        (report.committed, "committed"),
+        (report.replayed, "of them by an earlier run"),
+        (report.refused, "refused"),
+        (report.invalid, "invalid"),
+        (report.unknown, "unknown"),
+        (report.skipped, "skipped"),
+    ];
+    let counts = counts.iter().filter(|(row_count, _)| *row_count > 0);
+    counts.map(|(row_count, label)| format!("{row_count} {label}")).collect::<Vec<_>>().join(", ")
+}
+
+fn create_totals_table(report: &ImportReport) -> Table<5> {
+    let mut table = Table::new(["ASSET", "ROWS", "MINTED", "BURNED", "TRANSFERRED"]);
+    for total in &report.totals.0 {
+        let format_sum =
+            |Decimal(sum): Decimal<u128>| format_major_units(sum as i128, &total.code, total.scale);
+        let [minted, burned, transferred] =
+            [total.minted, total.burned, total.transferred].map(format_sum);
+        table.add_row([&total.asset, &total.rows, &minted, &burned, &transferred]);
+    }
+    table
+}
+
+fn get_advice(report: &ImportReport) -> &'static str {
+    match report {
+        ImportReport { dry_run: true, invalid: 101.., results_file: None, .. } => {
+            "Dry run: nothing was applied. To list every invalid row, pass --results FILE."
+        }
+        ImportReport { dry_run: true, .. } => "Dry run: nothing was applied.",
+        ImportReport { is_forbidden: true, .. } => {
+            "The profile's role is too low for some rows. Run the command again with another profile."
+        }
+        ImportReport { unknown: 1.., .. } => {
+            "The cluster stopped answering. Run the same command again: nothing is applied twice."
+        }
+        ImportReport { skipped: 1.., .. } => {
+            "Nothing was applied. Fix the invalid rows, or pass --skip-invalid to apply the others."
+        }
+        _ if report.refusal_reasons.contains_key("id_conflict") => {
+            "id_conflict: the row's id was imported before with other values, which stand."
+        }
+        _ => "",
+    }
+}

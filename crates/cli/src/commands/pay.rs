@@ -1,0 +1,113 @@
+//! `mergeledger pay`, `mint` and `burn`.
+
+use mergeledger_schema::parse_integer;
+use mergeledger_types::{AccountId, Body, Leg, SupplyChange};
+
+use crate::exit::CommandResult;
+use crate::options::GlobalOptions;
+use crate::submission::{IdArgument, parse_account_id, resolve_asset, submit_operation};
+
+#[derive(clap::Args)]
+pub struct PayArguments {
+    /// The account to debit
+    #[arg(long, value_name = "ACCOUNT", value_parser = parse_account_id)]
+    from: AccountId,
+    /// The account to credit
+    #[arg(long, value_name = "ACCOUNT", value_parser = parse_account_id)]
+    to: AccountId,
+    #[command(flatten)]
+    payment: PaymentArguments,
+    /// A further leg, such as a fee; all legs apply, or none does
+    #[arg(long = "leg", value_name = "FROM:TO:AMOUNT[:ASSET]", value_parser = parse_leg)]
+    legs: Vec<LegArgument>,
+}
+
+#[derive(clap::Args)]
+pub struct MintArguments {
+    /// The account to credit
+    #[arg(long, value_name = "ACCOUNT", value_parser = parse_account_id)]
+    to: AccountId,
+    #[command(flatten)]
+    payment: PaymentArguments,
+}
+
+#[derive(clap::Args)]
+pub struct BurnArguments {
+    /// The account to debit
+    #[arg(long, value_name = "ACCOUNT", value_parser = parse_account_id)]
+    from: AccountId,
+    #[command(flatten)]
+    payment: PaymentArguments,
+}
+
+#[derive(clap::Args)]
+struct PaymentArguments {
+    /// In minor units: 1250 for 12.50
+    #[arg(long, allow_negative_numbers = true, value_parser = parse_integer::<u64>)]
+    amount: u64,
+    /// The asset's ID or code [default: the account's asset]
+    #[arg(long)]
+    asset: Option<String>,
+    #[command(flatten)]
+    id: IdArgument,
+    /// Your own 16-bit number, stored with the payment
+    #[arg(long, default_value = "0", value_parser = parse_integer::<u16>)]
+    code: u16,
+    /// Your own 128-bit number, stored with the payment
+    #[arg(long, default_value = "0", value_parser = parse_integer::<u128>)]
+    reference: u128,
+}
+
+#[derive(Clone)]
+struct LegArgument {
+    from: AccountId,
+    to: AccountId,
+    amount: u64,
+    asset: Option<String>,
+}
+
+fn parse_leg(text: &str) -> Result<LegArgument, String> {
+    let parts: Vec<&str> = text.splitn(4, ':').collect();
+    let [from, to, amount, ref asset @ ..] = parts[..] else {
+        return Err("expected FROM:TO:AMOUNT or FROM:TO:AMOUNT:ASSET".to_owned());
+    };
+    Ok(LegArgument {
+        from: parse_account_id(from)?,
+        to: parse_account_id(to)?,
+        amount: parse_integer(amount)?,
+        asset: asset.first().map(ToString::to_string),
+    })
+}
+
+pub async fn run_pay(options: &GlobalOptions, arguments: PayArguments) -> CommandResult {
+    let client = options.connect_client().await?;
+    let PayArguments { from, to, payment, legs: further_legs } = arguments;
+    let PaymentArguments { amount, asset, id, code, reference } = payment;
+    let mut legs = Vec::new();
+    for leg in [LegArgument { from, to, amount, asset }].into_iter().chain(further_legs) {
+        let asset = resolve_asset(&client, leg.asset.as_deref(), leg.from).await?;
+        legs.push(Leg { from: leg.from, to: leg.to, amount: leg.amount, asset });
+    }
+    submit_operation(options, &client, id, Body::Transfer { legs: legs.into(), code, reference })
+        .await
+}
+
+pub async fn run_mint(options: &GlobalOptions, arguments: MintArguments) -> CommandResult {
+    change_supply(options, Body::Mint, arguments.to, arguments.payment).await
+}
+
+pub async fn run_burn(options: &GlobalOptions, arguments: BurnArguments) -> CommandResult {
+    change_supply(options, Body::Burn, arguments.from, arguments.payment).await
+}
+
+async fn change_supply(
+    options: &GlobalOptions,
+    create_body: fn(SupplyChange) -> Body,
+    account: AccountId,
+    PaymentArguments { amount, asset, id, code, reference }: PaymentArguments,
+) -> CommandResult {
+    let client = options.connect_client().await?;
+    let asset = resolve_asset(&client, asset.as_deref(), account).await?;
+    let body = create_body(SupplyChange { account, amount, asset, code, reference });
+    submit_operation(options, &client, id, body).await
+}

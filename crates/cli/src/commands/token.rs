@@ -1,0 +1,61 @@
+//! `mergeledger token`.
+
+use anyhow::ensure;
+use mergeledger_client::AdminCommand;
+use mergeledger_client::Client;
+use mergeledger_gateway::{generate_token, limits::TOKEN_LEASE};
+use mergeledger_schema::response::get_role_name;
+use mergeledger_types::Role;
+use serde_json::json;
+
+use crate::exit::{CommandResult, ExitStatus};
+use crate::options::{GlobalOptions, parse_role};
+use crate::output::{Table, print_result};
+
+#[derive(clap::Subcommand)]
+pub enum Arguments {
+    /// Create a bearer token for HTTP, and print its secret, which cannot be shown again
+    Create {
+        /// Identifies the token in `list` and `revoke`
+        #[arg(long)]
+        name: String,
+        /// read, pay, mint or admin; each includes those before it
+        #[arg(long, value_parser = parse_role)]
+        role: Role,
+    },
+    /// List the names and roles of the tokens
+    List,
+    /// Revoke a token, and wait until the gateways' cached copies have expired
+    Revoke { name: String },
+}
+
+pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> CommandResult {
+    let client = options.connect_client().await?;
+    match arguments {
+        Arguments::Create { name, role } => {
+            let (secret, record) = generate_token(&name, role);
+            client.administer(AdminCommand::CreateToken(record)).await?;
+            print_result(options, &json!({"name": name, "role": role, "token": secret}), &secret)?;
+        }
+        Arguments::List => print_tokens(options, &client)?,
+        Arguments::Revoke { name } => {
+            // The command itself is idempotent, so it would succeed for a misspelled name.
+            let is_known = client.get_cached_config().tokens.iter().any(|token| token.name == name);
+            ensure!(is_known, "no token is named {name:?}; see `mergeledger token list`");
+            client.administer(AdminCommand::RevokeToken { name: name.clone() }).await?;
+            tokio::time::sleep(TOKEN_LEASE + client.get_cached_config().block_interval).await;
+            let response = json!({"name": name, "revoked": true});
+            print_result(options, &response, format!("revoked the token {name:?}"))?;
+        }
+    }
+    Ok(ExitStatus::Success)
+}
+
+fn print_tokens(options: &GlobalOptions, client: &Client) -> anyhow::Result<()> {
+    let (mut table, mut tokens) = (Table::new(["NAME", "ROLE"]), Vec::new());
+    for token in &client.get_cached_config().tokens {
+        table.add_row([&token.name.escape_debug(), &get_role_name(token.role)]);
+        tokens.push(json!({"name": token.name, "role": token.role}));
+    }
+    print_result(options, &json!({"tokens": tokens}), table)
+}
