@@ -119,8 +119,8 @@ impl ShardStore {
     /// have been appended, and must not exceed the watermark.
     pub fn write_checkpoint(&self, block: BlockNumber, bytes: &[u8]) -> Result<(), StorageError> {
         let Shard { files, state, .. } = &*self.0;
-        self.write_files(|maintenance| {
-            while maintenance.run_flush_step(files, state, block)? {}
+        self.complete_flushes(block)?;
+        self.write_files(|_| {
             let view = state.lock().view.clone();
             write_checkpoint_file(files, &view, block, bytes)?;
             state.lock().checkpoint_block = Some(block);
@@ -135,6 +135,13 @@ impl ShardStore {
         let checkpoint_block = self.get_checkpoint_block();
         self.read_view(|files, view| {
             snapshot::serve_request(files, view, checkpoint_block, request)
+        })
+    }
+
+    pub(super) fn complete_flushes(&self, watermark: BlockNumber) -> Result<(), StorageError> {
+        self.write_files(|maintenance| {
+            while maintenance.run_flush_step(&self.0.files, &self.0.state, watermark)? {}
+            Ok(())
         })
     }
 

@@ -22,7 +22,7 @@ use super::{ShardStore, Store};
 use crate::{FORMAT_VERSION, StorageError};
 
 /// Bounds the time of one response, and is enough for merges to keep up with the flushes.
-const MAX_MAINTENANCE_STEP_COUNT: usize = 16;
+const MAX_MERGE_STEP_COUNT: usize = 4;
 /// An upper estimate of the encoded size of a block header.
 const BLOCK_HEADER_BYTES: u64 = 128;
 
@@ -222,14 +222,10 @@ impl SnapshotReceiver {
     }
 
     fn run_maintenance(&self) -> Result<(), StorageError> {
-        for _ in 0..MAX_MAINTENANCE_STEP_COUNT {
-            // A source serves no block after its checkpoint, so all are below the watermark.
-            let watermark = self.shard_store.get_last_block();
-            if !self.shard_store.is_maintenance_due(watermark) {
-                break;
-            }
-            self.shard_store.run_maintenance(watermark)?;
-        }
-        Ok(())
+        // A source serves no block after its checkpoint, so all are below the watermark. All
+        // detached segments are attached now, so that the next request skips their blocks.
+        let watermark = self.shard_store.get_last_block();
+        self.shard_store.complete_flushes(watermark)?;
+        (0..MAX_MERGE_STEP_COUNT).try_for_each(|_| self.shard_store.run_maintenance(watermark))
     }
 }

@@ -1,0 +1,101 @@
+//! Bounds on disk operations, files and bytes, which do not depend on the machine's speed.
+
+use mergeledger_storage::*;
+use mergeledger_types::BlockNumber;
+
+use crate::chain::{Chain, IdKind, list_ids};
+use crate::replica::Replica;
+
+fn fill_replica(kinds: &[IdKind], block_count: u64, cache_bytes: usize) -> (Chain, Replica) {
+    let options =
+        HistoryOptions { flush_operation_count: 8_000, cache_bytes, ..HistoryOptions::default() };
+    let (mut chain, mut replica) = (Chain::new(1), Replica::new(1, options));
+    (0..block_count).for_each(|_| _ = chain.push_block(1_000, kinds));
+    replica.apply_through(&chain, chain.get_last_block()).unwrap();
+    (chain, replica)
+}
+
+#[test]
+fn time_ordered_ids_need_no_index_no_cache_and_no_reads() {
+    for kind in
+        [IdKind::TimeOrdered, IdKind::Skewed { offset_millis: -28_800_000 }, IdKind::Counter]
+    {
+        let (mut chain, replica) = fill_replica(&[kind], 100, 1 << 30);
+        let operation_count = replica.disk.get_operation_count();
+        let ids = list_ids(chain.push_block(1_000, &[kind]));
+        assert_eq!(replica.history.find_operations(&ids, replica.applied_block).unwrap(), []);
+        assert_eq!(replica.disk.get_operation_count(), operation_count, "{kind:?}");
+        assert_eq!(replica.store.get_cached_bytes(), 0, "{kind:?}");
+        assert_eq!(replica.list_files(".index"), [""; 0], "{kind:?}");
+        assert!(replica.list_files(".segment").len() > 5);
+    }
+}
+
+#[test]
+fn minority_of_other_ids_keeps_range_pruning() {
+    let mut kinds = vec![IdKind::TimeOrdered; 12];
+    kinds.extend([IdKind::Random, IdKind::Counter]);
+    kinds.extend([3_600_000, -3_600_000].map(|offset_millis| IdKind::Skewed { offset_millis }));
+    let (mut chain, mut replica) = fill_replica(&kinds, 200, 1 << 30);
+    replica.write_checkpoint().unwrap();
+    replica.restart().unwrap();
+    let run_count = replica.list_files(".index").len() as u64;
+
+    // With a cold cache, each run is opened once, for a list of fences and one page.
+    let operation_count = replica.disk.get_operation_count();
+    for _ in 0..10 {
+        chain.push_block(1_000, &[IdKind::TimeOrdered]);
+        replica.apply_next_block(&chain).unwrap();
+    }
+    assert!(replica.disk.get_operation_count() - operation_count <= 3 * run_count);
+    assert!(run_count <= 12, "run_count is {run_count}");
+}
+
+#[test]
+fn payment_takes_at_most_48_bytes() {
+    for kind in [IdKind::TimeOrdered, IdKind::Random] {
+        let (mut chain, mut replica) = (Chain::new(1), Replica::new(1, HistoryOptions::default()));
+        for _ in 0..100 {
+            let mut block = chain.push_block(4_000, &[kind]).clone();
+            let operations = block.operations.clone();
+            block
+                .operations
+                .retain_indices(|index| operations.get_rows()[index].get_plain_leg().is_some());
+            block.refusals.retain(|refusal| refusal.0 < 2_000);
+            replica.applied_block = block.block;
+            replica.history.append_block(block);
+            replica.complete_maintenance().unwrap();
+        }
+        replica.write_checkpoint().unwrap();
+        let (blocks, _) =
+            replica.history.read_blocks(BlockNumber(1), BlockNumber(100), usize::MAX).unwrap();
+        let payment_count: usize = blocks.iter().map(|block| block.operations.len()).sum();
+        assert!(replica.disk.get_used_bytes() <= 48 * payment_count as u64, "{kind:?}");
+    }
+}
+
+#[test]
+fn cache_stays_within_its_bound() {
+    let cache_bytes = 100_000;
+    let (chain, replica) = fill_replica(&[IdKind::Random], 100, cache_bytes);
+    replica.verify_history(&chain).unwrap();
+    assert!((1..=cache_bytes as u64).contains(&replica.store.get_cached_bytes()));
+}
+
+#[test]
+fn empty_blocks_and_checkpoints_create_no_segments() {
+    let (mut chain, mut replica) = (Chain::new(1), Replica::new(1, HistoryOptions::default()));
+    for _ in 0..20 {
+        chain.push_block(3, &[IdKind::TimeOrdered]);
+        (0..2_000).for_each(|_| _ = chain.push_block(0, &[]));
+        let operation_count = replica.disk.get_operation_count();
+        replica.apply_through(&chain, chain.get_last_block()).unwrap();
+        assert_eq!(replica.disk.get_operation_count(), operation_count);
+        replica.write_checkpoint().unwrap();
+    }
+    replica.restart().unwrap();
+    assert_eq!(replica.list_files(""), ["shard-00007-checkpoint"]);
+    assert!(replica.disk.get_used_bytes() <= 3 * PAGE_BYTES as u64);
+    assert_eq!(replica.applied_block, chain.get_last_block());
+    replica.verify_history(&chain).unwrap();
+}

@@ -1,0 +1,8 @@
+//! Tests of the history store through its public interface.
+
+mod chain;
+mod costs;
+mod faults;
+mod model;
+mod replica;
+mod snapshot;

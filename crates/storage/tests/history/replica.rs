@@ -1,0 +1,168 @@
+//! One replica's store, driven as a node drives it, and the comparison with the model.
+
+use std::sync::Arc;
+
+use mergeledger_storage::*;
+use mergeledger_types::*;
+use proptest::prelude::*;
+
+use crate::chain::{Chain, create_checkpoint_bytes, list_ids, list_records};
+
+pub const SHARD: ShardId = ShardId(7);
+
+pub const TINY_OPTIONS: HistoryOptions = HistoryOptions {
+    flush_operation_count: 40,
+    cache_bytes: 4 << 10,
+    recent_block_count: 1,
+    index_partition_entry_count: 24,
+    snapshot_chunk_bytes: 500,
+};
+
+pub fn generate_options() -> impl Strategy<Value = HistoryOptions> {
+    let choose = |values: &'static [usize]| prop::sample::select(values);
+    let fields = (
+        choose(&[0, 8, 100, 600, 1 << 17]),
+        choose(&[0, 3 << 10, 1 << 20]),
+        0..4_u64,
+        choose(&[3, 40, 1 << 14]),
+        choose(&[100, 3000, 1 << 20]),
+    );
+    fields.prop_map(|fields| HistoryOptions {
+        flush_operation_count: fields.0,
+        cache_bytes: fields.1,
+        recent_block_count: fields.2,
+        index_partition_entry_count: fields.3,
+        snapshot_chunk_bytes: fields.4,
+    })
+}
+
+pub struct Replica {
+    pub disk: MemoryDisk,
+    pub store: Store,
+    pub history: ShardStore,
+    /// The last block that the ledger has applied. History may be ahead of it after a restart.
+    pub applied_block: BlockNumber,
+    options: HistoryOptions,
+}
+
+impl Replica {
+    pub fn new(seed: u64, options: HistoryOptions) -> Self {
+        Self::open(MemoryDisk::new(seed), options).unwrap()
+    }
+
+    pub fn open(disk: MemoryDisk, options: HistoryOptions) -> Result<Self, StorageError> {
+        let store = Store::new(Arc::new(disk.clone()), options);
+        let (history, applied_block) = open_verified_shard(&store)?;
+        Ok(Self { disk, store, history, applied_block, options })
+    }
+
+    /// Simulates a new process.
+    pub fn restart(&mut self) -> Result<(), StorageError> {
+        *self = Self::open(self.disk.clone(), self.options)?;
+        Ok(())
+    }
+
+    /// Keeps the process and its cache.
+    pub fn reopen_shard(&mut self) -> Result<(), StorageError> {
+        (self.history, self.applied_block) = open_verified_shard(&self.store)?;
+        Ok(())
+    }
+
+    /// Runs the duplicate check of the next block, and appends it.
+    pub fn apply_next_block(&mut self, chain: &Chain) -> Result<(), StorageError> {
+        let block = chain.get_block(self.applied_block + 1);
+        assert_eq!(self.history.find_operations(&list_ids(block), self.applied_block)?, []);
+        self.history.append_block(block.clone());
+        self.applied_block = block.block;
+        Ok(())
+    }
+
+    pub fn apply_through(&mut self, chain: &Chain, block: BlockNumber) -> Result<(), StorageError> {
+        while self.applied_block < block {
+            self.apply_next_block(chain)?;
+            self.complete_maintenance()?;
+        }
+        Ok(())
+    }
+
+    pub fn complete_maintenance(&self) -> Result<(), StorageError> {
+        while self.history.is_maintenance_due(self.applied_block) {
+            self.history.run_maintenance(self.applied_block)?;
+        }
+        Ok(())
+    }
+
+    pub fn write_checkpoint(&self) -> Result<(), StorageError> {
+        self.history
+            .write_checkpoint(self.applied_block, &create_checkpoint_bytes(self.applied_block))
+    }
+
+    pub fn list_files(&self, suffix: &str) -> Vec<String> {
+        let mut names = self.disk.list_files("").unwrap();
+        names.retain(|name| name.ends_with(suffix));
+        names
+    }
+
+    /// Looks up every ID of the chain at once, and then in lists of other shapes.
+    pub fn verify_lookups(&self, chain: &Chain) -> Result<(), StorageError> {
+        let records: Vec<StoredOperation> = chain.blocks.iter().flat_map(list_records).collect();
+        self.verify_records(&records, self.applied_block)?;
+        for block in &chain.blocks {
+            let records = list_records(block);
+            self.verify_records(&records, self.applied_block)?;
+            self.verify_records(&records[..records.len().min(1)], self.applied_block)?;
+        }
+        let repeated: Vec<_> =
+            records.iter().step_by(5).flat_map(|record| [record, record]).cloned().collect();
+        self.verify_records(&repeated, BlockNumber(self.applied_block.0 / 2))
+    }
+
+    pub fn verify_records(
+        &self,
+        records: &[StoredOperation],
+        last_block: BlockNumber,
+    ) -> Result<(), StorageError> {
+        let ids: Vec<PaymentId> = records.iter().map(|record| record.operation.id).collect();
+        let mut expected: Vec<_> = (0..).zip(records.iter().cloned()).collect();
+        expected.retain(|(_, record)| record.outcome.get_block() <= last_block);
+        assert_eq!(self.history.find_operations(&ids, last_block)?, expected);
+        Ok(())
+    }
+
+    /// Reads all applied blocks in small steps, and returns them.
+    pub fn verify_export(&self, chain: &Chain) -> Result<Vec<DecidedBlock>, StorageError> {
+        let mut exported = Vec::new();
+        let mut covered_block = BlockNumber(0);
+        while covered_block < self.applied_block {
+            let (blocks, last_block) =
+                self.history.read_blocks(covered_block + 1, self.applied_block, 90)?;
+            assert!(covered_block < last_block && last_block <= self.applied_block);
+            exported.extend(blocks);
+            covered_block = last_block;
+        }
+        let normalize = |block: &DecidedBlock| {
+            let mut records = list_records(block);
+            records.sort_by_key(|record| record.operation.id);
+            (block.block, block.timestamp_micros, records)
+        };
+        let applied = chain.blocks.iter().take(self.applied_block.0 as usize);
+        let expected: Vec<_> =
+            applied.filter(|block| !block.operations.is_empty()).map(normalize).collect();
+        assert_eq!(exported.iter().map(normalize).collect::<Vec<_>>(), expected);
+        Ok(exported)
+    }
+
+    pub fn verify_history(&self, chain: &Chain) -> Result<(), StorageError> {
+        self.verify_lookups(chain)?;
+        self.verify_export(chain).map(drop)
+    }
+}
+
+fn open_verified_shard(store: &Store) -> Result<(ShardStore, BlockNumber), StorageError> {
+    let (history, checkpoint) = store.open_shard(SHARD)?;
+    let Some(Checkpoint { block, bytes }) = checkpoint else {
+        return Ok((history, BlockNumber(0)));
+    };
+    assert_eq!(bytes, create_checkpoint_bytes(block));
+    Ok((history, block))
+}
