@@ -1,0 +1,38 @@
+"""Client for the mergeledger HTTP API, with batching, safe retries and monotonic reads."""
+
+from mergeledger.client import Client
+from mergeledger.errors import ApiError, LedgerError, UnavailableError
+from mergeledger.operations import (
+    Burn,
+    Cancel,
+    CreateAccount,
+    Leg,
+    Mint,
+    Operation,
+    Transfer,
+    UpdateAccount,
+    derive_uuid,
+    generate_id,
+)
+from mergeledger.results import Account, Payment, Result, Status
+
+__all__ = [
+    "Account",
+    "ApiError",
+    "Burn",
+    "Cancel",
+    "Client",
+    "CreateAccount",
+    "LedgerError",
+    "Leg",
+    "Mint",
+    "Operation",
+    "Payment",
+    "Result",
+    "Status",
+    "Transfer",
+    "UnavailableError",
+    "UpdateAccount",
+    "derive_uuid",
+    "generate_id",
+]

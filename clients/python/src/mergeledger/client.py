@@ -1,0 +1,161 @@
+"""The client: batching, retries under the same IDs, and monotonic reads."""
+
+import json
+import threading
+import time
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Any, Self
+from urllib.parse import urlencode
+
+from mergeledger._transport import Transport
+from mergeledger.errors import ApiError, UnavailableError
+from mergeledger.operations import Cancel, Operation, derive_uuid
+from mergeledger.results import Account, Payment, Result
+
+_MAX_REQUEST_BYTES = 32 << 20
+_UNKNOWN_RETRY_SECONDS = 0.1
+
+_EncodedOperation = tuple[str, str]
+"""An operation's ID and its JSON text."""
+
+
+class Client:
+    """A connection to one cluster. Threads may share it.
+
+    `urls` are the gateways of one or more nodes. The client retries each request for `timeout`
+    seconds, and moves to the next gateway after `attempt_timeout`. `ca_file` holds the certificate
+    authority of an HTTPS gateway.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        token: str,
+        *,
+        timeout: float = 30.0,
+        attempt_timeout: float = 5.0,
+        batch_size: int = 50_000,
+        ca_file: str | None = None,
+    ) -> None:
+        if not 1 <= batch_size <= 100_000:
+            raise ValueError(f"batch_size must be between 1 and 100000, got {batch_size}")
+        urls = [urls] if isinstance(urls, str) else urls
+        self._transport = Transport(urls, token, attempt_timeout, ca_file)
+        self._timeout = timeout
+        self._batch_size = batch_size
+        self._newest_block: int | None = None
+        self._newest_block_lock = threading.Lock()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._transport.close()
+
+    @property
+    def newest_block(self) -> int | None:
+        """The newest block in any reply. No later read of this client is older."""
+        return self._newest_block
+
+    def submit(self, operation: Operation) -> Result:
+        """Submit one operation. The gateway batches it with those of other callers."""
+        return self.submit_batch([operation])[0]
+
+    def submit_batch(self, operations: Iterable[Operation]) -> list[Result]:
+        """Submit any number of operations, and return their results in the same order.
+
+        The operations are unordered: await an account's creation or funding before using it.
+        After an `ApiError`, some of them may have been applied; resending all of them is safe.
+        """
+        results: list[Result] = []
+        is_available = True
+        for batch in self._split_batches(operations):
+            # After one timeout, each further batch would only add another.
+            deadline = time.monotonic() + (self._timeout if is_available else 0)
+            batch_results = self._submit_until(batch, deadline)
+            is_available = all(result.status != "unknown" for result in batch_results)
+            results += batch_results
+        return results
+
+    def cancel_payment(self, payment_id: str) -> Result:
+        """Return the final outcome of `payment_id`, which is `cancelled` if it had none."""
+        return self.submit(Cancel(id=payment_id))
+
+    def get_account(self, account_id: int, *, current: bool = False) -> Account | None:
+        """Read one account. See `get_accounts`."""
+        return self.get_accounts([account_id], current=current)[0]
+
+    def get_accounts(
+        self, account_ids: Sequence[int], *, current: bool = False
+    ) -> list[Account | None]:
+        """Read up to 2,500 accounts at one block, which is at least `newest_block`.
+
+        With `current`, the block also includes every commit that other clients have seen.
+        """
+        if not account_ids:
+            return []
+        reply = self._read_path("/v1/accounts", current, ids=",".join(map(str, account_ids)))
+        accounts = {account.id: account for account in map(Account.decode_json, reply["accounts"])}
+        return [accounts.get(int(account_id)) for account_id in account_ids]
+
+    def get_payment(self, payment_id: str) -> Payment | None:
+        """Look up an operation. `None` is not a refusal: the operation may still commit."""
+        try:
+            reply = self._read_path(f"/v1/payments/{derive_uuid(payment_id)}", current=True)
+        except ApiError as error:
+            if error.code == "payment_not_found":
+                return None
+            raise
+        return Payment.decode_json({**reply, "id": payment_id})
+
+    def _split_batches(self, operations: Iterable[Operation]) -> Iterator[list[_EncodedOperation]]:
+        batch: list[_EncodedOperation] = []
+        byte_count = 0
+        for operation in operations:
+            text = json.dumps(operation.encode_json())
+            byte_count += len(text)
+            if batch and (len(batch) == self._batch_size or byte_count > _MAX_REQUEST_BYTES):
+                yield batch
+                batch, byte_count = [], len(text)
+            batch.append((operation.id, text))
+        if batch:
+            yield batch
+
+    def _submit_until(self, batch: list[_EncodedOperation], deadline: float) -> list[Result]:
+        decided: dict[int, Result] = {}
+        pending = list(range(len(batch)))
+        failure = None
+        while pending:
+            body = '{"operations":[' + ",".join(batch[index][1] for index in pending) + "]}"
+            try:
+                reply = self._transport.send_request("/v1/operations", body.encode(), deadline)
+            except UnavailableError as error:
+                failure = str(error)
+                break
+            for index, fields in zip(pending, reply["results"], strict=True):
+                if fields["status"] != "unknown":
+                    decided[index] = Result.decode_json(fields)
+            self._observe_block(max(fields.get("block", 0) for fields in reply["results"]))
+            pending = [index for index in pending if index not in decided]
+            if pending:
+                time.sleep(_UNKNOWN_RETRY_SECONDS)
+        return [
+            decided.get(index) or Result(operation_id, "unknown", message=failure)
+            for index, (operation_id, _) in enumerate(batch)
+        ]
+
+    def _read_path(self, path: str, current: bool, **parameters: str) -> dict[str, Any]:
+        if not current and self._newest_block is not None:
+            parameters["min_block"] = str(self._newest_block)
+        url = f"{path}?{urlencode(parameters, safe=',')}"
+        reply = self._transport.send_request(url, None, time.monotonic() + self._timeout)
+        self._observe_block(reply["block"])
+        return reply
+
+    def _observe_block(self, block: int) -> None:
+        with self._newest_block_lock:
+            if block > (self._newest_block or 0):
+                self._newest_block = block

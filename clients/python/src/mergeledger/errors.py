@@ -1,0 +1,22 @@
+"""Exceptions. A refusal and an unknown outcome are results, not exceptions."""
+
+
+class LedgerError(Exception):
+    """Base class of this package's exceptions."""
+
+
+class ApiError(LedgerError):
+    """The gateway rejected a request for a reason that a retry cannot fix."""
+
+    def __init__(self, status: int, code: str, detail: str) -> None:
+        super().__init__(status, code, detail)
+        self.status = status
+        self.code = code
+        self.detail = detail
+
+    def __str__(self) -> str:
+        return f"{self.status} {self.code}: {self.detail}"
+
+
+class UnavailableError(LedgerError):
+    """No gateway answered before the timeout."""

@@ -1,0 +1,90 @@
+"""What submissions and reads return."""
+
+from dataclasses import dataclass
+from typing import Any, Literal, Self
+
+from mergeledger.operations import Leg
+
+Status = Literal["committed", "refused", "invalid", "unknown"]
+
+
+def _parse_optional_integer(text: str | None) -> int | None:
+    return None if text is None else int(text)
+
+
+@dataclass(frozen=True)
+class Result:
+    """`committed` and `refused` are final. After `unknown`, resend or cancel the same ID."""
+
+    id: str
+    status: Status
+    block: int | None = None
+    replayed: bool = False
+    reason: str | None = None
+    account: int | None = None
+    field: str | None = None
+    message: str | None = None
+
+    @classmethod
+    def decode_json(cls, fields: dict[str, Any]) -> Self:
+        return cls(
+            id=fields["id"],
+            status=fields["status"],
+            block=fields.get("block"),
+            replayed=fields.get("replayed", False),
+            reason=fields.get("reason"),
+            account=_parse_optional_integer(fields.get("account")),
+            field=fields.get("field"),
+            message=fields.get("message"),
+        )
+
+
+@dataclass(frozen=True)
+class Account:
+    """An account as of `block`. Amounts are in minor units."""
+
+    id: int
+    asset: int
+    balance: int
+    block: int
+    floor: int
+    ceiling: int
+    debit_cap_per_block: int | None
+    credit_cap_per_block: int | None
+    debits_frozen: bool
+    credits_frozen: bool
+    reference: int
+
+    @classmethod
+    def decode_json(cls, fields: dict[str, Any]) -> Self:
+        return cls(
+            id=int(fields["id"]),
+            asset=fields["asset"],
+            balance=int(fields["balance"]),
+            block=fields["block"],
+            floor=int(fields["floor"]),
+            ceiling=int(fields["ceiling"]),
+            debit_cap_per_block=_parse_optional_integer(fields["debit_cap_per_block"]),
+            credit_cap_per_block=_parse_optional_integer(fields["credit_cap_per_block"]),
+            debits_frozen=fields["debits_frozen"],
+            credits_frozen=fields["credits_frozen"],
+            reference=int(fields["reference"]),
+        )
+
+
+@dataclass(frozen=True)
+class Payment:
+    """A stored operation. Only a transfer has `legs`; `fields` is the whole reply."""
+
+    type: str
+    result: Result
+    legs: tuple[Leg, ...]
+    fields: dict[str, Any]
+
+    @classmethod
+    def decode_json(cls, fields: dict[str, Any]) -> Self:
+        legs = tuple(
+            Leg(int(leg["from"]), int(leg["to"]), int(leg["amount"]), leg["asset"])
+            for leg in fields.get("legs", ())
+        )
+        return cls(fields["type"], Result.decode_json(fields), legs, fields)
