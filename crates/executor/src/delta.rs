@@ -1,0 +1,127 @@
+//! Bounded deltas: what a payment asks of each account, and what an account allows.
+
+use mergeledger_types::{AccountId, AssetId, Body, Leg, Limits, RefusalReason};
+use serde::{Deserialize, Serialize};
+
+use crate::worklist::WorkItem;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Side {
+    Debit = 0,
+    Credit = 1,
+}
+
+/// A refusal names the lowest failing key in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Key {
+    pub account: AccountId,
+    pub side: Side,
+    pub asset: AssetId,
+}
+
+/// One payment's gross amount for one key. The sum of 16 legs can exceed 64 bits.
+#[derive(Clone, Copy, Debug)]
+pub struct Delta {
+    pub key: Key,
+    pub amount: u128,
+}
+
+impl Delta {
+    #[inline(always)]
+    pub fn get_saturated_amount(&self) -> u64 {
+        u64::try_from(self.amount).unwrap_or(u64::MAX)
+    }
+}
+
+#[inline(always)]
+pub fn split_leg(Leg { from, to, amount, asset }: Leg) -> [Delta; 2] {
+    [(from, Side::Debit), (to, Side::Credit)]
+        .map(|(account, side)| Delta { key: Key { account, side, asset }, amount: amount.into() })
+}
+
+/// Replaces `deltas` with those of `item`, one per key. An account operation has none.
+#[inline]
+pub fn collect_deltas(item: WorkItem, deltas: &mut Vec<Delta>) {
+    deltas.clear();
+    match item.table.get_extended_body(item.row) {
+        None => deltas
+            .extend(split_leg(item.row.get_plain_leg().expect("a row without a body is plain"))),
+        Some(Body::Transfer { legs, .. }) => {
+            for &leg in legs {
+                for delta in split_leg(leg) {
+                    match deltas.iter_mut().find(|earlier| earlier.key == delta.key) {
+                        Some(earlier) => earlier.amount += delta.amount,
+                        None => deltas.push(delta),
+                    }
+                }
+            }
+        }
+        Some(body @ (Body::Mint(change) | Body::Burn(change))) => {
+            let side = if matches!(body, Body::Mint(_)) { Side::Credit } else { Side::Debit };
+            let key = Key { account: change.account, side, asset: change.asset };
+            deltas.push(Delta { key, amount: change.amount.into() });
+        }
+        Some(Body::CreateAccount { .. } | Body::UpdateAccount { .. } | Body::Cancel) => {}
+    }
+}
+
+/// What a key can still take in a block. The difference of two `i64` values fits in a `u64`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Allowance {
+    AccountNotFound,
+    AssetMismatch,
+    Frozen,
+    /// `headroom` is the distance to the floor or the ceiling.
+    Available {
+        headroom: u64,
+        cap: Option<u64>,
+    },
+}
+
+impl Allowance {
+    /// Returns the allowance of one side of an account, after the block used `used_amount` of it.
+    #[inline]
+    pub fn compute(balance: i64, limits: &Limits, side: Side, used_amount: u64) -> Self {
+        let (is_frozen, low, high, cap) = match side {
+            Side::Debit => {
+                (limits.debits_frozen, limits.floor, balance, limits.debit_cap_per_block)
+            }
+            Side::Credit => {
+                (limits.credits_frozen, balance, limits.ceiling, limits.credit_cap_per_block)
+            }
+        };
+        if is_frozen {
+            return Self::Frozen;
+        }
+        Self::Available {
+            headroom: high.max(low).abs_diff(low) - used_amount,
+            cap: cap.map(|cap| cap - used_amount),
+        }
+    }
+
+    #[inline]
+    pub fn get_amount(self) -> u64 {
+        match self {
+            Self::Available { headroom, cap } => headroom.min(cap.unwrap_or(u64::MAX)),
+            Self::AccountNotFound | Self::AssetMismatch | Self::Frozen => 0,
+        }
+    }
+
+    /// Returns why `delta` does not fit, or `None` if it fits.
+    pub fn get_refusal_reason(self, delta: &Delta) -> Option<RefusalReason> {
+        let (bound_reason, cap_reason) = match delta.key.side {
+            Side::Debit => (RefusalReason::InsufficientFunds, RefusalReason::DebitCapExceeded),
+            Side::Credit => (RefusalReason::CeilingExceeded, RefusalReason::CreditCapExceeded),
+        };
+        match self {
+            Self::AccountNotFound => Some(RefusalReason::AccountNotFound),
+            Self::AssetMismatch => Some(RefusalReason::AssetMismatch),
+            Self::Frozen => Some(RefusalReason::AccountFrozen),
+            Self::Available { headroom, .. } if delta.amount > headroom.into() => {
+                Some(bound_reason)
+            }
+            Self::Available { cap: Some(cap), .. } if delta.amount > cap.into() => Some(cap_reason),
+            Self::Available { .. } => None,
+        }
+    }
+}

@@ -1,0 +1,255 @@
+//! The effects of a block: all that a replica needs, besides the operations, to skip execution.
+//!
+//! | Part | Encoding |
+//! | --- | --- |
+//! | format version | one byte |
+//! | block, previous digest, [`Decisions`] | postcard |
+//! | created accounts, with balance 0 | as in a checkpoint |
+//! | new limits, by ascending account index | postcard |
+//! | balance changes, by ascending account index | their count; columns of index and difference |
+//! | checksum of the changed accounts' IDs and new balances | 8 bytes |
+//! | digest: XXH3-128 of all the above | 16 bytes |
+//!
+//! Differences are shorter than balances. The checksum still makes the digest depend on balances,
+//! so a replica whose memory is corrupt diverges as soon as it changes the corrupt account.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use mergeledger_protocol::column::{Column, encode_column};
+use mergeledger_protocol::{DecodeError, decode_prefix, encode_into};
+use mergeledger_types::{AssetId, BlockNumber, Limits, OperationTable};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::hash::mix_words;
+use crate::table::{AccountIndex, AccountTable, decode_signed, encode_signed};
+use crate::worklist::{Disposition, Position};
+
+const FORMAT_VERSION: u8 = 1;
+
+/// The requester's share of the effects.
+#[derive(Serialize, Deserialize)]
+pub struct Decisions {
+    pub timestamp_micros: u64,
+    #[serde(with = "postcard::fixint::le")]
+    pub input_checksum: u64,
+    /// Sorted by position. Every other position committed.
+    pub dispositions: Vec<(Position, Disposition)>,
+    pub supply_changes: SupplyByAsset,
+}
+
+/// The amounts of the mints and burns that this shard committed.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Supply {
+    pub minted: u128,
+    pub burned: u128,
+}
+
+pub type SupplyByAsset = BTreeMap<AssetId, Supply>;
+
+impl Supply {
+    /// Wraps, so that no decoded value can panic. Real totals cannot: that takes 2^65 operations.
+    pub fn add_supply(&mut self, other: Self) {
+        self.minted = self.minted.wrapping_add(other.minted);
+        self.burned = self.burned.wrapping_add(other.burned);
+    }
+
+    pub fn subtract_supply(&mut self, other: Self) {
+        self.minted = self.minted.wrapping_sub(other.minted);
+        self.burned = self.burned.wrapping_sub(other.burned);
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct BalanceChange {
+    pub account_index: AccountIndex,
+    /// Modulo 2^64, because a balance can move by more than `i64::MAX` in one block.
+    pub difference: i64,
+}
+
+/// Identifies the operations that effects belong to, by their IDs and order.
+pub fn compute_input_checksum(operations: &OperationTable) -> u64 {
+    operations.get_rows().iter().fold(operations.len() as u64, |checksum, row| {
+        checksum.rotate_left(1).wrapping_add(mix_words(row.id.0 as u64, (row.id.0 >> 64) as u64))
+    })
+}
+
+/// Adds each difference to its balance, and returns the checksum of the new balances.
+pub fn apply_balance_changes(table: &mut AccountTable, changes: &[BalanceChange]) -> u64 {
+    let mut checksum = 0u64;
+    table.visit_records(
+        changes,
+        |change| change.account_index,
+        |change, record| {
+            record.balance = record.balance.wrapping_add(change.difference);
+            record.clear_usage_index();
+            checksum = checksum.wrapping_add(mix_words(record.id, record.balance.cast_unsigned()));
+        },
+    );
+    checksum
+}
+
+pub fn revert_balance_changes(table: &mut AccountTable, changes: &[BalanceChange]) {
+    table.visit_records(
+        changes,
+        |change| change.account_index,
+        |change, record| {
+            record.balance = record.balance.wrapping_sub(change.difference);
+        },
+    );
+}
+
+/// A view of encoded balance changes.
+pub struct BalanceColumns<'a> {
+    pub change_count: usize,
+    account_indices: Column<'a>,
+    differences: Column<'a>,
+}
+
+impl<'a> BalanceColumns<'a> {
+    pub fn decode(input: &mut &'a [u8]) -> Result<Self, DecodeError> {
+        let change_count: usize = decode_prefix(input)?;
+        // Distinct indices take at least one byte each.
+        if change_count > input.len() {
+            return Err(DecodeError::Truncated);
+        }
+        let account_indices = Column::decode(input, change_count)?;
+        Ok(Self {
+            change_count,
+            account_indices,
+            differences: Column::decode(input, change_count)?,
+        })
+    }
+
+    #[inline]
+    pub fn get_change(&self, row: usize) -> BalanceChange {
+        BalanceChange {
+            account_index: self.account_indices.get_value(row) as AccountIndex,
+            difference: decode_signed(self.differences.get_value(row)),
+        }
+    }
+
+    /// Iterates over the changes of `first_index` and all later accounts.
+    pub fn iter_changes_from(
+        &self,
+        first_index: AccountIndex,
+    ) -> impl Iterator<Item = BalanceChange> {
+        let (mut low, mut high) = (0, self.change_count);
+        while low < high {
+            let middle = low.midpoint(high);
+            let is_before = (self.account_indices.get_value(middle) as AccountIndex) < first_index;
+            (low, high) = if is_before { (middle + 1, high) } else { (low, middle) };
+        }
+        (low..self.change_count).map(|row| self.get_change(row))
+    }
+}
+
+/// A block's effects, after its creations and balance changes were applied to the table.
+pub struct AppliedEffects {
+    pub decisions: Decisions,
+    pub new_limits: Vec<(AccountIndex, Limits)>,
+    /// The part of `bytes` that [`BalanceColumns`] decodes.
+    pub balance_columns: Bytes,
+    pub bytes: Bytes,
+    pub digest: u128,
+}
+
+/// Where a block attaches to a shard's chain.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChainLink {
+    pub block: BlockNumber,
+    #[serde(with = "postcard::fixint::le")]
+    pub previous_digest: u128,
+}
+
+/// Applies the balance changes of an executed block, and encodes its effects. The accounts from
+/// `first_created_index` on are those that it created.
+pub fn apply_and_encode(
+    table: &mut AccountTable,
+    link: ChainLink,
+    decisions: Decisions,
+    first_created_index: AccountIndex,
+    new_limits: Vec<(AccountIndex, Limits)>,
+    changes: &[BalanceChange],
+) -> AppliedEffects {
+    let mut output =
+        Vec::with_capacity(128 + decisions.dispositions.len() * 12 + changes.len() * 8);
+    encode_into(&(FORMAT_VERSION, link, &decisions), &mut output);
+    table.encode_accounts(first_created_index..table.get_account_count(), &mut output);
+    encode_into(&new_limits, &mut output);
+    let columns_offset = output.len();
+    encode_into(&changes.len(), &mut output);
+    encode_column(changes.iter().map(|change| u64::from(change.account_index)), &mut output);
+    encode_column(changes.iter().map(|change| encode_signed(change.difference)), &mut output);
+    output.extend(apply_balance_changes(table, changes).to_le_bytes());
+    let digest = xxh3_128(&output);
+    output.extend(digest.to_le_bytes());
+    let bytes = Bytes::from(output);
+    AppliedEffects {
+        decisions,
+        new_limits,
+        balance_columns: bytes.slice(columns_offset..),
+        bytes,
+        digest,
+    }
+}
+
+/// Effects with a valid digest, decoded as far as is possible without the account table.
+pub struct ReceivedEffects<'a> {
+    pub link: ChainLink,
+    pub decisions: Decisions,
+    bytes: &'a Bytes,
+    account_changes: &'a [u8],
+    digest: u128,
+}
+
+impl<'a> ReceivedEffects<'a> {
+    pub fn decode(bytes: &'a Bytes) -> Result<Self, DecodeError> {
+        let (mut input, digest) = bytes.split_last_chunk().ok_or(DecodeError::Truncated)?;
+        let (content, digest) = (input, u128::from_le_bytes(*digest));
+        if decode_prefix::<u8>(&mut input)? != FORMAT_VERSION {
+            return Err(DecodeError::Malformed(
+                "effects have a format version that this build does not support",
+            ));
+        }
+        if xxh3_128(content) != digest {
+            return Err(DecodeError::Malformed("effects do not match their digest"));
+        }
+        let (link, decisions) = decode_prefix(&mut input)?;
+        Ok(Self { link, decisions, bytes, account_changes: input, digest })
+    }
+
+    /// Applies the creations and balance changes. An error leaves balances unchanged, but may leave
+    /// created accounts for the caller to truncate.
+    pub fn apply_to_table(self, table: &mut AccountTable) -> Result<AppliedEffects, DecodeError> {
+        let mut input = self.account_changes;
+        table.decode_accounts(&mut input)?;
+        let new_limits: Vec<(AccountIndex, Limits)> = decode_prefix(&mut input)?;
+        let balance_columns = self.bytes.slice_ref(input);
+        let columns = BalanceColumns::decode(&mut input)?;
+        let changes: Vec<_> =
+            (0..columns.change_count).map(|row| columns.get_change(row)).collect();
+        validate_indices(new_limits.iter().map(|entry| entry.0), table)?;
+        validate_indices(changes.iter().map(|change| change.account_index), table)?;
+        if apply_balance_changes(table, &changes).to_le_bytes() != input {
+            revert_balance_changes(table, &changes);
+            return Err(DecodeError::Malformed(
+                "balances do not match the checksum in the effects",
+            ));
+        }
+        let Self { decisions, bytes, digest, .. } = self;
+        Ok(AppliedEffects { decisions, new_limits, balance_columns, bytes: bytes.clone(), digest })
+    }
+}
+
+fn validate_indices(
+    indices: impl Iterator<Item = AccountIndex>,
+    table: &AccountTable,
+) -> Result<(), DecodeError> {
+    let is_valid =
+        indices.chain([table.get_account_count()]).is_sorted_by(|left, right| left < right);
+    is_valid
+        .then_some(())
+        .ok_or(DecodeError::Malformed("account indices are unsorted or out of range"))
+}

@@ -1,0 +1,273 @@
+//! The public face of one shard: stages blocks, commits them atomically, and serves reads.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use mergeledger_protocol::DecodeError;
+use mergeledger_types::{
+    Account, AccountId, BlockNumber, OperationTable, ShardCount, ShardId, ShardSummary,
+};
+
+use crate::effects::{
+    AppliedEffects, ChainLink, ReceivedEffects, apply_and_encode, compute_input_checksum,
+};
+use crate::execution::{ExecutionOptions, StagedBlock};
+use crate::settlement::{Settlement, settle_block, validate_dispositions};
+use crate::state::ShardState;
+use crate::versions::{BeforeImage, Snapshot};
+use crate::worklist::Worklist;
+use crate::{
+    BlockInput, BlockStatistics, FinishedBlock, MAX_PASS_COUNT, Outbox, Progress,
+    READABLE_BLOCK_COUNT, ROUND_COUNT,
+};
+
+/// One shard's accounts, deferred queue, supply totals and digest.
+///
+/// To execute a block, call [`Self::begin_block`] and then [`Self::advance`] until it finishes. To
+/// copy one, call [`Self::apply_effects`]. Methods that take `&self` see only committed state, also
+/// while a block is staged; those that take a block return `None` if it is not readable.
+pub struct ShardLedger {
+    state: ShardState,
+    staged_block: Option<StagedBlock>,
+    /// Consecutive, and ending with that of the newest block.
+    before_images: VecDeque<BeforeImage>,
+    oldest_pinned_block: Option<BlockNumber>,
+    max_pass_count: u8,
+}
+
+impl ShardLedger {
+    /// Creates an empty ledger at block 0.
+    pub fn new(shard: ShardId, shard_count: ShardCount) -> Self {
+        Self::from_state(ShardState::new(shard, shard_count))
+    }
+
+    /// Loads a checkpoint. No block before it is readable.
+    pub fn decode_checkpoint(
+        shard: ShardId,
+        shard_count: ShardCount,
+        bytes: &[u8],
+    ) -> Result<Self, DecodeError> {
+        ShardState::decode_checkpoint(shard, shard_count, bytes).map(Self::from_state)
+    }
+
+    fn from_state(state: ShardState) -> Self {
+        Self {
+            state,
+            staged_block: None,
+            before_images: VecDeque::new(),
+            oldest_pinned_block: None,
+            max_pass_count: MAX_PASS_COUNT,
+        }
+    }
+
+    pub fn encode_checkpoint(&self) -> Vec<u8> {
+        self.state.encode_checkpoint()
+    }
+
+    /// Overrides [`MAX_PASS_COUNT`], for measurements. More passes defer fewer payments among
+    /// accounts that are capped on both sides, but each costs every shard four more rounds; see
+    /// `journal/pass-count.md`. Outcomes depend on it, so all replicas of all shards must agree.
+    pub fn set_max_pass_count(&mut self, max_pass_count: u8) {
+        let limit = u8::MAX / ROUND_COUNT;
+        assert!(
+            (1..=limit).contains(&max_pass_count),
+            "max_pass_count must be 1 to {limit}, got {max_pass_count}"
+        );
+        self.max_pass_count = max_pass_count;
+    }
+
+    /// Returns the newest committed block.
+    pub fn get_block(&self) -> BlockNumber {
+        self.state.block
+    }
+
+    pub fn get_digest(&self) -> u128 {
+        self.state.digest
+    }
+
+    pub fn get_account_count(&self) -> u64 {
+        self.state.account_count.into()
+    }
+
+    pub fn get_deferred_count(&self) -> u64 {
+        self.state.queue.ages.len() as u64
+    }
+
+    /// Returns the memory of the account table and the before-images.
+    pub fn get_memory_bytes(&self) -> u64 {
+        let image_bytes: usize = self.before_images.iter().map(BeforeImage::get_memory_bytes).sum();
+        (self.state.table.get_memory_bytes() + image_bytes) as u64
+    }
+
+    /// Stages the block after [`Self::get_block`], replacing any staged block, and returns the
+    /// messages of step 0.
+    pub fn begin_block(&mut self, input: BlockInput) -> Outbox {
+        assert_eq!(input.block, self.state.block + 1, "input.block must follow the newest block");
+        self.abort_block();
+        let options = ExecutionOptions {
+            shard_count: self.state.shard_count,
+            max_pass_count: self.max_pass_count,
+            // Clients cannot predict the digest, so they cannot choose keys that collide.
+            seed: self.state.digest as u64,
+        };
+        let (staged_block, outbox) = StagedBlock::begin(input, &self.state.queue, options);
+        self.staged_block = Some(staged_block);
+        outbox
+    }
+
+    /// Handles the step last sent; `inbox[source]` is that shard's message. All shards finish after
+    /// the same step. An error drops the staged block.
+    ///
+    /// # Panics
+    /// If no block is staged, or `inbox` does not have one message per shard.
+    pub fn advance(&mut self, inbox: &[Bytes]) -> Result<Progress, DecodeError> {
+        assert_eq!(
+            inbox.len(),
+            self.state.shard_count.to_usize(),
+            "inbox must have one message per shard"
+        );
+        let staged_block = self.staged_block.as_mut().expect("advance requires a staged block");
+        match staged_block.advance_step(&mut self.state.table, &self.state.queue, inbox) {
+            Ok(Some(outbox)) => Ok(Progress::Send(outbox)),
+            Ok(None) => Ok(Progress::Finished(self.commit_staged_block())),
+            Err(error) => {
+                self.abort_block();
+                Err(error)
+            }
+        }
+    }
+
+    /// Drops the staged block, if any.
+    pub fn abort_block(&mut self) {
+        if let Some(staged_block) = self.staged_block.take() {
+            staged_block.discard_block(&mut self.state.table);
+        }
+        self.state.table.truncate_accounts(self.state.account_count);
+    }
+
+    /// Commits the next block from another replica's effects, with the same result as executing
+    /// `operations`. Drops a staged block. An error leaves the committed state unchanged; effects
+    /// that are damaged or belong to another block or input also leave the staged block.
+    pub fn apply_effects(
+        &mut self,
+        operations: OperationTable,
+        effects: Bytes,
+    ) -> Result<FinishedBlock, DecodeError> {
+        let received = ReceivedEffects::decode(&effects)?;
+        if received.link != self.get_next_link() {
+            return Err(DecodeError::Malformed("effects do not chain from this block and digest"));
+        }
+        if received.decisions.input_checksum != compute_input_checksum(&operations) {
+            return Err(DecodeError::Malformed("effects belong to other operations"));
+        }
+        let worklist = Worklist { queue: &self.state.queue, input: &operations };
+        validate_dispositions(worklist, &received.decisions.dispositions)?;
+        self.abort_block();
+        let applied =
+            received.apply_to_table(&mut self.state.table).inspect_err(|_| self.abort_block())?;
+        Ok(self.commit_effects(operations, applied, BlockStatistics::default()))
+    }
+
+    fn get_next_link(&self) -> ChainLink {
+        ChainLink { block: self.state.block + 1, previous_digest: self.state.digest }
+    }
+
+    fn commit_staged_block(&mut self) -> FinishedBlock {
+        let staged_block = self.staged_block.take().expect("the finished block is staged");
+        let (operations, decisions, owner) = staged_block.finish_block(&self.state.queue);
+        let link = self.get_next_link();
+        let ShardState { table, account_count, .. } = &mut self.state;
+        let statistics = owner.compute_statistics(table);
+        let (new_limits, changes) = owner.into_changes(table);
+        let applied =
+            apply_and_encode(table, link, decisions, *account_count, new_limits, &changes);
+        self.commit_effects(operations, applied, statistics)
+    }
+
+    fn commit_effects(
+        &mut self,
+        operations: OperationTable,
+        effects: AppliedEffects,
+        statistics: BlockStatistics,
+    ) -> FinishedBlock {
+        let AppliedEffects { decisions, new_limits, balance_columns, bytes, digest } = effects;
+        let state = &mut self.state;
+        state.block = state.block + 1;
+        let Settlement { decided, exceptions, resolved, next_queue } =
+            settle_block(state.block, &state.queue, operations, &decisions);
+        state.queue = next_queue;
+        for (&asset, &change) in &decisions.supply_changes {
+            state.supply.entry(asset).or_default().add_supply(change);
+        }
+        let replace_limits = |(index, limits)| (index, state.table.replace_limits(index, limits));
+        self.before_images.push_back(BeforeImage {
+            previous_limits: new_limits.into_iter().map(replace_limits).collect(),
+            previous_digest: std::mem::replace(&mut state.digest, digest),
+            previous_account_count: std::mem::replace(
+                &mut state.account_count,
+                state.table.get_account_count(),
+            ),
+            balance_columns,
+            supply_changes: decisions.supply_changes,
+            effects_bytes: bytes.len(),
+        });
+        self.drop_expired_images();
+        FinishedBlock { decided, exceptions, resolved, effects: bytes, digest, statistics }
+    }
+
+    /// Keeps `block` and all later blocks readable, if they still are or are yet to come.
+    pub fn set_oldest_pinned_block(&mut self, block: Option<BlockNumber>) {
+        self.oldest_pinned_block = block;
+        self.drop_expired_images();
+    }
+
+    fn drop_expired_images(&mut self) {
+        let pinned_count =
+            self.oldest_pinned_block.map_or(0, |block| self.state.block.0.saturating_sub(block.0));
+        while self.before_images.len() as u64 > pinned_count.max(READABLE_BLOCK_COUNT) {
+            self.before_images.pop_front();
+        }
+    }
+
+    pub fn is_block_readable(&self, block: BlockNumber) -> bool {
+        self.get_snapshot(block).is_some()
+    }
+
+    /// Returns the accounts in the order of `ids`.
+    pub fn read_accounts(
+        &self,
+        block: BlockNumber,
+        ids: &[AccountId],
+    ) -> Option<Vec<Option<Account>>> {
+        Some(self.get_snapshot(block)?.read_accounts(ids))
+    }
+
+    /// Returns a page of accounts in creation order, and the cursor of the next page, if any. The
+    /// first cursor is 0. A cursor is valid on every replica, for as long as `block` is readable.
+    pub fn scan_accounts(
+        &self,
+        block: BlockNumber,
+        cursor: u64,
+        page_size: usize,
+    ) -> Option<(Vec<Account>, Option<u64>)> {
+        Some(self.get_snapshot(block)?.scan_accounts(cursor, page_size))
+    }
+
+    pub fn summarize(&self, block: BlockNumber) -> Option<ShardSummary> {
+        Some(self.get_snapshot(block)?.summarize_accounts())
+    }
+
+    fn get_snapshot(&self, block: BlockNumber) -> Option<Snapshot<'_>> {
+        let later_count = usize::try_from(self.state.block.0.checked_sub(block.0)?).ok()?;
+        let first_later_index = self.before_images.len().checked_sub(later_count)?;
+        let next_image = self.before_images.get(first_later_index);
+        Some(Snapshot {
+            table: &self.state.table,
+            account_count: next_image
+                .map_or(self.state.account_count, |image| image.previous_account_count),
+            later_images: self.before_images.range(first_later_index..),
+            digest: next_image.map_or(self.state.digest, |image| image.previous_digest),
+            newest_supply: &self.state.supply,
+        })
+    }
+}

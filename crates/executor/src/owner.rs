@@ -1,0 +1,371 @@
+//! The shard that holds the accounts: applies account operations and divides allowance.
+//!
+//! The grants of one side of an account, less their releases, never exceed its allowance in the
+//! snapshot. Until the block commits, the table changes only in ways that readers ignore: created
+//! accounts follow the committed ones, and a record holds the index of its [`Usage`].
+
+use std::{cmp::Reverse, collections::BTreeMap};
+
+use bytes::Bytes;
+use mergeledger_protocol::{DecodeError, status::HotAccount};
+use mergeledger_types::{
+    Account, AccountId, AssetId, BlockNumber, Limits, RefusalReason, ShardCount, ShardId,
+};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::BlockStatistics;
+use crate::delta::{Allowance, Side};
+use crate::demand::{AccountOperation, Group, ReceivedDemands};
+use crate::effects::BalanceChange;
+use crate::message::{
+    EntryOffsets, GrantRecord, Outbox, ReleaseRecord, ResidualRecord, visit_records,
+};
+use crate::sort::sort_by_radix;
+use crate::table::{AccountIndex, AccountTable, FoundAccount, PREFETCH_DISTANCE};
+
+const HOTTEST_ACCOUNT_COUNT: usize = 4;
+
+pub struct Owner {
+    shard_count: ShardCount,
+    /// The source shard with the highest priority in this block.
+    first_source: u16,
+    staged_limits: BTreeMap<AccountIndex, Limits>,
+    usages: Vec<Usage>,
+    /// The current pass's demands, by entry number.
+    targets: Vec<Target>,
+    offsets: EntryOffsets,
+}
+
+/// What the block has taken from one account so far.
+struct Usage {
+    account_index: AccountIndex,
+    demand_count: u16,
+    /// Short grants, releases and residuals.
+    exception_count: u16,
+    demanded_amount: u64,
+    /// Grants less releases, by side.
+    used_amounts: [u64; 2],
+}
+
+/// The allowance that a demand draws on: a usage index and a side, or the reason why there is none.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Target(u32);
+
+impl Target {
+    const ACCOUNT_NOT_FOUND: Self = Self(u32::MAX);
+    const ASSET_MISMATCH: Self = Self(u32::MAX - 1);
+
+    fn new(usage_index: u32, side: Side) -> Self {
+        Self(usage_index << 1 | side as u32)
+    }
+
+    /// Out of range for the two constants.
+    fn get_usage_index(self) -> usize {
+        (self.0 >> 1) as usize
+    }
+
+    fn get_side(self) -> Side {
+        if self.0 & 1 == 0 { Side::Debit } else { Side::Credit }
+    }
+}
+
+/// A received demand, without its account.
+struct Request {
+    total: u64,
+    smallest: u64,
+    asset: AssetId,
+    entry_number: u32,
+    side: Side,
+}
+
+impl Owner {
+    pub fn new(shard_count: ShardCount, block: BlockNumber) -> Self {
+        Self {
+            shard_count,
+            first_source: (xxh3_64(&block.0.to_le_bytes()) % u64::from(shard_count.0)) as u16,
+            staged_limits: BTreeMap::new(),
+            usages: Vec::new(),
+            targets: Vec::new(),
+            offsets: EntryOffsets::default(),
+        }
+    }
+
+    /// Applies the account operations, grants the demands, and returns the grant messages.
+    pub fn handle_demands(
+        &mut self,
+        table: &mut AccountTable,
+        inbox: &[Bytes],
+    ) -> Result<Outbox, DecodeError> {
+        let mut received = ReceivedDemands::default();
+        let mut ends = vec![0; inbox.len()];
+        for source in
+            (self.first_source..self.shard_count.0).chain(0..self.first_source).map(ShardId)
+        {
+            ends[source.to_index()] = received.decode_message(source, &inbox[source.to_index()])?;
+        }
+        let mut entry_count = 0;
+        for end in &mut ends {
+            entry_count += *end;
+            *end = entry_count;
+        }
+        self.offsets = EntryOffsets { ends };
+        self.targets = vec![Target::ACCOUNT_NOT_FOUND; entry_count as usize];
+
+        let mut records = Vec::new();
+        for (position, &(source, operation_index, ref operation)) in
+            received.operations.iter().enumerate()
+        {
+            if let Some((_, _, later_operation)) =
+                received.operations.get(position + PREFETCH_DISTANCE)
+            {
+                table.prefetch_id(later_operation.get_account());
+            }
+            if let Err(reason) = self.apply_account_operation(table, operation) {
+                records.push((source, GrantRecord::AccountRefusal { operation_index, reason }));
+            }
+        }
+        // The sort is stable, so the rotated order of sources remains within an age.
+        received.groups.sort_by_key(|group| Reverse(group.age));
+        self.grant_demands(table, &received, &mut records);
+        Ok(Outbox::from_records(self.shard_count, records))
+    }
+
+    fn apply_account_operation(
+        &mut self,
+        table: &mut AccountTable,
+        operation: &AccountOperation,
+    ) -> Result<(), RefusalReason> {
+        match *operation {
+            AccountOperation::Create { account: id, asset, limits, reference } => {
+                let limits = Limits::default().apply_patch(&limits.unwrap_or_default());
+                let is_new =
+                    table.insert_account(&Account { id, asset, balance: 0, limits, reference });
+                is_new.then_some(()).ok_or(RefusalReason::AccountExists)
+            }
+            AccountOperation::Update { account: id, ref patch } => {
+                let index = table.find_index(id).ok_or(RefusalReason::AccountNotFound)?;
+                let account = self.get_staged_account(table, index);
+                let limits = account.limits.apply_patch(patch);
+                if !(limits.floor..=limits.ceiling).contains(&account.balance) {
+                    return Err(RefusalReason::BalanceOutsideLimits);
+                }
+                self.staged_limits.insert(index, limits);
+                Ok(())
+            }
+        }
+    }
+
+    /// Returns the snapshot balance with the limits that govern this block.
+    fn get_staged_account(&self, table: &AccountTable, index: AccountIndex) -> Account {
+        let account = table.get_account(index);
+        Account {
+            limits: self.staged_limits.get(&index).copied().unwrap_or(account.limits),
+            ..account
+        }
+    }
+
+    /// Walks all demands once. They are in priority order, so each takes from what the others left.
+    fn grant_demands(
+        &mut self,
+        table: &mut AccountTable,
+        received: &ReceivedDemands,
+        records: &mut Vec<(ShardId, GrantRecord)>,
+    ) {
+        let mut ids = Vec::with_capacity(self.targets.len());
+        let mut requests = Vec::with_capacity(self.targets.len());
+        for group in &received.groups {
+            ids.extend((0..group.row_count).map(|row| AccountId(group.accounts.get_value(row))));
+            self.expand_group(group, &received.excesses, &mut requests);
+        }
+        self.usages.reserve(ids.len());
+        table.visit_accounts(&ids, |position, account| {
+            let request = &requests[position];
+            let (target, short_amount) = match account {
+                None => (Target::ACCOUNT_NOT_FOUND, Some(0)),
+                Some(account) if account.record.asset != request.asset.0 => {
+                    (Target::ASSET_MISMATCH, Some(0))
+                }
+                Some(account) => self.grant_demand(account, request),
+            };
+            self.targets[request.entry_number as usize] = target;
+            if let Some(amount) = short_amount {
+                let (source, entry_index) = self.offsets.locate_entry(request.entry_number);
+                records.push((source, GrantRecord::ShortGrant { entry_index, amount }));
+            }
+        });
+    }
+
+    fn expand_group(&self, group: &Group, excesses: &[(u32, u64)], requests: &mut Vec<Request>) {
+        let first_entry_number =
+            self.offsets.get_range(group.source).start as u32 + group.first_entry_index;
+        let first_request = requests.len();
+        requests.extend((0..group.row_count).map(|row| {
+            let smallest = group.smallest_deltas.get_value(row);
+            let side = if row < group.debit_count { Side::Debit } else { Side::Credit };
+            Request {
+                total: smallest,
+                smallest,
+                asset: group.asset,
+                entry_number: first_entry_number + row as u32,
+                side,
+            }
+        }));
+        for &(row, excess) in &excesses[group.excess_range.clone()] {
+            let request = &mut requests[first_request + row as usize];
+            request.total = request.total.saturating_add(excess);
+        }
+    }
+
+    /// Returns the demand's target, and the granted amount if the grant is short.
+    #[inline(always)]
+    fn grant_demand(&mut self, account: FoundAccount, request: &Request) -> (Target, Option<u64>) {
+        let usage_index = account.record.get_usage_index().unwrap_or_else(|| {
+            let usage_index = self.usages.len() as u32;
+            account.record.set_usage_index(usage_index);
+            self.usages.push(Usage {
+                account_index: account.index,
+                demand_count: 0,
+                exception_count: 0,
+                demanded_amount: 0,
+                used_amounts: [0; 2],
+            });
+            usage_index
+        });
+        let usage = &mut self.usages[usage_index as usize];
+        usage.demand_count = usage.demand_count.saturating_add(1);
+        usage.demanded_amount = usage.demanded_amount.saturating_add(request.total);
+        let used_amount = &mut usage.used_amounts[request.side as usize];
+        let compute_remaining = |limits: &Limits| {
+            Allowance::compute(account.record.balance, limits, request.side, *used_amount)
+                .get_amount()
+        };
+        let remaining = match self.staged_limits.get(&account.index) {
+            Some(limits) => compute_remaining(limits),
+            None if account.record.has_extended_limits() => {
+                compute_remaining(&account.get_limits())
+            }
+            None => compute_remaining(&Limits { floor: account.record.floor, ..Limits::default() }),
+        };
+
+        let target = Target::new(usage_index, request.side);
+        if request.total <= remaining && request.total != u64::MAX {
+            *used_amount += request.total;
+            return (target, None);
+        }
+        let amount = if request.smallest <= remaining { remaining } else { 0 };
+        *used_amount += amount;
+        usage.exception_count = usage.exception_count.saturating_add(1);
+        (target, Some(amount))
+    }
+
+    /// Takes back the unused grants, and returns the residual messages.
+    pub fn handle_releases(
+        &mut self,
+        table: &AccountTable,
+        inbox: &[Bytes],
+        is_last_pass: bool,
+    ) -> Result<Outbox, DecodeError> {
+        let mut short_grants = Vec::new();
+        visit_records(inbox, |source, release: ReleaseRecord| {
+            let target =
+                self.targets[self.offsets.get_entry_number(source, release.entry_index)?];
+            if let Some(usage) = self.usages.get_mut(target.get_usage_index()) {
+                let used_amount = &mut usage.used_amounts[target.get_side() as usize];
+                *used_amount = (used_amount.checked_sub(release.unused_amount))
+                    .ok_or(DecodeError::Malformed("release exceeds the granted amount"))?;
+                let entry_count = 1 + u16::from(release.smallest_excluded.is_some());
+                usage.exception_count = usage.exception_count.saturating_add(entry_count);
+            }
+            short_grants.extend(
+                release
+                    .smallest_excluded
+                    .map(|smallest| (source, release.entry_index, target, smallest)),
+            );
+            Ok(())
+        })?;
+
+        let mut records = Vec::with_capacity(short_grants.len());
+        let mut has_fitting_delta = false;
+        for (source, entry_index, target, smallest_excluded) in short_grants {
+            let allowance = self.get_unused_allowance(table, target);
+            has_fitting_delta |= smallest_excluded <= allowance.get_amount();
+            records.push((source, ResidualRecord::Unused { entry_index, allowance }));
+        }
+        if has_fitting_delta && !is_last_pass {
+            records.extend(
+                self.shard_count.iter_shards().map(|shard| (shard, ResidualRecord::AnotherPass)),
+            );
+        }
+        Ok(Outbox::from_records(self.shard_count, records))
+    }
+
+    fn get_unused_allowance(&self, table: &AccountTable, target: Target) -> Allowance {
+        match target {
+            Target::ACCOUNT_NOT_FOUND => Allowance::AccountNotFound,
+            Target::ASSET_MISMATCH => Allowance::AssetMismatch,
+            _ => {
+                let (usage, side) = (&self.usages[target.get_usage_index()], target.get_side());
+                let account = self.get_staged_account(table, usage.account_index);
+                Allowance::compute(
+                    account.balance,
+                    &account.limits,
+                    side,
+                    usage.used_amounts[side as usize],
+                )
+            }
+        }
+    }
+
+    pub fn compute_statistics(&self, table: &AccountTable) -> BlockStatistics {
+        let mut max_account_entry_count = 0;
+        let mut hottest = Vec::new();
+        for usage in &self.usages {
+            let entry_count = u64::from(usage.demand_count) + u64::from(usage.exception_count);
+            max_account_entry_count = max_account_entry_count.max(entry_count);
+            if usage.demand_count > 1 {
+                hottest.push(usage);
+            }
+        }
+        hottest.sort_by_key(|usage| Reverse((usage.demand_count, usage.demanded_amount)));
+        let describe_usage = |usage: &&Usage| HotAccount {
+            account: table.get_account(usage.account_index).id,
+            demand_count: usage.demand_count.into(),
+            demanded_amount: usage.demanded_amount,
+        };
+        let hottest_accounts =
+            hottest.iter().take(HOTTEST_ACCOUNT_COUNT).map(describe_usage).collect();
+        BlockStatistics { max_account_entry_count, hottest_accounts }
+    }
+
+    /// Returns the new limits and the balance changes, both sorted by account index. Applying the
+    /// changes clears the usage indices that remain in the table.
+    pub fn into_changes(
+        self,
+        table: &mut AccountTable,
+    ) -> (Vec<(AccountIndex, Limits)>, Vec<BalanceChange>) {
+        let mut changes = Vec::with_capacity(self.usages.len());
+        let mut unchanged_indices = Vec::new();
+        for &Usage { account_index, used_amounts: [debits, credits], .. } in &self.usages {
+            match credits.wrapping_sub(debits).cast_signed() {
+                0 => unchanged_indices.push(account_index),
+                difference => changes.push(BalanceChange { account_index, difference }),
+            }
+        }
+        table.visit_records(
+            &unchanged_indices,
+            |&index| index,
+            |_, record| record.clear_usage_index(),
+        );
+        sort_by_radix(&mut changes, table.get_account_count(), |change| change.account_index);
+        (self.staged_limits.into_iter().collect(), changes)
+    }
+
+    /// Removes this block's usage indices from `table`.
+    pub fn discard_usages(self, table: &mut AccountTable) {
+        table.visit_records(
+            &self.usages,
+            |usage| usage.account_index,
+            |_, record| record.clear_usage_index(),
+        );
+    }
+}

@@ -1,0 +1,270 @@
+//! One pass of the shard that holds the payments: sends demands, spends grants, reads residuals.
+//!
+//! A payment commits only if each of its deltas fits its grant, and is refused only if a delta
+//! exceeds the allowance that the pass left unused.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use mergeledger_protocol::DecodeError;
+use mergeledger_types::{AccountId, Refusal, ShardCount, ShardId};
+
+use crate::combiner::{CombinedDemands, DeltaLink, combine_deltas};
+use crate::delta::{Allowance, Delta, collect_deltas};
+use crate::demand::{AccountOperation, encode_message};
+use crate::message::{
+    EntryOffsets, GrantRecord, Outbox, ReleaseRecord, ResidualRecord, visit_records,
+};
+use crate::worklist::{Disposition, Position, Worklist};
+
+/// An account operation on its way to the account's owner.
+pub struct AccountRequest {
+    pub owner: ShardId,
+    pub position: Position,
+    pub operation: AccountOperation,
+}
+
+pub struct Requester {
+    shard_count: ShardCount,
+    offsets: EntryOffsets,
+    entry_count: usize,
+    links: Vec<DeltaLink>,
+    /// The owner, position and account of each account operation, sorted by owner.
+    account_requests: Vec<(ShardId, Position, AccountId)>,
+    short_grants: ShortGrants,
+    /// The links of each payment that did not fit its grants, in order of position.
+    excluded_payments: Vec<Range<usize>>,
+}
+
+/// What the residual round leaves open.
+pub struct PassResult {
+    pub undecided: Vec<Position>,
+    /// Equal on all shards.
+    pub is_another_pass_requested: bool,
+}
+
+#[derive(Default)]
+struct ShortGrants {
+    grants: Vec<ShortGrant>,
+    /// By entry number: 0 for a full grant, or 1 + an index into `grants`. Empty if `grants` is.
+    numbers: Vec<u32>,
+}
+
+struct ShortGrant {
+    entry_number: u32,
+    unused_amount: u64,
+    smallest_excluded: u64,
+    residual: Option<Allowance>,
+}
+
+impl ShortGrants {
+    #[inline]
+    fn find_grant(&mut self, entry_number: u32) -> Option<&mut ShortGrant> {
+        let index = self.numbers.get(entry_number as usize)?.checked_sub(1)?;
+        Some(&mut self.grants[index as usize])
+    }
+}
+
+impl Requester {
+    /// Starts a pass over the payments at `positions`, and returns its demand messages.
+    pub fn send_demands(
+        worklist: Worklist,
+        positions: &[Position],
+        mut requests: Vec<AccountRequest>,
+        shard_count: ShardCount,
+        seed: u64,
+    ) -> (Self, Outbox) {
+        let CombinedDemands { demands, offsets, links } =
+            combine_deltas(worklist, positions, shard_count, seed);
+        requests.sort_by_key(|request| request.owner);
+        let mut unsent = &requests[..];
+        let capacity_bytes = (demands.len() + requests.len()) * 10;
+        let outbox = Outbox::build(shard_count, capacity_bytes, |owner, output| {
+            let message_requests;
+            (message_requests, unsent) =
+                unsent.split_at(unsent.partition_point(|request| request.owner == owner));
+            let operations = message_requests.iter().map(|request| &request.operation);
+            encode_message(&demands[offsets.get_range(owner)], operations, output);
+        });
+        let summarize_request = |request: &AccountRequest| {
+            (request.owner, request.position, request.operation.get_account())
+        };
+        let requester = Self {
+            shard_count,
+            offsets,
+            entry_count: demands.len(),
+            links,
+            account_requests: requests.iter().map(summarize_request).collect(),
+            short_grants: ShortGrants::default(),
+            excluded_payments: Vec::new(),
+        };
+        (requester, outbox)
+    }
+
+    /// Commits the payments that fit their grants, and returns the release messages.
+    pub fn handle_grants(
+        &mut self,
+        worklist: Worklist,
+        inbox: &[Bytes],
+        dispositions: &mut Vec<(Position, Disposition)>,
+    ) -> Result<Outbox, DecodeError> {
+        visit_records(inbox, |owner, record| match record {
+            GrantRecord::ShortGrant { entry_index, amount } => {
+                self.add_short_grant(owner, entry_index, amount)
+            }
+            GrantRecord::AccountRefusal { operation_index, reason } => {
+                let (position, account) = self.find_account_request(owner, operation_index)?;
+                dispositions.push((
+                    position,
+                    Disposition::Refused(Refusal { reason, account: Some(account) }),
+                ));
+                Ok(())
+            }
+        })?;
+        if self.short_grants.grants.is_empty() {
+            return Ok(Outbox::default());
+        }
+        let released_deltas = self.spend_grants(worklist);
+        Ok(self.encode_releases(released_deltas))
+    }
+
+    fn add_short_grant(
+        &mut self,
+        owner: ShardId,
+        entry_index: u32,
+        amount: u64,
+    ) -> Result<(), DecodeError> {
+        let entry_number = self.offsets.get_entry_number(owner, entry_index)?;
+        let ShortGrants { grants, numbers } = &mut self.short_grants;
+        grants.push(ShortGrant {
+            entry_number: entry_number as u32,
+            unused_amount: amount,
+            smallest_excluded: u64::MAX,
+            residual: None,
+        });
+        numbers.resize(self.entry_count, 0);
+        numbers[entry_number] = grants.len() as u32;
+        Ok(())
+    }
+
+    fn find_account_request(
+        &self,
+        owner: ShardId,
+        operation_index: u32,
+    ) -> Result<(Position, AccountId), DecodeError> {
+        let first_index = self.account_requests.partition_point(|request| request.0 < owner);
+        match self.account_requests.get(first_index + operation_index as usize) {
+            Some(&(request_owner, position, account)) if request_owner == owner => {
+                Ok((position, account))
+            }
+            _ => Err(DecodeError::Malformed("account operation index is out of range")),
+        }
+    }
+
+    /// Walks the payments that have a short grant; all others commit. Returns the entry number and
+    /// the amount of each excluded delta that had a full grant.
+    fn spend_grants(&mut self, worklist: Worklist) -> Vec<(u32, u64)> {
+        let (mut released_deltas, mut deltas) = (Vec::new(), Vec::new());
+        let mut next_link = 0;
+        while let Some(range) = self.find_short_granted_payment(next_link) {
+            next_link = range.end;
+            let links = &self.links[range.clone()];
+            collect_deltas(worklist.get_item(links[0].position), &mut deltas);
+            let is_committed = links.iter().zip(&deltas).all(|(link, delta)| {
+                let grant = self.short_grants.find_grant(link.entry_number);
+                grant.is_none_or(|grant| delta.amount <= grant.unused_amount.into())
+            });
+            for (link, delta) in links.iter().zip(&deltas) {
+                let amount = delta.get_saturated_amount();
+                match (self.short_grants.find_grant(link.entry_number), is_committed) {
+                    (Some(grant), true) => grant.unused_amount -= amount,
+                    (Some(grant), false) => {
+                        grant.smallest_excluded = grant.smallest_excluded.min(amount)
+                    }
+                    (None, true) => {}
+                    (None, false) => released_deltas.push((link.entry_number, amount)),
+                }
+            }
+            if !is_committed {
+                self.excluded_payments.push(range);
+            }
+        }
+        released_deltas
+    }
+
+    /// Returns the links of the first payment from `first_link` on that has a short grant.
+    #[inline]
+    fn find_short_granted_payment(&self, first_link: usize) -> Option<Range<usize>> {
+        let is_short =
+            |link: &DeltaLink| self.short_grants.numbers[link.entry_number as usize] != 0;
+        let index = first_link + self.links[first_link..].iter().position(is_short)?;
+        let is_same_payment = |link: &&DeltaLink| link.position == self.links[index].position;
+        let earlier_count = self.links[..index].iter().rev().take_while(is_same_payment).count();
+        let later_count = self.links[index..].iter().take_while(is_same_payment).count();
+        Some(index - earlier_count..index + later_count)
+    }
+
+    fn encode_releases(&self, mut released_deltas: Vec<(u32, u64)>) -> Outbox {
+        let create_record = |entry_number, unused_amount, smallest_excluded| {
+            let (owner, entry_index) = self.offsets.locate_entry(entry_number);
+            (owner, ReleaseRecord { entry_index, unused_amount, smallest_excluded })
+        };
+        crate::sort::sort_by_radix(&mut released_deltas, self.entry_count as u32, |delta| delta.0);
+        let full_grants = released_deltas.chunk_by(|left, right| left.0 == right.0).map(|deltas| {
+            let total = deltas.iter().fold(0u64, |total, delta| total.saturating_add(delta.1));
+            create_record(deltas[0].0, total, None)
+        });
+        let short_grants = self.short_grants.grants.iter().map(|grant| {
+            create_record(grant.entry_number, grant.unused_amount, Some(grant.smallest_excluded))
+        });
+        Outbox::from_records(self.shard_count, short_grants.chain(full_grants).collect())
+    }
+
+    /// Refuses the excluded payments that exceed an unused allowance.
+    pub fn handle_residuals(
+        &mut self,
+        worklist: Worklist,
+        inbox: &[Bytes],
+        dispositions: &mut Vec<(Position, Disposition)>,
+    ) -> Result<PassResult, DecodeError> {
+        let is_another_pass_requested = self.store_residuals(inbox)?;
+        let (mut undecided, mut deltas) = (Vec::new(), Vec::new());
+        for range in &self.excluded_payments {
+            let links = &self.links[range.clone()];
+            let position = links[0].position;
+            collect_deltas(worklist.get_item(position), &mut deltas);
+            let find_failure = |(link, delta): (&DeltaLink, &Delta)| {
+                let residual = self.short_grants.find_grant(link.entry_number)?.residual?;
+                Some((delta.key, residual.get_refusal_reason(delta)?))
+            };
+            match links.iter().zip(&deltas).filter_map(find_failure).min() {
+                Some((key, reason)) => {
+                    let refusal = Refusal { reason, account: Some(key.account) };
+                    dispositions.push((position, Disposition::Refused(refusal)));
+                }
+                None => undecided.push(position),
+            }
+        }
+        Ok(PassResult { undecided, is_another_pass_requested })
+    }
+
+    /// Returns whether any owner requested another pass.
+    fn store_residuals(&mut self, inbox: &[Bytes]) -> Result<bool, DecodeError> {
+        const MISMATCH: DecodeError =
+            DecodeError::Malformed("residuals do not match the short grants");
+        let mut is_another_pass_requested = false;
+        visit_records(inbox, |owner, record| {
+            match record {
+                ResidualRecord::AnotherPass => is_another_pass_requested = true,
+                ResidualRecord::Unused { entry_index, allowance } => {
+                    let entry_number = self.offsets.get_entry_number(owner, entry_index)? as u32;
+                    self.short_grants.find_grant(entry_number).ok_or(MISMATCH)?.residual =
+                        Some(allowance);
+                }
+            }
+            Ok(())
+        })?;
+        let is_complete = self.short_grants.grants.iter().all(|grant| grant.residual.is_some());
+        if is_complete { Ok(is_another_pass_requested) } else { Err(MISMATCH) }
+    }
+}

@@ -1,0 +1,137 @@
+//! Derives a block's replies, history records and next deferred queue from its dispositions.
+//!
+//! Execution and the copy path both end here, so they cannot report a block differently.
+
+use mergeledger_protocol::{DecodeError, client::OperationResult};
+use mergeledger_types::{
+    BlockNumber, DecidedBlock, OperationTable, Outcome, PaymentId, Refusal, RefusalReason,
+};
+
+use crate::MAX_AGE;
+use crate::effects::Decisions;
+use crate::worklist::{DeferredQueue, Disposition, Position, Worklist, find_disposition};
+
+pub struct Settlement {
+    pub decided: DecidedBlock,
+    pub exceptions: Vec<(u32, OperationResult)>,
+    pub resolved: Vec<(PaymentId, Outcome)>,
+    pub next_queue: DeferredQueue,
+}
+
+/// Checks the preconditions of [`settle_block`] for dispositions that came from outside.
+pub fn validate_dispositions(
+    worklist: Worklist,
+    dispositions: &[(Position, Disposition)],
+) -> Result<(), DecodeError> {
+    let positions = dispositions.iter().map(|entry| entry.0).chain([worklist.get_length()]);
+    let is_applicable = |&(position, disposition): &(Position, Disposition)| match disposition {
+        Disposition::Refused(_) => true,
+        Disposition::Deferred => worklist.get_item(position).age < MAX_AGE,
+        _ => position >= worklist.get_queue_length(),
+    };
+    let is_valid = positions.is_sorted_by(|left, right| left < right)
+        && dispositions.iter().all(is_applicable);
+    is_valid.then_some(()).ok_or(DecodeError::Malformed("dispositions do not match the operations"))
+}
+
+/// `operations` becomes the history's table: the new decided operations, then the resolved ones.
+pub fn settle_block(
+    block: BlockNumber,
+    queue: &DeferredQueue,
+    operations: OperationTable,
+    decisions: &Decisions,
+) -> Settlement {
+    let dispositions = &decisions.dispositions;
+    let worklist = Worklist { queue, input: &operations };
+    let next_queue = collect_deferred(worklist, dispositions);
+    let queue_length = worklist.get_queue_length();
+    let first_input_entry = dispositions.partition_point(|entry| entry.0 < queue_length);
+
+    let mut decided = DecidedBlock {
+        block,
+        timestamp_micros: decisions.timestamp_micros,
+        operations,
+        refusals: Vec::new(),
+    };
+    let mut exceptions = Vec::with_capacity(dispositions.len() - first_input_entry);
+    let mut removed_indices = Vec::new();
+    for &(position, disposition) in &dispositions[first_input_entry..] {
+        let index = position - queue_length;
+        exceptions.push((index, get_result(block, disposition, dispositions)));
+        match disposition {
+            Disposition::Refused(refusal) => {
+                decided.refusals.push((index - removed_indices.len() as u32, refusal))
+            }
+            _ => removed_indices.push(index as usize),
+        }
+    }
+    if !removed_indices.is_empty() {
+        let mut removed_indices = removed_indices.iter().peekable();
+        decided.operations.retain_indices(|index| removed_indices.next_if_eq(&&index).is_none());
+    }
+    let resolved = append_resolved(&mut decided, queue, &dispositions[..first_input_entry]);
+    Settlement { decided, exceptions, resolved, next_queue }
+}
+
+fn collect_deferred(worklist: Worklist, dispositions: &[(Position, Disposition)]) -> DeferredQueue {
+    let mut queue = DeferredQueue::default();
+    for &(position, _) in
+        dispositions.iter().filter(|entry| matches!(entry.1, Disposition::Deferred))
+    {
+        let (table, index) = worklist.locate_position(position);
+        queue.operations.push_from(table, index);
+        queue.ages.push(worklist.get_item(position).age + 1);
+    }
+    queue
+}
+
+fn get_result(
+    block: BlockNumber,
+    disposition: Disposition,
+    dispositions: &[(Position, Disposition)],
+) -> OperationResult {
+    match disposition {
+        Disposition::Refused(refusal) => OperationResult::Refused(refusal),
+        Disposition::Deferred => OperationResult::Deferred,
+        Disposition::IdConflict => {
+            OperationResult::Refused(Refusal { reason: RefusalReason::IdConflict, account: None })
+        }
+        Disposition::Replayed(outcome) => OperationResult::Replayed(outcome),
+        Disposition::Repeats(first) => {
+            match get_outcome(block, find_disposition(dispositions, first)) {
+                Some(outcome) => OperationResult::Replayed(outcome),
+                None => OperationResult::Deferred,
+            }
+        }
+    }
+}
+
+/// Returns the outcome of a position that executed, or `None` if it is deferred.
+fn get_outcome(block: BlockNumber, disposition: Option<Disposition>) -> Option<Outcome> {
+    match disposition {
+        None => Some(Outcome::Committed { block }),
+        Some(Disposition::Refused(refusal)) => Some(Outcome::Refused { block, refusal }),
+        Some(_) => None,
+    }
+}
+
+/// Appends the decided payments of `queue` to `decided`, and returns their outcomes.
+fn append_resolved(
+    decided: &mut DecidedBlock,
+    queue: &DeferredQueue,
+    dispositions: &[(Position, Disposition)],
+) -> Vec<(PaymentId, Outcome)> {
+    let mut resolved = Vec::new();
+    let mut dispositions = dispositions.iter().peekable();
+    for (index, row) in queue.operations.get_rows().iter().enumerate() {
+        let disposition =
+            dispositions.next_if(|entry| entry.0 as usize == index).map(|entry| entry.1);
+        if let Some(outcome) = get_outcome(decided.block, disposition) {
+            let decided_index = decided.operations.len() as u32;
+            decided.refusals.extend(outcome.get_refusal().map(|refusal| (decided_index, refusal)));
+            decided.operations.push_from(&queue.operations, index);
+            resolved.push((row.id, outcome));
+        }
+    }
+    resolved
+}

@@ -1,0 +1,112 @@
+//! A shard's committed state, and its checkpoint format.
+//!
+//! A checkpoint is the format version (one byte), a postcard [`Header`], and the accounts in
+//! creation order. It is equal on all replicas at one block. The storage layer adds the checksum.
+
+use mergeledger_protocol::{DecodeError, decode_prefix, encode_into};
+use mergeledger_types::{BlockNumber, Operation, ShardCount, ShardId};
+use serde::{Deserialize, Serialize};
+
+use crate::MAX_AGE;
+use crate::effects::SupplyByAsset;
+use crate::table::{AccountIndex, AccountTable};
+use crate::worklist::DeferredQueue;
+
+const FORMAT_VERSION: u8 = 1;
+
+pub struct ShardState {
+    pub shard: ShardId,
+    pub shard_count: ShardCount,
+    pub block: BlockNumber,
+    pub digest: u128,
+    pub supply: SupplyByAsset,
+    pub queue: DeferredQueue,
+    pub table: AccountTable,
+    /// The table's further accounts belong to the staged block.
+    pub account_count: AccountIndex,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Header {
+    shard: ShardId,
+    shard_count: ShardCount,
+    block: BlockNumber,
+    digest: u128,
+    supply: SupplyByAsset,
+    deferred_ages: Vec<u8>,
+    deferred_operations: Vec<Operation>,
+}
+
+impl ShardState {
+    pub fn new(shard: ShardId, shard_count: ShardCount) -> Self {
+        assert!(
+            shard.0 < shard_count.0,
+            "shard {shard} must be below shard_count {}",
+            shard_count.0
+        );
+        Self {
+            shard,
+            shard_count,
+            block: BlockNumber(0),
+            // Distinct, so that one shard's effects never chain onto another shard.
+            digest: u128::from(shard_count.0) << 16 | u128::from(shard.0),
+            supply: SupplyByAsset::new(),
+            queue: DeferredQueue::default(),
+            table: AccountTable::new(),
+            account_count: 0,
+        }
+    }
+
+    pub fn encode_checkpoint(&self) -> Vec<u8> {
+        let header = Header {
+            shard: self.shard,
+            shard_count: self.shard_count,
+            block: self.block,
+            digest: self.digest,
+            supply: self.supply.clone(),
+            deferred_ages: self.queue.ages.clone(),
+            deferred_operations: self.queue.operations.iter_operations().collect(),
+        };
+        let mut output = Vec::with_capacity(self.account_count as usize * 16);
+        encode_into(&(FORMAT_VERSION, header), &mut output);
+        self.table.encode_accounts(0..self.account_count, &mut output);
+        output
+    }
+
+    pub fn decode_checkpoint(
+        shard: ShardId,
+        shard_count: ShardCount,
+        mut input: &[u8],
+    ) -> Result<Self, DecodeError> {
+        if decode_prefix::<u8>(&mut input)? != FORMAT_VERSION {
+            return Err(DecodeError::Malformed(
+                "checkpoint has a format version that this build does not support",
+            ));
+        }
+        let header: Header = decode_prefix(&mut input)?;
+        if (header.shard, header.shard_count) != (shard, shard_count) {
+            return Err(DecodeError::Malformed("checkpoint has another shard or shard count"));
+        }
+        let Header { block, digest, supply, deferred_ages: ages, deferred_operations, .. } = header;
+        let is_queue_valid = ages.len() == deferred_operations.len()
+            && ages.iter().all(|age| (1..=MAX_AGE).contains(age))
+            && ages.iter().rev().is_sorted()
+            && deferred_operations
+                .iter()
+                .map(|operation| operation.id)
+                .collect::<std::collections::BTreeSet<_>>()
+                .len()
+                == ages.len();
+        if !is_queue_valid {
+            return Err(DecodeError::Malformed("deferred queue has invalid ages or repeated IDs"));
+        }
+        let queue = DeferredQueue { operations: deferred_operations.into_iter().collect(), ages };
+        let mut table = AccountTable::new();
+        table.decode_accounts(&mut input)?;
+        if !input.is_empty() {
+            return Err(DecodeError::Malformed("trailing bytes"));
+        }
+        let account_count = table.get_account_count();
+        Ok(Self { shard, shard_count, block, digest, supply, queue, table, account_count })
+    }
+}

@@ -1,0 +1,141 @@
+//! The hash index from account ID to account index. Its layout never reaches an output.
+
+use bytemuck::{Pod, Zeroable};
+use mergeledger_types::AccountId;
+
+use super::array::{LargeArray, PageSize, prefetch_value};
+use super::record::Record;
+use super::{AccountIndex, PREFETCH_DISTANCE};
+use crate::hash::{hash_key, mix_words};
+
+const SLOTS_PER_BUCKET: usize = 16;
+const MAX_ACCOUNTS_PER_BUCKET: usize = 12;
+
+/// One cache line, filled from the front; a full bucket overflows into the next. A slot is 0 if it
+/// is empty. Otherwise its low bits are 1 + an account index, and the rest is a tag from the hash.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(64))]
+struct Bucket([u32; SLOTS_PER_BUCKET]);
+
+pub struct HashIndex {
+    buckets: LargeArray<Bucket>,
+    layout: Layout,
+}
+
+#[derive(Clone, Copy)]
+struct Layout {
+    bucket_count: usize,
+    tag_mask: u32,
+    seed: u64,
+}
+
+impl Layout {
+    /// Returns the first bucket and the tag of `id`.
+    #[inline(always)]
+    fn locate_id(self, id: AccountId) -> (usize, u32) {
+        let hash = hash_key(id.0, 0, self.seed);
+        let bucket = ((hash >> 32) * self.bucket_count as u64) >> 32;
+        (bucket as usize, hash as u32 & self.tag_mask)
+    }
+
+    fn get_next_bucket(self, bucket: usize) -> usize {
+        (bucket + 1) & (self.bucket_count - 1)
+    }
+}
+
+impl HashIndex {
+    /// Indexes `records`, whose IDs are distinct, with capacity for `account_count` accounts.
+    pub fn build(records: &[Record], account_count: usize) -> Self {
+        let bucket_count = account_count.div_ceil(MAX_ACCOUNTS_PER_BUCKET).next_power_of_two();
+        let slot_count = u32::try_from(bucket_count * SLOTS_PER_BUCKET)
+            .unwrap_or_else(|_| panic!("{account_count} accounts exceed the capacity of a shard"));
+        // Choosing IDs that collide requires knowing the shard's other accounts.
+        let seed = records.iter().take(256).fold(0, |seed, record| mix_words(seed, record.id));
+        let layout = Layout { bucket_count, tag_mask: !(slot_count - 1), seed };
+        let mut index = Self { buckets: LargeArray::new(PageSize::Huge), layout };
+        index.buckets.resize_zeroed(bucket_count);
+        for (account_index, record) in records.iter().enumerate() {
+            if let Some(later_record) = records.get(account_index + PREFETCH_DISTANCE) {
+                index.prefetch_bucket(later_record.get_id());
+            }
+            index.insert_account(record.get_id(), account_index as AccountIndex);
+        }
+        index
+    }
+
+    pub fn get_capacity(&self) -> usize {
+        self.layout.bucket_count * MAX_ACCOUNTS_PER_BUCKET
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.buckets.get_memory_bytes()
+    }
+
+    #[inline]
+    pub fn prefetch_bucket(&self, id: AccountId) {
+        prefetch_value(&self.buckets[self.layout.locate_id(id).0]);
+    }
+
+    /// Returns a candidate index for each ID, without reading a record or branching on a slot. The
+    /// candidate is arbitrary if the account is missing, overflowed its bucket or shares its tag.
+    pub fn guess_indices(&self, ids: &[AccountId]) -> Vec<AccountIndex> {
+        let (buckets, layout) = (&*self.buckets, self.layout);
+        ids.iter().take(PREFETCH_DISTANCE).for_each(|&id| self.prefetch_bucket(id));
+        let guess_index = |(position, &id): (usize, &AccountId)| {
+            if let Some(&later_id) = ids.get(position + PREFETCH_DISTANCE) {
+                prefetch_value(&buckets[layout.locate_id(later_id).0]);
+            }
+            let (bucket, tag) = layout.locate_id(id);
+            let select_slot = |&slot: &u32| if slot & layout.tag_mask == tag { slot } else { 0 };
+            let slot =
+                buckets[bucket].0.iter().map(select_slot).fold(0, |union, slot| union | slot);
+            (slot & !layout.tag_mask).wrapping_sub(1)
+        };
+        ids.iter().enumerate().map(guess_index).collect()
+    }
+
+    pub fn find_account(&self, records: &[Record], id: AccountId) -> Option<AccountIndex> {
+        let (buckets, tag_mask) = (&*self.buckets, self.layout.tag_mask);
+        let (mut bucket, tag) = self.layout.locate_id(id);
+        loop {
+            let slots = &buckets[bucket].0;
+            for &slot in slots.iter().filter(|&&slot| slot & tag_mask == tag && slot != 0) {
+                let index = (slot & !tag_mask) - 1;
+                if records[index as usize].id == id.0 {
+                    return Some(index);
+                }
+            }
+            if slots[SLOTS_PER_BUCKET - 1] == 0 {
+                return None;
+            }
+            bucket = self.layout.get_next_bucket(bucket);
+        }
+    }
+
+    /// `id` must be absent, and `index` below the capacity.
+    #[inline]
+    pub fn insert_account(&mut self, id: AccountId, index: AccountIndex) {
+        let buckets = &mut *self.buckets;
+        let (mut bucket, tag) = self.layout.locate_id(id);
+        while buckets[bucket].0[SLOTS_PER_BUCKET - 1] != 0 {
+            bucket = self.layout.get_next_bucket(bucket);
+        }
+        let slots = &mut buckets[bucket].0;
+        let used_count: u32 = slots.iter().map(|&slot| u32::from(slot != 0)).sum();
+        slots[used_count as usize] = tag | (index + 1);
+    }
+
+    /// Undoes the newest insertion. No other account can have probed past that slot.
+    pub fn remove_newest_account(&mut self, id: AccountId, index: AccountIndex) {
+        let (mut bucket, tag) = self.layout.locate_id(id);
+        loop {
+            let slots = &mut self.buckets[bucket].0;
+            if let Some(slot) = slots.iter_mut().find(|slot| **slot == tag | (index + 1)) {
+                *slot = 0;
+                return;
+            }
+            assert_ne!(slots[SLOTS_PER_BUCKET - 1], 0, "account {id} is missing from the index");
+            bucket = self.layout.get_next_bucket(bucket);
+        }
+    }
+}

@@ -1,0 +1,195 @@
+//! The account table: an array in creation order, and a hash index into it.
+//!
+//! Accounts are never removed, and all replicas create them in the same order. An [`AccountIndex`]
+//! is therefore permanent and equal on all replicas: effects, before-images and scan cursors use
+//! it, and growth only rebuilds the hash index.
+
+mod array;
+mod codec;
+mod index;
+mod record;
+
+use mergeledger_types::{Account, AccountId, Limits};
+
+use self::array::{LargeArray, PageSize, prefetch_value};
+pub use self::codec::{decode_signed, encode_signed};
+use self::index::HashIndex;
+pub use self::record::Record;
+use self::record::{Details, split_account};
+
+/// An account's position in its shard's creation order.
+pub type AccountIndex = u32;
+
+/// How many elements ahead a loop prefetches, to overlap its cache misses.
+pub const PREFETCH_DISTANCE: usize = 24;
+
+pub struct AccountTable {
+    records: LargeArray<Record>,
+    /// Parallel to `records`, up to the last account that has details.
+    details: LargeArray<Details>,
+    index: HashIndex,
+}
+
+/// An account that [`AccountTable::visit_accounts`] found.
+pub struct FoundAccount<'a> {
+    pub index: AccountIndex,
+    pub record: &'a mut Record,
+    details: &'a [Details],
+}
+
+impl FoundAccount<'_> {
+    #[inline]
+    pub fn get_limits(&self) -> Limits {
+        self.record.get_limits(self.details, self.index as usize)
+    }
+}
+
+impl AccountTable {
+    pub fn new() -> Self {
+        Self {
+            records: LargeArray::new(PageSize::Huge),
+            details: LargeArray::new(PageSize::Base),
+            index: HashIndex::build(&[], 0),
+        }
+    }
+
+    pub fn get_account_count(&self) -> AccountIndex {
+        self.records.len() as AccountIndex
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.records.get_memory_bytes()
+            + self.details.get_memory_bytes()
+            + self.index.get_memory_bytes()
+    }
+
+    #[inline]
+    pub fn get_account(&self, index: AccountIndex) -> Account {
+        self.records[index as usize].to_account(&self.details, index as usize)
+    }
+
+    #[inline]
+    pub fn prefetch_id(&self, id: AccountId) {
+        self.index.prefetch_bucket(id);
+    }
+
+    pub fn find_index(&self, id: AccountId) -> Option<AccountIndex> {
+        self.index.find_account(&self.records, id)
+    }
+
+    /// Like [`Self::find_index`] for each ID, with overlapping cache misses.
+    pub fn find_indices(&self, ids: &[AccountId]) -> Vec<Option<AccountIndex>> {
+        let (records, guesses) = (&*self.records, self.index.guess_indices(ids));
+        let find_index = |position| resolve_guess(records, &self.index, ids, &guesses, position);
+        (0..ids.len()).map(find_index).collect()
+    }
+
+    /// Calls `visit` with each position of `ids` in order, with overlapping cache misses.
+    #[inline]
+    pub fn visit_accounts(
+        &mut self,
+        ids: &[AccountId],
+        mut visit: impl FnMut(usize, Option<FoundAccount>),
+    ) {
+        let guesses = self.index.guess_indices(ids);
+        let (records, details) = (&mut *self.records, &*self.details);
+        for position in 0..ids.len() {
+            let index = resolve_guess(records, &self.index, ids, &guesses, position);
+            let account = index.map(|index| FoundAccount {
+                index,
+                record: &mut records[index as usize],
+                details,
+            });
+            visit(position, account);
+        }
+    }
+
+    /// Calls `visit` with each item and the record that it names, with overlapping cache misses.
+    #[inline]
+    pub fn visit_records<T>(
+        &mut self,
+        items: &[T],
+        get_index: impl Fn(&T) -> AccountIndex,
+        mut visit: impl FnMut(&T, &mut Record),
+    ) {
+        let records = &mut *self.records;
+        for (position, item) in items.iter().enumerate() {
+            if let Some(later_item) = items.get(position + PREFETCH_DISTANCE) {
+                prefetch_value(&records[get_index(later_item) as usize]);
+            }
+            visit(item, &mut records[get_index(item) as usize]);
+        }
+    }
+
+    /// Appends `account`, or returns false if its ID exists.
+    pub fn insert_account(&mut self, account: &Account) -> bool {
+        let (record, details) = split_account(account);
+        self.insert_record(record, details)
+    }
+
+    #[inline]
+    fn insert_record(&mut self, record: Record, details: Details) -> bool {
+        if self.find_index(record.get_id()).is_some() {
+            return false;
+        }
+        let index = self.records.len();
+        self.reserve_index(index + 1);
+        self.index.insert_account(record.get_id(), index as AccountIndex);
+        self.records.resize_zeroed(index + 1);
+        self.store_record(index, record, details);
+        true
+    }
+
+    #[inline]
+    fn reserve_index(&mut self, account_count: usize) {
+        if account_count > self.index.get_capacity() {
+            self.index = HashIndex::build(&self.records, account_count);
+        }
+    }
+
+    /// Returns the previous limits.
+    pub fn replace_limits(&mut self, index: AccountIndex, limits: Limits) -> Limits {
+        let account = self.get_account(index);
+        let (record, details) = split_account(&Account { limits, ..account });
+        self.store_record(index as usize, record, details);
+        account.limits
+    }
+
+    #[inline]
+    fn store_record(&mut self, index: usize, record: Record, details: Details) {
+        self.records[index] = record;
+        if record.has_details() {
+            self.details.resize_zeroed(self.details.len().max(index + 1));
+            self.details[index] = details;
+        }
+    }
+
+    /// Removes all accounts after the first `account_count`.
+    pub fn truncate_accounts(&mut self, account_count: AccountIndex) {
+        for index in (account_count..self.get_account_count()).rev() {
+            self.index.remove_newest_account(self.records[index as usize].get_id(), index);
+        }
+        self.records.resize_zeroed(account_count as usize);
+        self.details.resize_zeroed(self.details.len().min(account_count as usize));
+    }
+}
+
+/// Returns the index of `ids[position]`, and prefetches the record of a later guess.
+#[inline(always)]
+fn resolve_guess(
+    records: &[Record],
+    index: &HashIndex,
+    ids: &[AccountId],
+    guesses: &[AccountIndex],
+    position: usize,
+) -> Option<AccountIndex> {
+    let later_guess = guesses.get(position + PREFETCH_DISTANCE);
+    if let Some(record) = later_guess.and_then(|&guess| records.get(guess as usize)) {
+        prefetch_value(record);
+    }
+    let (id, guess) = (ids[position], guesses[position]);
+    match records.get(guess as usize) {
+        Some(record) if record.id == id.0 => Some(guess),
+        _ => index.find_account(records, id),
+    }
+}

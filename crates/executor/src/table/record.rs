@@ -1,0 +1,127 @@
+//! The in-memory form of an account: 32 bytes that payments read, and 40 that they rarely read.
+
+use bytemuck::{Pod, Zeroable};
+use mergeledger_types::{Account, AccountId, AssetId, Limits};
+
+// The flags are part of the disk format.
+const DEBITS_FROZEN: u32 = 1;
+const CREDITS_FROZEN: u32 = 1 << 1;
+const HAS_CEILING: u32 = 1 << 2;
+const HAS_DEBIT_CAP: u32 = 1 << 3;
+const HAS_CREDIT_CAP: u32 = 1 << 4;
+const HAS_REFERENCE: u32 = 1 << 5;
+const FLAG_BIT_COUNT: u32 = 6;
+pub const FLAG_MASK: u32 = (1 << FLAG_BIT_COUNT) - 1;
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(32))]
+pub struct Record {
+    pub id: u64,
+    pub balance: i64,
+    pub floor: i64,
+    pub asset: u32,
+    /// The flags, and above them 0 or 1 + the index of the account's usage in the staged block.
+    /// Keeping that index here saves the owner a second hash table.
+    pub state: u32,
+}
+
+/// A field is meaningful only if the record has its flag.
+#[derive(Clone, Copy, Pod, Zeroable, serde::Serialize, serde::Deserialize)]
+#[repr(C)]
+pub struct Details {
+    ceiling: i64,
+    debit_cap: u64,
+    credit_cap: u64,
+    reference: [u64; 2],
+}
+
+pub fn split_account(account: &Account) -> (Record, Details) {
+    let Account { id, asset, balance, limits, reference } = *account;
+    let has_ceiling = limits.ceiling != i64::MAX;
+    let flags = [
+        (limits.debits_frozen, DEBITS_FROZEN),
+        (limits.credits_frozen, CREDITS_FROZEN),
+        (has_ceiling, HAS_CEILING),
+        (limits.debit_cap_per_block.is_some(), HAS_DEBIT_CAP),
+        (limits.credit_cap_per_block.is_some(), HAS_CREDIT_CAP),
+        (reference != 0, HAS_REFERENCE),
+    ];
+    let state = flags.iter().map(|&(is_set, flag)| if is_set { flag } else { 0 }).sum();
+    let details = Details {
+        ceiling: if has_ceiling { limits.ceiling } else { 0 },
+        debit_cap: limits.debit_cap_per_block.unwrap_or(0),
+        credit_cap: limits.credit_cap_per_block.unwrap_or(0),
+        reference: [reference as u64, (reference >> 64) as u64],
+    };
+    (Record { id: id.0, balance, floor: limits.floor, asset: asset.0, state }, details)
+}
+
+impl Record {
+    #[inline]
+    pub fn get_id(&self) -> AccountId {
+        AccountId(self.id)
+    }
+
+    #[inline]
+    pub fn has_details(&self) -> bool {
+        self.has_any_flag(HAS_CEILING | HAS_DEBIT_CAP | HAS_CREDIT_CAP | HAS_REFERENCE)
+    }
+
+    /// Returns false if the floor is the only limit that differs from the default.
+    #[inline]
+    pub fn has_extended_limits(&self) -> bool {
+        self.has_any_flag(FLAG_MASK & !HAS_REFERENCE)
+    }
+
+    #[inline]
+    fn has_any_flag(&self, flags: u32) -> bool {
+        self.state & flags != 0
+    }
+
+    #[inline]
+    pub fn get_usage_index(&self) -> Option<u32> {
+        (self.state >> FLAG_BIT_COUNT).checked_sub(1)
+    }
+
+    #[inline]
+    pub fn set_usage_index(&mut self, usage_index: u32) {
+        assert!(
+            usage_index < u32::MAX >> FLAG_BIT_COUNT,
+            "a block touches 2^26 accounts of a shard"
+        );
+        self.state |= (usage_index + 1) << FLAG_BIT_COUNT;
+    }
+
+    #[inline]
+    pub fn clear_usage_index(&mut self) {
+        self.state &= FLAG_MASK;
+    }
+
+    /// Reads `details[index]` only for the fields that have a flag.
+    #[inline]
+    pub fn get_limits(&self, details: &[Details], index: usize) -> Limits {
+        Limits {
+            floor: self.floor,
+            ceiling: if self.has_any_flag(HAS_CEILING) { details[index].ceiling } else { i64::MAX },
+            debit_cap_per_block: self.has_any_flag(HAS_DEBIT_CAP).then(|| details[index].debit_cap),
+            credit_cap_per_block: self
+                .has_any_flag(HAS_CREDIT_CAP)
+                .then(|| details[index].credit_cap),
+            debits_frozen: self.has_any_flag(DEBITS_FROZEN),
+            credits_frozen: self.has_any_flag(CREDITS_FROZEN),
+        }
+    }
+
+    #[inline]
+    pub fn to_account(self, details: &[Details], index: usize) -> Account {
+        let [low, high] =
+            if self.has_any_flag(HAS_REFERENCE) { details[index].reference } else { [0; 2] };
+        Account {
+            id: self.get_id(),
+            asset: AssetId(self.asset),
+            balance: self.balance,
+            limits: self.get_limits(details, index),
+            reference: u128::from(high) << 64 | u128::from(low),
+        }
+    }
+}

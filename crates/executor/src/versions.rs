@@ -1,0 +1,170 @@
+//! Reads of committed state as of a recent or pinned block.
+//!
+//! A past state is the table with the later blocks undone. A block's before-image shares the
+//! encoded balance changes of its effects, so keeping it costs payments nothing.
+
+use std::collections::{BTreeMap, vec_deque};
+use std::ops::Range;
+
+use bytes::Bytes;
+use mergeledger_types::{Account, AccountId, AssetTotals, Limits, ShardSummary};
+
+use crate::effects::{BalanceColumns, SupplyByAsset};
+use crate::hash::mix_words;
+use crate::table::{AccountIndex, AccountTable};
+
+const SUMMARY_PAGE_SIZE: usize = 4096;
+
+/// What is needed to undo one block.
+pub struct BeforeImage {
+    pub previous_digest: u128,
+    pub previous_account_count: AccountIndex,
+    /// Sorted by account index.
+    pub previous_limits: Vec<(AccountIndex, Limits)>,
+    pub balance_columns: Bytes,
+    pub supply_changes: SupplyByAsset,
+    /// The length of the effects, which `balance_columns` keeps allocated.
+    pub effects_bytes: usize,
+}
+
+impl BeforeImage {
+    pub fn get_memory_bytes(&self) -> usize {
+        size_of::<Self>() + size_of_val(&self.previous_limits[..]) + self.effects_bytes
+    }
+
+    fn decode_columns(&self) -> BalanceColumns<'_> {
+        BalanceColumns::decode(&mut &self.balance_columns[..]).expect("applied effects are valid")
+    }
+
+    /// Undoes the block in `accounts`, which are consecutive from `first_index`.
+    fn undo_block(
+        &self,
+        columns: &BalanceColumns,
+        first_index: AccountIndex,
+        accounts: &mut [Account],
+    ) {
+        for change in columns.iter_changes_from(first_index) {
+            let Some(account) = accounts.get_mut((change.account_index - first_index) as usize)
+            else {
+                break;
+            };
+            account.balance = account.balance.wrapping_sub(change.difference);
+        }
+        let first_entry = self.previous_limits.partition_point(|entry| entry.0 < first_index);
+        for &(index, limits) in &self.previous_limits[first_entry..] {
+            let Some(account) = accounts.get_mut((index - first_index) as usize) else { break };
+            account.limits = limits;
+        }
+    }
+}
+
+/// A shard's state as of one block.
+pub struct Snapshot<'a> {
+    pub table: &'a AccountTable,
+    pub account_count: AccountIndex,
+    /// The before-images of all later blocks, oldest first.
+    pub later_images: vec_deque::Iter<'a, BeforeImage>,
+    pub digest: u128,
+    /// As of the newest block.
+    pub newest_supply: &'a SupplyByAsset,
+}
+
+impl Snapshot<'_> {
+    pub fn read_accounts(&self, ids: &[AccountId]) -> Vec<Option<Account>> {
+        let mut indices = self.table.find_indices(ids);
+        indices
+            .iter_mut()
+            .for_each(|index| *index = index.filter(|&index| index < self.account_count));
+        let mut accounts: Vec<_> =
+            indices.iter().map(|&index| Some(self.table.get_account(index?))).collect();
+        for image in self.later_images.clone().rev() {
+            let columns = image.decode_columns();
+            for (&index, account) in indices.iter().zip(&mut accounts) {
+                if let Some(index) = index {
+                    image.undo_block(&columns, index, account.as_mut_slice());
+                }
+            }
+        }
+        accounts
+    }
+
+    /// Returns a page of at least one account, unless none is left, and the next page's cursor.
+    pub fn scan_accounts(&self, cursor: u64, page_size: usize) -> (Vec<Account>, Option<u64>) {
+        let account_count = u64::from(self.account_count);
+        let start = cursor.min(account_count);
+        let end = start.saturating_add(page_size.max(1) as u64).min(account_count);
+        (
+            self.read_range(start as AccountIndex..end as AccountIndex),
+            (end < account_count).then_some(end),
+        )
+    }
+
+    fn read_range(&self, indices: Range<AccountIndex>) -> Vec<Account> {
+        let mut accounts: Vec<_> =
+            indices.clone().map(|index| self.table.get_account(index)).collect();
+        for image in self.later_images.clone().rev() {
+            image.undo_block(&image.decode_columns(), indices.start, &mut accounts);
+        }
+        accounts
+    }
+
+    pub fn summarize_accounts(&self) -> ShardSummary {
+        let mut summary = ShardSummary { digest: self.digest, ..ShardSummary::default() };
+        let mut totals_by_asset = BTreeMap::new();
+        for (&asset, supply) in &self.compute_supply() {
+            let totals = AssetTotals {
+                asset,
+                minted: supply.minted,
+                burned: supply.burned,
+                ..AssetTotals::default()
+            };
+            totals_by_asset.insert(asset, totals);
+        }
+        for cursor in (0..u64::from(self.account_count)).step_by(SUMMARY_PAGE_SIZE) {
+            for account in &self.scan_accounts(cursor, SUMMARY_PAGE_SIZE).0 {
+                let Account { asset, balance, limits, .. } = *account;
+                let totals = totals_by_asset
+                    .entry(asset)
+                    .or_insert(AssetTotals { asset, ..AssetTotals::default() });
+                totals.account_count += 1;
+                totals.balance_sum += i128::from(balance);
+                summary.limit_violation_count +=
+                    u64::from(!(limits.floor..=limits.ceiling).contains(&balance));
+                summary.account_checksum =
+                    summary.account_checksum.wrapping_add(hash_account(account));
+            }
+        }
+        summary.assets = totals_by_asset.into_values().collect();
+        summary
+    }
+
+    /// Omits the assets whose first mint or burn came later, as a replica at this block would.
+    fn compute_supply(&self) -> SupplyByAsset {
+        let mut supply = self.newest_supply.clone();
+        for (&asset, &change) in self.later_images.clone().flat_map(|image| &image.supply_changes) {
+            supply.entry(asset).or_default().subtract_supply(change);
+        }
+        supply.retain(|_, supply| (supply.minted, supply.burned) != (0, 0));
+        supply
+    }
+}
+
+fn hash_account(&Account { id, asset, balance, limits, reference }: &Account) -> u64 {
+    let flags = [
+        limits.debits_frozen,
+        limits.credits_frozen,
+        limits.debit_cap_per_block.is_some(),
+        limits.credit_cap_per_block.is_some(),
+    ];
+    let words = [
+        balance.cast_unsigned(),
+        limits.floor.cast_unsigned(),
+        limits.ceiling.cast_unsigned(),
+        limits.debit_cap_per_block.unwrap_or(0),
+        limits.credit_cap_per_block.unwrap_or(0),
+        reference as u64,
+        (reference >> 64) as u64,
+        u64::from(asset.0) << 32 | u64::from(u32::from_le_bytes(flags.map(u8::from))),
+    ];
+    words.into_iter().fold(id.0, mix_words)
+}

@@ -1,0 +1,78 @@
+//! The operations that a shard considers in one block, in priority order.
+
+use mergeledger_types::{OperationRow, OperationTable, Outcome, Refusal};
+use serde::{Deserialize, Serialize};
+
+/// An index into the deferred queue followed by the block's input.
+pub type Position = u32;
+
+/// The payments that earlier blocks left undecided, oldest first.
+#[derive(Default)]
+pub struct DeferredQueue {
+    pub operations: OperationTable,
+    /// For each operation, the blocks that deferred it: 1 to `MAX_AGE`.
+    pub ages: Vec<u8>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Worklist<'a> {
+    pub queue: &'a DeferredQueue,
+    pub input: &'a OperationTable,
+}
+
+#[derive(Clone, Copy)]
+pub struct WorkItem<'a> {
+    pub table: &'a OperationTable,
+    pub row: &'a OperationRow,
+    pub age: u8,
+}
+
+/// What a block did with a position, unless it committed it. Part of the disk format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Disposition {
+    Refused(Refusal),
+    Deferred,
+    /// The ID belongs to an operation with other content.
+    IdConflict,
+    /// An earlier block decided the ID.
+    Replayed(Outcome),
+    /// Shares the result of the operation at another position.
+    Repeats(Position),
+}
+
+/// Returns the disposition of `position` in a sorted list, or `None` if it committed.
+pub fn find_disposition(
+    dispositions: &[(Position, Disposition)],
+    position: Position,
+) -> Option<Disposition> {
+    let index = dispositions.binary_search_by_key(&position, |entry| entry.0).ok()?;
+    Some(dispositions[index].1)
+}
+
+impl<'a> Worklist<'a> {
+    #[inline]
+    pub fn get_queue_length(self) -> Position {
+        self.queue.ages.len() as Position
+    }
+
+    pub fn get_length(self) -> Position {
+        let length = self.queue.ages.len() + self.input.len();
+        Position::try_from(length).expect("a block has fewer than 2^32 operations")
+    }
+
+    #[inline]
+    pub fn get_item(self, position: Position) -> WorkItem<'a> {
+        let (table, index) = self.locate_position(position);
+        let age = self.queue.ages.get(position as usize).copied().unwrap_or(0);
+        WorkItem { table, row: &table.get_rows()[index], age }
+    }
+
+    /// Returns the table that holds `position`, and the index in it.
+    #[inline]
+    pub fn locate_position(self, position: Position) -> (&'a OperationTable, usize) {
+        match position.checked_sub(self.get_queue_length()) {
+            Some(index) => (self.input, index as usize),
+            None => (&self.queue.operations, position as usize),
+        }
+    }
+}
