@@ -1,1 +1,51 @@
-//! Workloads and the verifying load driver.
+//! Workloads and the verifying load driver. It uses only the public client.
+//!
+//! A run creates missing wallets (`setup`), scans the opening balances, executes one step per
+//! rate, and compares a final scan with the committed payments (`verification`). Within a step, each
+//! thread's `driver` draws payments (`scenario`, `traffic`) when they are due (`pacing`) and
+//! follows them to their outcomes (`tracking`). Several generator processes coordinate through the
+//! ledger itself (`team`, `mailbox`). See `journal/benchmark-verification.md`.
+
+mod accounts;
+mod arguments;
+mod driver;
+mod ids;
+mod mailbox;
+mod measurements;
+mod pacing;
+mod plan;
+mod report;
+mod run;
+mod scenario;
+mod session;
+mod setup;
+mod tally;
+mod team;
+mod tracking;
+mod traffic;
+mod verification;
+mod workers;
+
+pub use arguments::{BenchArguments, Rate, Workload, WorkloadOptions};
+pub use report::{BenchReport, LatencyReport, StepReport, TimelineEntry};
+pub use run::run_bench;
+
+#[derive(Debug, thiserror::Error)]
+pub enum BenchError {
+    #[error("{0}")]
+    Usage(String),
+    #[error(transparent)]
+    Client(#[from] mergeledger_client::ClientError),
+    #[error(transparent)]
+    History(#[from] mergeledger_checker::HistoryError),
+    #[error("cannot start a generator thread: {0}")]
+    Thread(std::io::Error),
+    #[error("an operation returned {0}")]
+    UnexpectedResult(String),
+    #[error(
+        "{operation_count} operations have no outcome after repeated resends, so the run cannot be verified"
+    )]
+    Unresolved { operation_count: usize },
+    #[error("the generators cannot coordinate: {0}")]
+    Coordination(String),
+}

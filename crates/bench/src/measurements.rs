@@ -1,0 +1,176 @@
+//! Counts, latency histograms and the timeline of one step. They merge without loss over threads
+//! and generators. All times are microseconds since the start of the step.
+
+use std::collections::BTreeMap;
+
+use hdrhistogram::Histogram;
+use mergeledger_types::{BlockNumber, Outcome, RefusalReason};
+use serde::{Deserialize, Serialize};
+
+pub const MICROS_PER_SECOND: u64 = 1_000_000;
+
+/// Everything except `timeline` leaves out the warm-up.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Measurements {
+    pub submitted_count: u64,
+    pub committed_count: u64,
+    pub refused_counts: BTreeMap<RefusalReason, u64>,
+    pub unknown_count: u64,
+    pub unsent_count: u64,
+    pub duplicate_count: u64,
+    pub read_count: u64,
+    pub failed_read_count: u64,
+    pub latency: LatencyHistogram,
+    pub read_latency: LatencyHistogram,
+    pub arrival_times: Option<Span<u64>>,
+    pub blocks: Option<Span<BlockNumber>>,
+    /// The maximum over the clients, so that one stalled row is not hidden by the others.
+    pub max_commit_gap_micros: u64,
+    /// Indexed by the second in which the results arrived.
+    pub timeline: Vec<SecondMeasurements>,
+    /// Of this client only; not merged.
+    last_commit_time: Option<u64>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct SecondMeasurements {
+    pub committed_count: u64,
+    pub latency: LatencyHistogram,
+}
+
+/// The smallest and the largest of some values.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Span<T> {
+    pub first: T,
+    pub last: T,
+}
+
+fn extend_span<T: Copy + Ord>(span: &mut Option<Span<T>>, value: T) {
+    let Span { first, last } = span.unwrap_or(Span { first: value, last: value });
+    *span = Some(Span { first: first.min(value), last: last.max(value) });
+}
+
+impl Measurements {
+    /// Records results that arrived together, each with its scheduled send time and its outcome.
+    pub fn record_results(
+        &mut self,
+        arrival_time: u64,
+        is_measured: bool,
+        results: impl Iterator<Item = (u64, Option<Outcome>)>,
+    ) {
+        let second_index = (arrival_time / MICROS_PER_SECOND) as usize;
+        if self.timeline.len() <= second_index {
+            self.timeline.resize_with(second_index + 1, Default::default);
+        }
+        let second = &mut self.timeline[second_index];
+        let mut committed_count = 0;
+        for (scheduled_time, outcome) in results {
+            let latency = arrival_time.saturating_sub(scheduled_time);
+            second.latency.record_micros(latency, 1);
+            committed_count += u64::from(matches!(outcome, Some(Outcome::Committed { .. })));
+            if !is_measured {
+                continue;
+            }
+            self.latency.record_micros(latency, 1);
+            let Some(outcome) = outcome else {
+                self.unknown_count += 1;
+                continue;
+            };
+            extend_span(&mut self.blocks, outcome.get_block());
+            if let Some(refusal) = outcome.get_refusal() {
+                *self.refused_counts.entry(refusal.reason).or_default() += 1;
+            }
+        }
+        second.committed_count += committed_count;
+        if is_measured {
+            self.committed_count += committed_count;
+            extend_span(&mut self.arrival_times, arrival_time);
+        }
+        if committed_count > 0
+            && let Some(previous_time) = self.last_commit_time.replace(arrival_time)
+            && is_measured
+        {
+            self.max_commit_gap_micros =
+                self.max_commit_gap_micros.max(arrival_time - previous_time);
+        }
+    }
+
+    /// Returns the length of the block range that has the outcomes.
+    pub fn count_blocks(&self) -> u64 {
+        self.blocks.map_or(0, |blocks| blocks.last.0 - blocks.first.0 + 1)
+    }
+
+    /// Counts a stall that lasted until `end_time` as a gap between commits.
+    pub fn close_commit_gap(&mut self, end_time: u64) {
+        let gap = end_time.saturating_sub(self.last_commit_time.unwrap_or(0));
+        self.max_commit_gap_micros = self.max_commit_gap_micros.max(gap);
+    }
+
+    pub fn merge_from(&mut self, other: &Self) {
+        self.submitted_count += other.submitted_count;
+        self.committed_count += other.committed_count;
+        self.unknown_count += other.unknown_count;
+        self.unsent_count += other.unsent_count;
+        self.duplicate_count += other.duplicate_count;
+        self.read_count += other.read_count;
+        self.failed_read_count += other.failed_read_count;
+        for (reason, count) in &other.refused_counts {
+            *self.refused_counts.entry(*reason).or_default() += count;
+        }
+        self.latency.merge_from(&other.latency);
+        self.read_latency.merge_from(&other.read_latency);
+        for time in other.arrival_times.iter().flat_map(|span| [span.first, span.last]) {
+            extend_span(&mut self.arrival_times, time);
+        }
+        for block in other.blocks.iter().flat_map(|span| [span.first, span.last]) {
+            extend_span(&mut self.blocks, block);
+        }
+        self.max_commit_gap_micros = self.max_commit_gap_micros.max(other.max_commit_gap_micros);
+        self.timeline.resize_with(self.timeline.len().max(other.timeline.len()), Default::default);
+        for (second, other) in self.timeline.iter_mut().zip(&other.timeline) {
+            second.committed_count += other.committed_count;
+            second.latency.merge_from(&other.latency);
+        }
+    }
+}
+
+/// Rounds up, by less than 0.8%. Serialized as its non-empty buckets.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "Vec<(u64, u64)>", into = "Vec<(u64, u64)>")]
+pub struct LatencyHistogram(Histogram<u64>);
+
+impl Default for LatencyHistogram {
+    fn default() -> Self {
+        Self(Histogram::new_with_max(3600 * MICROS_PER_SECOND, 2).expect("the bounds are valid"))
+    }
+}
+
+impl LatencyHistogram {
+    #[inline]
+    pub fn record_micros(&mut self, micros: u64, count: u64) {
+        self.0.saturating_record_n(micros, count);
+    }
+
+    pub fn get_quantile_millis(&self, quantile: f64) -> f64 {
+        self.0.value_at_quantile(quantile) as f64 / 1e3
+    }
+
+    fn merge_from(&mut self, other: &Self) {
+        self.0.add(&other.0).expect("all histograms have the same bounds");
+    }
+}
+
+impl From<Vec<(u64, u64)>> for LatencyHistogram {
+    fn from(buckets: Vec<(u64, u64)>) -> Self {
+        let mut histogram = Self::default();
+        buckets.into_iter().for_each(|(micros, count)| histogram.record_micros(micros, count));
+        histogram
+    }
+}
+
+impl From<LatencyHistogram> for Vec<(u64, u64)> {
+    fn from(histogram: LatencyHistogram) -> Self {
+        let buckets = histogram.0.iter_recorded();
+        buckets.map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value())).collect()
+    }
+}

@@ -1,0 +1,145 @@
+//! Decides when one client sends how many payments. Times are microseconds since the step's start.
+
+use std::time::Duration;
+
+use crate::measurements::MICROS_PER_SECOND;
+use crate::plan::{Load, StepPlan};
+
+const MAX_BATCH_PAYMENT_COUNT: u64 = 1 << 13;
+/// Bounds memory, at about 120 bytes per payment. An open loop that reaches it sends late, and the
+/// delay counts as latency.
+const MAX_IN_FLIGHT_COUNT: u64 = 3_000_000;
+const MIN_WINDOW_COUNT: u64 = 1 << 12;
+/// Payments that are still unsent this long after the end of an open loop are dropped and counted.
+const SEND_GRACE_MICROS: u64 = MICROS_PER_SECOND;
+
+pub struct Pacer {
+    load: Load,
+    warmup_micros: u64,
+    end_micros: u64,
+    block_interval: Duration,
+    /// The time between two of this client's payments; 0 unless the loop is open.
+    spacing_micros: f64,
+    warmup_count: u64,
+    total_count: u64,
+    sent_count: u64,
+    in_flight_count: u64,
+    window_count: u64,
+}
+
+/// The scheduled send times of one batch.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct BatchSchedule {
+    pub payment_count: u64,
+    pub is_measured: bool,
+    first_micros: f64,
+    spacing_micros: f64,
+}
+
+impl BatchSchedule {
+    #[inline]
+    pub fn get_send_micros(&self, index: u32) -> u64 {
+        (self.first_micros + self.spacing_micros * f64::from(index)) as u64
+    }
+}
+
+impl Pacer {
+    /// The load is divided among `client_count` clients.
+    pub fn new(plan: &StepPlan, client_index: u64, client_count: u64) -> Self {
+        let end = plan.warmup + plan.duration;
+        let get_share = |count: u64| (count + client_index) / client_count;
+        let (spacing_micros, warmup_count, total_count) = match plan.load {
+            Load::OpenLoop { rate } => {
+                let count_payments =
+                    |time: Duration| get_share((time.as_secs_f64() * rate as f64).round() as u64);
+                (
+                    (client_count * MICROS_PER_SECOND) as f64 / rate as f64,
+                    count_payments(plan.warmup),
+                    count_payments(end),
+                )
+            }
+            Load::ClosedLoop => (0.0, 0, u64::MAX),
+            Load::Burst { payment_count } => (0.0, 0, get_share(payment_count)),
+        };
+        Self {
+            load: plan.load,
+            warmup_micros: plan.warmup.as_micros() as u64,
+            end_micros: end.as_micros() as u64,
+            block_interval: plan.block_interval,
+            spacing_micros,
+            warmup_count,
+            total_count,
+            sent_count: 0,
+            in_flight_count: 0,
+            window_count: if plan.load == Load::ClosedLoop {
+                4 * MIN_WINDOW_COUNT
+            } else {
+                MAX_IN_FLIGHT_COUNT
+            },
+        }
+    }
+
+    pub fn is_finished(&self, now_micros: u64) -> bool {
+        let grace_micros = if self.load == Load::ClosedLoop { 0 } else { SEND_GRACE_MICROS };
+        self.sent_count == self.total_count || now_micros >= self.end_micros + grace_micros
+    }
+
+    pub fn get_unsent_count(&self) -> u64 {
+        if self.load == Load::ClosedLoop {
+            0
+        } else {
+            self.total_count - self.sent_count.max(self.warmup_count)
+        }
+    }
+
+    /// Returns the next batch that is due and fits in the window, and counts it as in flight.
+    pub fn take_batch(&mut self, now_micros: u64) -> Option<BatchSchedule> {
+        let (due_count, first_micros, is_measured) = match self.load {
+            Load::OpenLoop { .. } => {
+                let is_measured = self.sent_count >= self.warmup_count;
+                let end_count = if is_measured { self.total_count } else { self.warmup_count };
+                let due_count = end_count.min((now_micros as f64 / self.spacing_micros) as u64 + 1);
+                (due_count, self.sent_count as f64 * self.spacing_micros, is_measured)
+            }
+            Load::ClosedLoop => {
+                (self.total_count, now_micros as f64, now_micros >= self.warmup_micros)
+            }
+            Load::Burst { .. } => (self.total_count, 0.0, true),
+        };
+        // A burst is one call, so that the client cannot send a part of it early.
+        let max_count = if matches!(self.load, Load::Burst { .. }) {
+            u64::MAX
+        } else {
+            MAX_BATCH_PAYMENT_COUNT
+        };
+        let free_count = self.window_count.saturating_sub(self.in_flight_count);
+        let payment_count = (due_count - self.sent_count).min(free_count).min(max_count);
+        self.sent_count += payment_count;
+        self.in_flight_count += payment_count;
+        let spacing_micros = self.spacing_micros;
+        (payment_count > 0).then_some(BatchSchedule {
+            payment_count,
+            is_measured,
+            first_micros,
+            spacing_micros,
+        })
+    }
+
+    /// A closed loop steers towards a latency of 3 to 4 block intervals. Then a backlog always waits
+    /// for the next block, and the cluster is the only limit.
+    pub fn complete_batch(&mut self, batch: BatchSchedule, now_micros: u64) {
+        self.in_flight_count -= batch.payment_count;
+        if self.load != Load::ClosedLoop {
+            return;
+        }
+        let latency = Duration::from_micros(now_micros - batch.get_send_micros(0));
+        let window_count =
+            match latency.div_duration_f64(self.block_interval.max(Duration::from_millis(100))) {
+                ..1.5 => self.window_count + batch.payment_count,
+                ..3.0 => self.window_count + batch.payment_count / 4,
+                ..4.5 => self.window_count,
+                _ => self.window_count.saturating_sub(batch.payment_count / 4),
+            };
+        self.window_count = window_count.clamp(MIN_WINDOW_COUNT, MAX_IN_FLIGHT_COUNT);
+    }
+}

@@ -1,0 +1,37 @@
+//! The description of one step, which generator 0 sends to all others.
+
+use std::time::Duration;
+
+use mergeledger_types::BlockNumber;
+use serde::{Deserialize, Serialize};
+
+use crate::WorkloadOptions;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Load {
+    /// Payments per second, sent on schedule whatever the cluster does.
+    OpenLoop { rate: u64 },
+    /// As many payments as an adaptive window admits.
+    ClosedLoop,
+    /// All payments at once.
+    Burst { payment_count: u64 },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StepPlan {
+    pub workload: WorkloadOptions,
+    pub load: Load,
+    pub warmup: Duration,
+    pub duration: Duration,
+    pub block_interval: Duration,
+    /// The rate for which the hot accounts' limits are sized.
+    pub nominal_rate: u64,
+    /// Each step has new hot accounts, with consecutive indices from this one.
+    pub first_hot_index: u64,
+    pub traffic_seed: u64,
+    pub checksum_seed: u64,
+    /// The block in which the hot accounts were ready. Every payment must come later.
+    pub opening_block: BlockNumber,
+    /// The common start, as the time since the Unix epoch.
+    pub start_time: Duration,
+}

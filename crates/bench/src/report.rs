@@ -1,0 +1,203 @@
+//! The result of a run, as JSON and as text.
+
+use std::collections::BTreeMap;
+use std::{fmt, ops};
+
+use mergeledger_types::RefusalReason;
+use serde::Serialize;
+
+use crate::Workload;
+use crate::measurements::{LatencyHistogram, Measurements};
+use crate::plan::{Load, StepPlan};
+
+/// The p99 latency up to which a rate counts as sustained.
+const MAX_SUSTAINED_P99_MILLIS: f64 = 500.0;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct BenchReport {
+    pub workload: Workload,
+    pub accounts: u64,
+    pub seed: u64,
+    /// Of this generator.
+    pub thread_count: usize,
+    pub generator_count: usize,
+    /// False for generators other than 0, which report their own share and do not scan the ledger.
+    pub is_verified: bool,
+    pub violations: u64,
+    /// The first 20.
+    pub violation_messages: Vec<String>,
+    /// The step with the most commits per second among the sustained ones, or else among all.
+    #[serde(flatten)]
+    pub summary: StepReport,
+    /// Empty unless the run had several steps.
+    pub steps: Vec<StepReport>,
+}
+
+/// Counts and latencies leave out the warm-up; `submitted == committed + refused + unknown`.
+#[derive(Clone, Debug, Serialize)]
+pub struct StepReport {
+    /// The target in payments per second, if the loop was open.
+    pub rate: Option<u64>,
+    pub submitted: u64,
+    pub committed: u64,
+    pub refused: u64,
+    pub refused_by_reason: BTreeMap<RefusalReason, u64>,
+    /// Payments that had no outcome at the client's timeout. They were resent for the verification.
+    pub unknown: u64,
+    /// Payments that were scheduled but never sent, because the backlog was too long.
+    pub unsent: u64,
+    pub duplicates: u64,
+    pub committed_per_second: f64,
+    /// From each payment's scheduled send time to the arrival of its outcome.
+    pub latency_ms: LatencyReport,
+    pub max_commit_gap_ms: f64,
+    /// The length of the block range that has the outcomes.
+    pub block_count: u64,
+    pub reads: u64,
+    pub failed_reads: u64,
+    pub read_latency_ms: LatencyReport,
+    /// An open loop with p99 at most 500 ms, and no unknown, unsent or `contended` payment.
+    pub is_sustained: bool,
+    /// By the second in which outcomes arrived, from the start of the warm-up.
+    pub timeline: Vec<TimelineEntry>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct LatencyReport {
+    pub p50: f64,
+    pub p99: f64,
+    pub max: f64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct TimelineEntry {
+    pub second: usize,
+    pub committed: u64,
+    pub latency_ms: LatencyReport,
+}
+
+/// Gives the fields of the summary the same paths as in JSON.
+impl ops::Deref for BenchReport {
+    type Target = StepReport;
+
+    fn deref(&self) -> &StepReport {
+        &self.summary
+    }
+}
+
+impl From<&LatencyHistogram> for LatencyReport {
+    fn from(histogram: &LatencyHistogram) -> Self {
+        let [p50, p99, max] =
+            [0.5, 0.99, 1.0].map(|quantile| histogram.get_quantile_millis(quantile));
+        Self { p50, p99, max }
+    }
+}
+
+impl StepReport {
+    pub(crate) fn new(plan: &StepPlan, measurements: &Measurements) -> Self {
+        let (first_micros, last_micros) =
+            measurements.arrival_times.map_or((0, 0), |times| (times.first, times.last));
+        // Outcomes that arrive over more than the duration show a backlog, not throughput.
+        let arrival_seconds = (last_micros - first_micros) as f64 / 1e6;
+        let (rate, elapsed_seconds) = match plan.load {
+            Load::OpenLoop { rate } => {
+                (Some(rate), arrival_seconds.max(plan.duration.as_secs_f64()))
+            }
+            Load::ClosedLoop => (None, arrival_seconds.max(plan.duration.as_secs_f64())),
+            Load::Burst { .. } => (None, last_micros.max(1) as f64 / 1e6),
+        };
+        let latency_ms = LatencyReport::from(&measurements.latency);
+        let seconds = measurements.timeline.iter().enumerate();
+        Self {
+            rate,
+            submitted: measurements.submitted_count,
+            committed: measurements.committed_count,
+            refused: measurements.refused_counts.values().sum(),
+            refused_by_reason: measurements.refused_counts.clone(),
+            unknown: measurements.unknown_count,
+            unsent: measurements.unsent_count,
+            duplicates: measurements.duplicate_count,
+            committed_per_second: (measurements.committed_count as f64 / elapsed_seconds).round(),
+            latency_ms,
+            max_commit_gap_ms: measurements.max_commit_gap_micros as f64 / 1e3,
+            block_count: measurements.count_blocks(),
+            reads: measurements.read_count,
+            failed_reads: measurements.failed_read_count,
+            read_latency_ms: (&measurements.read_latency).into(),
+            is_sustained: rate.is_some()
+                && latency_ms.p99 <= MAX_SUSTAINED_P99_MILLIS
+                && measurements.unknown_count + measurements.unsent_count == 0
+                && !measurements.refused_counts.contains_key(&RefusalReason::Contended),
+            timeline: seconds
+                .map(|(second, entry)| TimelineEntry {
+                    second,
+                    committed: entry.committed_count,
+                    latency_ms: (&entry.latency).into(),
+                })
+                .collect(),
+        }
+    }
+}
+
+impl fmt::Display for LatencyReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "p50 {:.0} ms, p99 {:.0} ms, max {:.0} ms", self.p50, self.p99, self.max)
+    }
+}
+
+/// One line.
+impl fmt::Display for StepReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { committed_per_second, latency_ms, max_commit_gap_ms, unknown, unsent, .. } =
+            self;
+        if let Some(rate) = self.rate {
+            let verdict = if self.is_sustained { "sustained" } else { "NOT sustained" };
+            write!(formatter, "rate {rate} {verdict}: ")?;
+        }
+        let refused_percent = 100.0 * self.refused as f64 / self.submitted.max(1) as f64;
+        write!(
+            formatter,
+            "{committed_per_second} committed/s, {latency_ms}, gap {max_commit_gap_ms:.0} ms, \
+             {refused_percent:.1}% refused, {unknown} unknown, {unsent} unsent"
+        )
+    }
+}
+
+impl fmt::Display for BenchReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(formatter, "second  committed  p50 ms  p99 ms  max ms")?;
+        for TimelineEntry { second, committed, latency_ms: LatencyReport { p50, p99, max } } in
+            &self.timeline
+        {
+            writeln!(formatter, "{second:>6} {committed:>10} {p50:>7.0} {p99:>7.0} {max:>7.0}")?;
+        }
+        let Self { workload, accounts, seed, generator_count, thread_count, .. } = self;
+        writeln!(formatter, "\nworkload    {workload}, {accounts} accounts, seed {seed}")?;
+        writeln!(formatter, "clients     {generator_count} x {thread_count}")?;
+        self.steps.iter().try_for_each(|step| writeln!(formatter, "step        {step}"))?;
+        let StepReport { submitted, committed, refused, block_count, reads, failed_reads, .. } =
+            &self.summary;
+        writeln!(formatter, "result      {}", self.summary)?;
+        writeln!(
+            formatter,
+            "payments    {submitted} submitted, {committed} committed, {refused} refused, in {block_count} block(s)"
+        )?;
+        for (reason, count) in &self.refused_by_reason {
+            writeln!(formatter, "refused     {count} {reason}")?;
+        }
+        if *reads > 0 {
+            writeln!(
+                formatter,
+                "reads       {reads}, {failed_reads} failed, {}",
+                self.read_latency_ms
+            )?;
+        }
+        let scope = if self.is_verified {
+            ""
+        } else {
+            " (this generator only; generator 0 verifies the run)"
+        };
+        write!(formatter, "violations  {}{scope}", self.violations)?;
+        self.violation_messages.iter().try_for_each(|message| write!(formatter, "\n  {message}"))
+    }
+}

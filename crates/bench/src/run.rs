@@ -1,0 +1,275 @@
+//! The phases of a run: set-up, opening scan, steps, and verification.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{fmt, mem};
+
+use mergeledger_checker::HistoryWriter;
+use mergeledger_client::{Client, ClientOptions, Profile};
+use mergeledger_types::BlockNumber;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::accounts::{INDEX_COUNT, MAX_WALLET_COUNT};
+use crate::ids::get_unix_time;
+use crate::plan::{Load, StepPlan};
+use crate::scenario::{PAYROLL_PAYMENT_COUNT, Scenario};
+use crate::session::Session;
+use crate::setup::{create_hot_accounts, find_missing_chunks, register_asset};
+use crate::tally::{Tally, ViolationList};
+use crate::team::Team;
+use crate::verification::{
+    LedgerDigest, ScanPurpose, check_audit, check_hot_accounts, check_payroll, check_samples,
+    scan_ledger,
+};
+use crate::workers::WorkerPool;
+use crate::{BenchArguments, BenchError, BenchReport, Rate, StepReport, Workload};
+
+/// Sizes the limits of a closed loop, so that none binds.
+const UNREACHABLE_RATE: u64 = 1_000_000_000;
+const CALIBRATION_DURATION: Duration = Duration::from_secs(2);
+/// A payroll burst that straddles a cut is repeated, up to this many attempts in all.
+const PAYROLL_ATTEMPT_COUNT: usize = 5;
+/// Time for the followers to receive a step.
+const START_DELAY: Duration = Duration::from_secs(1);
+
+/// Creates the accounts if needed, runs each step, and verifies the ledger.
+pub async fn run_bench(
+    profile: &Profile,
+    arguments: &BenchArguments,
+) -> Result<BenchReport, BenchError> {
+    arguments.validate()?;
+    let history =
+        arguments.history.as_deref().map(HistoryWriter::create).transpose()?.map(Arc::new);
+    let control =
+        Session { client: Client::connect(profile, ClientOptions::default()).await?, history };
+    register_asset(&control).await?;
+    let workers = WorkerPool::start_workers(profile, arguments, &control).await?;
+    let seed = arguments.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    let run = Run { arguments, control, workers, seed, start_time: Instant::now() };
+    run.create_wallets().await?;
+    let (steps, violations) = if arguments.generator_index == 0 {
+        run.lead_steps().await?
+    } else {
+        run.follow_steps().await?
+    };
+    run.control.history.as_deref().map(HistoryWriter::flush).transpose()?;
+    run.control.client.close().await;
+    run.create_report(steps, violations)
+}
+
+struct Run<'a> {
+    arguments: &'a BenchArguments,
+    control: Session,
+    workers: WorkerPool,
+    seed: u64,
+    start_time: Instant,
+}
+
+/// The state that generator 0 carries from step to step.
+struct Leader<'a> {
+    run: &'a Run<'a>,
+    team: Team,
+    random: SmallRng,
+    checksum_seed: u64,
+    step_count: usize,
+    expected: LedgerDigest,
+    /// Of all steps so far, without the flows, which are checked per step.
+    tally: Tally,
+}
+
+impl Run<'_> {
+    fn print_progress(&self, message: fmt::Arguments<'_>) {
+        if !self.arguments.quiet {
+            eprintln!("[{:6.1} s] {message}", self.start_time.elapsed().as_secs_f64());
+        }
+    }
+
+    async fn create_wallets(&self) -> Result<(), BenchError> {
+        let BenchArguments { workload, generator_index, generator_count, .. } = self.arguments;
+        let chunks = find_missing_chunks(
+            &self.control,
+            workload.accounts,
+            *generator_index,
+            generator_count.get(),
+        )
+        .await?;
+        let wallet_count: u64 = chunks.iter().map(|chunk| chunk.end - chunk.start).sum();
+        if wallet_count > 0 {
+            self.print_progress(format_args!("creating and funding {wallet_count} wallets"));
+        }
+        self.workers.create_wallets(&chunks).await
+    }
+
+    async fn lead_steps(&self) -> Result<(Vec<StepReport>, ViolationList), BenchError> {
+        let BenchArguments { workload, generator_count, rate, .. } = self.arguments;
+        let team = Team::open_run(self.control.clone(), generator_count.get(), *workload).await?;
+        let mut random = SmallRng::seed_from_u64(self.seed);
+        let checksum_seed = random.random();
+        self.print_progress(format_args!("scanning the opening balances"));
+        let expected = scan_ledger(&self.control, checksum_seed, ScanPurpose::Opening).await?;
+        let mut leader = Leader {
+            run: self,
+            team,
+            random,
+            checksum_seed,
+            step_count: 0,
+            expected,
+            tally: Tally::default(),
+        };
+        self.print_progress(format_args!("running {} with seed {}", workload.name, self.seed));
+        let mut steps = Vec::new();
+        if workload.name == Workload::Payroll {
+            steps.push(leader.run_payroll().await?);
+        } else {
+            for rate in rate {
+                steps.push(leader.run_rate(*rate).await?);
+            }
+        }
+        Ok((steps, leader.verify_ledger().await?))
+    }
+
+    async fn follow_steps(&self) -> Result<(Vec<StepReport>, ViolationList), BenchError> {
+        let BenchArguments { workload, generator_index, generator_count, .. } = self.arguments;
+        self.print_progress(format_args!("waiting for generator 0"));
+        let team = Team::join_run(
+            self.control.clone(),
+            generator_count.get(),
+            *generator_index,
+            *workload,
+        )
+        .await?;
+        let (mut steps, mut violations) = (Vec::new(), ViolationList::default());
+        while let Some(plan) = team.wait_for_step(steps.len()).await? {
+            let result = self.workers.run_step(&plan, &Arc::new(Scenario::new(&plan))).await?;
+            team.publish_result(steps.len(), *generator_index, &result).await?;
+            steps.push(StepReport::new(&plan, &result.measurements));
+            violations.merge_from(result.tally.violations);
+        }
+        Ok((steps, violations))
+    }
+
+    fn create_report(
+        &self,
+        steps: Vec<StepReport>,
+        violations: ViolationList,
+    ) -> Result<BenchReport, BenchError> {
+        let best_step =
+            steps.iter().max_by_key(|step| (step.is_sustained, step.committed_per_second as u64));
+        let no_step = || {
+            BenchError::Coordination("generator 0 ended the run before its first step".to_owned())
+        };
+        Ok(BenchReport {
+            workload: self.arguments.workload.name,
+            accounts: self.arguments.workload.accounts,
+            seed: self.seed,
+            thread_count: self.workers.get_thread_count(),
+            generator_count: self.arguments.generator_count.get(),
+            is_verified: self.arguments.generator_index == 0,
+            violations: violations.count,
+            violation_messages: violations.first_messages,
+            summary: best_step.ok_or_else(no_step)?.clone(),
+            steps: if steps.len() > 1 { steps } else { Vec::new() },
+        })
+    }
+}
+
+impl Leader<'_> {
+    async fn run_rate(&mut self, rate: Rate) -> Result<StepReport, BenchError> {
+        let mut plan = match rate {
+            Rate::PerSecond(rate) => self.create_plan(Load::OpenLoop { rate }, rate),
+            Rate::Max => self.create_plan(Load::ClosedLoop, UNREACHABLE_RATE),
+        };
+        if rate == Rate::Max && plan.workload.name == Workload::Contended {
+            // The limits are relative to the demand, which a closed loop must first measure.
+            self.run.print_progress(format_args!("calibrating the limits"));
+            let calibration = self.create_plan(Load::ClosedLoop, UNREACHABLE_RATE);
+            let calibration = StepPlan {
+                warmup: CALIBRATION_DURATION,
+                duration: CALIBRATION_DURATION,
+                ..calibration
+            };
+            plan.nominal_rate =
+                self.run_step(calibration).await?.submitted / CALIBRATION_DURATION.as_secs();
+        }
+        self.run_step(plan).await
+    }
+
+    async fn run_payroll(&mut self) -> Result<StepReport, BenchError> {
+        let mut remaining_count = PAYROLL_ATTEMPT_COUNT;
+        loop {
+            let plan = self.create_plan(Load::Burst { payment_count: PAYROLL_PAYMENT_COUNT }, 0);
+            let report = self.run_step(plan).await?;
+            remaining_count -= 1;
+            if report.block_count == 1 || remaining_count == 0 {
+                return Ok(report);
+            }
+        }
+    }
+
+    fn create_plan(&mut self, load: Load, nominal_rate: u64) -> StepPlan {
+        let BenchArguments { workload, warmup, duration, .. } = *self.run.arguments;
+        StepPlan {
+            workload,
+            load,
+            warmup,
+            duration,
+            block_interval: self.run.control.client.get_cached_config().block_interval,
+            nominal_rate,
+            // Not seeded, because a rerun with the same seed also needs new accounts.
+            first_hot_index: rand::random_range(
+                MAX_WALLET_COUNT..INDEX_COUNT - u64::from(u16::MAX),
+            ),
+            traffic_seed: self.random.random(),
+            checksum_seed: self.checksum_seed,
+            opening_block: BlockNumber::default(),
+            start_time: Duration::ZERO,
+        }
+    }
+
+    async fn run_step(&mut self, mut plan: StepPlan) -> Result<StepReport, BenchError> {
+        let Run { arguments, control, workers, .. } = self.run;
+        let scenario = Arc::new(Scenario::new(&plan));
+        plan.opening_block =
+            create_hot_accounts(control, &plan, &scenario, &mut self.expected).await?;
+        if arguments.generator_count.get() > 1 {
+            plan.start_time = get_unix_time() + START_DELAY + plan.block_interval;
+        }
+        self.team.publish_step(self.step_count, Some(&plan)).await?;
+        let mut result = workers.run_step(&plan, &scenario).await?;
+        self.team
+            .collect_results(self.step_count)
+            .await?
+            .into_iter()
+            .for_each(|other| result.merge_from(other));
+        self.step_count += 1;
+
+        check_hot_accounts(&plan, &scenario, &mut result.tally);
+        if plan.workload.name == Workload::Payroll {
+            check_payroll(
+                plan.workload.payroll_cap,
+                &result.measurements,
+                &mut result.tally.violations,
+            );
+        }
+        result.tally.flows.clear();
+        self.tally.merge_from(result.tally);
+        let report = StepReport::new(&plan, &result.measurements);
+        self.run.print_progress(format_args!("{report}"));
+        Ok(report)
+    }
+
+    async fn verify_ledger(mut self) -> Result<ViolationList, BenchError> {
+        let control = &self.run.control;
+        self.team.publish_step(self.step_count, None).await?;
+        self.run.print_progress(format_args!("verifying"));
+        let actual = scan_ledger(control, self.checksum_seed, ScanPurpose::Closing).await?;
+        self.expected.balances.merge_from(self.tally.balance_change);
+        let mut violations = mem::take(&mut self.expected).compare_with_scan(actual);
+        violations.merge_from(self.tally.violations);
+        check_samples(control, &self.tally.samples, &mut violations).await?;
+        check_audit(control, &mut violations).await?;
+        self.run.print_progress(format_args!("{} violations", violations.count));
+        Ok(violations)
+    }
+}

@@ -1,0 +1,173 @@
+//! Compares the ledger with the tallies of a run.
+
+use mergeledger_checker::HistoryEvent;
+use mergeledger_client::Consistency;
+use mergeledger_types::{Account, BlockNumber, Outcome, PaymentId, RefusalReason};
+
+use crate::BenchError;
+use crate::accounts::{ASSET, get_account_id};
+use crate::measurements::Measurements;
+use crate::plan::StepPlan;
+use crate::scenario::{PAYROLL_ALLOWANCE, PAYROLL_PAYMENT_COUNT, Scenario};
+use crate::session::{Session, retry_request};
+use crate::tally::{BalanceDigest, Tally, ViolationList};
+
+/// A summary of the benchmark's accounts at one block.
+#[derive(Clone, Default)]
+pub struct LedgerDigest {
+    pub account_count: u64,
+    pub balances: BalanceDigest,
+    pub violations: ViolationList,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum ScanPurpose {
+    Opening,
+    Closing,
+}
+
+impl LedgerDigest {
+    pub fn add_accounts(&mut self, checksum_seed: u64, accounts: &[Account]) {
+        for account in accounts.iter().filter(|account| account.asset == ASSET) {
+            self.account_count += 1;
+            self.balances.add_amount(checksum_seed, account.id, account.balance);
+            if !(account.limits.floor..=account.limits.ceiling).contains(&account.balance) {
+                self.violations
+                    .add_violation(format!("a balance is outside its limits: {account:?}"));
+            }
+        }
+    }
+
+    /// `self` is the opening state plus every change that the generators saw committed.
+    pub fn compare_with_scan(mut self, actual: Self) -> ViolationList {
+        let comparisons = [
+            ("account count", self.account_count.into(), actual.account_count.into()),
+            ("supply", self.balances.supply, actual.balances.supply),
+            ("balance checksum", self.balances.checksum.into(), actual.balances.checksum.into()),
+        ];
+        for (name, expected, actual) in comparisons.into_iter().filter(|entry| entry.1 != entry.2) {
+            self.violations
+                .add_violation(format!("the final {name} is {actual}; expected {expected}"));
+        }
+        self.violations.merge_from(actual.violations);
+        self.violations
+    }
+}
+
+pub async fn scan_ledger(
+    session: &Session,
+    checksum_seed: u64,
+    purpose: ScanPurpose,
+) -> Result<LedgerDigest, BenchError> {
+    retry_request(|| scan_ledger_once(session, checksum_seed, purpose)).await
+}
+
+async fn scan_ledger_once(
+    session: &Session,
+    checksum_seed: u64,
+    purpose: ScanPurpose,
+) -> Result<LedgerDigest, BenchError> {
+    let min_block = session.get_newest_block();
+    let mut scan = session.client.scan_accounts(Consistency::Current).await?;
+    let block = scan.get_block();
+    let mut digest = LedgerDigest::default();
+    // An opening page counts as complete, so none is recorded before the scan has succeeded.
+    let mut events = Vec::new();
+    let (mut account_count, mut balance_sum) = (0, 0);
+    while let Some(accounts) = scan.next_page().await? {
+        digest.add_accounts(checksum_seed, &accounts);
+        if session.history.is_some() {
+            account_count += accounts.len() as u64;
+            balance_sum += accounts.iter().map(|account| i128::from(account.balance)).sum::<i128>();
+            match purpose {
+                ScanPurpose::Opening => events.push(HistoryEvent::OpeningPage { block, accounts }),
+                ScanPurpose::Closing => {
+                    session.record_events([HistoryEvent::ScanPage { block, accounts }])?
+                }
+            }
+        }
+    }
+    events.push(HistoryEvent::ScanEnd { min_block, block, account_count, balance_sum });
+    events.into_iter().try_for_each(|event| session.record_events([event]))?;
+    Ok(digest)
+}
+
+/// Replays the merged flows of all generators against each hot account's floor and caps.
+pub fn check_hot_accounts(plan: &StepPlan, scenario: &Scenario, tally: &mut Tally) {
+    if let Some((block, _)) = tally.flows.range(..=plan.opening_block).next() {
+        let message = format!(
+            "payments submitted after block {} committed in block {block}",
+            plan.opening_block
+        );
+        tally.violations.add_violation(message);
+    }
+    for (rank, account) in scenario.hot_accounts.iter().enumerate() {
+        let (mut balance, limits) = (i128::from(account.opening_balance), account.limits);
+        for (block, flows) in &tally.flows {
+            let (debited, credited) = (flows[rank].debited_amount, flows[rank].credited_amount);
+            // Credits are spendable from the next block on.
+            if balance - i128::from(debited) < i128::from(limits.floor)
+                || limits.debit_cap_per_block.is_some_and(|cap| debited > cap)
+                || limits.credit_cap_per_block.is_some_and(|cap| credited > cap)
+            {
+                let id = get_account_id(plan.first_hot_index + rank as u64);
+                tally.violations.add_violation(format!(
+                    "block {block} debited {debited} and credited {credited} on account {id}, \
+                     which had balance {balance} and {limits:?}"
+                ));
+            }
+            balance += i128::from(credited) - i128::from(debited);
+        }
+    }
+}
+
+/// A cap applies per block, so its exact result is known only if all debits were in one block.
+pub fn check_payroll(has_cap: bool, measurements: &Measurements, violations: &mut ViolationList) {
+    let reason =
+        if has_cap { RefusalReason::DebitCapExceeded } else { RefusalReason::InsufficientFunds };
+    let actual = (
+        measurements.committed_count,
+        measurements.refused_counts.get(&reason).copied().unwrap_or(0),
+    );
+    let expected = (PAYROLL_ALLOWANCE, PAYROLL_PAYMENT_COUNT - PAYROLL_ALLOWANCE);
+    let is_exact =
+        measurements.unknown_count == 0 && (!has_cap || measurements.count_blocks() == 1);
+    if is_exact && actual != expected {
+        violations.add_violation(format!(
+            "payroll had (committed, {reason}) = {actual:?}; expected {expected:?}"
+        ));
+    }
+}
+
+/// Checks that a lookup returns the outcome that each sampled payment's submission returned.
+pub async fn check_samples(
+    session: &Session,
+    samples: &[(PaymentId, Outcome)],
+    violations: &mut ViolationList,
+) -> Result<(), BenchError> {
+    let ids: Vec<_> = samples.iter().map(|sample| sample.0).collect();
+    let min_block: BlockNumber = session.get_newest_block();
+    for (&(id, expected), stored) in samples.iter().zip(session.find_payments(&ids).await?) {
+        let actual = stored.as_ref().map(|stored| stored.outcome);
+        if actual != Some(expected) {
+            violations.add_violation(format!(
+                "the lookup of {id} returned {actual:?}; expected {expected:?}"
+            ));
+        }
+        session.record_events([HistoryEvent::Lookup { min_block, id, stored }])?;
+    }
+    Ok(())
+}
+
+/// Checks that the replicas agree, and that each asset's balances sum to its supply.
+pub async fn check_audit(
+    session: &Session,
+    violations: &mut ViolationList,
+) -> Result<(), BenchError> {
+    let report = retry_request(|| async { Ok(session.client.audit().await?) }).await?;
+    report
+        .problems
+        .into_iter()
+        .for_each(|problem| violations.add_violation(format!("audit: {problem}")));
+    Ok(())
+}
