@@ -1,1 +1,96 @@
 //! The Raft group that orders cuts and stores the cluster configuration.
+//!
+//! Every node contains one sans-I/O [`Sequencer`], which has up to four roles:
+//!
+//! | Role | When | Modules |
+//! | --- | --- | --- |
+//! | Follower of the feed | Always | `follower`, `requests`, `relay` |
+//! | Member of the Raft group | When the leader selects it | `voter`, `consensus`, `persistence` |
+//! | Leader | When elected | `leader`, `cuts`, `distribution`, `membership`, `placement` |
+//! | Participant in recovery | While it knows no leader | `recovery` |
+//!
+//! The *feed* is the committed Raft log. Every node applies it to the same state machine (`state`).
+//!
+//! A Raft member exists only in the memory of one process, and its ID is never used again. The log
+//! on disk serves only to start a new Raft group, called a *generation*, after the previous one has
+//! lost its quorum. A disk that is empty, rolled back or corrupt therefore never casts a vote.
+
+mod commands;
+mod consensus;
+mod context;
+mod cuts;
+mod directory;
+mod distribution;
+mod follower;
+mod leader;
+mod limits;
+mod membership;
+mod message;
+mod persistence;
+mod placement;
+mod recovery;
+mod relay;
+mod reports;
+mod requests;
+mod sequencer;
+mod state;
+mod voter;
+mod voter_log;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use mergeledger_protocol::{config::ClusterConfig, cut::Cut};
+use mergeledger_types::{BlockNumber, NodeId};
+
+pub use limits::SequencerLimits;
+pub use persistence::{WriteJob, WriteResult};
+pub use sequencer::Sequencer;
+
+#[derive(Clone, Debug)]
+pub struct SequencerOptions {
+    pub node: NodeId,
+    /// Random, and different at every start. Also the seed of all random choices.
+    pub boot_nonce: u64,
+    /// The first configuration of a new cluster, and the seed peers. A node that is added later has
+    /// a copy with `version > 0`, and never founds a cluster.
+    pub genesis: ClusterConfig,
+    pub limits: SequencerLimits,
+}
+
+#[derive(Debug)]
+pub enum SequencerOutput {
+    /// May be lost, duplicated or reordered. Never addressed to this node.
+    Send {
+        to: NodeId,
+        message: Bytes,
+    },
+    /// At most one is outstanding. Pass its result to [`Sequencer::handle_write_result`].
+    Write(WriteJob),
+    Update(FeedUpdate),
+    /// Follows the update that shows the command's effect.
+    CommandResult {
+        request: u64,
+        result: Result<(), String>,
+    },
+    /// No later block was committed when the request was made.
+    CurrentBlock {
+        request: u64,
+        block: BlockNumber,
+    },
+    /// The process must exit for this reason. No output follows.
+    Stop(String),
+}
+
+/// One committed state of the sequencer, newer than that of the previous update.
+///
+/// The first update follows the commit of this process's registration, which raises the epoch of
+/// every shard that the node holds.
+#[derive(Clone, Debug)]
+pub struct FeedUpdate {
+    pub config: Arc<ClusterConfig>,
+    pub watermark: BlockNumber,
+    pub last_block: BlockNumber,
+    /// The cuts above `watermark` that no earlier update contained, ascending.
+    pub cuts: Vec<Arc<Cut>>,
+}

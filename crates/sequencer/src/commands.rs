@@ -1,0 +1,154 @@
+//! Validation and execution of administrative commands.
+//!
+//! A rejected command changes nothing, and so does the repetition of an accepted one.
+
+use mergeledger_protocol::config::{AdminCommand, Asset, NodeRecord, TokenRecord};
+use mergeledger_types::{AssetId, NodeId};
+
+use crate::state::State;
+
+const MAX_ASSET_CODE_BYTES: usize = 32;
+/// A balance is an `i64`, which holds 18 decimal digits.
+const MAX_ASSET_SCALE: u8 = 18;
+const MAX_NAME_BYTES: usize = 255;
+/// Bounds each list of the configuration, which every node and client holds in memory.
+const MAX_LIST_LENGTH: usize = 10_000;
+
+/// The checks that need no state. They bound the size of a command before it enters the log.
+pub(crate) fn validate_command(command: &AdminCommand) -> Result<(), String> {
+    match command {
+        AdminCommand::CreateAsset { scale, .. } if *scale > MAX_ASSET_SCALE => {
+            Err(format!("asset scale {scale} exceeds the maximum of {MAX_ASSET_SCALE}"))
+        }
+        AdminCommand::CreateAsset { code, .. } => {
+            validate_text("asset code", code, MAX_ASSET_CODE_BYTES)
+        }
+        AdminCommand::CreateToken(TokenRecord { name, .. })
+        | AdminCommand::RevokeToken { name } => validate_text("token name", name, MAX_NAME_BYTES),
+        AdminCommand::RevokeCertificate { name } => {
+            validate_text("certificate name", name, MAX_NAME_BYTES)
+        }
+        AdminCommand::AddNode(NodeRecord { address, .. }) => {
+            validate_text("node address", address, MAX_NAME_BYTES)
+        }
+        AdminCommand::RemoveNode(_) | AdminCommand::DeclareNodeLost(_) => Ok(()),
+    }
+}
+
+fn validate_text(field_name: &str, text: &str, max_bytes: usize) -> Result<(), String> {
+    if text.is_empty() || text.len() > max_bytes {
+        return Err(format!("{field_name} has {} bytes; expected 1 to {max_bytes}", text.len()));
+    }
+    if text.chars().any(char::is_control) {
+        return Err(format!("{field_name} {text:?} contains a control character"));
+    }
+    Ok(())
+}
+
+fn check_capacity<T>(list_name: &str, list: &[T]) -> Result<(), String> {
+    if list.len() >= MAX_LIST_LENGTH {
+        return Err(format!("the cluster has the maximum of {MAX_LIST_LENGTH} {list_name}"));
+    }
+    Ok(())
+}
+
+pub(crate) fn describe_unknown_node(node: NodeId) -> String {
+    format!("node {node} is not in the cluster")
+}
+
+pub(crate) fn execute_command(state: &mut State, command: &AdminCommand) -> Result<(), String> {
+    match command {
+        AdminCommand::CreateAsset { id, code, scale } => create_asset(state, *id, code, *scale),
+        AdminCommand::CreateToken(token) => create_token(state, token),
+        AdminCommand::RevokeToken { name } => {
+            if state.config.tokens.iter().any(|token| token.name == *name) {
+                state.edit_config().tokens.retain(|token| token.name != *name);
+            }
+            Ok(())
+        }
+        AdminCommand::RevokeCertificate { name } => {
+            if !state.config.revoked_certificates.contains(name) {
+                check_capacity("revoked certificates", &state.config.revoked_certificates)?;
+                state.edit_config().revoked_certificates.push(name.clone());
+            }
+            Ok(())
+        }
+        AdminCommand::AddNode(record) => add_node(state, record),
+        AdminCommand::RemoveNode(node) => start_node_removal(state, *node),
+        AdminCommand::DeclareNodeLost(node) => {
+            state.config.find_node(*node).ok_or_else(|| describe_unknown_node(*node))?;
+            state.lost_nodes.insert(*node);
+            Ok(())
+        }
+    }
+}
+
+fn create_asset(state: &mut State, id: AssetId, code: &str, scale: u8) -> Result<(), String> {
+    match state.config.assets.iter().find(|asset| asset.id == id || asset.code == code) {
+        Some(asset) if asset.id == id && asset.code == code && asset.scale == scale => Ok(()),
+        Some(Asset { id, code, scale, .. }) => {
+            Err(format!("asset {id} already exists with code {code:?} and scale {scale}"))
+        }
+        None => {
+            check_capacity("assets", &state.config.assets)?;
+            let asset = Asset { id, code: code.into(), scale, first_block: state.last_block + 1 };
+            state.edit_config().assets.push(asset);
+            Ok(())
+        }
+    }
+}
+
+fn create_token(state: &mut State, token: &TokenRecord) -> Result<(), String> {
+    let has_conflict =
+        |other: &&TokenRecord| other.name == token.name || other.secret_hash == token.secret_hash;
+    match state.config.tokens.iter().find(has_conflict) {
+        Some(existing) if existing == token => Ok(()),
+        Some(existing) => Err(format!("token {:?} already exists", existing.name)),
+        None => {
+            check_capacity("tokens", &state.config.tokens)?;
+            state.edit_config().tokens.push(token.clone());
+            Ok(())
+        }
+    }
+}
+
+fn add_node(state: &mut State, record: &NodeRecord) -> Result<(), String> {
+    let NodeRecord { id, row, address, .. } = record;
+    if state.removed_nodes.contains(id) || state.removing_nodes.contains(id) {
+        return Err(format!("node {id} was removed, and a node ID cannot be reused"));
+    }
+    if *row >= state.config.row_count {
+        return Err(format!("row {row} is not below the row count {}", state.config.row_count));
+    }
+    match state.config.nodes.iter().find(|other| other.id == *id || other.address == *address) {
+        Some(existing) if existing == record => Ok(()),
+        Some(NodeRecord { id, row, address, .. }) => {
+            Err(format!("node {id} already exists in row {row} with address {address}"))
+        }
+        None => {
+            check_capacity("nodes", &state.config.nodes)?;
+            let nodes = &mut state.edit_config().nodes;
+            nodes.insert(nodes.partition_point(|other| other.id < *id), record.clone());
+            Ok(())
+        }
+    }
+}
+
+fn start_node_removal(state: &mut State, node: NodeId) -> Result<(), String> {
+    if state.removed_nodes.contains(&node) || state.removing_nodes.contains(&node) {
+        return Ok(());
+    }
+    let row = state.config.find_node(node).ok_or_else(|| describe_unknown_node(node))?.row;
+    let can_take_over =
+        |other: &NodeRecord| other.id != node && other.row == row && other.accepts_replicas;
+    if row < state.config.row_count && !state.config.nodes.iter().any(can_take_over) {
+        return Err(format!(
+            "node {node} is the last node of row {row} that accepts replicas; add another first"
+        ));
+    }
+    state.removing_nodes.insert(node);
+    for record in state.edit_config().nodes.iter_mut().filter(|record| record.id == node) {
+        record.accepts_replicas = false;
+    }
+    Ok(())
+}

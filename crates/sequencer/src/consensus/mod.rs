@@ -1,0 +1,488 @@
+//! One member of the Raft group. This module alone imports raft-rs.
+//!
+//! A member lives in memory and never restarts, which is what raft-rs needs of a member whose disk
+//! cannot be trusted. Only acknowledgements of entries wait for the disk. Votes do not, and neither
+//! does applying an entry that a quorum of the other members has persisted.
+
+mod storage;
+mod timers;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use mergeledger_protocol::decode;
+use mergeledger_types::{MonotonicTime, NodeId};
+use protobuf::Message as _;
+use raft::eraftpb::{Message as RaftMessage, MessageType};
+use raft::{ProgressState, RawNode, SnapshotStatus, StateRole};
+
+use self::storage::{MemoryStorage, convert_to_log_entry, create_conf_change, create_raft_entry};
+use self::timers::{ElectionTimer, PeerTable};
+use crate::context::Context;
+use crate::membership::{Member, MemberId};
+use crate::message::{Message, RaftEnvelope};
+use crate::persistence::{WriteQueue, WriteTicket};
+use crate::state::{Ballot, Entry, LogPosition, State};
+use crate::voter_log::{LogAppend, VoterLog};
+
+/// raft-rs is never ticked. It compares `election_elapsed` with this to decide whether to ignore a
+/// candidate.
+const ELECTION_TICK_COUNT: usize = 10;
+const MAX_APPEND_BYTES: u64 = 1 << 20;
+const MAX_INFLIGHT_APPEND_COUNT: usize = 32;
+/// A follower with a stalled disk drops further entries.
+const MAX_UNPERSISTED_ENTRY_COUNT: u64 = 4096;
+/// A member that lags the commit index by at most this many entries may be promoted.
+const MAX_CAUGHT_UP_LAG: u64 = 8;
+/// The context of a heartbeat whose response would tell the leader nothing, and is not sent.
+const NO_RESPONSE: &[u8] = &[0];
+
+/// Entries that were committed and applied, in order.
+pub(crate) struct AppliedEntries {
+    pub base: LogPosition,
+    pub entries: Vec<Bytes>,
+}
+
+/// The part of a raft-rs `Ready` that waits for the disk.
+struct PendingReady {
+    number: u64,
+    ticket: WriteTicket,
+    acknowledgements: Vec<RaftMessage>,
+}
+
+pub(crate) struct RaftMember {
+    node: RawNode<MemoryStorage>,
+    generation: Ballot,
+    identity: Member,
+    /// Routes responses to members that the applied state does not know yet.
+    last_senders: BTreeMap<NodeId, Member>,
+    pending_readies: VecDeque<PendingReady>,
+    entry_count_since_snapshot: usize,
+    election_timer: ElectionTimer,
+    peers: PeerTable,
+    last_transfer_time: Option<MonotonicTime>,
+}
+
+impl RaftMember {
+    /// Creates a member without a log. It receives a snapshot from the leader.
+    pub fn new(context: &Context, generation: Ballot, identity: Member) -> Self {
+        let deadline = context.now + context.limits.election_timeout;
+        Self::with_storage(generation, identity, MemoryStorage::default(), deadline)
+    }
+
+    /// Creates a member that has `log`, and campaigns as soon as that is durable.
+    pub fn with_log(
+        context: &Context,
+        identity: Member,
+        log: VoterLog,
+        writes: &mut WriteQueue,
+    ) -> Self {
+        writes.push_snapshot(log.clone());
+        let position = log.state.position;
+        let mut storage = MemoryStorage::new(log.state, log.state_term);
+        let tail = log.tail.iter().zip(position.index + 1..).map(|(entry, index)| {
+            let (term, context) = (entry.term, entry.bytes.clone());
+            raft::eraftpb::Entry { term, index, context, ..Default::default() }
+        });
+        storage.append_entries(tail.collect());
+        Self::with_storage(position.generation, identity, storage, context.now)
+    }
+
+    fn with_storage(
+        generation: Ballot,
+        identity: Member,
+        storage: MemoryStorage,
+        election_deadline: MonotonicTime,
+    ) -> Self {
+        let config = raft::Config {
+            id: identity.id.0,
+            election_tick: ELECTION_TICK_COUNT,
+            applied: storage.get_applied_index(),
+            max_size_per_msg: MAX_APPEND_BYTES,
+            max_inflight_msgs: MAX_INFLIGHT_APPEND_COUNT,
+            check_quorum: true,
+            pre_vote: true,
+            // The feed announces commits, and needs no acknowledgement.
+            skip_bcast_commit: true,
+            ..raft::Config::default()
+        };
+        let logger = slog::Logger::root(slog::Discard, slog::o!());
+        Self {
+            node: RawNode::new(&config, storage, &logger).expect("the Raft configuration is valid"),
+            generation,
+            identity,
+            last_senders: BTreeMap::new(),
+            pending_readies: VecDeque::new(),
+            entry_count_since_snapshot: 0,
+            election_timer: ElectionTimer::new(election_deadline),
+            peers: PeerTable::default(),
+            last_transfer_time: None,
+        }
+    }
+
+    /// Members of later generations, and later members of one generation, compare greater.
+    pub fn get_key(&self) -> (Ballot, MemberId) {
+        (self.generation, self.identity.id)
+    }
+
+    pub fn get_applied_state(&self) -> Option<&State> {
+        self.node.store().state.as_ref()
+    }
+
+    pub fn export_log(&self) -> Option<VoterLog> {
+        self.node.store().export_log()
+    }
+
+    pub fn is_voter(&self) -> bool {
+        self.node.raft.promotable()
+    }
+
+    pub fn get_last_leader_contact(&self) -> Option<MonotonicTime> {
+        self.election_timer.last_leader_contact
+    }
+
+    fn is_leader(&self) -> bool {
+        self.node.raft.state == StateRole::Leader
+    }
+
+    /// Returns the term while this member leads and accepts proposals.
+    pub fn get_leading_term(&self) -> Option<u64> {
+        let raft = &self.node.raft;
+        (self.is_leader() && raft.lead_transferee.is_none()).then_some(raft.term)
+    }
+
+    pub fn has_applied_whole_log(&self) -> bool {
+        self.node.store().get_applied_index() == self.node.raft.raft_log.last_index()
+    }
+
+    /// raft-rs silently replaces a second pending membership change with an empty entry.
+    pub fn can_change_membership(&self) -> bool {
+        !self.node.raft.has_pending_conf()
+    }
+
+    pub fn is_caught_up(&self, context: &Context, id: MemberId) -> bool {
+        let raft = &self.node.raft;
+        self.peers.is_responsive(context, id)
+            && raft.prs().get(id.0).is_some_and(|progress| {
+                progress.state == ProgressState::Replicate
+                    && progress.matched + MAX_CAUGHT_UP_LAG >= raft.raft_log.committed
+            })
+    }
+
+    /// Requires [`Self::get_leading_term`], and [`Self::can_change_membership`] for such an entry.
+    pub fn propose_entries(&mut self, entries: &[Entry]) {
+        let membership = &self.get_applied_state().expect("a leader has a state").membership;
+        let proposal = RaftMessage {
+            msg_type: MessageType::MsgPropose,
+            from: self.identity.id.0,
+            entries: entries.iter().map(|entry| create_raft_entry(entry, membership)).collect(),
+            ..RaftMessage::default()
+        };
+        self.node.raft.step(proposal).expect("a leader accepts proposals");
+    }
+
+    /// Starts a transfer if another voter has the whole log, so that the transfer is immediate.
+    pub fn transfer_leadership(&mut self, context: &Context) {
+        let retry_delay = context.limits.election_timeout * 3;
+        if self.last_transfer_time.is_some_and(|time| context.now - time < retry_delay) {
+            return;
+        }
+        let last_index = self.node.raft.raft_log.last_index();
+        let successor = self.list_other_voters().into_iter().find(|&id| {
+            self.peers.is_responsive(context, id) && self.get_matched_index(id) == last_index
+        });
+        if let Some(successor) = successor {
+            self.last_transfer_time = Some(context.now);
+            self.node.transfer_leader(successor.0);
+        }
+    }
+
+    pub fn handle_message(&mut self, context: &Context, sender: Member, payload: &Bytes) {
+        let Ok(message) = RaftMessage::parse_from_carllerche_bytes(payload) else { return };
+        if message.from != sender.id.0 || !self.can_accept(&message) {
+            return;
+        }
+        self.last_senders.insert(sender.node, sender);
+        let (message_type, term) = (message.msg_type, message.term);
+        let is_leader_alive = self.is_leader() || self.election_timer.is_leader_alive(context);
+        self.node.raft.election_elapsed = if is_leader_alive { 0 } else { ELECTION_TICK_COUNT };
+        let was_leader = self.is_leader();
+        // The only errors are for responses from former members.
+        let _ = self.node.step(message);
+
+        let raft = &self.node.raft;
+        let is_from_leader = raft.leader_id == sender.id.0 && raft.term == term;
+        let has_voted = message_type == MessageType::MsgRequestVote && raft.vote == sender.id.0;
+        if self.is_leader() {
+            let times = self.peers.get_times(sender.id);
+            (times.last_response, times.first_unanswered_send) = (Some(context.now), None);
+        } else if is_from_leader || has_voted || was_leader {
+            self.election_timer.restart(context, self.get_election_rank());
+        }
+        if is_from_leader {
+            self.election_timer.last_leader_contact = Some(context.now);
+        }
+    }
+
+    fn can_accept(&self, message: &RaftMessage) -> bool {
+        let log = &self.node.raft.raft_log;
+        match message.msg_type {
+            MessageType::MsgAppend => {
+                log.last_index() - log.persisted < MAX_UNPERSISTED_ENTRY_COUNT
+                    || log.persisted < log.first_index()
+            }
+            MessageType::MsgTimeoutNow => self.can_campaign(),
+            MessageType::MsgPropose | MessageType::MsgReadIndex => false,
+            _ => true,
+        }
+    }
+
+    /// raft-rs asserts that a new leader's log is persisted, and lets any member campaign.
+    fn can_campaign(&self) -> bool {
+        let log = &self.node.raft.raft_log;
+        self.is_voter()
+            && self.pending_readies.is_empty()
+            && log.persisted == log.last_index()
+            && log.applied + 1 >= log.first_index()
+    }
+
+    fn get_election_rank(&self) -> usize {
+        let voters = self.get_applied_state().into_iter().flat_map(|s| &s.membership.voters);
+        voters
+            .filter(|voter| voter.id.0 != self.node.raft.leader_id)
+            .take_while(|voter| voter.id != self.identity.id)
+            .count()
+    }
+
+    /// Runs the timers, queues writes, sends messages and applies committed entries.
+    pub fn poll(&mut self, context: &mut Context, writes: &mut WriteQueue) -> AppliedEntries {
+        let mut applied = AppliedEntries { base: LogPosition::default(), entries: Vec::new() };
+        self.process_readies(context, writes, &mut applied);
+        if self.is_leader() {
+            self.poll_leader_timers(context, writes);
+        }
+        if !self.is_leader() {
+            self.peers = PeerTable::default();
+            if self.can_campaign() && self.election_timer.poll_expiry(context) {
+                self.node.campaign().expect("a voter can campaign");
+            }
+        }
+        self.process_readies(context, writes, &mut applied);
+        applied
+    }
+
+    fn poll_leader_timers(&mut self, context: &mut Context, writes: &WriteQueue) {
+        let membership =
+            &self.node.store().state.as_ref().expect("a leader has a state").membership;
+        self.peers.retain_members(membership);
+        if !self.is_voter() || !self.peers.has_quorum(context, membership) {
+            return self.step_down(context);
+        }
+        self.election_timer.last_leader_contact = Some(context.now);
+
+        let timeout = context.limits.election_timeout;
+        let peer_ids: Vec<_> = membership.iter_members().map(|member| member.id).collect();
+        let mut is_heartbeat_due = false;
+        for id in peer_ids.into_iter().filter(|&id| id != self.identity.id) {
+            let times = self.peers.get_times(id);
+            is_heartbeat_due |=
+                context.poll_deadline(times.last_send + context.limits.heartbeat_interval);
+            // raft-rs waits indefinitely for a lost snapshot. This is a no-op without a pending one.
+            if context.now - times.last_snapshot_send >= timeout * 2 {
+                self.node.report_snapshot(id.0, SnapshotStatus::Failure);
+            }
+        }
+        if is_heartbeat_due {
+            self.node.ping();
+        }
+        if self.node.raft.lead_transferee.is_some() {
+            if self.last_transfer_time.is_none_or(|time| context.poll_deadline(time + timeout)) {
+                self.node.raft.abort_leader_transfer();
+            }
+        } else if writes.is_stalled(context) {
+            self.transfer_leadership(context);
+        }
+    }
+
+    /// The followers may still hear this leader, so it tells one of them to campaign at once.
+    fn step_down(&mut self, context: &Context) {
+        tracing::warn!("the sequencer's leader has lost its quorum, and steps down");
+        let successor =
+            self.list_other_voters().into_iter().max_by_key(|&id| self.get_matched_index(id));
+        if let Some(successor) = successor {
+            self.node.raft.send_timeout_now(successor.0);
+        }
+        let term = self.node.raft.term;
+        self.node.raft.become_follower(term, raft::INVALID_ID);
+        self.election_timer.restart(context, self.list_other_voters().len());
+    }
+
+    fn list_other_voters(&self) -> Vec<MemberId> {
+        let voters = self.get_applied_state().into_iter().flat_map(|s| &s.membership.voters);
+        voters.map(|voter| voter.id).filter(|&id| id != self.identity.id).collect()
+    }
+
+    fn get_matched_index(&self, id: MemberId) -> u64 {
+        self.node.raft.prs().get(id.0).map_or(0, |progress| progress.matched)
+    }
+
+    fn process_readies(
+        &mut self,
+        context: &mut Context,
+        writes: &mut WriteQueue,
+        applied: &mut AppliedEntries,
+    ) {
+        loop {
+            if self.node.has_ready() {
+                self.take_ready(context, writes, applied);
+            }
+            while let Some(ready) =
+                self.pending_readies.pop_front_if(|r| writes.is_durable(r.ticket))
+            {
+                self.node.on_persist_ready(ready.number);
+                ready.acknowledgements.into_iter().for_each(|m| self.send_message(context, m));
+            }
+            if !self.node.has_ready() {
+                self.apply_committed_entries(context, applied);
+            }
+            if !self.node.has_ready() {
+                break;
+            }
+        }
+        if self.entry_count_since_snapshot >= context.limits.snapshot_entry_count {
+            self.write_snapshot(writes);
+        }
+    }
+
+    fn write_snapshot(&mut self, writes: &mut WriteQueue) {
+        writes.push_snapshot(self.export_log().expect("a member with entries has a state"));
+        self.entry_count_since_snapshot = 0;
+    }
+
+    fn take_ready(
+        &mut self,
+        context: &mut Context,
+        writes: &mut WriteQueue,
+        applied: &mut AppliedEntries,
+    ) {
+        let mut ready = self.node.ready();
+        let snapshot = ready.snapshot();
+        let has_changes = !snapshot.is_empty() || !ready.entries().is_empty();
+        if !snapshot.is_empty() {
+            let state = decode(&snapshot.data).expect("a Raft snapshot must be decodable");
+            *self.node.mut_store() = MemoryStorage::new(state, snapshot.get_metadata().term);
+            applied.entries.clear();
+            self.write_snapshot(writes);
+        }
+        let entries = ready.take_entries();
+        if let Some(first) = entries.first() {
+            self.entry_count_since_snapshot += entries.len();
+            writes.push_append(LogAppend {
+                first_index: first.index,
+                entries: entries.iter().map(convert_to_log_entry).collect(),
+                commit_index: self.node.raft.raft_log.committed,
+            });
+        }
+        self.node.mut_store().append_entries(entries);
+
+        let messages = ready.take_messages().into_iter().chain(ready.take_persisted_messages());
+        let (acknowledgements, others): (Vec<_>, Vec<_>) =
+            messages.partition(|message| message.msg_type == MessageType::MsgAppendResponse);
+        let number = ready.number();
+        self.node.advance_append_async(ready);
+        others.into_iter().for_each(|message| self.send_message(context, message));
+
+        // Merging by ticket bounds the queue while the disk is stalled.
+        let previous_ticket = self.pending_readies.back().map(|pending| pending.ticket);
+        let ticket = if has_changes {
+            writes.get_last_ticket()
+        } else {
+            previous_ticket.unwrap_or_default()
+        };
+        let merged = self.pending_readies.pop_back_if(|pending| pending.ticket == ticket);
+        let mut merged = merged.map(|pending| pending.acknowledgements).unwrap_or_default();
+        merged.extend(acknowledgements);
+        merged.drain(..merged.len().saturating_sub(MAX_INFLIGHT_APPEND_COUNT));
+        self.pending_readies.push_back(PendingReady { number, ticket, acknowledgements: merged });
+    }
+
+    fn apply_committed_entries(&mut self, context: &Context, applied: &mut AppliedEntries) {
+        let commit_index = self.node.raft.raft_log.committed;
+        for index in self.node.store().get_applied_index() + 1..=commit_index {
+            let log_entry = self.node.store().get_entry(index);
+            let entry = log_entry.decode();
+            let state = self.node.mut_store().state.as_mut().expect("entries follow a snapshot");
+            if applied.entries.is_empty() {
+                applied.base = state.position;
+            }
+            applied.entries.push(log_entry.bytes);
+            let conf_change = match &entry {
+                Entry::ChangeMembership(next) => Some(create_conf_change(&state.membership, next)),
+                _ => None,
+            };
+            state.apply_entry(&entry);
+            if let Some(conf_change) = conf_change {
+                self.node.apply_conf_change(&conf_change).expect("the membership change is valid");
+            }
+        }
+        // raft-rs requires that its own applied index does not pass the persisted one.
+        let index = commit_index.min(self.node.raft.raft_log.persisted);
+        self.node.advance_apply_to(index);
+        let retained_count = context.limits.retained_entry_count as u64;
+        self.node.mut_store().discard_entries_through(index.saturating_sub(retained_count));
+    }
+
+    fn send_message(&mut self, context: &mut Context, mut message: RaftMessage) {
+        let id = MemberId(message.to);
+        let state = self.get_applied_state();
+        let ballot_floor = state.map_or(self.generation, |state| state.ballot_floor);
+        let recipient = (state.and_then(|state| state.membership.find_member(id)))
+            .or_else(|| self.last_senders.values().find(|sender| sender.id == id));
+        let Some(&to) = recipient else { return };
+        let should_send = match message.msg_type {
+            MessageType::MsgHeartbeatResponse => message.context != NO_RESPONSE,
+            MessageType::MsgAppend | MessageType::MsgHeartbeat | MessageType::MsgSnapshot => {
+                self.prepare_leader_message(context, &mut message)
+            }
+            _ => true,
+        };
+        if should_send {
+            let payload = message.write_to_bytes().expect("encoding cannot fail").into();
+            let (generation, from) = (self.generation, self.identity);
+            let envelope = RaftEnvelope { generation, ballot_floor, from, to, payload };
+            context.send(to.node, Message::Raft(envelope));
+        }
+    }
+
+    /// Records the send. Returns false for a heartbeat to a member that had a recent message.
+    fn prepare_leader_message(&mut self, context: &mut Context, message: &mut RaftMessage) -> bool {
+        let interval = context.limits.heartbeat_interval;
+        let times = self.peers.get_times(MemberId(message.to));
+        if message.msg_type == MessageType::MsgHeartbeat {
+            // Members that are nearly due share this wake-up.
+            if context.now - times.last_send < interval / 2
+                && times.last_send > MonotonicTime::default()
+            {
+                return false;
+            }
+            let raft = &self.node.raft;
+            let has_whole_log = raft.prs().get(message.to).is_some_and(|progress| {
+                progress.state == ProgressState::Replicate
+                    && progress.matched == raft.raft_log.last_index()
+            });
+            if has_whole_log && times.last_response.is_some_and(|t| context.now - t < interval * 2)
+            {
+                message.context = Bytes::from_static(NO_RESPONSE);
+            }
+        }
+        if message.msg_type == MessageType::MsgSnapshot {
+            times.last_snapshot_send = context.now;
+        }
+        if message.context != NO_RESPONSE {
+            times.first_unanswered_send.get_or_insert(context.now);
+        }
+        times.last_send = context.now;
+        context.poll_deadline(context.now + interval);
+        true
+    }
+}

@@ -1,0 +1,89 @@
+//! What every role shares: the identity of the process, the time, and the pending outputs.
+
+use std::{collections::VecDeque, time::Duration};
+
+use bytes::Bytes;
+use mergeledger_protocol::encode;
+use mergeledger_types::{MonotonicTime, NodeId};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::{SequencerLimits, SequencerOutput, message::Message};
+
+pub(crate) const NEVER: MonotonicTime = MonotonicTime(Duration::MAX);
+
+pub(crate) struct Context {
+    pub node: NodeId,
+    pub boot_nonce: u64,
+    pub limits: SequencerLimits,
+    pub now: MonotonicTime,
+    pub unix_micros: u64,
+    /// The earliest deadline that a role has registered during the current poll.
+    pub next_deadline: MonotonicTime,
+    pub outputs: Vec<SequencerOutput>,
+    /// Messages from this node to itself.
+    pub loopback: VecDeque<Message>,
+    pub stop_reason: Option<String>,
+    random_draw_count: u64,
+}
+
+impl Context {
+    pub fn new(node: NodeId, boot_nonce: u64, limits: SequencerLimits, now: MonotonicTime) -> Self {
+        Self {
+            node,
+            boot_nonce,
+            limits,
+            now,
+            unix_micros: 0,
+            next_deadline: now,
+            outputs: Vec::new(),
+            loopback: VecDeque::new(),
+            stop_reason: None,
+            random_draw_count: 0,
+        }
+    }
+
+    pub fn send(&mut self, to: NodeId, message: Message) {
+        self.broadcast([to], &message);
+    }
+
+    pub fn broadcast(&mut self, recipients: impl IntoIterator<Item = NodeId>, message: &Message) {
+        let mut encoded = None;
+        for to in recipients {
+            if to == self.node {
+                self.loopback.push_back(message.clone());
+            } else {
+                let message = encoded.get_or_insert_with(|| Bytes::from(encode(message))).clone();
+                self.outputs.push(SequencerOutput::Send { to, message });
+            }
+        }
+    }
+
+    /// Returns whether `deadline` has passed, and otherwise schedules a poll for it.
+    pub fn poll_deadline(&mut self, deadline: MonotonicTime) -> bool {
+        if self.now < deadline {
+            self.next_deadline = self.next_deadline.min(deadline);
+        }
+        self.now >= deadline
+    }
+
+    /// Like [`Self::poll_deadline`], and restarts an expired `timer` with `period`.
+    pub fn poll_timer(&mut self, timer: &mut MonotonicTime, period: Duration) -> bool {
+        let has_expired = self.now >= *timer;
+        if has_expired {
+            *timer = self.now + period;
+        }
+        self.poll_deadline(*timer);
+        has_expired
+    }
+
+    /// Returns a pseudo-random duration below `bound`.
+    pub fn draw_duration(&mut self, bound: Duration) -> Duration {
+        self.random_draw_count += 1;
+        let random = xxh3_64_with_seed(&self.random_draw_count.to_le_bytes(), self.boot_nonce);
+        Duration::from_micros(random % (bound.as_micros() as u64).max(1))
+    }
+
+    pub fn stop_process(&mut self, reason: String) {
+        self.stop_reason.get_or_insert(reason);
+    }
+}

@@ -1,0 +1,104 @@
+//! The leader's decisions on when to cut, what a cut contains, and the watermark.
+//!
+//! The watermark travels on cut entries only. That cannot deadlock: any advance of the watermark
+//! opens the cut window, and so permits the cut that carries it.
+
+use std::{sync::Arc, time::Duration};
+
+use mergeledger_protocol::cut::{Cut, ReplicaReport, StreamId, StreamRange};
+use mergeledger_types::{BlockNumber, MonotonicTime, NodeId};
+
+use crate::context::Context;
+use crate::reports::ReportTable;
+use crate::state::{Entry, State};
+
+/// Lets the nodes' reports reach a new leader, whose first cut would otherwise be empty.
+const FIRST_CUT_DELAY: Duration = Duration::from_millis(15);
+
+pub(crate) struct CutScheduler {
+    /// In the past while the cut window is closed.
+    next_cut_time: MonotonicTime,
+}
+
+impl CutScheduler {
+    pub fn new(now: MonotonicTime) -> Self {
+        Self { next_cut_time: now + FIRST_CUT_DELAY }
+    }
+
+    pub fn get_time_to_next_cut(&self, now: MonotonicTime) -> Duration {
+        self.next_cut_time - now
+    }
+
+    pub fn poll_cut(
+        &mut self,
+        context: &mut Context,
+        state: &State,
+        reports: &ReportTable,
+    ) -> Option<Entry> {
+        if !context.poll_deadline(self.next_cut_time) {
+            return None;
+        }
+        let block_interval = state.config.block_interval;
+        let block = state.last_block + 1;
+        let watermark = compute_watermark(state, reports);
+        if block > watermark + context.limits.get_cut_window(block_interval) {
+            return None;
+        }
+        self.next_cut_time = context.now + compute_cut_delay(context.unix_micros, block_interval);
+        context.poll_deadline(self.next_cut_time);
+        let timestamp_micros = context.unix_micros.max(state.last_timestamp_micros);
+        let cut = Cut { block, timestamp_micros, ranges: collect_ranges(state, reports) };
+        Some(Entry::Cut { cut: Arc::new(cut), watermark })
+    }
+}
+
+/// Cuts fall on multiples of the interval in Unix time, so their phase survives late polls, stalls
+/// and leader changes. The delay is measured on the monotonic clock, and is between 0.25 and 1.25
+/// intervals whatever the wall clock does.
+fn compute_cut_delay(unix_micros: u64, block_interval: Duration) -> Duration {
+    let interval_micros = (block_interval.as_micros() as u64).max(1);
+    let delay = Duration::from_micros(interval_micros - unix_micros % interval_micros);
+    if delay < block_interval / 4 { delay + block_interval } else { delay }
+}
+
+/// Yields each voting replica's row, node and report.
+fn iter_votes<'a>(
+    state: &'a State,
+    reports: &'a ReportTable,
+) -> impl Iterator<Item = (usize, NodeId, &'a ReplicaReport)> {
+    reports.iter_replica_reports(state).filter_map(|(node, report)| {
+        let replicas = &state.config.get_placement(report.shard).replicas;
+        Some((replicas.iter().position(|&replica| replica == node)?, node, report))
+    })
+}
+
+fn compute_watermark(state: &State, reports: &ReportTable) -> BlockNumber {
+    let row_count = usize::from(state.config.row_count);
+    let mut durable_blocks = vec![BlockNumber(0); state.config.shards.len() * row_count];
+    for (row, _, report) in iter_votes(state, reports) {
+        durable_blocks[report.shard.to_index() * row_count + row] = report.durable_block;
+    }
+    let majority_index = row_count - state.config.get_quorum_size();
+    let majority_blocks = durable_blocks
+        .chunks_mut(row_count)
+        .map(|blocks| *blocks.select_nth_unstable(majority_index).1);
+    majority_blocks.min().unwrap_or_default().clamp(state.watermark, state.last_block)
+}
+
+fn collect_ranges(state: &State, reports: &ReportTable) -> Vec<StreamRange> {
+    let mut ranges: Vec<_> = iter_votes(state, reports)
+        .filter_map(|(_, writer, report)| {
+            let stream = StreamId { shard: report.shard, epoch: report.epoch, writer };
+            let cut_position = state.get_stream_position(stream);
+            (report.certified_position > cut_position).then(|| StreamRange {
+                stream,
+                first_position: cut_position + 1,
+                last_position: report.certified_position,
+                last_hash: report.certified_hash,
+            })
+        })
+        .collect();
+    ranges.sort_by_key(|range| range.stream);
+    ranges.dedup_by_key(|range| range.stream);
+    ranges
+}

@@ -1,0 +1,91 @@
+//! The leader's fan-out of the feed.
+//!
+//! In a large cluster, nodes form groups of about `sqrt(2 * node_count)`. Two relays per group each
+//! forward every push, so the failure of one delays nothing. A node that neither relay reaches, or
+//! whose reports do not arrive, is also served directly.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use mergeledger_types::{MonotonicTime, NodeId};
+
+use crate::context::Context;
+use crate::message::{Feed, FeedContent, Leadership, Message, Push, Route};
+use crate::reports::ReportTable;
+
+const RELAY_COUNT_PER_GROUP: usize = 2;
+/// How long a node is served directly after a failure of its relays.
+const DIRECT_DURATION: Duration = Duration::from_secs(5);
+/// A node without a report for `DIRECT_DURATION` is probably down, and gets only this fraction of
+/// the pushes directly.
+const DOWN_NODE_PUSH_DIVISOR: u64 = 16;
+
+pub(crate) struct FeedDistributor {
+    leadership: Leadership,
+    push_count: u64,
+    direct_deadlines: BTreeMap<NodeId, MonotonicTime>,
+}
+
+impl FeedDistributor {
+    pub fn new(leadership: Leadership) -> Self {
+        Self { leadership, push_count: 0, direct_deadlines: BTreeMap::new() }
+    }
+
+    pub fn serve_directly(&mut self, now: MonotonicTime, node: NodeId) {
+        self.direct_deadlines.insert(node, now + DIRECT_DURATION);
+    }
+
+    /// Sends `content` to `recipients`, which exclude the leader.
+    pub fn push_feed(
+        &mut self,
+        context: &mut Context,
+        recipients: &[NodeId],
+        reports: &ReportTable,
+        content: &FeedContent,
+        time_to_next_cut: Duration,
+    ) {
+        self.push_count += 1;
+        self.direct_deadlines.retain(|_, deadline| *deadline > context.now);
+        let (leadership, sequence) = (self.leadership, self.push_count);
+        let create_message = |route| {
+            let push = Push { leadership, sequence, time_to_next_cut, route };
+            Message::Feed(Feed { content: content.clone(), push: Some(push) })
+        };
+        if recipients.len() < context.limits.max_direct_node_count {
+            return context.broadcast(recipients.iter().copied(), &create_message(Route::Direct));
+        }
+        let direct_nodes = self.select_direct_nodes(context, recipients, reports);
+        context.broadcast(direct_nodes, &create_message(Route::Direct));
+        let group_size = (recipients.len() * RELAY_COUNT_PER_GROUP).isqrt().max(1);
+        for group in recipients.chunks(group_size) {
+            let mut relays = group.to_vec();
+            relays.sort_by_key(|node| self.direct_deadlines.contains_key(node));
+            for (index, &relay) in relays.iter().take(RELAY_COUNT_PER_GROUP).enumerate() {
+                let recipients = group.iter().copied().filter(|&node| node != relay).collect();
+                let route = Route::ToRelay { is_primary: index == 0, recipients };
+                context.send(relay, create_message(route));
+            }
+        }
+    }
+
+    fn select_direct_nodes(
+        &mut self,
+        context: &Context,
+        recipients: &[NodeId],
+        reports: &ReportTable,
+    ) -> Vec<NodeId> {
+        let mut direct_nodes = Vec::new();
+        for &node in recipients {
+            let report_age = reports.get_report_age(context, node);
+            if report_age >= context.limits.get_report_timeout() {
+                self.serve_directly(context.now, node);
+            }
+            let is_selected = report_age < DIRECT_DURATION
+                || (self.push_count + u64::from(node.0)).is_multiple_of(DOWN_NODE_PUSH_DIVISOR);
+            if is_selected && self.direct_deadlines.contains_key(&node) {
+                direct_nodes.push(node);
+            }
+        }
+        direct_nodes
+    }
+}

@@ -1,0 +1,183 @@
+//! The committed state as this node knows it, and the updates that show it to the node.
+//!
+//! The state only advances, and only within one history. A gap in the feed is repaired by the node
+//! that revealed it, with the missing entries or with a snapshot.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use bytes::Bytes;
+use mergeledger_types::{BlockNumber, MonotonicTime, NodeId};
+
+use crate::context::Context;
+use crate::message::{FeedContent, Message};
+use crate::persistence::Marker;
+use crate::state::{Entry, LogPosition, State};
+use crate::{FeedUpdate, SequencerOutput};
+
+pub(crate) struct Follower {
+    /// What earlier processes of this node followed.
+    boot_marker: Marker,
+    state: Option<State>,
+    /// The encoded entries that end at the state's position.
+    recent_entries: VecDeque<Bytes>,
+    /// A node that has reached a position beyond the state's.
+    repair_source: Option<(NodeId, LogPosition)>,
+    repair_timer: MonotonicTime,
+    has_registered: bool,
+    /// The configuration version and the last block of the previous update.
+    delivered: Option<(u64, BlockNumber)>,
+}
+
+impl Follower {
+    pub fn new(boot_marker: Marker) -> Self {
+        Self {
+            boot_marker,
+            state: None,
+            recent_entries: VecDeque::new(),
+            repair_source: None,
+            repair_timer: MonotonicTime::default(),
+            has_registered: false,
+            delivered: None,
+        }
+    }
+
+    pub fn get_state(&self) -> Option<&State> {
+        self.state.as_ref()
+    }
+
+    pub fn get_position(&self) -> Option<LogPosition> {
+        self.state.as_ref().map(|state| state.position)
+    }
+
+    pub fn has_delivered_update(&self) -> bool {
+        self.delivered.is_some()
+    }
+
+    /// Returns the newest committed position that this node is known to have followed.
+    pub fn get_marker(&self) -> Marker {
+        let Some(State { lineage: Some(lineage), position, .. }) = self.state else {
+            return self.boot_marker;
+        };
+        match self.boot_marker {
+            Marker::Present { position: earlier, .. } if earlier > position => self.boot_marker,
+            _ => Marker::Present { lineage, position },
+        }
+    }
+
+    pub fn handle_content(&mut self, context: &mut Context, from: NodeId, content: FeedContent) {
+        match content {
+            FeedContent::Snapshot(state) => self.install_snapshot(context, &state),
+            FeedContent::Entries { base, entries } => {
+                self.apply_entries(context, base, &entries);
+                if self.get_position() < Some(base) {
+                    self.repair_source = Some((from, base));
+                }
+            }
+        }
+    }
+
+    /// Applies those of the committed `entries` after `base` that continue the state.
+    pub fn apply_entries(&mut self, context: &Context, base: LogPosition, entries: &[Bytes]) {
+        let is_continuous = |state: &&mut State| {
+            state.position.generation == base.generation && state.position.index >= base.index
+        };
+        let Some(state) = self.state.as_mut().filter(is_continuous) else { return };
+        for bytes in entries.iter().skip((state.position.index - base.index) as usize) {
+            let Ok(entry) = Entry::decode(bytes) else { break };
+            state.apply_entry(&entry);
+            self.recent_entries.push_back(bytes.clone());
+        }
+        let excess = self.recent_entries.len().saturating_sub(context.limits.retained_entry_count);
+        self.recent_entries.drain(..excess);
+    }
+
+    pub fn install_snapshot(&mut self, context: &mut Context, snapshot: &State) {
+        if let Marker::Present { lineage, position } = self.get_marker() {
+            if snapshot.lineage != Some(lineage) {
+                return context.stop_process(
+                    "the sequencer has another lineage than this node's data: the cluster was \
+                     founded again"
+                        .into(),
+                );
+            }
+            let start_index = snapshot.generation_start_index;
+            if snapshot.position.generation > position.generation && start_index <= position.index {
+                return context.stop_process(format!(
+                    "the sequencer resumed at log index {start_index}, but this node has followed \
+                     it to index {}: a majority of its voters lost data",
+                    position.index
+                ));
+            }
+        }
+        if self.get_position() < Some(snapshot.position) {
+            self.state = Some(snapshot.clone());
+            self.recent_entries.clear();
+        }
+    }
+
+    /// Returns what brings a node from `position` to this node's state.
+    pub fn create_content(&self, position: Option<LogPosition>) -> Option<FeedContent> {
+        let state = self.state.as_ref()?;
+        let find_entries = |base: LogPosition| {
+            let missing_count = state.position.index.checked_sub(base.index)? as usize;
+            let start = self.recent_entries.len().checked_sub(missing_count)?;
+            let entries = self.recent_entries.range(start..).cloned().collect();
+            Some(FeedContent::Entries { base, entries })
+        };
+        let base = position.filter(|base| base.generation == state.position.generation);
+        Some(
+            base.and_then(find_entries)
+                .unwrap_or_else(|| FeedContent::Snapshot(Arc::new(state.clone()))),
+        )
+    }
+
+    /// Emits an update only if `is_lineage_durable`, so that a node never stores ledger data
+    /// without the marker that prevents a second founding.
+    pub fn poll(&mut self, context: &mut Context, is_lineage_durable: bool) {
+        self.request_repair(context);
+        let Some(state) = &self.state else { return };
+        let node = context.node;
+        if state.removed_nodes.contains(&node) {
+            return stop_removed_node(context);
+        }
+        if state.find_registration(node, context.boot_nonce).is_none() {
+            if self.has_registered {
+                context.stop_process(format!("another process has registered as node {node}"));
+            }
+            return;
+        }
+        self.has_registered = true;
+        let current = (state.config.version, state.last_block);
+        if is_lineage_durable && self.delivered != Some(current) {
+            let (_, delivered_block) = self.delivered.replace(current).unwrap_or_default();
+            context.outputs.push(SequencerOutput::Update(FeedUpdate {
+                config: state.config.clone(),
+                watermark: state.watermark,
+                last_block: state.last_block,
+                cuts: state
+                    .cuts
+                    .iter()
+                    .filter(|cut| cut.block > delivered_block)
+                    .cloned()
+                    .collect(),
+            }));
+        }
+    }
+
+    /// Sends one request per revealed gap. If it is lost, the next push reveals the gap again.
+    fn request_repair(&mut self, context: &mut Context) {
+        let position = self.get_position();
+        self.repair_source.take_if(|(_, source_position)| Some(*source_position) <= position);
+        if let Some((source, _)) = self.repair_source
+            && context.poll_deadline(self.repair_timer)
+        {
+            self.repair_source = None;
+            self.repair_timer = context.now + context.limits.retry_interval / 4;
+            context.send(source, Message::FetchFeed(position));
+        }
+    }
+}
+
+pub(crate) fn stop_removed_node(context: &mut Context) {
+    context.stop_process(format!("node {} has been removed from the cluster", context.node));
+}

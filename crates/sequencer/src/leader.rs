@@ -1,0 +1,240 @@
+//! The leader's role for one term: it turns reports and requests into entries, and pushes the
+//! committed entries to all nodes.
+//!
+//! The role starts once the leader has applied its whole log, including an entry of its own term.
+//! It then applies each proposal at once to a private copy of the state. Raft commits a prefix of
+//! one term's proposals, so every decision holds at its index without waiting for earlier ones.
+
+use std::collections::BTreeMap;
+
+use mergeledger_protocol::config::AdminCommand;
+use mergeledger_types::{MonotonicTime, NodeId};
+
+use crate::commands::validate_command;
+use crate::consensus::RaftMember;
+use crate::context::Context;
+use crate::cuts::CutScheduler;
+use crate::distribution::FeedDistributor;
+use crate::follower::Follower;
+use crate::membership::{MembershipStep, plan_membership_step};
+use crate::message::{Leadership, Message, NodeReport, RequestId};
+use crate::placement::plan_placement;
+use crate::reports::ReportTable;
+use crate::state::{Entry, LogPosition, State};
+
+/// The first push repeats this many entries, which the previous leader may not have pushed.
+const FIRST_PUSH_ENTRY_COUNT: u64 = 4;
+
+pub(crate) struct Leader {
+    leadership: Leadership,
+    /// The state after the last proposal.
+    state: State,
+    proposals: Vec<Entry>,
+    reports: ReportTable,
+    cuts: CutScheduler,
+    barriers: Barriers,
+    distributor: FeedDistributor,
+    pushed_position: LogPosition,
+    /// The indexes of uncommitted entries that nodes must learn at once: all but barriers.
+    urgent_indexes: Vec<u64>,
+    keepalive_time: MonotonicTime,
+    /// Checked only during other work, so that it causes no wake-up.
+    maintenance_time: MonotonicTime,
+}
+
+/// Current-block requests, at most one per process and stage.
+#[derive(Default)]
+struct Barriers {
+    waiting: BTreeMap<(NodeId, u64), RequestId>,
+    /// Answered once the entry at `proposed_index`, which was proposed after them, has committed.
+    proposed: BTreeMap<(NodeId, u64), RequestId>,
+    proposed_index: u64,
+}
+
+impl Leader {
+    pub fn new(context: &Context, leadership: Leadership, state: State) -> Self {
+        tracing::info!(term = leadership.term, block = %state.last_block, "leading the sequencer");
+        let mut reports = ReportTable::default();
+        reports.synchronize_nodes(context.now, &state);
+        let index = state.position.index.saturating_sub(FIRST_PUSH_ENTRY_COUNT);
+        Self {
+            leadership,
+            proposals: Vec::new(),
+            reports,
+            cuts: CutScheduler::new(context.now),
+            barriers: Barriers::default(),
+            distributor: FeedDistributor::new(leadership),
+            pushed_position: LogPosition { index, ..state.position },
+            urgent_indexes: Vec::new(),
+            keepalive_time: context.now,
+            maintenance_time: context.now,
+            state,
+        }
+    }
+
+    pub fn get_leadership(&self) -> Leadership {
+        self.leadership
+    }
+
+    fn propose_entry(&mut self, entry: Entry) {
+        self.state.apply_entry(&entry);
+        if entry != Entry::Barrier {
+            self.urgent_indexes.push(self.state.position.index);
+        }
+        self.proposals.push(entry);
+    }
+
+    /// Ignores messages that are not addressed to a leader.
+    pub fn handle_request(&mut self, now: MonotonicTime, from: NodeId, message: Message) {
+        match message {
+            Message::Reports(reports) => self.handle_reports(now, reports),
+            Message::Register { boot_nonce, previous_count } => {
+                self.handle_registration(from, boot_nonce, previous_count);
+            }
+            Message::Command { id, command } => self.handle_command(from, id, command),
+            Message::FetchCurrentBlock(id) => self.handle_current_block_request(from, id),
+            _ => {}
+        }
+    }
+
+    fn handle_reports(&mut self, now: MonotonicTime, reports: Vec<NodeReport>) {
+        for report in reports {
+            if report.is_feed_late {
+                self.distributor.serve_directly(now, report.node);
+            }
+            let node = report.node;
+            self.reports.insert_report(now, &self.state, report);
+            let mut members = self.state.membership.iter_members().filter(|m| m.node == node);
+            if members.any(|member| self.reports.is_member_obsolete(&self.state, member)) {
+                // Until the member is replaced, one more failure may cost the quorum.
+                self.maintenance_time = MonotonicTime::default();
+            }
+        }
+    }
+
+    /// A node probes when it receives no pushes.
+    pub fn handle_probe(&mut self, now: MonotonicTime, from: NodeId) {
+        self.distributor.serve_directly(now, from);
+    }
+
+    fn handle_registration(&mut self, node: NodeId, boot_nonce: u64, previous_count: u64) {
+        if self.state.config.find_node(node).is_some()
+            && self.state.get_registration_count(node) == previous_count
+        {
+            self.reports.remove_report(node);
+            self.propose_entry(Entry::Register { node, boot_nonce });
+        }
+    }
+
+    fn handle_command(&mut self, node: NodeId, id: RequestId, command: AdminCommand) {
+        let registration = self.state.find_registration(node, id.boot_nonce);
+        if registration.is_some_and(|registration| registration.last_command_sequence < id.sequence)
+            && validate_command(&command).is_ok()
+        {
+            self.propose_entry(Entry::Command { node, sequence: id.sequence, command });
+        }
+    }
+
+    fn handle_current_block_request(&mut self, from: NodeId, id: RequestId) {
+        let waiting = self.barriers.waiting.entry((from, id.boot_nonce)).or_insert(id);
+        waiting.sequence = waiting.sequence.max(id.sequence);
+    }
+
+    /// Makes the decisions that are due, and hands all proposals to `member` as one batch.
+    pub fn poll_decisions(&mut self, context: &mut Context, member: &mut RaftMember) {
+        if let Some(entry) = self.cuts.poll_cut(context, &self.state, &self.reports) {
+            self.propose_entry(entry);
+        }
+        let mut should_transfer = false;
+        if (context.now >= self.maintenance_time || self.is_membership_changing())
+            && member.can_change_membership()
+        {
+            // Maintenance shares the Raft round trip of a cut, unless the cuts have stalled.
+            let is_overdue =
+                context.now - self.maintenance_time >= context.limits.keepalive_interval;
+            if is_overdue || !self.proposals.is_empty() || self.is_membership_changing() {
+                should_transfer = self.run_maintenance(context, member);
+            }
+        }
+        let barriers = &mut self.barriers;
+        if barriers.proposed.is_empty() && !barriers.waiting.is_empty() {
+            barriers.proposed = std::mem::take(&mut barriers.waiting);
+            if self.proposals.is_empty() {
+                self.propose_entry(Entry::Barrier);
+            }
+            self.barriers.proposed_index = self.state.position.index;
+        }
+        if !self.proposals.is_empty() {
+            member.propose_entries(&std::mem::take(&mut self.proposals));
+        } else if should_transfer {
+            member.transfer_leadership(context);
+        }
+    }
+
+    fn is_membership_changing(&self) -> bool {
+        let membership = &self.state.membership;
+        !membership.outgoing_voters.is_empty() || !membership.learners.is_empty()
+    }
+
+    /// Returns whether the leadership must be transferred.
+    fn run_maintenance(&mut self, context: &mut Context, member: &RaftMember) -> bool {
+        self.reports.synchronize_nodes(context.now, &self.state);
+        let promised = self.reports.iter_reports().map(|report| report.voter.promised_ballot).max();
+        if let Some(ballot) = promised.filter(|&ballot| ballot > self.state.ballot_floor) {
+            self.propose_entry(Entry::RaiseBallotFloor(ballot));
+        }
+        for entry in plan_placement(context, &self.state, &self.reports) {
+            tracing::debug!(?entry, "changing the placement");
+            if let Entry::DropNode(node) = entry {
+                tracing::info!(%node, "dropping a removed node");
+            }
+            self.propose_entry(entry);
+        }
+        let is_caught_up = |id| member.is_caught_up(context, id);
+        match plan_membership_step(context, &self.state, &self.reports, is_caught_up) {
+            Some(MembershipStep::Change(membership)) => {
+                tracing::debug!(?membership, "changing the sequencer's membership");
+                self.propose_entry(Entry::ChangeMembership(membership));
+            }
+            Some(MembershipStep::TransferLeadership) => return true,
+
+            None => self.maintenance_time = context.now + context.limits.retry_interval,
+        }
+        false
+    }
+
+    /// Publishes what `follower`, which has this leader's committed state, has newly applied.
+    /// Returns whether it pushed the feed.
+    pub fn publish_commits(&mut self, context: &mut Context, follower: &Follower) -> bool {
+        let committed = follower.get_state().expect("the leader follows its own log");
+        let committed_index = committed.position.index;
+        if self.barriers.proposed_index <= committed_index {
+            for ((node, _), id) in std::mem::take(&mut self.barriers.proposed) {
+                context.send(node, Message::CurrentBlock { id, block: committed.last_block });
+            }
+        }
+        let urgent_count = self.urgent_indexes.partition_point(|&index| index <= committed_index);
+        // Barriers alone must not push the last published entry out of the retained ones.
+        let unpushed_count = committed_index - self.pushed_position.index;
+        let is_backlog_full = unpushed_count * 2 > context.limits.retained_entry_count as u64;
+        if urgent_count == 0 && !is_backlog_full && !context.poll_deadline(self.keepalive_time) {
+            return false;
+        }
+        self.urgent_indexes.drain(..urgent_count);
+        self.keepalive_time = context.now + context.limits.keepalive_interval;
+        context.poll_deadline(self.keepalive_time);
+
+        let base = std::mem::replace(&mut self.pushed_position, committed.position);
+        let content = follower.create_content(Some(base)).expect("the follower has a state");
+        let nodes = committed.config.nodes.iter().map(|record| record.id);
+        let recipients: Vec<_> = nodes.filter(|&node| node != context.node).collect();
+        let time_to_cut = self.cuts.get_time_to_next_cut(context.now);
+        self.distributor.push_feed(context, &recipients, &self.reports, &content, time_to_cut);
+        true
+    }
+
+    /// Returns whether requests wait for a barrier that can be proposed now.
+    pub fn has_waiting_barrier(&self) -> bool {
+        self.barriers.proposed.is_empty() && !self.barriers.waiting.is_empty()
+    }
+}

@@ -1,0 +1,80 @@
+//! Timeouts and bounds.
+
+use std::time::Duration;
+
+/// The default values are those of the product. Simulations use smaller ones.
+#[derive(Clone, Debug)]
+pub struct SequencerLimits {
+    /// The longest time without a Raft message from the leader to a member. Slightly above half of
+    /// the default block interval, so that one heartbeat is sent between two cuts.
+    pub heartbeat_interval: Duration,
+    /// The time without a Raft message from the leader after which the first voter campaigns. Each
+    /// further voter waits an eighth longer.
+    pub election_timeout: Duration,
+    /// The longest time between two pushes of the feed, and between two reports of a node.
+    pub keepalive_interval: Duration,
+    /// The time after which an unanswered request or a write to a full disk is repeated.
+    pub retry_interval: Duration,
+    /// The time without a leader after which a node takes part in recovery.
+    pub recovery_timeout: Duration,
+    /// The time after which a command or a current-block request is dropped without an answer.
+    pub request_timeout: Duration,
+    /// The time without a report after which a voter is replaced and a move to a node is cancelled.
+    pub voter_replacement_timeout: Duration,
+    /// The time without a report after which a node's replicas are re-created on other nodes.
+    pub rereplication_timeout: Duration,
+    /// Cuts stay within this many blocks of the watermark, or within `cut_window_duration` if that
+    /// is more.
+    pub min_cut_window_block_count: u64,
+    pub cut_window_duration: Duration,
+    /// The most replicas that one node receives, or hands over, at a time.
+    pub max_move_count_per_node: usize,
+    /// Larger clusters relay the feed and the reports.
+    pub max_direct_node_count: usize,
+    /// Applied entries kept in memory. A node that lags by more receives a snapshot.
+    pub retained_entry_count: usize,
+    /// Entries between two snapshots on a voter's disk.
+    pub snapshot_entry_count: usize,
+    pub log_segment_bytes: u64,
+    /// A planted bug: a restarted voter trusts its disk and resumes under its former Raft ID. Turn
+    /// it on only to show that a simulation detects it. See `journal/voter-recovery.md`.
+    #[cfg(feature = "planted-bugs")]
+    pub restarted_voter_votes_at_once: bool,
+}
+
+impl Default for SequencerLimits {
+    fn default() -> Self {
+        Self {
+            heartbeat_interval: Duration::from_millis(110),
+            election_timeout: Duration::from_millis(350),
+            keepalive_interval: Duration::from_millis(250),
+            retry_interval: Duration::from_millis(100),
+            recovery_timeout: Duration::from_secs(1),
+            request_timeout: Duration::from_secs(10),
+            voter_replacement_timeout: Duration::from_secs(10),
+            rereplication_timeout: Duration::from_secs(300),
+            min_cut_window_block_count: 8,
+            cut_window_duration: Duration::from_millis(1600),
+            max_move_count_per_node: 2,
+            max_direct_node_count: 24,
+            retained_entry_count: 64,
+            snapshot_entry_count: 512,
+            log_segment_bytes: 1 << 20,
+            #[cfg(feature = "planted-bugs")]
+            restarted_voter_votes_at_once: false,
+        }
+    }
+}
+
+impl SequencerLimits {
+    /// Returns the greatest distance, in blocks, between the last cut and the watermark.
+    pub fn get_cut_window(&self, block_interval: Duration) -> u64 {
+        let block_count = self.cut_window_duration.as_micros() / block_interval.as_micros().max(1);
+        self.min_cut_window_block_count.max(block_count as u64)
+    }
+
+    /// Returns the time without a report after which the leader considers a node unreachable.
+    pub(crate) fn get_report_timeout(&self) -> Duration {
+        self.keepalive_interval * 3
+    }
+}

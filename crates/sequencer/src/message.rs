@@ -1,0 +1,158 @@
+//! Messages between the sequencers of different nodes. Each may be lost, duplicated or reordered.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use mergeledger_protocol::{config::AdminCommand, cut::ReplicaReport};
+use mergeledger_types::{BlockNumber, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::membership::{Member, MemberId};
+use crate::persistence::Marker;
+use crate::state::{Ballot, LogPosition, State};
+use crate::voter_log::LogSummary;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Message {
+    Raft(RaftEnvelope),
+    Feed(Feed),
+    /// Asks any node for the committed entries after a position, or for a snapshot.
+    FetchFeed(Option<LogPosition>),
+    /// From a node to its relay.
+    RelayReport(NodeReport),
+    /// From a node or a relay to the leader.
+    Reports(Vec<NodeReport>),
+    /// Takes effect only while the node has had exactly `previous_count` registrations, so that a
+    /// delayed request of a dead process cannot supersede its successor.
+    Register {
+        boot_nonce: u64,
+        previous_count: u64,
+    },
+    Command {
+        id: RequestId,
+        command: AdminCommand,
+    },
+    FetchCurrentBlock(RequestId),
+    CurrentBlock {
+        id: RequestId,
+        block: BlockNumber,
+    },
+    /// The recipient has been removed from the cluster.
+    Removed,
+    Probe(ProbeId),
+    ProbeResponse(ProbeId, Box<RecoveryStatus>),
+    /// Asks the process with `boot_nonce` to leave its Raft group and to promise `ballot`.
+    Fence {
+        ballot: Ballot,
+        boot_nonce: u64,
+        is_founding: bool,
+    },
+    Promise(Box<Promise>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RequestId {
+    pub boot_nonce: u64,
+    pub sequence: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct RaftEnvelope {
+    pub generation: Ballot,
+    /// The sender's applied [`State::ballot_floor`].
+    pub ballot_floor: Ballot,
+    pub from: Member,
+    pub to: Member,
+    pub payload: Bytes,
+}
+
+/// Later leaders compare greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Leadership {
+    pub generation: Ballot,
+    pub term: u64,
+    pub node: NodeId,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Feed {
+    pub content: FeedContent,
+    /// Absent in the answer to [`Message::FetchFeed`].
+    pub push: Option<Push>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum FeedContent {
+    /// The encoded entries that follow `base`. May be empty.
+    Entries {
+        base: LogPosition,
+        entries: Vec<Bytes>,
+    },
+    Snapshot(Arc<State>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Push {
+    pub leadership: Leadership,
+    /// Counts the pushes of this leadership.
+    pub sequence: u64,
+    pub time_to_next_cut: Duration,
+    pub route: Route,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Route {
+    Direct,
+    ToRelay { is_primary: bool, recipients: Vec<NodeId> },
+    FromRelay { is_primary: bool },
+}
+
+/// Replaces every report of the same process with a lower sequence number.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct NodeReport {
+    pub node: NodeId,
+    pub id: RequestId,
+    pub replicas: Vec<ReplicaReport>,
+    pub voter: VoterStatus,
+    /// The node has missed pushes, and asks for them without a relay.
+    pub is_feed_late: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct VoterStatus {
+    pub promised_ballot: Ballot,
+    /// The process will never act as this member or an earlier one.
+    pub retired_member: Option<(Ballot, MemberId)>,
+    pub is_disk_stalled: bool,
+}
+
+/// Echoed in the response, so that the prober knows the response's greatest possible age.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ProbeId {
+    pub boot_nonce: u64,
+    pub send_time: Duration,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct RecoveryStatus {
+    pub boot_nonce: u64,
+    /// The node has recently heard from a leader or joined a group, and refuses to be fenced.
+    pub is_active: bool,
+    /// The process is a voter of its log's generation.
+    pub is_voting: bool,
+    pub promised_ballot: Ballot,
+    pub marker: Marker,
+    pub log: Option<LogSummary>,
+    /// Declared by an operator through this node.
+    pub lost_nodes: Vec<NodeId>,
+    pub waiting_for: Option<String>,
+}
+
+/// The sender has durably promised `ballot`, so its log no longer changes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Promise {
+    pub ballot: Ballot,
+    pub status: RecoveryStatus,
+    /// The state after the last entry of the log, committed or not.
+    pub final_state: Option<State>,
+}

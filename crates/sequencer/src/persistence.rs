@@ -1,0 +1,302 @@
+//! The sequencer's files, and the queue of writes to them.
+//!
+//! - The log `sequencer-log*` holds a member's snapshots and entries, and the promised ballot. Each
+//!   write is one record, so a gap between records is corruption and never a torn write.
+//! - The file `sequencer-marker` holds the lineage that the node follows and the nodes it knows.
+//!
+//! Raft terms and votes are not stored, because no member outlives its process.
+
+use std::{fmt, sync::Arc};
+
+use mergeledger_protocol::{config::NodeRecord, decode, encode};
+use mergeledger_storage::{
+    Disk, Log, LogOptions, LogRecord, StorageError, read_atomic_file, write_atomic_file,
+};
+use mergeledger_types::{MonotonicTime, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::SequencerOutput;
+use crate::context::Context;
+use crate::state::{Ballot, Lineage, LogPosition};
+use crate::voter_log::{LogAppend, VoterLog};
+
+const FORMAT_VERSION: u8 = 1;
+const LOG_NAME_PREFIX: &str = "sequencer-log";
+const MARKER_FILE_NAME: &str = "sequencer-marker";
+
+/// Whether a node has ever followed the sequencer, and so may hold ledger data.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Marker {
+    #[default]
+    Absent,
+    Corrupt,
+    Present {
+        lineage: Lineage,
+        position: LogPosition,
+    },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct MarkerFile {
+    pub marker: Marker,
+    pub config_version: u64,
+    pub nodes: Vec<NodeRecord>,
+    pub voters: Vec<NodeId>,
+}
+
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Record {
+    /// With `sequence`, identifies the previous record.
+    boot_nonce: u64,
+    sequence: u64,
+    promised_ballot: Ballot,
+    /// Replaces the whole log, before `appends`.
+    snapshot: Option<VoterLog>,
+    appends: Vec<LogAppend>,
+}
+
+#[derive(Default)]
+pub(crate) struct StoredState {
+    pub marker_file: MarkerFile,
+    pub promised_ballot: Ballot,
+    pub log: Option<VoterLog>,
+    /// The boot nonce and sequence number of the last record in `log`.
+    last_record_id: (u64, u64),
+}
+
+impl StoredState {
+    fn replay_record(&mut self, record: Record) {
+        self.promised_ballot = self.promised_ballot.max(record.promised_ballot);
+        let id = (record.boot_nonce, record.sequence);
+        // A write that was repeated after a full disk can appear twice.
+        if id == self.last_record_id {
+            return;
+        }
+        let is_continuous =
+            record.snapshot.is_some() || self.last_record_id == (id.0, id.1.wrapping_sub(1));
+        if record.snapshot.is_some() {
+            self.log = record.snapshot;
+        }
+        let Some(log) = &mut self.log else { return };
+        if is_continuous {
+            self.last_record_id = id;
+        }
+        for append in record.appends {
+            log.is_damaged = log.is_damaged || !is_continuous || !log.replay_append(append);
+        }
+    }
+}
+
+/// A blocking write. Run it off the event loop.
+pub struct WriteJob(Box<Write>);
+
+pub struct WriteResult {
+    /// Without the parts that have succeeded.
+    write: Box<Write>,
+    result: Result<(), StorageError>,
+}
+
+struct Write {
+    disk: Arc<dyn Disk>,
+    log: Log,
+    record: Option<Record>,
+    marker_file: Option<MarkerFile>,
+}
+
+impl WriteJob {
+    pub fn run(self) -> WriteResult {
+        let mut write = self.0;
+        let result = write.write_record().and_then(|()| write.write_marker_file());
+        WriteResult { write, result }
+    }
+}
+
+impl Write {
+    fn write_record(&mut self) -> Result<(), StorageError> {
+        let Some(record) = &self.record else { return Ok(()) };
+        let log_record = LogRecord { header: vec![FORMAT_VERSION], payload: encode(record).into() };
+        let locations = self.log.append(&[log_record])?;
+        if self.record.take().is_some_and(|record| record.snapshot.is_some()) {
+            self.log.remove_segments_before(locations[0].segment)?;
+        }
+        Ok(())
+    }
+
+    fn write_marker_file(&mut self) -> Result<(), StorageError> {
+        let Some(marker_file) = &self.marker_file else { return Ok(()) };
+        write_atomic_file(&*self.disk, MARKER_FILE_NAME, &encode(&(FORMAT_VERSION, marker_file)))?;
+        self.marker_file = None;
+        Ok(())
+    }
+}
+
+impl fmt::Debug for WriteJob {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("WriteJob").finish_non_exhaustive()
+    }
+}
+
+impl fmt::Debug for WriteResult {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("WriteResult").field("result", &self.result).finish_non_exhaustive()
+    }
+}
+
+/// Identifies the log record that will contain a change.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct WriteTicket(u64);
+
+/// Makes changes durable in order, and merges those that arrive during a write.
+pub(crate) struct WriteQueue {
+    /// `None` while a job has it.
+    idle_write: Option<Box<Write>>,
+    pending_record: Option<Record>,
+    pending_marker_file: Option<MarkerFile>,
+    promised_ballot: Ballot,
+    started_ticket: WriteTicket,
+    durable_ticket: WriteTicket,
+    /// When the unfinished write was first attempted.
+    write_start_time: Option<MonotonicTime>,
+    retry_time: MonotonicTime,
+    is_writing_marker: bool,
+    is_lineage_durable: bool,
+}
+
+impl WriteQueue {
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        segment_bytes: u64,
+    ) -> Result<(Self, StoredState), StorageError> {
+        let mut stored =
+            StoredState { marker_file: read_marker_file(&*disk)?, ..Default::default() };
+        let mut newest_version = FORMAT_VERSION;
+        let options = LogOptions { name_prefix: LOG_NAME_PREFIX, segment_bytes };
+        let (log, _) = Log::open(disk.clone(), options, |_, header, payload| {
+            newest_version = newest_version.max(header.first().copied().unwrap_or_default());
+            if let (FORMAT_VERSION, Ok(record)) = (newest_version, decode(payload)) {
+                stored.replay_record(record);
+            }
+        })?;
+        check_format_version(LOG_NAME_PREFIX, newest_version)?;
+        let queue = Self {
+            idle_write: Some(Box::new(Write { disk, log, record: None, marker_file: None })),
+            pending_record: None,
+            pending_marker_file: None,
+            promised_ballot: stored.promised_ballot,
+            started_ticket: WriteTicket::default(),
+            durable_ticket: WriteTicket::default(),
+            write_start_time: None,
+            retry_time: MonotonicTime::default(),
+            is_writing_marker: false,
+            is_lineage_durable: matches!(stored.marker_file.marker, Marker::Present { .. }),
+        };
+        Ok((queue, stored))
+    }
+
+    pub fn push_snapshot(&mut self, log: VoterLog) {
+        self.pending_record = Some(Record { snapshot: Some(log), ..Record::default() });
+    }
+
+    pub fn push_append(&mut self, append: LogAppend) {
+        self.pending_record.get_or_insert_default().appends.push(append);
+    }
+
+    pub fn push_promise(&mut self, ballot: Ballot) {
+        self.promised_ballot = ballot;
+        self.pending_record.get_or_insert_default();
+    }
+
+    pub fn push_marker_file(&mut self, marker_file: MarkerFile) {
+        self.pending_marker_file = Some(marker_file);
+    }
+
+    pub fn get_promised_ballot(&self) -> Ballot {
+        self.promised_ballot
+    }
+
+    /// Returns the ticket that covers every change to the log so far.
+    pub fn get_last_ticket(&self) -> WriteTicket {
+        WriteTicket(self.started_ticket.0 + u64::from(self.pending_record.is_some()))
+    }
+
+    pub fn is_durable(&self, ticket: WriteTicket) -> bool {
+        ticket <= self.durable_ticket
+    }
+
+    pub fn is_lineage_durable(&self) -> bool {
+        self.is_lineage_durable
+    }
+
+    /// Returns whether the disk is full, or too slow for a voter.
+    pub fn is_stalled(&self, context: &Context) -> bool {
+        self.write_start_time
+            .is_some_and(|time| context.now - time >= context.limits.recovery_timeout)
+    }
+
+    pub fn handle_result(
+        &mut self,
+        context: &mut Context,
+        WriteResult { write, result }: WriteResult,
+    ) {
+        if write.record.is_none() {
+            self.durable_ticket = self.started_ticket;
+        }
+        self.is_lineage_durable |= self.is_writing_marker && write.marker_file.is_none();
+        self.idle_write = Some(write);
+        match result {
+            Ok(()) => self.write_start_time = None,
+            Err(StorageError::NoSpace) => {
+                self.retry_time = context.now + context.limits.retry_interval
+            }
+            Err(error) => {
+                context.stop_process(format!("the sequencer cannot write to disk: {error}"))
+            }
+        }
+    }
+
+    pub fn poll(&mut self, context: &mut Context) {
+        let has_work = self.write_start_time.is_some()
+            || self.pending_record.is_some()
+            || self.pending_marker_file.is_some();
+        let is_ready = |_: &mut _| has_work && context.poll_deadline(self.retry_time);
+        let Some(mut write) = self.idle_write.take_if(is_ready) else { return };
+        if write.record.is_none()
+            && let Some(record) = self.pending_record.take()
+        {
+            self.started_ticket.0 += 1;
+            write.record = Some(Record {
+                boot_nonce: context.boot_nonce,
+                sequence: self.started_ticket.0,
+                promised_ballot: self.promised_ballot,
+                ..record
+            });
+        }
+        write.marker_file = self.pending_marker_file.take().or(write.marker_file.take());
+        self.is_writing_marker = write.marker_file.is_some();
+        self.write_start_time.get_or_insert(context.now);
+        context.outputs.push(SequencerOutput::Write(WriteJob(write)));
+    }
+}
+
+fn read_marker_file(disk: &dyn Disk) -> Result<MarkerFile, StorageError> {
+    let corrupt_file = MarkerFile { marker: Marker::Corrupt, ..MarkerFile::default() };
+    let bytes = match read_atomic_file(disk, MARKER_FILE_NAME) {
+        Ok(Some(bytes)) => bytes,
+        Ok(None) => return Ok(MarkerFile::default()),
+        Err(StorageError::Corrupt { .. }) => return Ok(corrupt_file),
+        Err(error) => return Err(error),
+    };
+    let Some((&version, body)) = bytes.split_first() else { return Ok(corrupt_file) };
+    check_format_version(MARKER_FILE_NAME, version)?;
+    Ok(decode(body).unwrap_or(corrupt_file))
+}
+
+fn check_format_version(file_name: &str, version: u8) -> Result<(), StorageError> {
+    if version > FORMAT_VERSION {
+        return Err(StorageError::NewerFormat {
+            file_name: file_name.into(),
+            version: version.into(),
+        });
+    }
+    Ok(())
+}

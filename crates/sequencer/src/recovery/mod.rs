@@ -1,0 +1,243 @@
+//! Founding a cluster, and starting a new generation when the Raft group has no quorum.
+//!
+//! 1. Every node without a leader *probes* the voters. A probe changes nothing.
+//! 2. Once the answers permit a recovery (`plan`), the coordinator *fences* the voters with a new
+//!    ballot. Each leaves its group, makes its *promise* durable, and returns its final state.
+//! 3. The coordinator starts a new Raft group from the most recent state. The group's voters are
+//!    the same nodes, and nothing is published until a majority of them has persisted that state.
+//!
+//! This is one round of Paxos, with all voters in place of a majority because some may have lost
+//! data without knowing it.
+
+mod plan;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use mergeledger_protocol::config::{ClusterConfig, NodeRecord};
+use mergeledger_types::{MonotonicTime, NodeId};
+
+use self::plan::{RecoveryPlan, Statuses, VoterView, plan_recovery};
+use crate::context::Context;
+use crate::directory::Directory;
+use crate::message::{Message, ProbeId, Promise, RecoveryStatus};
+use crate::state::{Ballot, State};
+
+/// A loss declaration applies to one outage. It expires if that outage lasts this long.
+const LOSS_DECLARATION_LIFETIME: Duration = Duration::from_secs(3600);
+
+/// Everything needed to start a generation.
+pub(crate) struct RecoveredState {
+    pub ballot: Ballot,
+    pub state: State,
+    pub boot_nonces: BTreeMap<NodeId, u64>,
+}
+
+struct Attempt {
+    ballot: Ballot,
+    promises: BTreeMap<NodeId, Promise>,
+    fence_timer: MonotonicTime,
+}
+
+/// The state of one outage, as seen by one node.
+#[derive(Default)]
+pub(crate) struct Recovery {
+    /// With the time at which each was requested.
+    statuses: BTreeMap<NodeId, (MonotonicTime, RecoveryStatus)>,
+    /// With the time at which each declaration expires.
+    lost_nodes: BTreeMap<NodeId, MonotonicTime>,
+    probe_timer: MonotonicTime,
+    probe_count: usize,
+    /// The nodes that the latest round of probes has covered.
+    probed_nodes: BTreeSet<NodeId>,
+    /// Since when a recovery has been possible without interruption.
+    plan_time: Option<MonotonicTime>,
+    attempt: Option<Attempt>,
+    last_round: u64,
+    waiting_for: Option<String>,
+}
+
+impl Recovery {
+    /// Stops probing. Loss declarations remain until the outage has ended.
+    pub fn reset(&mut self, has_outage_ended: bool) {
+        if has_outage_ended {
+            self.lost_nodes.clear();
+        }
+        let lost_nodes = std::mem::take(&mut self.lost_nodes);
+        *self = Self { lost_nodes, last_round: self.last_round, ..Self::default() };
+    }
+
+    pub fn get_waiting_for(&self) -> Option<&String> {
+        self.waiting_for.as_ref()
+    }
+
+    pub fn declare_node_lost(&mut self, now: MonotonicTime, node: NodeId) {
+        self.lost_nodes.insert(node, now + LOSS_DECLARATION_LIFETIME);
+    }
+
+    pub fn list_lost_nodes(&self) -> Vec<NodeId> {
+        self.lost_nodes.keys().copied().collect()
+    }
+
+    /// Yields the addresses of voters that other nodes have named.
+    pub fn iter_voter_records(&self) -> impl Iterator<Item = &NodeRecord> {
+        let logs = self.statuses.values().filter_map(|(_, status)| status.log.as_ref());
+        logs.flat_map(|log| &log.voter_records)
+    }
+
+    /// Probes a node that has just started without waiting for the next round.
+    pub fn handle_probe(&mut self, context: &mut Context, from: NodeId) {
+        if !self.statuses.contains_key(&from) {
+            send_probes(context, [from]);
+        }
+    }
+
+    pub fn handle_status(
+        &mut self,
+        context: &Context,
+        from: NodeId,
+        id: ProbeId,
+        status: RecoveryStatus,
+    ) {
+        let request_time = MonotonicTime(id.send_time);
+        let is_newest = self.statuses.get(&from).is_none_or(|(time, _)| *time <= request_time);
+        if id.boot_nonce != context.boot_nonce || !is_newest {
+            return;
+        }
+        self.attempt.take_if(|attempt| status.is_active || status.promised_ballot > attempt.ballot);
+        if let Some(Attempt { promises, .. }) = &mut self.attempt
+            && promises.get(&from).is_some_and(|p| p.status.boot_nonce != status.boot_nonce)
+        {
+            promises.remove(&from);
+        }
+        self.statuses.insert(from, (request_time, status));
+    }
+
+    pub fn handle_promise(&mut self, from: NodeId, promise: Promise) {
+        if let Some(attempt) = self.attempt.as_mut().filter(|a| a.ballot == promise.ballot) {
+            attempt.promises.insert(from, promise);
+        }
+    }
+
+    pub fn poll(
+        &mut self,
+        context: &mut Context,
+        genesis: &ClusterConfig,
+        directory: &Directory,
+    ) -> Option<RecoveredState> {
+        let (now, status_lifetime) = (context.now, context.limits.recovery_timeout);
+        self.statuses.retain(|_, (request_time, _)| now - *request_time < status_lifetime);
+        self.lost_nodes.retain(|_, expiry_time| now < *expiry_time);
+
+        let statuses = self.collect_statuses();
+        let view = VoterView::new(&statuses, genesis);
+        let is_coordinator = view.coordinator == Some(context.node);
+        let plan = if is_coordinator {
+            plan_recovery(&statuses, &view, genesis)
+        } else {
+            // Only the coordinator probes all nodes, so it knows best what is missing.
+            let explanation = view.coordinator.and_then(|node| statuses[&node].waiting_for.clone());
+            Err(explanation.unwrap_or_else(|| "contact with the sequencer's voters".into()))
+        };
+        let mut targets: BTreeSet<_> = view.voter_sets.into_iter().flatten().collect();
+        targets.extend(view.newest_log.map(|(node, _)| node));
+        self.probe_nodes(context, directory, targets, is_coordinator);
+
+        match plan {
+            Ok(plan) => self.execute_plan(context, &plan),
+            Err(explanation) => {
+                (self.plan_time, self.attempt) = (None, None);
+                self.waiting_for = Some(explanation);
+                None
+            }
+        }
+    }
+
+    /// A promise takes precedence over a probe response, because its log is final.
+    fn collect_statuses(&self) -> Statuses<'_> {
+        let responses = self.statuses.iter().map(|(&node, (_, status))| (node, status));
+        let promises = self.attempt.iter().flat_map(|attempt| &attempt.promises);
+        let mut statuses = Statuses::new();
+        statuses.extend(responses.chain(promises.map(|(&node, promise)| (node, &promise.status))));
+        statuses
+    }
+
+    fn probe_nodes(
+        &mut self,
+        context: &mut Context,
+        directory: &Directory,
+        mut targets: BTreeSet<NodeId>,
+        is_coordinator: bool,
+    ) {
+        if context.poll_timer(&mut self.probe_timer, context.limits.keepalive_interval) {
+            self.probed_nodes.clear();
+            self.probe_count += 1;
+        }
+        targets.extend(directory.get_voters().iter().chain([&context.node]));
+        let nodes = directory.get_nodes().iter().map(|record| record.id);
+        if is_coordinator {
+            targets.extend(nodes);
+        } else {
+            // The known voters may all have been replaced, so try one further node per round.
+            let index = self.probe_count.wrapping_add(context.boot_nonce as usize);
+            targets.extend(nodes.skip(index % directory.get_nodes().len().max(1)).take(1));
+        }
+        targets.retain(|&node| self.probed_nodes.insert(node));
+        send_probes(context, targets);
+    }
+
+    fn execute_plan(
+        &mut self,
+        context: &mut Context,
+        plan: &RecoveryPlan,
+    ) -> Option<RecoveredState> {
+        self.waiting_for = Some("the sequencer's voters to elect a leader".into());
+        let plan_time = *self.plan_time.get_or_insert(context.now);
+        if self.attempt.is_none()
+            && plan.has_voting_quorum
+            && !context.poll_deadline(plan_time + context.limits.recovery_timeout * 2)
+        {
+            return None;
+        }
+        self.waiting_for = Some("the sequencer's voters to write a recovery to disk".into());
+        self.renew_ballot(context);
+        let attempt = self.attempt.as_mut().expect("renew_ballot starts an attempt");
+        let awaited: Vec<_> =
+            plan.participants.iter().filter(|node| !attempt.promises.contains_key(node)).collect();
+        if awaited.is_empty() {
+            let Attempt { ballot, mut promises, .. } = self.attempt.take()?;
+            let state = promises.get_mut(&plan.source?)?.final_state.take()?;
+            let boot_nonces =
+                promises.iter().map(|(&node, p)| (node, p.status.boot_nonce)).collect();
+            return Some(RecoveredState { ballot, state, boot_nonces });
+        }
+        if context.poll_timer(&mut attempt.fence_timer, context.limits.retry_interval) {
+            for &node in awaited {
+                let (ballot, is_founding) = (attempt.ballot, plan.is_founding);
+                let boot_nonce = self.statuses[&node].1.boot_nonce;
+                context.send(node, Message::Fence { ballot, boot_nonce, is_founding });
+            }
+        }
+        None
+    }
+
+    /// Starts a new attempt, unless the current one's ballot is above every known ballot floor.
+    fn renew_ballot(&mut self, context: &Context) {
+        let statuses = self.collect_statuses();
+        let logs = statuses.values().filter_map(|status| status.log.as_ref());
+        let floor = logs.map(|log| log.ballot_floor).max().unwrap_or_default();
+        if self.attempt.as_ref().is_some_and(|attempt| attempt.ballot > floor) {
+            return;
+        }
+        let promised_rounds = statuses.values().map(|status| status.promised_ballot.round);
+        self.last_round = promised_rounds.fold(floor.round.max(self.last_round), u64::max) + 1;
+        let ballot = Ballot { round: self.last_round, boot_nonce: context.boot_nonce };
+        self.attempt =
+            Some(Attempt { ballot, promises: BTreeMap::new(), fence_timer: context.now });
+    }
+}
+
+fn send_probes(context: &mut Context, nodes: impl IntoIterator<Item = NodeId>) {
+    let id = ProbeId { boot_nonce: context.boot_nonce, send_time: context.now.0 };
+    context.broadcast(nodes, &Message::Probe(id));
+}

@@ -1,0 +1,180 @@
+//! Whether a set of statuses permits a new generation, as a pure function.
+//!
+//! A committed entry is on a majority of some voter set in the newest log. If every voter of every
+//! such set has answered or is lost, and fewer than a majority have lost data, then an intact voter
+//! has the entry, and so the most recent log has it too.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use mergeledger_protocol::config::ClusterConfig;
+use mergeledger_types::NodeId;
+
+use crate::membership::{Membership, is_majority};
+use crate::message::RecoveryStatus;
+use crate::persistence::Marker;
+use crate::voter_log::LogSummary;
+
+pub(super) type Statuses<'a> = BTreeMap<NodeId, &'a RecoveryStatus>;
+
+#[derive(Debug, PartialEq)]
+pub(super) struct RecoveryPlan {
+    /// The node with the most recent log; `None` if no node has a log.
+    pub source: Option<NodeId>,
+    /// The nodes that must promise.
+    pub participants: BTreeSet<NodeId>,
+    /// No node has ever followed the sequencer.
+    pub is_founding: bool,
+    /// The processes that are still voters might elect a leader without a recovery.
+    pub has_voting_quorum: bool,
+}
+
+/// The newest known voters.
+pub(super) struct VoterView<'a> {
+    pub newest_log: Option<(NodeId, &'a LogSummary)>,
+    pub voter_sets: Vec<Vec<NodeId>>,
+    /// The first final voter that has answered.
+    pub coordinator: Option<NodeId>,
+}
+
+impl<'a> VoterView<'a> {
+    pub fn new(statuses: &Statuses<'a>, genesis: &ClusterConfig) -> Self {
+        let logs = statuses.iter().filter_map(|(&node, status)| Some((node, status.log.as_ref()?)));
+        // Of equal logs, the one with the fewest voter sets knows of the most commits.
+        let newest_log =
+            logs.min_by_key(|(_, log)| (Reverse(log.get_recency()), log.voter_sets.len()));
+        let (voter_sets, final_voters) = match newest_log {
+            Some((_, log)) => (log.voter_sets.clone(), log.final_voters.clone()),
+            None => {
+                let voters = Membership::new(genesis).list_voter_nodes();
+                (vec![voters.clone()], voters)
+            }
+        };
+        let coordinator = final_voters.into_iter().find(|node| statuses.contains_key(node));
+        Self { newest_log, voter_sets, coordinator }
+    }
+}
+
+/// Returns the plan, or what an operator should know about why there is none.
+pub(super) fn plan_recovery(
+    statuses: &Statuses,
+    view: &VoterView,
+    genesis: &ClusterConfig,
+) -> Result<RecoveryPlan, String> {
+    if let Some((node, _)) = statuses.iter().find(|(_, status)| status.is_active) {
+        return Err(format!("the sequencer's leader, with which node {node} is in contact"));
+    }
+    let lost_nodes: BTreeSet<_> = statuses.values().flat_map(|s| &s.lost_nodes).copied().collect();
+    let founding_check = check_founding(statuses, genesis, &lost_nodes);
+    let is_founding = founding_check.is_ok();
+    match view.newest_log {
+        Some((_, log)) => check_markers(statuses, log)?,
+        None => founding_check?,
+    }
+
+    let voters: BTreeSet<_> = view.voter_sets.iter().flatten().copied().collect();
+    let is_awaited = |node: &NodeId| !statuses.contains_key(node) && !lost_nodes.contains(node);
+    if let Some(awaited) = format_nodes(voters.iter().copied().filter(is_awaited)) {
+        return Err(format!(
+            "an answer from {awaited}: the sequencer has no quorum, and needs every voter to \
+             recover; start each one, or declare it lost if its data is gone"
+        ));
+    }
+    for voter_set in &view.voter_sets {
+        check_intact_majority(statuses, voter_set, is_founding)?;
+    }
+
+    let source = view.newest_log.map(|(node, _)| node);
+    let has_voting_majority = |voter_set: &Vec<NodeId>| {
+        let is_voting = |node: &&NodeId| statuses.get(node).is_some_and(|status| status.is_voting);
+        is_majority(voter_set.iter().filter(is_voting).count(), voter_set.len())
+    };
+    Ok(RecoveryPlan {
+        source,
+        participants: voters
+            .into_iter()
+            .filter(|n| statuses.contains_key(n))
+            .chain(source)
+            .collect(),
+        is_founding,
+        has_voting_quorum: view.voter_sets.iter().all(has_voting_majority),
+    })
+}
+
+/// A first start looks the same as a cluster whose voters were all emptied, except on the other
+/// nodes. So every first node must confirm that it has never followed a sequencer.
+fn check_founding(
+    statuses: &Statuses,
+    genesis: &ClusterConfig,
+    lost_nodes: &BTreeSet<NodeId>,
+) -> Result<(), String> {
+    let followers = statuses.iter().filter(|(_, status)| status.marker != Marker::Absent);
+    if let Some(followers) = format_nodes(followers.map(|(&node, _)| node)) {
+        return Err(format!(
+            "a voter that has the sequencer's log: no reachable node has it, and the data on \
+             {followers} forbids founding a new cluster"
+        ));
+    }
+    if genesis.version > 0 {
+        return Err("contact with the cluster to which this node was added".into());
+    }
+    let voters = Membership::new(genesis).list_voter_nodes();
+    let awaited = genesis.nodes.iter().map(|record| record.id).filter(|node| {
+        !statuses.contains_key(node) && (voters.contains(node) || !lost_nodes.contains(node))
+    });
+    match format_nodes(awaited) {
+        Some(awaited) => Err(format!("{awaited} to start: founding a cluster needs every node")),
+        None => Ok(()),
+    }
+}
+
+/// Detects a log that lacks entries which a node has seen committed.
+fn check_markers(statuses: &Statuses, log: &LogSummary) -> Result<(), String> {
+    for (node, status) in statuses {
+        let Marker::Present { lineage, position } = status.marker else { continue };
+        if position > log.last_position || Some(lineage) != log.lineage {
+            return Err(format!(
+                "a voter that has the sequencer's log: node {node} has followed it to index {}, \
+                 and the newest reachable log (index {}) is older or of another lineage",
+                position.index, log.last_position.index
+            ));
+        }
+    }
+    Ok(())
+}
+
+fn check_intact_majority(
+    statuses: &Statuses,
+    voter_set: &[NodeId],
+    is_founding: bool,
+) -> Result<(), String> {
+    let is_intact = |node: &NodeId| {
+        let has_intact_log = |s: &RecoveryStatus| s.log.as_ref().is_some_and(|log| !log.is_damaged);
+        statuses.get(node).is_some_and(|status| is_founding || has_intact_log(status))
+    };
+    let failed: Vec<_> = voter_set.iter().copied().filter(|node| !is_intact(node)).collect();
+    if is_majority(voter_set.len() - failed.len(), voter_set.len()) {
+        return Ok(());
+    }
+    Err(format!(
+        "a majority of the sequencer's {} voters with their data: lost, empty or corrupt on {}",
+        voter_set.len(),
+        format_nodes(failed.into_iter()).unwrap_or_default()
+    ))
+}
+
+/// Returns text such as "node 4" or "nodes 1, 2", or `None` for no nodes.
+fn format_nodes(nodes: impl Iterator<Item = NodeId>) -> Option<String> {
+    const MAX_LISTED_COUNT: usize = 10;
+    let names: Vec<_> = nodes.map(|node| node.to_string()).collect();
+    match names.len() {
+        0 => None,
+        1 => Some(format!("node {}", names[0])),
+        2..=MAX_LISTED_COUNT => Some(format!("nodes {}", names.join(", "))),
+        count => Some(format!(
+            "nodes {} and {} more",
+            names[..MAX_LISTED_COUNT].join(", "),
+            count - MAX_LISTED_COUNT
+        )),
+    }
+}

@@ -1,0 +1,136 @@
+//! A node's position in the two-level grid: who leads, where its reports go, and its work as a
+//! relay.
+//!
+//! A relay forwards pushes at once. It collects reports and forwards them a fixed number of times
+//! per block, mostly just before the cut, when the positions that they carry matter.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use mergeledger_types::{MonotonicTime, NodeId};
+
+use crate::context::Context;
+use crate::message::{Feed, FeedContent, Leadership, Message, NodeReport, Push, Route};
+
+/// A relay flushes at these fractions of the block interval before each cut.
+const FLUSH_LEAD_DIVISORS: [u32; 4] = [2, 8, 20, 50];
+
+#[derive(Default)]
+pub(crate) struct Router {
+    leadership: Option<Leadership>,
+    last_push_sequence: u64,
+    last_push_time: Option<MonotonicTime>,
+    last_direct_push_time: Option<MonotonicTime>,
+    /// The relay that delivered the newest push. The primary one if both did.
+    relay: Option<NodeId>,
+    next_cut_time: MonotonicTime,
+    collected_reports: BTreeMap<NodeId, NodeReport>,
+    flush_time: Option<MonotonicTime>,
+}
+
+impl Router {
+    pub fn get_leadership(&self) -> Option<Leadership> {
+        self.leadership
+    }
+
+    /// Returns the time of the last sign of life from the newest leader.
+    pub fn get_last_push_time(&self) -> Option<MonotonicTime> {
+        self.last_push_time
+    }
+
+    /// Records a sign of life from `leadership`. Returns false if a later leader is known.
+    pub fn observe_leader(&mut self, now: MonotonicTime, leadership: Leadership) -> bool {
+        if self.leadership < Some(leadership) {
+            *self = Self { leadership: Some(leadership), ..Self::default() };
+        }
+        let is_current = self.leadership == Some(leadership);
+        if is_current {
+            self.last_push_time = Some(now);
+        }
+        is_current
+    }
+
+    pub fn handle_push(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        push: Push,
+        content: &FeedContent,
+    ) {
+        if !self.observe_leader(context.now, push.leadership) {
+            return;
+        }
+        let (relay, is_primary) = match &push.route {
+            Route::Direct => return self.last_direct_push_time = Some(context.now),
+            Route::FromRelay { is_primary } => (from, *is_primary),
+            Route::ToRelay { is_primary, recipients } => {
+                let route = Route::FromRelay { is_primary: *is_primary };
+                let feed = Feed { content: content.clone(), push: Some(Push { route, ..push }) };
+                context.broadcast(recipients.iter().copied(), &Message::Feed(feed));
+                self.next_cut_time = context.now + push.time_to_next_cut;
+                (context.node, *is_primary)
+            }
+        };
+        if (push.sequence, is_primary) > (self.last_push_sequence, false) {
+            self.last_push_sequence = push.sequence;
+            self.relay = Some(relay);
+        }
+    }
+
+    pub fn is_feed_late(&self, context: &Context) -> bool {
+        !is_recent(context, self.last_push_time)
+    }
+
+    pub fn send_report(&self, context: &mut Context, report: NodeReport) {
+        let Some(leadership) = self.leadership else { return };
+        let is_direct = report.is_feed_late || is_recent(context, self.last_direct_push_time);
+        match self.relay.filter(|_| !is_direct) {
+            Some(relay) => context.send(relay, Message::RelayReport(report)),
+            None => context.send(leadership.node, Message::Reports(vec![report])),
+        }
+    }
+
+    pub fn collect_report(&mut self, report: NodeReport) {
+        let is_outdated = self.collected_reports.get(&report.node).is_some_and(|collected| {
+            collected.id.boot_nonce == report.id.boot_nonce
+                && collected.id.sequence > report.id.sequence
+        });
+        if !is_outdated {
+            self.collected_reports.insert(report.node, report);
+        }
+    }
+
+    pub fn poll(&mut self, context: &mut Context, block_interval: Duration) {
+        let Some(leadership) = self.leadership.filter(|_| !self.collected_reports.is_empty())
+        else {
+            return;
+        };
+        let flush_time = *self.flush_time.get_or_insert_with(|| {
+            let delay = compute_flush_delay(context.now, self.next_cut_time, block_interval);
+            context.now + delay.min(context.limits.keepalive_interval)
+        });
+        if context.poll_deadline(flush_time) {
+            self.flush_time = None;
+            let reports = std::mem::take(&mut self.collected_reports).into_values().collect();
+            context.send(leadership.node, Message::Reports(reports));
+        }
+    }
+}
+
+fn is_recent(context: &Context, push_time: Option<MonotonicTime>) -> bool {
+    push_time.is_some_and(|time| context.now - time < context.limits.keepalive_interval * 3 / 2)
+}
+
+/// Returns the time until the next flush, given that cuts recur every `block_interval` from
+/// `cut_time`.
+fn compute_flush_delay(
+    now: MonotonicTime,
+    cut_time: MonotonicTime,
+    block_interval: Duration,
+) -> Duration {
+    let interval_nanos = (block_interval.as_nanos() as i128).max(1);
+    let time_to_cut = cut_time.0.as_nanos() as i128 - now.0.as_nanos() as i128;
+    let delays = FLUSH_LEAD_DIVISORS.map(|divisor| {
+        (time_to_cut - interval_nanos / i128::from(divisor) - 1).rem_euclid(interval_nanos) + 1
+    });
+    Duration::from_nanos(delays.into_iter().fold(interval_nanos, i128::min) as u64)
+}

@@ -1,0 +1,110 @@
+//! The leader's table of each node's latest report, which is also its failure detector.
+//!
+//! The table is not replicated. A new leader presumes that every node was up when it took over.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use mergeledger_protocol::cut::ReplicaReport;
+use mergeledger_types::{MonotonicTime, NodeId};
+
+use crate::{context::Context, membership::Member, message::NodeReport, state::State};
+
+#[derive(Default)]
+pub(crate) struct ReportTable {
+    nodes: BTreeMap<NodeId, NodeHealth>,
+}
+
+struct NodeHealth {
+    report: Option<NodeReport>,
+    last_report_time: MonotonicTime,
+    /// The time of the last report without a stalled disk.
+    last_writable_time: MonotonicTime,
+}
+
+impl ReportTable {
+    /// Starts the timeouts of nodes that are new in `state`, and forgets dropped nodes.
+    pub fn synchronize_nodes(&mut self, now: MonotonicTime, state: &State) {
+        self.nodes.retain(|&node, _| state.config.find_node(node).is_some());
+        for record in &state.config.nodes {
+            let health =
+                NodeHealth { report: None, last_report_time: now, last_writable_time: now };
+            self.nodes.entry(record.id).or_insert(health);
+        }
+    }
+
+    /// Discards the report of a process that has been superseded.
+    pub fn remove_report(&mut self, node: NodeId) {
+        if let Some(health) = self.nodes.get_mut(&node) {
+            health.report = None;
+        }
+    }
+
+    /// Ignores a report that is outdated, or is not from the node's registered process.
+    pub fn insert_report(&mut self, now: MonotonicTime, state: &State, report: NodeReport) {
+        let Some(health) = self.nodes.get_mut(&report.node) else { return };
+        let is_newer = health.report.as_ref().is_none_or(|r| r.id.sequence < report.id.sequence);
+        if is_newer && state.find_registration(report.node, report.id.boot_nonce).is_some() {
+            health.last_report_time = now;
+            if !report.voter.is_disk_stalled {
+                health.last_writable_time = now;
+            }
+            health.report = Some(report);
+        }
+    }
+
+    pub fn iter_reports(&self) -> impl Iterator<Item = &NodeReport> {
+        self.nodes.values().filter_map(|health| health.report.as_ref())
+    }
+
+    /// Yields the replica reports of the current epochs.
+    pub fn iter_replica_reports<'a>(
+        &'a self,
+        state: &'a State,
+    ) -> impl Iterator<Item = (NodeId, &'a ReplicaReport)> {
+        let is_current = |report: &ReplicaReport| {
+            let placement = state.config.shards.get(report.shard.to_index());
+            placement.is_some_and(|placement| placement.epoch == report.epoch)
+        };
+        self.iter_reports()
+            .flat_map(|report| report.replicas.iter().map(|replica| (report.node, replica)))
+            .filter(move |(_, replica)| is_current(replica))
+    }
+
+    pub fn find_recent_report(&self, context: &Context, node: NodeId) -> Option<&NodeReport> {
+        let is_recent = self.get_report_age(context, node) < context.limits.get_report_timeout();
+        self.nodes.get(&node)?.report.as_ref().filter(|_| is_recent)
+    }
+
+    pub fn get_report_age(&self, context: &Context, node: NodeId) -> Duration {
+        self.nodes.get(&node).map_or(Duration::ZERO, |health| context.now - health.last_report_time)
+    }
+
+    /// Returns whether `node` has not reported for `timeout`, or for a much shorter time if it was
+    /// declared lost.
+    pub fn is_down(
+        &self,
+        context: &Context,
+        state: &State,
+        node: NodeId,
+        timeout: Duration,
+    ) -> bool {
+        let is_lost = state.lost_nodes.contains(&node);
+        let timeout = if is_lost { context.limits.get_report_timeout() } else { timeout };
+        self.get_report_age(context, node) >= timeout
+    }
+
+    pub fn has_voter_failed(&self, context: &Context, state: &State, node: NodeId) -> bool {
+        let timeout = context.limits.voter_replacement_timeout;
+        self.is_down(context, state, node, timeout)
+            || self.nodes.get(&node).is_some_and(|h| context.now - h.last_writable_time >= timeout)
+    }
+
+    /// Returns whether the node's current process is known not to act as `member`.
+    pub fn is_member_obsolete(&self, state: &State, member: &Member) -> bool {
+        let report = self.nodes.get(&member.node).and_then(|health| health.report.as_ref());
+        report.is_some_and(|report| {
+            member.boot_nonce != Some(report.id.boot_nonce)
+                || report.voter.retired_member >= Some((state.position.generation, member.id))
+        })
+    }
+}

@@ -1,0 +1,399 @@
+//! The facade: dispatches inputs to the roles, and polls them in dependency order.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use mergeledger_protocol::config::{AdminCommand, ClusterConfig, NodeRecord};
+use mergeledger_protocol::{cut::ReplicaReport, decode, status::SequencerStatus};
+use mergeledger_storage::{Disk, StorageError};
+use mergeledger_types::{MonotonicTime, NodeId};
+
+use crate::commands::{describe_unknown_node, validate_command};
+use crate::consensus::RaftMember;
+use crate::context::{Context, NEVER};
+use crate::directory::Directory;
+use crate::follower::{Follower, stop_removed_node};
+use crate::leader::Leader;
+use crate::message::{Feed, Leadership, Message, Promise, RecoveryStatus};
+use crate::persistence::{WriteQueue, WriteResult};
+use crate::recovery::{RecoveredState, Recovery};
+use crate::relay::Router;
+use crate::requests::{CommandQueue, CurrentBlockQueue, Reporter};
+use crate::state::Ballot;
+use crate::voter::Voter;
+use crate::{SequencerOptions, SequencerOutput};
+
+/// One node's part of the sequencer.
+///
+/// Pass any number of inputs to the `handle_`, `set_`, `submit_` and `request_` methods, then call
+/// [`poll`](Self::poll). Call it also at [`get_next_deadline`](Self::get_next_deadline).
+pub struct Sequencer {
+    context: Context,
+    genesis: ClusterConfig,
+    directory: Directory,
+    follower: Follower,
+    router: Router,
+    reporter: Reporter,
+    commands: CommandQueue,
+    current_blocks: CurrentBlockQueue,
+    voter: Voter,
+    leader: Option<Leader>,
+    recovery: Recovery,
+    /// The coordinator that is owed a promise once that is durable.
+    fencing_coordinator: Option<(NodeId, Ballot)>,
+    /// The leader to which requests were last sent.
+    addressed_leadership: Option<Leadership>,
+    has_stopped: bool,
+}
+
+impl Sequencer {
+    /// Reads the sequencer's files, whose names start with `sequencer`. Blocks.
+    pub fn open(
+        options: SequencerOptions,
+        disk: Arc<dyn Disk>,
+        now: MonotonicTime,
+    ) -> Result<Self, StorageError> {
+        let SequencerOptions { node, boot_nonce, genesis, limits } = options;
+        let (writes, stored) = WriteQueue::open(disk, limits.log_segment_bytes)?;
+        let sequencer = Self {
+            context: Context::new(node, boot_nonce, limits, now),
+            follower: Follower::new(stored.marker_file.marker),
+            directory: Directory::new(stored.marker_file, &genesis),
+            genesis,
+            router: Router::default(),
+            reporter: Reporter::default(),
+            commands: CommandQueue::default(),
+            current_blocks: CurrentBlockQueue::default(),
+            voter: Voter::new(writes, stored.log),
+            leader: None,
+            recovery: Recovery::default(),
+            fencing_coordinator: None,
+            addressed_leadership: None,
+            has_stopped: false,
+        };
+        #[cfg(feature = "planted-bugs")]
+        let sequencer = sequencer.plant_bugs();
+        Ok(sequencer)
+    }
+
+    #[cfg(feature = "planted-bugs")]
+    fn plant_bugs(mut self) -> Self {
+        if self.context.limits.restarted_voter_votes_at_once {
+            self.voter.resume_former_member(&self.context);
+        }
+        self
+    }
+
+    /// Ignores a malformed message. `from` must be authenticated.
+    pub fn handle_message(&mut self, now: MonotonicTime, from: NodeId, message: Bytes) {
+        self.context.now = now;
+        match decode(&message) {
+            Ok(message) if !self.has_stopped => self.dispatch_message(from, message),
+            Ok(_) => {}
+            Err(error) => tracing::warn!(%from, %error, "ignoring a malformed sequencer message"),
+        }
+        self.schedule_poll();
+    }
+
+    /// Replaces the node's reports: the votes of its replicas that may vote, and the progress of
+    /// its joining replicas.
+    pub fn set_reports(&mut self, reports: Vec<ReplicaReport>) {
+        if self.reporter.set_reports(reports) {
+            self.schedule_poll();
+        }
+    }
+
+    /// Ends in a [`SequencerOutput::CommandResult`], or without an answer after `request_timeout`,
+    /// in which case the command may still take effect.
+    pub fn submit_command(&mut self, request: u64, command: AdminCommand) {
+        match validate_command(&command) {
+            Ok(()) => self.commands.push_command(request, command),
+            result => self.context.outputs.push(SequencerOutput::CommandResult { request, result }),
+        }
+        self.schedule_poll();
+    }
+
+    /// Ends in a [`SequencerOutput::CurrentBlock`], or without an answer after `request_timeout`.
+    pub fn request_current_block(&mut self, request: u64) {
+        self.current_blocks.push_request(request);
+        self.schedule_poll();
+    }
+
+    pub fn handle_write_result(&mut self, now: MonotonicTime, result: WriteResult) {
+        self.context.now = now;
+        self.voter.writes.handle_result(&mut self.context, result);
+        self.schedule_poll();
+    }
+
+    /// Appends to `outputs`. Returns at once if no input has arrived and no deadline has passed.
+    pub fn poll(
+        &mut self,
+        now: MonotonicTime,
+        unix_micros: u64,
+        outputs: &mut Vec<SequencerOutput>,
+    ) {
+        (self.context.now, self.context.unix_micros) = (now, unix_micros);
+        while now >= self.get_next_deadline() {
+            self.context.next_deadline = NEVER;
+            self.poll_roles();
+            while let Some(message) = self.context.loopback.pop_front() {
+                self.dispatch_message(self.context.node, message);
+                self.schedule_poll();
+            }
+            outputs.append(&mut self.context.outputs);
+            if let Some(reason) = self.context.stop_reason.take() {
+                self.has_stopped = true;
+                outputs.push(SequencerOutput::Stop(reason));
+            }
+        }
+    }
+
+    /// Returns the time of the last call if an input awaits a poll.
+    pub fn get_next_deadline(&self) -> MonotonicTime {
+        if self.has_stopped { NEVER } else { self.context.next_deadline }
+    }
+
+    pub fn get_status(&self) -> SequencerStatus {
+        let has_feed = self.is_recent(self.router.get_last_push_time());
+        let waiting_for = if !has_feed {
+            Some(self.recovery.get_waiting_for().map_or("the sequencer's leader", |text| text))
+        } else if self.follower.has_delivered_update() {
+            self.is_rejoining().then_some("the sequencer to restore this node's vote")
+        } else if self.voter.writes.is_stalled(&self.context) {
+            Some("free space on this node's disk")
+        } else {
+            Some("the sequencer to commit this node's registration")
+        };
+        SequencerStatus {
+            leader: self.router.get_leadership().filter(|_| has_feed).map(|leader| leader.node),
+            voters: self.directory.get_voters().to_vec(),
+            waiting_for: waiting_for.map(String::from),
+        }
+    }
+
+    /// Returns the newest known nodes, sorted by ID. Available before the first update.
+    pub fn get_known_nodes(&self) -> &[NodeRecord] {
+        self.directory.get_nodes()
+    }
+
+    /// Returns whether a former process of this node is still a voter.
+    fn is_rejoining(&self) -> bool {
+        let Context { node, boot_nonce, .. } = self.context;
+        let voters = self
+            .follower
+            .get_state()
+            .into_iter()
+            .flat_map(|state| state.membership.iter_voter_sets());
+        voters.flatten().any(|voter| voter.node == node && voter.boot_nonce != Some(boot_nonce))
+    }
+
+    fn schedule_poll(&mut self) {
+        self.context.next_deadline = self.context.now;
+    }
+
+    fn is_recent(&self, time: Option<MonotonicTime>) -> bool {
+        time.is_some_and(|time| self.context.now - time < self.context.limits.recovery_timeout)
+    }
+
+    fn get_last_activity_time(&self) -> Option<MonotonicTime> {
+        self.router.get_last_push_time().max(self.voter.get_last_activity_time())
+    }
+
+    fn is_active(&self) -> bool {
+        self.is_recent(self.get_last_activity_time())
+    }
+
+    fn dispatch_message(&mut self, from: NodeId, message: Message) {
+        let is_active = self.is_active();
+        let context = &mut self.context;
+        if self.follower.get_state().is_some_and(|state| state.removed_nodes.contains(&from)) {
+            if message != Message::Removed {
+                context.send(from, Message::Removed);
+            }
+            return;
+        }
+        match message {
+            Message::Raft(envelope) => self.voter.handle_envelope(context, &envelope),
+            Message::Feed(Feed { content, push }) => {
+                if let Some(push) = push {
+                    self.router.handle_push(context, from, push, &content);
+                }
+                self.follower.handle_content(context, from, content);
+            }
+            Message::FetchFeed(position) => {
+                if position < self.follower.get_position()
+                    && let Some(content) = self.follower.create_content(position)
+                {
+                    context.send(from, Message::Feed(Feed { content, push: None }));
+                }
+            }
+            Message::RelayReport(report) => self.router.collect_report(report),
+            Message::CurrentBlock { id, block } => {
+                self.current_blocks.handle_response(context, id, block)
+            }
+            Message::Removed => stop_removed_node(context),
+            Message::Probe(id) => {
+                if let Some(leader) = &mut self.leader {
+                    leader.handle_probe(context.now, from);
+                } else if !is_active && from != context.node {
+                    self.recovery.handle_probe(context, from);
+                }
+                let status = Box::new(self.create_recovery_status());
+                self.context.send(from, Message::ProbeResponse(id, status));
+            }
+            Message::ProbeResponse(id, status) => {
+                self.recovery.handle_status(context, from, id, *status)
+            }
+            Message::Fence { ballot, boot_nonce, is_founding } => {
+                if boot_nonce == context.boot_nonce && !is_active {
+                    self.handle_fence(from, ballot, is_founding);
+                }
+            }
+            Message::Promise(promise) => self.recovery.handle_promise(from, *promise),
+            Message::Reports(_)
+            | Message::Register { .. }
+            | Message::Command { .. }
+            | Message::FetchCurrentBlock(_) => {
+                if let Some(leader) = &mut self.leader {
+                    leader.handle_request(context.now, from, message);
+                }
+            }
+        }
+    }
+
+    fn handle_fence(&mut self, coordinator: NodeId, ballot: Ballot, is_founding: bool) {
+        let floor = self.voter.summarize_log().map(|log| log.ballot_floor).unwrap_or_default();
+        let promised_ballot = self.voter.writes.get_promised_ballot();
+        let is_member = self.voter.get_member().is_some();
+        // A repeated fence must not retire a member that has joined since the first one.
+        let is_repeated = ballot == promised_ballot && !is_member;
+        if ballot > floor && (ballot > promised_ballot || is_repeated) {
+            self.voter.promise_ballot(ballot, is_founding.then_some(&self.genesis));
+            self.fencing_coordinator = Some((coordinator, ballot));
+        }
+    }
+
+    fn create_recovery_status(&mut self) -> RecoveryStatus {
+        let is_active = self.is_active();
+        RecoveryStatus {
+            boot_nonce: self.context.boot_nonce,
+            is_active,
+            is_voting: self.voter.get_member().is_some_and(RaftMember::is_voter),
+            promised_ballot: self.voter.writes.get_promised_ballot(),
+            marker: self.follower.get_marker(),
+            log: if is_active { None } else { self.voter.summarize_log() },
+            lost_nodes: self.recovery.list_lost_nodes(),
+            waiting_for: self.recovery.get_waiting_for().cloned(),
+        }
+    }
+
+    fn poll_roles(&mut self) {
+        if self.context.stop_reason.is_some() {
+            return;
+        }
+        self.poll_consensus();
+        self.directory.follow_state(&self.follower, &mut self.voter.writes);
+        self.follower.poll(&mut self.context, self.voter.writes.is_lineage_durable());
+        self.poll_recovery();
+        self.poll_requests();
+        self.router.poll(&mut self.context, self.genesis.block_interval);
+        self.voter.writes.poll(&mut self.context);
+    }
+
+    fn poll_consensus(&mut self) {
+        self.update_leader_role();
+        if let (Some(leader), Some(member)) = (&mut self.leader, self.voter.get_member_mut()) {
+            leader.poll_decisions(&mut self.context, member);
+        }
+        if let Some(applied) = self.voter.poll(&mut self.context, self.follower.get_state()) {
+            self.follower.apply_entries(&self.context, applied.base, &applied.entries);
+        }
+        self.update_leader_role();
+        let Some(leader) = &mut self.leader else { return };
+        let member = self.voter.get_member().expect("a leader is a member");
+        let state = member.get_applied_state().expect("a leader has a state");
+        self.follower.install_snapshot(&mut self.context, state);
+        if self.follower.get_position() == Some(state.position) {
+            if leader.publish_commits(&mut self.context, &self.follower) {
+                self.router.observe_leader(self.context.now, leader.get_leadership());
+            }
+            if leader.has_waiting_barrier() {
+                self.schedule_poll();
+            }
+        }
+    }
+
+    fn update_leader_role(&mut self) {
+        let member = self.voter.get_member();
+        let leadership = member.and_then(|member| {
+            let (generation, term) = (member.get_key().0, member.get_leading_term()?);
+            Some(Leadership { generation, term, node: self.context.node })
+        });
+        self.leader.take_if(|leader| Some(leader.get_leadership()) != leadership);
+        if let (None, Some(leadership), Some(member)) = (&self.leader, leadership, member)
+            && let Some(state) =
+                member.get_applied_state().filter(|_| member.has_applied_whole_log())
+        {
+            self.leader = Some(Leader::new(&self.context, leadership, state.clone()));
+            self.schedule_poll();
+        }
+    }
+
+    fn poll_recovery(&mut self) {
+        self.send_durable_promise();
+        let timeout = self.context.limits.recovery_timeout;
+        if self.get_last_activity_time().is_some_and(|t| !self.context.poll_deadline(t + timeout)) {
+            // A group that has not published anything yet may still need the loss declarations.
+            return self.recovery.reset(self.is_recent(self.router.get_last_push_time()));
+        }
+        for (request, node) in self.commands.take_loss_declarations() {
+            let is_known = self.get_known_nodes().iter().any(|record| record.id == node);
+            if is_known {
+                self.recovery.declare_node_lost(self.context.now, node);
+            }
+            let result = if is_known { Ok(()) } else { Err(describe_unknown_node(node)) };
+            self.context.outputs.push(SequencerOutput::CommandResult { request, result });
+        }
+        self.directory.add_nodes(self.recovery.iter_voter_records());
+        let recovered = self.recovery.poll(&mut self.context, &self.genesis, &self.directory);
+        if let Some(RecoveredState { ballot, state, boot_nonces }) = recovered
+            && self.voter.writes.get_promised_ballot() == ballot
+            && self.voter.get_member().is_none()
+        {
+            tracing::info!(round = ballot.round, block = %state.last_block, "starting a sequencer generation");
+            self.voter.start_generation(&self.context, ballot, state, &boot_nonces);
+            self.schedule_poll();
+        }
+    }
+
+    fn send_durable_promise(&mut self) {
+        let writes = &self.voter.writes;
+        let is_durable = writes.is_durable(writes.get_last_ticket());
+        if let Some((coordinator, ballot)) = self.fencing_coordinator.take_if(|_| is_durable)
+            && self.voter.get_member().is_none()
+        {
+            let final_state = self.voter.export_log().map(|log| log.compute_final_state());
+            let promise = Promise { ballot, status: self.create_recovery_status(), final_state };
+            self.context.send(coordinator, Message::Promise(Box::new(promise)));
+        }
+    }
+
+    fn poll_requests(&mut self) {
+        let context = &mut self.context;
+        let leadership = self.router.get_leadership();
+        if std::mem::replace(&mut self.addressed_leadership, leadership) != leadership {
+            self.reporter.expire_timers();
+            self.commands.expire_timer();
+            self.current_blocks.expire_timer();
+        }
+        let leader = leadership.map(|leadership| leadership.node);
+        let state = self.follower.get_state();
+        if let Some(state) = state {
+            self.reporter.poll(context, state, &self.router, self.voter.get_status(context));
+        }
+        let registration = (state.filter(|_| self.follower.has_delivered_update()))
+            .and_then(|state| state.find_registration(context.node, context.boot_nonce));
+        self.commands.poll(context, leader, registration);
+        self.current_blocks.poll(context, leader);
+    }
+}

@@ -1,0 +1,268 @@
+//! The replicated state machine, which voters and followers apply alike.
+//!
+//! The leader decides against the state at the end of its log, so an entry states a decision that
+//! is valid at exactly its index, and applying it is deterministic.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use mergeledger_protocol::config::{AdminCommand, ClusterConfig, ShardPlacement};
+use mergeledger_protocol::cut::{Cut, StreamId};
+use mergeledger_protocol::{DecodeError, decode, encode};
+use mergeledger_types::{BlockNumber, NodeId, ShardId};
+use serde::{Deserialize, Serialize};
+
+use crate::commands::execute_command;
+use crate::membership::Membership;
+
+/// Identifies and orders recovery attempts. A successful attempt's ballot names the generation that
+/// it starts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Ballot {
+    pub round: u64,
+    /// The coordinator's.
+    pub boot_nonce: u64,
+}
+
+/// Indexes continue across generations.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct LogPosition {
+    pub generation: Ballot,
+    pub index: u64,
+}
+
+/// Random, and fixed when a cluster is founded. Distinguishes two histories with one genesis.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Lineage(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Entry {
+    /// Changes nothing. Its commit shows that the proposer still led.
+    Barrier,
+    Cut {
+        cut: Arc<Cut>,
+        watermark: BlockNumber,
+    },
+    Register {
+        node: NodeId,
+        boot_nonce: u64,
+    },
+    Command {
+        node: NodeId,
+        sequence: u64,
+        command: AdminCommand,
+    },
+    ChangeMembership(Membership),
+    RaiseBallotFloor(Ballot),
+    Move(ShardId, MoveStep),
+    /// Completes the removal of a node that has neither a replica nor a Raft member.
+    DropNode(NodeId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum MoveStep {
+    Start {
+        destination: NodeId,
+    },
+    Cancel,
+    /// The joining node becomes its row's replica, and the former replica is leaving.
+    Switch,
+    /// Drops the leaving replica.
+    Finish,
+}
+
+impl Entry {
+    pub fn encode(&self) -> Bytes {
+        encode(self).into()
+    }
+
+    /// A new Raft leader's empty entry decodes as a barrier.
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        if bytes.is_empty() { Ok(Self::Barrier) } else { decode(bytes) }
+    }
+}
+
+/// The current process of a node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Registration {
+    pub boot_nonce: u64,
+    /// The number of registrations of the node, including this one.
+    pub count: u64,
+    /// A process submits one command at a time. The sequence number excludes delayed duplicates.
+    pub last_command_sequence: u64,
+    pub last_command_result: Result<(), String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct State {
+    /// `None` until the first generation starts.
+    pub lineage: Option<Lineage>,
+    /// The last applied entry.
+    pub position: LogPosition,
+    /// The index of the generation's initial snapshot. That snapshot is committed only together
+    /// with the next entry.
+    pub generation_start_index: u64,
+    /// No recovery attempt with this ballot or a lower one can still succeed, so a node that has
+    /// promised such a ballot may join this generation.
+    pub ballot_floor: Ballot,
+    pub membership: Membership,
+    pub config: Arc<ClusterConfig>,
+    pub registrations: BTreeMap<NodeId, Registration>,
+    pub removing_nodes: BTreeSet<NodeId>,
+    pub removed_nodes: BTreeSet<NodeId>,
+    /// Declared lost, and not registered since.
+    pub lost_nodes: BTreeSet<NodeId>,
+    /// For each shard with a leaving replica, the last block that was cut before the switch.
+    pub switch_blocks: BTreeMap<ShardId, BlockNumber>,
+    pub last_block: BlockNumber,
+    pub last_timestamp_micros: u64,
+    pub watermark: BlockNumber,
+    /// Every cut above the watermark.
+    pub cuts: VecDeque<Arc<Cut>>,
+    /// By shard and writer, the last cut position in the current epoch.
+    stream_positions: BTreeMap<(ShardId, NodeId), u64>,
+}
+
+impl State {
+    pub fn new(genesis: ClusterConfig) -> Self {
+        Self {
+            lineage: None,
+            position: LogPosition::default(),
+            generation_start_index: 0,
+            ballot_floor: Ballot::default(),
+            membership: Membership::new(&genesis),
+            config: Arc::new(genesis),
+            registrations: BTreeMap::new(),
+            removing_nodes: BTreeSet::new(),
+            removed_nodes: BTreeSet::new(),
+            lost_nodes: BTreeSet::new(),
+            switch_blocks: BTreeMap::new(),
+            last_block: BlockNumber(0),
+            last_timestamp_micros: 0,
+            watermark: BlockNumber(0),
+            cuts: VecDeque::new(),
+            stream_positions: BTreeMap::new(),
+        }
+    }
+
+    /// Makes this state the initial snapshot of the generation `ballot`, whose voters are the same
+    /// nodes, in the processes that `boot_nonces` names.
+    pub fn start_generation(&mut self, ballot: Ballot, boot_nonces: &BTreeMap<NodeId, u64>) {
+        assert!(ballot > self.ballot_floor, "{ballot:?} is not above {:?}", self.ballot_floor);
+        self.lineage.get_or_insert(Lineage(ballot.boot_nonce));
+        self.position = LogPosition { generation: ballot, index: self.position.index + 1 };
+        self.generation_start_index = self.position.index;
+        self.ballot_floor = ballot;
+        self.membership.rebind_voters(boot_nonces);
+    }
+
+    pub fn find_registration(&self, node: NodeId, boot_nonce: u64) -> Option<&Registration> {
+        self.registrations.get(&node).filter(|registration| registration.boot_nonce == boot_nonce)
+    }
+
+    pub fn get_registration_count(&self, node: NodeId) -> u64 {
+        self.registrations.get(&node).map_or(0, |registration| registration.count)
+    }
+
+    /// Returns the last cut position of a stream of the current epoch; 0 if there is none.
+    pub fn get_stream_position(&self, stream: StreamId) -> u64 {
+        self.stream_positions.get(&(stream.shard, stream.writer)).copied().unwrap_or(0)
+    }
+
+    /// Returns the configuration for modification, with a new version.
+    pub fn edit_config(&mut self) -> &mut ClusterConfig {
+        let config = Arc::make_mut(&mut self.config);
+        config.version += 1;
+        config
+    }
+
+    pub fn apply_entry(&mut self, entry: &Entry) {
+        self.position.index += 1;
+        match entry {
+            Entry::Barrier => {}
+            Entry::Cut { cut, watermark } => self.apply_cut(cut, *watermark),
+            Entry::Register { node, boot_nonce } => self.register_process(*node, *boot_nonce),
+            Entry::Command { node, sequence, command } => {
+                let result = execute_command(self, command);
+                if let Some(registration) = self.registrations.get_mut(node) {
+                    registration.last_command_sequence = *sequence;
+                    registration.last_command_result = result;
+                }
+            }
+            Entry::ChangeMembership(membership) => self.membership = membership.clone(),
+            Entry::RaiseBallotFloor(ballot) => self.ballot_floor = self.ballot_floor.max(*ballot),
+            Entry::Move(shard, step) => self.apply_move_step(*shard, *step),
+            Entry::DropNode(node) => self.drop_node(*node),
+        }
+    }
+
+    fn apply_cut(&mut self, cut: &Arc<Cut>, watermark: BlockNumber) {
+        for range in &cut.ranges {
+            let key = (range.stream.shard, range.stream.writer);
+            self.stream_positions.insert(key, range.last_position);
+        }
+        self.last_block = cut.block;
+        self.last_timestamp_micros = cut.timestamp_micros;
+        self.watermark = watermark;
+        self.cuts.push_back(cut.clone());
+        self.cuts.retain(|cut| cut.block > watermark);
+    }
+
+    fn register_process(&mut self, node: NodeId, boot_nonce: u64) {
+        let registration = Registration {
+            boot_nonce,
+            count: self.get_registration_count(node) + 1,
+            last_command_sequence: 0,
+            last_command_result: Ok(()),
+        };
+        self.registrations.insert(node, registration);
+        self.lost_nodes.remove(&node);
+        self.edit_config();
+        for shard in self.config.get_shard_count().iter_shards() {
+            if self.config.get_placement(shard).iter_holders().any(|holder| holder == node) {
+                self.raise_epoch(shard);
+            }
+        }
+    }
+
+    fn raise_epoch(&mut self, shard: ShardId) {
+        let placement = &mut Arc::make_mut(&mut self.config).shards[shard.to_index()];
+        placement.epoch.0 += 1;
+        for writer in placement.iter_holders() {
+            self.stream_positions.remove(&(shard, writer));
+        }
+    }
+
+    fn apply_move_step(&mut self, shard: ShardId, step: MoveStep) {
+        let config = self.edit_config();
+        let Some(placement) = config.shards.get(shard.to_index()) else { return };
+        let joining_row =
+            placement.joining.and_then(|node| config.find_node(node)).map(|node| node.row);
+        let ShardPlacement { replicas, joining, leaving, .. } =
+            &mut config.shards[shard.to_index()];
+        match step {
+            MoveStep::Start { destination } => *joining = Some(destination),
+            MoveStep::Cancel => *joining = None,
+            MoveStep::Switch => {
+                let replica = joining_row.and_then(|row| replicas.get_mut(usize::from(row)));
+                let (Some(replica), Some(destination)) = (replica, joining.take()) else { return };
+                *leaving = Some(std::mem::replace(replica, destination));
+                self.switch_blocks.insert(shard, self.last_block);
+                self.raise_epoch(shard);
+            }
+            MoveStep::Finish => {
+                *leaving = None;
+                self.switch_blocks.remove(&shard);
+            }
+        }
+    }
+
+    fn drop_node(&mut self, node: NodeId) {
+        self.edit_config().nodes.retain(|record| record.id != node);
+        self.registrations.remove(&node);
+        self.lost_nodes.remove(&node);
+        self.removing_nodes.remove(&node);
+        self.removed_nodes.insert(node);
+    }
+}

@@ -1,0 +1,164 @@
+//! The succession of Raft members in one process, and the log that they leave for recovery.
+//!
+//! The process acts as at most one member at a time and never as the same member twice. After it
+//! has promised a ballot, it joins only a group whose ballot floor has reached that ballot.
+
+use std::collections::BTreeMap;
+
+use mergeledger_protocol::config::ClusterConfig;
+use mergeledger_types::{MonotonicTime, NodeId};
+
+use crate::consensus::{AppliedEntries, RaftMember};
+use crate::context::Context;
+use crate::membership::{Member, MemberId};
+use crate::message::{RaftEnvelope, VoterStatus};
+use crate::persistence::WriteQueue;
+use crate::state::{Ballot, State};
+use crate::voter_log::{LogSummary, VoterLog};
+
+pub(crate) struct Voter {
+    pub writes: WriteQueue,
+    member: Option<RaftMember>,
+    join_time: MonotonicTime,
+    retired_member: Option<(Ballot, MemberId)>,
+    /// The log on disk, until the current member replaces it with its first snapshot.
+    former_log: Option<VoterLog>,
+    /// Caches the summary, which every probe asks for, until the log may have changed.
+    summary: Option<LogSummary>,
+}
+
+impl Voter {
+    pub fn new(writes: WriteQueue, former_log: Option<VoterLog>) -> Self {
+        let join_time = MonotonicTime::default();
+        Self { writes, member: None, join_time, retired_member: None, former_log, summary: None }
+    }
+
+    pub fn get_member(&self) -> Option<&RaftMember> {
+        self.member.as_ref()
+    }
+
+    pub fn get_member_mut(&mut self) -> Option<&mut RaftMember> {
+        self.member.as_mut()
+    }
+
+    pub fn get_status(&self, context: &Context) -> VoterStatus {
+        VoterStatus {
+            promised_ballot: self.writes.get_promised_ballot(),
+            retired_member: self.retired_member,
+            is_disk_stalled: self.writes.is_stalled(context),
+        }
+    }
+
+    /// Returns when the current member joined or last heard from a leader.
+    pub fn get_last_activity_time(&self) -> Option<MonotonicTime> {
+        Some(self.member.as_ref()?.get_last_leader_contact().unwrap_or(self.join_time))
+    }
+
+    pub fn export_log(&self) -> Option<VoterLog> {
+        self.member.as_ref().and_then(RaftMember::export_log).or_else(|| self.former_log.clone())
+    }
+
+    pub fn summarize_log(&mut self) -> Option<LogSummary> {
+        if self.summary.is_none() {
+            self.summary = self.export_log().as_ref().map(VoterLog::create_summary);
+        }
+        self.summary.clone()
+    }
+
+    fn retire_member(&mut self) {
+        if let Some(member) = self.member.take() {
+            self.retired_member = Some(member.get_key());
+            self.former_log = member.export_log().or(self.former_log.take());
+            self.summary = None;
+        }
+    }
+
+    fn install_member(&mut self, context: &Context, member: RaftMember) {
+        self.retire_member();
+        self.member = Some(member);
+        self.join_time = context.now;
+        self.summary = None;
+    }
+
+    pub fn handle_envelope(&mut self, context: &Context, envelope: &RaftEnvelope) {
+        let key = Some((envelope.generation, envelope.to.id));
+        let current_key = self.member.as_ref().map(RaftMember::get_key);
+        let is_addressee = envelope.to.boot_nonce == Some(context.boot_nonce);
+        #[cfg(feature = "planted-bugs")]
+        let is_addressee = is_addressee || context.limits.restarted_voter_votes_at_once;
+        if !is_addressee || envelope.to.id == MemberId(0) || key < current_key {
+            return;
+        }
+        if key > current_key {
+            if key <= self.retired_member
+                || envelope.ballot_floor < self.writes.get_promised_ballot()
+            {
+                return;
+            }
+            self.install_member(
+                context,
+                RaftMember::new(context, envelope.generation, envelope.to),
+            );
+        }
+        let member = self.member.as_mut().expect("the addressed member exists");
+        member.handle_message(context, envelope.from, &envelope.payload);
+    }
+
+    /// Stops acting as a member, and promises `ballot`. While a cluster is founded, `genesis`
+    /// becomes the log, so that from then on only a disk that lost data is empty.
+    pub fn promise_ballot(&mut self, ballot: Ballot, genesis: Option<&ClusterConfig>) {
+        self.retire_member();
+        if let (None, Some(genesis)) = (&self.former_log, genesis) {
+            let log = self.former_log.insert(VoterLog::new(State::new(genesis.clone())));
+            self.writes.push_snapshot(log.clone());
+        }
+        self.writes.push_promise(ballot);
+    }
+
+    /// Starts the generation `ballot` from `state`, with this process as its first candidate.
+    pub fn start_generation(
+        &mut self,
+        context: &Context,
+        ballot: Ballot,
+        mut state: State,
+        boot_nonces: &BTreeMap<NodeId, u64>,
+    ) {
+        state.start_generation(ballot, boot_nonces);
+        self.resume_log(context, VoterLog::new(state));
+    }
+
+    fn resume_log(&mut self, context: &Context, log: VoterLog) {
+        let is_own = |voter: &&Member| voter.node == context.node;
+        if let Some(&identity) = log.state.membership.voters.iter().find(is_own) {
+            let member = RaftMember::with_log(context, identity, log, &mut self.writes);
+            self.install_member(context, member);
+        }
+    }
+
+    #[cfg(feature = "planted-bugs")]
+    pub fn resume_former_member(&mut self, context: &Context) {
+        if let Some(log) = self.former_log.clone().filter(|log| log.state.lineage.is_some()) {
+            self.resume_log(context, log);
+        }
+    }
+
+    /// Retires the member once the `committed` state shows that its group no longer has it.
+    pub fn poll(
+        &mut self,
+        context: &mut Context,
+        committed: Option<&State>,
+    ) -> Option<AppliedEntries> {
+        let member = self.member.as_mut()?;
+        let applied = member.poll(context, &mut self.writes);
+        self.summary = None;
+        let key = member.get_key();
+        let is_obsolete = committed.is_some_and(|State { position, membership, .. }| {
+            key <= (position.generation, membership.last_member_id)
+                && (key.0 < position.generation || membership.find_member(key.1).is_none())
+        });
+        if is_obsolete {
+            self.retire_member();
+        }
+        Some(applied)
+    }
+}

@@ -1,0 +1,119 @@
+//! A member's Raft log as it is stored on disk and compared during recovery.
+
+use bytes::Bytes;
+use mergeledger_protocol::config::NodeRecord;
+use mergeledger_types::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::membership::{Membership, list_nodes};
+use crate::state::{Ballot, Entry, Lineage, LogPosition, State};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct LogEntry {
+    pub term: u64,
+    /// An encoded [`Entry`].
+    pub bytes: Bytes,
+}
+
+impl LogEntry {
+    /// Entries come from a leader of this format version, through checksummed links and files.
+    pub fn decode(&self) -> Entry {
+        Entry::decode(&self.bytes).expect("a Raft entry must be decodable")
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct VoterLog {
+    pub state: State,
+    /// The term of the last entry that `state` has applied.
+    pub state_term: u64,
+    /// The following entries, which are not known to be committed.
+    pub tail: Vec<LogEntry>,
+    /// Later records on disk were corrupt, so the log may lack acknowledged entries.
+    pub is_damaged: bool,
+}
+
+/// Replaces the entries from `first_index` on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct LogAppend {
+    pub first_index: u64,
+    pub entries: Vec<LogEntry>,
+    pub commit_index: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct LogSummary {
+    pub lineage: Option<Lineage>,
+    pub last_position: LogPosition,
+    pub last_term: u64,
+    pub is_damaged: bool,
+    /// As of the last entry.
+    pub ballot_floor: Ballot,
+    /// Every set of voters that may have been in force since the last known commit.
+    pub voter_sets: Vec<Vec<NodeId>>,
+    /// The voters as of the last entry.
+    pub final_voters: Vec<NodeId>,
+    /// The addresses of the nodes in `voter_sets`.
+    pub voter_records: Vec<NodeRecord>,
+}
+
+impl LogSummary {
+    /// Raft's "more up to date" order, extended across generations.
+    pub fn get_recency(&self) -> (Ballot, u64, u64) {
+        (self.last_position.generation, self.last_term, self.last_position.index)
+    }
+}
+
+impl VoterLog {
+    pub fn new(state: State) -> Self {
+        Self { state, state_term: 1, tail: Vec::new(), is_damaged: false }
+    }
+
+    /// Returns false, and changes nothing, if `append` does not continue this log.
+    pub fn replay_append(&mut self, append: LogAppend) -> bool {
+        let applied_index = self.state.position.index;
+        let kept_count = append.first_index.checked_sub(applied_index + 1);
+        let Some(kept_count) = kept_count.filter(|&count| count <= self.tail.len() as u64) else {
+            return false;
+        };
+        self.tail.truncate(kept_count as usize);
+        self.tail.extend(append.entries);
+        let committed_count = append.commit_index.saturating_sub(applied_index) as usize;
+        for entry in self.tail.drain(..committed_count.min(self.tail.len())) {
+            self.state.apply_entry(&entry.decode());
+            self.state_term = entry.term;
+        }
+        true
+    }
+
+    /// Returns the state after all entries, committed or not.
+    pub fn compute_final_state(&self) -> State {
+        let mut state = self.state.clone();
+        self.tail.iter().for_each(|entry| state.apply_entry(&entry.decode()));
+        state
+    }
+
+    pub fn create_summary(&self) -> LogSummary {
+        let final_state = self.compute_final_state();
+        let mut memberships = vec![self.state.membership.clone()];
+        memberships.extend(self.tail.iter().filter_map(|entry| match entry.decode() {
+            Entry::ChangeMembership(membership) => Some(membership),
+            _ => None,
+        }));
+        let mut voter_sets: Vec<_> =
+            memberships.iter().flat_map(Membership::iter_voter_sets).map(list_nodes).collect();
+        voter_sets.sort();
+        voter_sets.dedup();
+        let is_voter = |record: &&NodeRecord| voter_sets.iter().any(|set| set.contains(&record.id));
+        LogSummary {
+            lineage: final_state.lineage,
+            last_position: final_state.position,
+            last_term: self.tail.last().map_or(self.state_term, |entry| entry.term),
+            is_damaged: self.is_damaged,
+            ballot_floor: final_state.ballot_floor,
+            final_voters: final_state.membership.list_voter_nodes(),
+            voter_records: final_state.config.nodes.iter().filter(is_voter).cloned().collect(),
+            voter_sets,
+        }
+    }
+}
