@@ -174,3 +174,42 @@ impl From<LatencyHistogram> for Vec<(u64, u64)> {
         buckets.map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value())).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const COMMITTED: Option<Outcome> = Some(Outcome::Committed { block: BlockNumber(1) });
+
+    #[test]
+    fn merges_serialized_measurements_without_hiding_a_stalled_client() {
+        let (mut steady, mut stalled) = (Measurements::default(), Measurements::default());
+        steady.record_results(50_000, false, [(0, COMMITTED)].into_iter());
+        for time in (1..=20).map(|index| index * 100_000) {
+            steady.record_results(time, true, [(time - 1000, COMMITTED); 10].into_iter());
+        }
+        stalled.record_results(100_000, true, [(99_000, COMMITTED)].into_iter());
+        stalled.record_results(
+            1_600_000,
+            true,
+            [(100_000, COMMITTED), (100_000, None)].into_iter(),
+        );
+        steady.merge_from(&postcard::from_bytes(&postcard::to_stdvec(&stalled).unwrap()).unwrap());
+
+        assert_eq!((steady.committed_count, steady.unknown_count), (202, 1));
+        assert_eq!(steady.max_commit_gap_micros, 1_500_000);
+        let timeline: Vec<_> =
+            steady.timeline.iter().map(|second| second.committed_count).collect();
+        assert_eq!(timeline, [92, 101, 10]);
+        assert!((1.0..1.01).contains(&steady.latency.get_quantile_millis(0.99)));
+        assert!((1500.0..1512.0).contains(&steady.latency.get_quantile_millis(1.0)));
+    }
+
+    #[test]
+    fn counts_a_final_stall_as_a_gap() {
+        let mut measurements = Measurements::default();
+        measurements.record_results(100_000, true, [(0, COMMITTED)].into_iter());
+        measurements.close_commit_gap(900_000);
+        assert_eq!(measurements.max_commit_gap_micros, 800_000);
+    }
+}

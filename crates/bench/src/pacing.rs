@@ -143,3 +143,66 @@ impl Pacer {
         self.window_count = window_count.clamp(MIN_WINDOW_COUNT, MAX_IN_FLIGHT_COUNT);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Workload;
+
+    fn create_plan(load: Load) -> StepPlan {
+        StepPlan {
+            load,
+            warmup: Duration::from_secs(1),
+            ..StepPlan::create_for_test(Workload::Peak)
+        }
+    }
+
+    fn take_batches(pacer: &mut Pacer, now_micros: u64) -> Vec<BatchSchedule> {
+        std::iter::from_fn(|| pacer.take_batch(now_micros)).collect()
+    }
+
+    #[test]
+    fn keeps_the_scheduled_times_of_late_payments() {
+        let mut pacer = Pacer::new(&create_plan(Load::OpenLoop { rate: 1000 }), 0, 1);
+        let describe = |batch: &BatchSchedule| {
+            (batch.payment_count, batch.is_measured, batch.get_send_micros(2))
+        };
+        let actual: Vec<_> = take_batches(&mut pacer, 1_499_000).iter().map(describe).collect();
+        assert_eq!(actual, [(1000, false, 2000), (500, true, 1_002_000)]);
+    }
+
+    #[test]
+    fn divides_the_payments_exactly_among_clients() {
+        let plan = create_plan(Load::OpenLoop { rate: 1001 });
+        let batches =
+            (0..6).flat_map(|index| take_batches(&mut Pacer::new(&plan, index, 6), 2_100_000));
+        assert_eq!(
+            batches.filter(|batch| batch.is_measured).map(|batch| batch.payment_count).sum::<u64>(),
+            1001
+        );
+    }
+
+    #[test]
+    fn bounds_the_backlog_and_counts_the_rest_as_unsent() {
+        let mut pacer = Pacer::new(&create_plan(Load::OpenLoop { rate: 2_000_000 }), 0, 1);
+        let batches = take_batches(&mut pacer, 2_000_000);
+        assert_eq!(
+            batches.iter().map(|batch| batch.payment_count).sum::<u64>(),
+            MAX_IN_FLIGHT_COUNT
+        );
+        assert!(!pacer.is_finished(2_999_999) && pacer.is_finished(3_000_000));
+        assert_eq!(pacer.get_unsent_count(), 4_000_000 - MAX_IN_FLIGHT_COUNT);
+    }
+
+    #[test]
+    fn adapts_the_closed_loop_window_to_the_latency() {
+        let mut pacer = Pacer::new(&create_plan(Load::ClosedLoop), 0, 1);
+        let mut run_round = |latency_micros| {
+            take_batches(&mut pacer, 0)
+                .into_iter()
+                .for_each(|batch| pacer.complete_batch(batch, latency_micros));
+            pacer.window_count
+        };
+        assert_eq!([200_000, 700_000, 2_000_000].map(&mut run_round), [32_768, 32_768, 24_576]);
+    }
+}

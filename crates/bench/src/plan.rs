@@ -35,3 +35,31 @@ pub struct StepPlan {
     /// The common start, as the time since the Unix epoch.
     pub start_time: Duration,
 }
+
+#[cfg(test)]
+impl StepPlan {
+    /// Creates a step of 1 s at 500,000 payments/s, with 100,000 wallets.
+    pub fn create_for_test(name: crate::Workload) -> Self {
+        let workload = WorkloadOptions {
+            name,
+            accounts: 100_000,
+            random_id_percent: None,
+            skewed_ids: false,
+            payroll_cap: false,
+            run_dry: false,
+        };
+        Self {
+            workload,
+            load: Load::OpenLoop { rate: 500_000 },
+            warmup: Duration::ZERO,
+            duration: Duration::from_secs(1),
+            block_interval: Duration::from_millis(200),
+            nominal_rate: 500_000,
+            first_hot_index: crate::accounts::MAX_WALLET_COUNT,
+            traffic_seed: 1,
+            checksum_seed: 0x1234_5678_9abc_def1,
+            opening_block: BlockNumber(10),
+            start_time: Duration::ZERO,
+        }
+    }
+}

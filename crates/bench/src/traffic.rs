@@ -114,3 +114,104 @@ pub fn create_mint(account: AccountId, amount: u64) -> Body {
 fn scale_bits(bits: u32, bound: u64) -> u64 {
     (u64::from(bits) * bound) >> 32
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Workload;
+    use crate::accounts::{MAX_WALLET_COUNT, get_account_index, is_wallet_funded};
+
+    /// Ten blocks of the test plan.
+    const PAYMENT_COUNT: usize = 1_000_000;
+
+    /// Returns the generator, and the (payer index, payee index, amount) of each leg.
+    fn generate_legs(workload: Workload) -> (TrafficGenerator, Vec<(u64, u64, u64)>) {
+        let plan = StepPlan::create_for_test(workload);
+        let mut generator =
+            TrafficGenerator::new(&plan, Arc::new(Scenario::new(&plan)), IdGenerator::default(), 1);
+        let mut all_legs = Vec::new();
+        for Operation { body, .. } in generator.generate_payments(PAYMENT_COUNT).iter_operations() {
+            assert_eq!(body.validate(), Ok(()));
+            let Body::Transfer { legs, .. } = body else {
+                panic!("expected a transfer, got {body:?}")
+            };
+            all_legs.extend(
+                legs.iter().map(|leg| {
+                    (get_account_index(leg.from), get_account_index(leg.to), leg.amount)
+                }),
+            );
+        }
+        (generator, all_legs)
+    }
+
+    fn is_hot(index: u64) -> bool {
+        index >= MAX_WALLET_COUNT
+    }
+
+    #[track_caller]
+    fn assert_ratio(numerator: u64, denominator: u64, expected: f64, tolerance: f64) {
+        let actual = numerator as f64 / denominator as f64;
+        assert!((actual - expected).abs() <= tolerance, "expected {expected}, got {actual}");
+    }
+
+    #[test]
+    fn has_the_specified_skew_and_refusals_without_draining_wallets() {
+        let cases = [
+            (Workload::Peak, 0.8, 300, 0.01),
+            (Workload::Uniform, 0.0, 0, 0.0125),
+            (Workload::SingleHot, 1.0, 1, 0.006),
+        ];
+        for (workload, hot_share, hot_account_count, refused_share) in cases {
+            let (_, mut legs) = generate_legs(workload);
+            let mut hot_indices: Vec<_> =
+                legs.iter().map(|leg| leg.0.max(leg.1)).filter(|&index| is_hot(index)).collect();
+            assert_ratio(hot_indices.len() as u64, PAYMENT_COUNT as u64, hot_share, 0.002);
+            hot_indices.sort_unstable();
+            hot_indices.dedup();
+            assert_eq!(hot_indices.len(), hot_account_count);
+
+            assert!(legs.iter().all(|leg| is_hot(leg.1) || is_wallet_funded(leg.1)));
+            legs.retain(|leg| is_hot(leg.0) || is_wallet_funded(leg.0));
+            assert_ratio(
+                (PAYMENT_COUNT - legs.len()) as u64,
+                PAYMENT_COUNT as u64,
+                refused_share,
+                0.001,
+            );
+            let spent_amount = legs.iter().filter(|leg| !is_hot(leg.0)).map(|leg| leg.2).sum();
+            let received_amount = legs.iter().filter(|leg| !is_hot(leg.1)).map(|leg| leg.2).sum();
+            assert_ratio(received_amount, spent_amount, 1.0, 0.015);
+        }
+    }
+
+    #[test]
+    fn sets_contended_limits_at_nine_tenths_of_the_demand() {
+        let (mut generator, legs) = generate_legs(Workload::Contended);
+        assert_ratio(legs.len() as u64, PAYMENT_COUNT as u64, 2.5, 0.01);
+        let scenario = generator.scenario.clone();
+        let get_account =
+            |index: u64| scenario.hot_accounts.get(index.wrapping_sub(MAX_WALLET_COUNT) as usize);
+        let get_credit_cap = |index| get_account(index)?.limits.credit_cap_per_block;
+        let caps: Vec<_> = (MAX_WALLET_COUNT..).take(300).filter_map(get_credit_cap).collect();
+        assert_eq!(caps.len(), 30 + 10);
+        let capped_demand =
+            legs.iter().filter(|leg| get_credit_cap(leg.1).is_some()).map(|leg| leg.2).sum();
+        assert_ratio(10 * caps.iter().sum::<u64>(), capped_demand, 0.9, 0.01);
+
+        let is_refilled = |index| get_account(index).is_some_and(|account| account.is_refilled);
+        let payroll_demand = legs.iter().filter(|leg| is_refilled(leg.0)).map(|leg| leg.2).sum();
+        let refills = generator.generate_refills();
+        let get_amount = |operation: Operation| {
+            if let Body::Mint(mint) = operation.body { mint.amount } else { 0 }
+        };
+        assert_eq!(refills.len(), 50);
+        assert_ratio(refills.iter_operations().map(get_amount).sum(), payroll_demand, 0.9, 1e-6);
+        assert!(generator.generate_refills().is_empty());
+    }
+
+    #[test]
+    fn debits_one_unit_from_one_source_in_payroll() {
+        let (_, legs) = generate_legs(Workload::Payroll);
+        assert!(legs.iter().all(|leg| (leg.0, leg.2) == (MAX_WALLET_COUNT, 1)));
+    }
+}

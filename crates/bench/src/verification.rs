@@ -171,3 +171,106 @@ pub async fn check_audit(
         .for_each(|problem| violations.add_violation(format!("audit: {problem}")));
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use mergeledger_types::{Leg, Limits, OperationTable};
+
+    use super::*;
+    use crate::Workload;
+    use crate::accounts::MAX_WALLET_COUNT;
+
+    const HOT_INDEX: u64 = MAX_WALLET_COUNT;
+
+    /// Each (block, payer index, payee index, amount) is committed through another generator.
+    fn tally_commits(plan: &StepPlan, commits: &[(u64, u64, u64, u64)]) -> Tally {
+        let mut merged = Tally::default();
+        for &(block, from, to, amount) in commits {
+            let (mut tally, mut operations) = (Tally::default(), OperationTable::default());
+            let leg =
+                Leg { from: get_account_id(from), to: get_account_id(to), amount, asset: ASSET };
+            operations.push_plain_transfer(PaymentId(0), leg);
+            tally.add_commits(plan, 1, BlockNumber(block), &operations, |_| true);
+            merged.merge_from(tally);
+        }
+        merged
+    }
+
+    fn digest_balances(plan: &StepPlan, balances: &[i64]) -> LedgerDigest {
+        let create_account = |(index, &balance)| Account {
+            id: get_account_id(index),
+            asset: ASSET,
+            balance,
+            limits: Limits::default(),
+            reference: 0,
+        };
+        let mut digest = LedgerDigest::default();
+        digest.add_accounts(
+            plan.checksum_seed,
+            &(0..).zip(balances).map(create_account).collect::<Vec<_>>(),
+        );
+        digest
+    }
+
+    #[test]
+    fn detects_each_wrong_final_state() {
+        let plan = StepPlan::create_for_test(Workload::Uniform);
+        let mut expected = digest_balances(&plan, &[100, 0, 0]);
+        expected.balances.merge_from(tally_commits(&plan, &[(11, 0, 1, 7)]).balance_change);
+        let cases: [(&str, &[i64], u64); 7] = [
+            ("correct", &[93, 7, 0], 0),
+            ("lost payment", &[100, 0, 0], 1),
+            ("payment applied twice", &[86, 14, 0], 1),
+            ("wrong payee", &[93, 0, 7], 1),
+            ("half of a payment", &[93, 0, 0], 2),
+            ("lost account", &[93, 7], 1),
+            ("balance below its floor", &[93, 8, -1], 2),
+        ];
+        for (name, balances, violation_count) in cases {
+            let violations = expected.clone().compare_with_scan(digest_balances(&plan, balances));
+            assert_eq!(
+                violations.count, violation_count,
+                "{name}: {:?}",
+                violations.first_messages
+            );
+        }
+    }
+
+    #[test]
+    fn detects_a_limit_that_only_the_sum_over_generators_breaks() {
+        let count_violations = |payroll_cap, commits: &[_]| {
+            let mut plan = StepPlan::create_for_test(Workload::Payroll);
+            plan.workload.payroll_cap = payroll_cap;
+            let mut tally = tally_commits(&plan, commits);
+            check_hot_accounts(&plan, &Scenario::new(&plan), &mut tally);
+            tally.violations.count
+        };
+        let debit = |block, amount| (block, HOT_INDEX, 1, amount);
+        for has_cap in [false, true] {
+            assert_eq!(count_violations(has_cap, &[debit(11, 15_000), debit(11, 15_000)]), 0);
+            assert_eq!(count_violations(has_cap, &[debit(11, 15_000), debit(11, 15_001)]), 1);
+            assert_eq!(
+                count_violations(has_cap, &[debit(11, 15_000), debit(12, 15_001)]),
+                u64::from(!has_cap)
+            );
+        }
+        let credit = (11, 1, HOT_INDEX, 1);
+        assert_eq!(count_violations(false, &[credit, debit(12, 30_001)]), 0);
+        assert_eq!(count_violations(false, &[credit, debit(11, 30_001)]), 1);
+        assert_eq!(count_violations(false, &[debit(10, 1)]), 1);
+    }
+
+    #[test]
+    fn detects_unused_payroll_allowance() {
+        for (committed_count, violation_count) in [(30_000, 0), (29_999, 1)] {
+            let mut measurements = Measurements::default();
+            measurements.committed_count = committed_count;
+            measurements
+                .refused_counts
+                .insert(RefusalReason::InsufficientFunds, 50_000 - committed_count);
+            let mut violations = ViolationList::default();
+            check_payroll(false, &measurements, &mut violations);
+            assert_eq!(violations.count, violation_count);
+        }
+    }
+}
