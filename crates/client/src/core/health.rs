@@ -10,6 +10,10 @@ use mergeledger_protocol::status::NodeStatus;
 use mergeledger_types::{BlockNumber, MonotonicTime};
 
 pub const PROBE_INTERVAL: Duration = Duration::from_millis(150);
+const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+const ROUTINE_PROBE_INTERVAL: Duration = Duration::from_secs(3);
+/// Routine probes are frequent until then, so that one delayed sample cannot shift the flushes.
+const MIN_ROUND_TRIP_SAMPLE_COUNT: u64 = 4;
 const PROBE_TIMEOUT: Duration = Duration::from_millis(250);
 /// TCP retransmits with a long backoff after a partition, so a new connection recovers sooner.
 const RECONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -41,11 +45,22 @@ pub struct ClusterProgress {
     pub last_frame_time: MonotonicTime,
     /// A batch that a healthy node got before this time is in a finished block.
     pub settled_time: MonotonicTime,
+    /// The minimum over all nodes, because every sample from a slow node is inflated.
+    min_round_trip: Option<Duration>,
+    round_trip_sample_count: u64,
     /// Future values of `settled_time`, each with the block that must finish first.
     milestones: VecDeque<(BlockNumber, MonotonicTime)>,
 }
 
 impl ClusterProgress {
+    pub fn get_round_trip(&self) -> Duration {
+        self.min_round_trip.unwrap_or_default()
+    }
+
+    fn get_probe_timeout(&self) -> Duration {
+        PROBE_TIMEOUT + self.get_round_trip()
+    }
+
     pub fn record_finished_block(&mut self, block: BlockNumber) {
         self.finished_block = self.finished_block.max(block);
         while let Some((_, time)) = self.milestones.pop_front_if(|entry| entry.0 <= block) {
@@ -77,7 +92,6 @@ pub struct Health {
     last_frame_time: MonotonicTime,
     probe: Option<Probe>,
     next_probe_time: MonotonicTime,
-    min_round_trip: Option<Duration>,
 }
 
 impl Default for Health {
@@ -89,7 +103,6 @@ impl Default for Health {
             last_frame_time: MonotonicTime::default(),
             probe: None,
             next_probe_time: MonotonicTime::default(),
-            min_round_trip: None,
         }
     }
 }
@@ -99,18 +112,25 @@ impl Health {
         self.condition
     }
 
-    pub fn get_round_trip(&self) -> Duration {
-        self.min_round_trip.unwrap_or_default()
-    }
-
     /// Returns true if the caller must send a probe now.
     pub fn start_probe(&mut self, now: MonotonicTime, progress: &ClusterProgress) -> bool {
         let is_due = self.probe.is_none() && now >= self.next_probe_time;
         if is_due {
             self.probe = Some(Probe { send_time: now, reference_block: progress.finished_block });
-            self.next_probe_time = now + PROBE_INTERVAL;
+            // Many clients probe a node that is catching up, and it needs its CPU.
+            let is_suspected = self.condition != Condition::Healthy;
+            let extra_delay =
+                if is_suspected { (now - self.condition_time) / 4 } else { Duration::ZERO };
+            self.next_probe_time = now + (PROBE_INTERVAL + extra_delay).min(MAX_PROBE_INTERVAL);
         }
         is_due
+    }
+
+    /// Like `start_probe`, for a frame that is sent anyway. It measures the round trip.
+    pub fn start_routine_probe(&mut self, now: MonotonicTime, progress: &ClusterProgress) -> bool {
+        let needs_sample = progress.round_trip_sample_count < MIN_ROUND_TRIP_SAMPLE_COUNT;
+        (needs_sample || now >= self.next_probe_time + ROUTINE_PROBE_INTERVAL)
+            && self.start_probe(now, progress)
     }
 
     pub fn record_frame(&mut self, now: MonotonicTime) {
@@ -126,9 +146,10 @@ impl Health {
     ) {
         let Some(probe) = self.probe.take() else { return };
         let round_trip = now - probe.send_time;
-        let is_late = round_trip > self.get_probe_timeout();
-        self.min_round_trip =
-            Some(self.min_round_trip.map_or(round_trip, |min| min.min(round_trip)));
+        progress.min_round_trip =
+            Some(progress.min_round_trip.map_or(round_trip, |min| min.min(round_trip)));
+        progress.round_trip_sample_count += 1;
+        let is_late = round_trip > progress.get_probe_timeout();
         let slack_count = MAX_LAG.as_micros().div_ceil(block_interval.as_micros().max(1)) as u64;
         if !status.is_serving || status.finished_block + slack_count < probe.reference_block {
             return self.set_condition(now, Condition::Failing);
@@ -149,7 +170,7 @@ impl Health {
     /// caller must drop the connection.
     pub fn check_probe(&mut self, now: MonotonicTime, progress: &ClusterProgress) -> bool {
         let Some(Probe { send_time, .. }) = self.probe else { return false };
-        let timeout = self.get_probe_timeout();
+        let timeout = progress.get_probe_timeout();
         // A frame from the second half of the wait shows that this process was not itself paused.
         if now - send_time > timeout && progress.last_frame_time > send_time + timeout / 2 {
             let is_silent = now - self.last_frame_time > timeout;
@@ -179,9 +200,5 @@ impl Health {
             self.recovery_duration = duration.clamp(MIN_RECOVERY_DURATION, MAX_RECOVERY_DURATION);
         }
         (self.condition, self.condition_time) = (condition, now);
-    }
-
-    fn get_probe_timeout(&self) -> Duration {
-        PROBE_TIMEOUT + self.get_round_trip()
     }
 }

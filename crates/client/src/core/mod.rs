@@ -10,9 +10,11 @@
 mod calls;
 mod dispatcher;
 mod health;
+mod link;
 mod monitor;
 mod pacer;
 mod reads;
+mod retry;
 mod router;
 mod session;
 mod submissions;
@@ -32,15 +34,17 @@ use mergeledger_types::{
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use self::dispatcher::{Dispatcher, PROBE_REQUEST_ID};
+use self::dispatcher::Dispatcher;
 use self::health::Condition;
+use self::link::PROBE_REQUEST_ID;
 use self::monitor::Monitor;
 use self::pacer::Schedule;
 use self::reads::Keys;
+use self::retry::Backoff;
 use self::router::Router;
 pub(crate) use self::router::is_config_routable;
 use self::session::Session;
-use self::task::{Owner, Target, Task};
+use self::task::{Owner, Target, Task, TaskKind};
 use crate::{
     AccountAtBlock, AccountsAtBlock, ClientError, ClientOptions, Consistency, SubmitResult,
 };
@@ -99,7 +103,8 @@ pub struct ClientStatistics {
     /// Includes resent operations.
     pub sent_operation_count: u64,
     pub resent_operation_count: u64,
-    pub overloaded_batch_count: u64,
+    /// Batches and reads that were rejected as `Overloaded`.
+    pub overloaded_count: u64,
 }
 
 pub struct ClientCore {
@@ -128,7 +133,7 @@ impl ClientCore {
             dispatcher: Dispatcher::new(
                 Router::new(config, preferred_row),
                 options.timeout,
-                random,
+                Backoff(random),
             ),
             monitor: Monitor::default(),
             options,
@@ -213,8 +218,10 @@ impl ClientCore {
                         schedule.block_interval,
                         &mut self.dispatcher.progress,
                     );
-                    if status.is_serving {
-                        link.window.record_availability();
+                    if link.health.get_condition() == Condition::Recovering {
+                        for kind in TaskKind::ALL {
+                            link.get_queue(kind).window.end_throttle();
+                        }
                     }
                 }
                 response => self.session.handle_response(
@@ -330,22 +337,16 @@ impl ClientCore {
                 *staged.entry(node).or_default() |= has_operations;
             }
         }
+        let round_trip = self.dispatcher.progress.get_round_trip();
         let (mut due_nodes, mut next_time) = (Vec::new(), None);
         for (node, link) in self.dispatcher.router.iter_links() {
-            let is_reachable = link.health.get_condition() != Condition::Unreachable;
-            let can_send_batch =
-                is_reachable && !link.queued_batches.is_empty() && link.window.is_open(now);
-            let can_send_request = is_reachable && !link.queued_requests.is_empty();
+            let can_send_batch = link.find_sendable_task(now, TaskKind::Batch).is_some();
+            let can_send_read = link.find_sendable_task(now, TaskKind::Read).is_some();
             let time = if link.is_urgent || link.needs_probe {
                 now
-            } else if can_send_batch || can_send_request || staged.contains_key(&node) {
+            } else if can_send_batch || can_send_read || staged.contains_key(&node) {
                 let has_operations = can_send_batch || staged.get(&node) == Some(&true);
-                link.pacer.schedule_flush(
-                    now,
-                    schedule,
-                    link.health.get_round_trip(),
-                    has_operations,
-                )
+                link.pacer.schedule_flush(now, schedule, round_trip, has_operations)
             } else {
                 link.pacer.cancel_flush();
                 continue;

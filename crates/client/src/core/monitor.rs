@@ -7,6 +7,7 @@ use mergeledger_types::{MonotonicTime, NodeId};
 use super::ClientOutput;
 use super::dispatcher::Dispatcher;
 use super::health::{Condition, PROBE_INTERVAL};
+use super::task::TaskKind;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(25);
 
@@ -45,6 +46,7 @@ impl Monitor {
         }
 
         let mut probed_nodes = dispatcher.check_tasks(now);
+        probed_nodes.extend(check_throttled_nodes(now, dispatcher));
         if let Some(&late_node) = probed_nodes.first() {
             probed_nodes.extend(self.select_reference_nodes(now, dispatcher, late_node));
         }
@@ -53,7 +55,7 @@ impl Monitor {
         probed_nodes.extend(nodes.filter(|&node| router.get_condition(node) != Condition::Healthy));
         for node in probed_nodes {
             let link = router.get_link(node);
-            link.needs_probe |= link.health.start_probe(now, &dispatcher.progress);
+            link.request_probe(now, &dispatcher.progress);
         }
     }
 
@@ -74,4 +76,22 @@ impl Monitor {
         let replicas = &shards[self.reference_round * 43 % shards.len()].replicas;
         replicas.iter().copied().filter(|&node| node != late_node).collect()
     }
+}
+
+/// Suspects nodes that reject every batch while the cluster makes progress, as one with a full disk
+/// does. Returns the nodes that reject every batch.
+fn check_throttled_nodes(now: MonotonicTime, dispatcher: &mut Dispatcher) -> Vec<NodeId> {
+    let mut nodes = Vec::new();
+    for (node, link) in dispatcher.router.iter_links() {
+        let queue = link.get_queue(TaskKind::Batch);
+        if let Some(throttle_time) = queue.window.get_throttle_time()
+            && !queue.tasks.is_empty()
+        {
+            nodes.push(node);
+            if throttle_time < dispatcher.progress.settled_time {
+                link.health.degrade_condition(now, Condition::Slow);
+            }
+        }
+    }
+    nodes
 }

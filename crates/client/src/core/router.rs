@@ -2,30 +2,14 @@
 //!
 //! Shards go to the preferred row. Those of a suspected node are spread over the other rows.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_types::{NodeId, ShardId};
 
-use super::health::{Condition, Health};
-use super::pacer::Pacer;
-use super::task::TaskId;
-use super::window::Window;
-
-#[derive(Default)]
-pub struct Link {
-    pub is_connected: bool,
-    pub health: Health,
-    pub pacer: Pacer,
-    pub window: Window,
-    /// Batches that wait for a flush and for the window, oldest first.
-    pub queued_batches: BTreeSet<TaskId>,
-    pub queued_requests: Vec<TaskId>,
-    /// The next flush must not wait for a slot.
-    pub is_urgent: bool,
-    pub needs_probe: bool,
-}
+use super::health::Condition;
+use super::link::Link;
 
 pub struct Router {
     config: Arc<ClusterConfig>,

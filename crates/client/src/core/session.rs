@@ -13,7 +13,7 @@ use super::dispatcher::Dispatcher;
 use super::reads::Reads;
 use super::router::is_config_routable;
 use super::submissions::Submissions;
-use super::task::{Owner, Target, Task, TaskId, TaskState, split_request_id};
+use super::task::{Owner, Target, Task, TaskId, split_request_id};
 use super::{ClientOutput, Reply};
 use crate::{ClientError, SubmitResult};
 
@@ -94,8 +94,7 @@ impl Session {
         match response {
             // The rejection of an abandoned attempt says nothing about the current one.
             Response::Rejected(_)
-                if attempt_number != tracked.attempt_count
-                    || !matches!(tracked.state, TaskState::InFlight(_)) => {}
+                if attempt_number != tracked.attempt_count || tracked.get_attempt().is_none() => {}
             Response::Rejected(rejection) => {
                 if rejection == Rejection::WrongNode {
                     self.request_config(node);
@@ -109,6 +108,7 @@ impl Session {
                 self.handle_outcomes(now, dispatcher, node, id, &response)
             }
             _ => {
+                dispatcher.record_answer(now, node, id);
                 let task = dispatcher.remove_task(id);
                 self.handle_answer(dispatcher, task.owner, response);
             }
@@ -174,7 +174,7 @@ impl Session {
         };
         let is_finished = !(may_be_pending && self.submissions.has_pending_operation(origins));
         newest_block.inspect(|&block| self.record_block(dispatcher, block));
-        dispatcher.record_execution(now, node, id);
+        dispatcher.record_answer(now, node, id);
         if is_finished {
             dispatcher.remove_task(id);
         }

@@ -37,6 +37,19 @@ pub enum Owner {
     Call(CallId),
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TaskKind {
+    /// Sent at once, outside the slots and windows.
+    Control,
+    Batch,
+    Read,
+}
+
+impl TaskKind {
+    /// In their order within a flush.
+    pub const ALL: [Self; 3] = [Self::Control, Self::Batch, Self::Read];
+}
+
 pub struct Task {
     pub target: Target,
     pub request: Request,
@@ -46,7 +59,7 @@ pub struct Task {
 
 #[derive(Clone, Copy, Debug)]
 pub enum TaskState {
-    Queued,
+    Queued { node: NodeId },
     Backoff { until: MonotonicTime },
     InFlight(Attempt),
 }
@@ -57,7 +70,7 @@ pub struct Attempt {
     /// When the wait began. For deferred operations, that is when their deferral must end.
     pub start_time: MonotonicTime,
     /// The attempt's share of the node's window.
-    pub operation_count: usize,
+    pub item_count: usize,
 }
 
 pub struct TrackedTask {
@@ -69,6 +82,17 @@ pub struct TrackedTask {
 }
 
 impl TrackedTask {
+    pub fn get_attempt(&self) -> Option<Attempt> {
+        if let TaskState::InFlight(attempt) = self.state { Some(attempt) } else { None }
+    }
+
+    /// A queued batch expires `min_remaining_time` before its deadline.
+    pub fn is_expired(&self, now: MonotonicTime, min_remaining_time: Duration) -> bool {
+        let is_held =
+            matches!((self.state, &self.task.owner), (TaskState::Queued { .. }, Owner::Batch(_)));
+        now + if is_held { min_remaining_time } else { Duration::ZERO } >= self.task.deadline
+    }
+
     /// Returns the time after which a request counts as lost even if its node seems healthy.
     pub fn get_attempt_timeout(&self, block_interval: Duration) -> Duration {
         (Duration::from_secs(2) + block_interval * 5) * u32::from(self.attempt_count.clamp(1, 4))
@@ -76,19 +100,27 @@ impl TrackedTask {
 }
 
 impl Task {
-    pub fn get_operation_count(&self) -> usize {
-        if let Owner::Batch(origins) = &self.owner { origins.len() } else { 0 }
+    pub fn get_kind(&self) -> TaskKind {
+        match self.owner {
+            Owner::Batch(_) => TaskKind::Batch,
+            Owner::Read(..) => TaskKind::Read,
+            _ => TaskKind::Control,
+        }
     }
 
-    pub fn get_read_key_count(&self) -> usize {
-        if let Owner::Read(_, origins) = &self.owner { origins.len() } else { 0 }
+    /// Returns the number of operations, or of keys to read.
+    pub fn get_item_count(&self) -> usize {
+        match &self.owner {
+            Owner::Batch(origins) | Owner::Read(_, origins) => origins.len(),
+            _ => 0,
+        }
     }
 
     /// Returns an upper bound for a bulk request, and a typical size for any other.
     pub fn estimate_bytes(&self) -> usize {
         match &self.request {
             Request::Submit { batch, .. } => 32 + batch.len(),
-            _ => 64 + self.get_read_key_count() * 19,
+            _ => 64 + self.get_item_count() * 19,
         }
     }
 
@@ -96,10 +128,7 @@ impl Task {
     pub fn accepts_response(&self, response: &Response) -> bool {
         match (&self.request, response) {
             (Request::Query { block: selector, query, .. }, Response::Answer { block, answer }) => {
-                // An export may stop early, and names the block that it reached in its answer.
-                matches!(query, Query::ExportPayments { .. })
-                    && matches!(answer, Answer::ExportedBlocks { .. })
-                    || is_block_selected(*selector, *block) && is_answer_complete(query, answer)
+                is_block_selected(*selector, *block) && is_answer_complete(query, answer)
             }
             (Request::Submit { .. }, Response::Executed { exceptions, .. }) => {
                 exceptions.is_sorted_by(|left, right| left.0 < right.0)
@@ -117,7 +146,7 @@ impl Task {
     }
 
     fn has_operation(&self, index: u32) -> bool {
-        (index as usize) < self.get_operation_count()
+        (index as usize) < self.get_item_count()
     }
 }
 
@@ -134,7 +163,8 @@ fn is_answer_complete(query: &Query, answer: &Answer) -> bool {
         (Query::FindPayments(ids), Answer::Payments(payments)) => ids.len() == payments.len(),
         (Query::PinBlock, Answer::Pinned)
         | (Query::ScanAccounts { .. }, Answer::AccountPage { .. })
-        | (Query::Summarize, Answer::Summary(_)) => true,
+        | (Query::Summarize, Answer::Summary(_))
+        | (Query::ExportPayments { .. }, Answer::ExportedBlocks { .. }) => true,
         _ => false,
     }
 }

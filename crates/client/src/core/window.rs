@@ -1,84 +1,111 @@
-//! Congestion control towards one node.
+//! Congestion control towards one node, counted in items: operations, or keys to read.
 //!
-//! A rejected batch costs the node CPU, so the client limits its operations in flight and holds the
-//! rest. The limit shrinks on `Overloaded` and grows with outcomes, like a TCP congestion window.
+//! A rejected request costs the node CPU, so the client limits its items in flight and holds the
+//! rest. The limit shrinks on `Overloaded` and grows with answers, like a TCP congestion window.
+//! See `journal/client-failover.md`.
 
+use std::mem;
 use std::time::Duration;
 
 use mergeledger_types::MonotonicTime;
 
-const INITIAL_OPERATION_LIMIT: usize = 1 << 19;
-const MIN_OPERATION_LIMIT: usize = 1 << 8;
+const MIN_LIMIT: usize = 1 << 8;
+/// For this long after an overload, the limit grows slowly.
+const CONGESTION_DURATION: Duration = Duration::from_secs(3);
+const MAX_EXTRA_DELAY: Duration = Duration::from_millis(200);
 
 pub struct Window {
     in_flight_count: usize,
-    operation_limit: usize,
-    /// Rejections of batches sent before this time belong to an overload that was already handled.
-    last_decrease_time: Option<MonotonicTime>,
-    /// The node's last answer was `Unavailable`, so single batches test it.
-    is_unavailable: bool,
+    limit: usize,
+    /// The current overload reduces the limit no further than this.
+    lowest_limit: usize,
+    /// Rejections of requests sent up to this time belong to the current overload.
+    overload_time: Option<MonotonicTime>,
+    has_answer_since_overload: bool,
+    /// Since then the node has accepted nothing, so small frames test it. The limit is kept.
+    throttle_time: Option<MonotonicTime>,
     resume_time: MonotonicTime,
 }
 
-impl Default for Window {
-    fn default() -> Self {
+impl Window {
+    pub fn new(limit: usize) -> Self {
         Self {
             in_flight_count: 0,
-            operation_limit: INITIAL_OPERATION_LIMIT,
-            last_decrease_time: None,
-            is_unavailable: false,
+            limit,
+            lowest_limit: MIN_LIMIT,
+            overload_time: None,
+            has_answer_since_overload: true,
+            throttle_time: None,
             resume_time: MonotonicTime::default(),
         }
     }
-}
 
-impl Window {
     pub fn is_open(&self, now: MonotonicTime) -> bool {
-        let limit = if self.is_unavailable { MIN_OPERATION_LIMIT } else { self.operation_limit };
+        let limit = if self.throttle_time.is_some() { MIN_LIMIT } else { self.limit };
         now >= self.resume_time && self.in_flight_count < limit
     }
 
-    pub fn acquire_operations(&mut self, operation_count: usize) {
-        self.in_flight_count += operation_count;
+    pub fn get_throttle_time(&self) -> Option<MonotonicTime> {
+        self.throttle_time
     }
 
-    pub fn release_operations(&mut self, operation_count: usize) {
-        self.in_flight_count -= operation_count;
+    pub fn acquire_items(&mut self, item_count: usize) {
+        self.in_flight_count += item_count;
     }
 
-    /// Per round trip, a limit that binds doubles before the first overload, and then grows by 1/8.
-    pub fn record_execution(&mut self, operation_count: usize, has_backlog: bool) {
-        self.is_unavailable = false;
+    pub fn release_items(&mut self, item_count: usize) {
+        self.in_flight_count -= item_count;
+    }
+
+    /// Per round trip, a limit that binds grows by 1/16 during congestion, and otherwise doubles.
+    pub fn record_answer(&mut self, now: MonotonicTime, item_count: usize, has_backlog: bool) {
+        (self.throttle_time, self.has_answer_since_overload) = (None, true);
         if has_backlog {
-            let divisor = if self.last_decrease_time.is_some() { 8 } else { 1 };
-            self.operation_limit += operation_count.div_ceil(divisor);
+            let is_congested =
+                self.overload_time.is_some_and(|time| now - time < CONGESTION_DURATION);
+            self.limit += item_count.div_ceil(if is_congested { 16 } else { 1 });
         }
     }
 
-    /// Call this after releasing the rejected operations.
+    /// Call this after releasing the rejected items.
     pub fn record_overload(
         &mut self,
         now: MonotonicTime,
         send_time: MonotonicTime,
-        backoff: Duration,
+        delay: Duration,
     ) {
-        if self.last_decrease_time.is_none_or(|time| send_time > time) {
-            self.last_decrease_time = Some(now);
-            self.operation_limit -= self.operation_limit / 8;
-            self.resume_time = now + backoff;
+        if self.overload_time.is_none_or(|time| send_time > time) {
+            self.overload_time = Some(now);
+            self.delay_sending(now, delay);
+            if mem::take(&mut self.has_answer_since_overload) {
+                self.lowest_limit = (self.limit.min(self.in_flight_count) / 2).max(MIN_LIMIT);
+            } else {
+                // Rejections with no answer in between show a stall, which says nothing of capacity.
+                self.throttle_time.get_or_insert(now);
+            }
         }
-        // What remains in flight is what the node accepted. The floor keeps a rejection that is
-        // caused by other clients from discarding the whole estimate.
-        let accepted_count = self.in_flight_count.max(MIN_OPERATION_LIMIT);
-        self.operation_limit = self.operation_limit.min(accepted_count).max(MIN_OPERATION_LIMIT);
+        // What remains in flight after the last rejection is what the node accepted. A limit at
+        // exactly that count would cause another rejection in every round trip.
+        if self.throttle_time.is_none() {
+            let target_count = self.in_flight_count - self.in_flight_count / 8;
+            self.limit = self.limit.min(target_count).max(self.lowest_limit);
+        }
     }
 
-    pub fn record_unavailability(&mut self, resume_time: MonotonicTime) {
-        self.is_unavailable = true;
-        self.resume_time = resume_time;
+    pub fn record_unavailability(&mut self, now: MonotonicTime, delay: Duration) {
+        self.throttle_time.get_or_insert(now);
+        self.delay_sending(now, delay);
     }
 
-    pub fn record_availability(&mut self) {
-        self.is_unavailable = false;
+    pub fn end_throttle(&mut self) {
+        if self.throttle_time.take().is_some() {
+            self.resume_time = MonotonicTime::default();
+        }
+    }
+
+    /// Adding a share of the time spent throttled makes the backoff exponential.
+    fn delay_sending(&mut self, now: MonotonicTime, delay: Duration) {
+        let throttled_duration = self.throttle_time.map_or(Duration::ZERO, |time| now - time);
+        self.resume_time = now + delay + (throttled_duration / 4).min(MAX_EXTRA_DELAY);
     }
 }

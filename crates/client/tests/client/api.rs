@@ -1,0 +1,230 @@
+//! The asynchronous API, over real connections.
+
+use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use mergeledger_client::{
+    AdminCommand, Client, ClientError, ClientOptions, Consistency, Profile, Rejection, SubmitResult,
+};
+use mergeledger_protocol::WIRE_VERSION;
+use mergeledger_types::{AccountId, AssetId, BlockNumber, NodeId, PaymentId, Role};
+use tokio::time::sleep;
+
+use crate::fake_cluster::Fault;
+use crate::fake_ledger::{
+    ACCOUNT_COUNT, REFUSED_AMOUNT, SHARD_COUNT, create_transfer, create_transfers,
+};
+use crate::fake_server::FakeServer;
+
+async fn connect_with_defaults(profile: &Profile) -> Result<Client, ClientError> {
+    Client::connect(profile, ClientOptions::default()).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_callers_read_their_own_payments() {
+    let server = FakeServer::start().await;
+    let client = server.connect_client().await;
+    let run_caller = |id| {
+        let client = client.clone();
+        tokio::spawn(async move {
+            let outcome = client.submit(create_transfer(id, 1)).await.get_outcome().unwrap();
+            let snapshot = client
+                .read_accounts(&[AccountId(1), AccountId(2)], Consistency::Session)
+                .await
+                .unwrap();
+            assert!(snapshot.block >= outcome.get_block());
+            let stored =
+                client.find_payments(&[PaymentId(id)], Consistency::Session).await.unwrap();
+            assert_eq!(stored[0].as_ref().unwrap().outcome, outcome);
+        })
+    };
+    join_all((0..500).map(run_caller)).await.into_iter().for_each(Result::unwrap);
+}
+
+#[tokio::test]
+async fn role_comes_from_the_certificate() {
+    let server = FakeServer::start().await;
+    let client = connect_with_defaults(&server.create_profile(Role::Read)).await.unwrap();
+    assert_eq!(
+        client.submit(create_transfer(1, 1)).await,
+        SubmitResult::Forbidden { required_role: Role::Pay }
+    );
+}
+
+#[tokio::test]
+async fn other_cluster_or_version_is_an_error_without_retries() {
+    let (server, newer_server) =
+        (FakeServer::start().await, FakeServer::start_with_version(WIRE_VERSION + 1).await);
+    let newer_profile = newer_server.create_profile(Role::Pay);
+    let mixed_profile = Profile {
+        credentials: newer_profile.credentials.clone(),
+        ..server.create_profile(Role::Pay)
+    };
+    for (profile, expected_text) in
+        [(mixed_profile, "another cluster"), (newer_profile, "another wire version")]
+    {
+        let error = connect_with_defaults(&profile).await.err().unwrap();
+        assert!(
+            matches!(error, ClientError::Incompatible { .. })
+                && error.to_string().contains(expected_text),
+            "{error}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn stopped_nodes_are_bypassed_and_a_stopped_cluster_is_an_error() {
+    let server = FakeServer::start().await;
+    let client = server.connect_client().await;
+    let mut stream = client.submit_streaming(create_transfers(0..1000));
+    sleep(Duration::from_millis(10)).await;
+    server.stop_node(NodeId(1));
+    let mut indices = Vec::new();
+    while let Some(results) = stream.next_results().await {
+        indices.extend(
+            results.iter().filter(|entry| entry.1.get_outcome().is_some()).map(|entry| entry.0),
+        );
+    }
+    indices.sort_unstable();
+    assert!(indices.into_iter().eq(0..1000));
+
+    let statuses = server.connect_client().await.get_node_statuses().await;
+    let nodes: Vec<_> =
+        statuses.into_iter().map(|(_, status)| status.map(|status| status.node)).collect();
+    assert_eq!(nodes, [Err(ClientError::NodeUnreachable(NodeId(1))), Ok(NodeId(2)), Ok(NodeId(3))]);
+
+    server.stop_node(NodeId(2));
+    server.stop_node(NodeId(3));
+    let error = connect_with_defaults(&server.create_profile(Role::Pay)).await.err().unwrap();
+    assert!(matches!(error, ClientError::NoSeedReachable(_)), "{error}");
+}
+
+#[tokio::test]
+async fn close_ends_pending_calls_and_calls_that_wait_for_capacity() {
+    let server = FakeServer::start().await;
+    let options =
+        ClientOptions { max_pending_count: 600, timeout: Duration::MAX, ..Default::default() };
+    let client = Client::connect(&server.create_profile(Role::Pay), options).await.unwrap();
+    server.lock_cluster().is_stalled = true;
+    let close_later = async {
+        sleep(Duration::from_millis(100)).await;
+        client.close().await;
+    };
+    let (results, ()) = tokio::join!(
+        join_all((0..1000).map(|id| client.submit(create_transfer(id, 1)))),
+        close_later
+    );
+    assert_eq!(results, vec![SubmitResult::Unknown; 1000]);
+    assert_eq!(client.get_current_block().await, Err(ClientError::Closed));
+}
+
+#[tokio::test]
+async fn full_client_sheds_streams_and_delays_batches() {
+    let server = FakeServer::start().await;
+    let options = ClientOptions { max_pending_count: 100, ..Default::default() };
+    let client = Client::connect(&server.create_profile(Role::Pay), options).await.unwrap();
+    let _accepted = client.submit_streaming(create_transfers(0..100));
+    let mut shed = client.submit_streaming(create_transfers(100..101));
+    assert_eq!(shed.next_results().await, Some(vec![(0, SubmitResult::Unknown)]));
+    let delayed = client.submit_batch(create_transfers(200..500)).await;
+    assert!(delayed.iter_results().all(|result| result.get_outcome().is_some()));
+    assert_eq!(server.lock_cluster().ledger.operations.len(), 400);
+}
+
+#[tokio::test]
+async fn scan_returns_each_account_once_across_a_failover() {
+    let server = FakeServer::start().await;
+    let mut scan = server.connect_client().await.scan_accounts(Consistency::Session).await.unwrap();
+    let mut accounts = scan.next_page().await.unwrap().unwrap();
+    server.stop_node(NodeId(2));
+    while server.lock_cluster().finished_block < scan.get_block() + 10 {
+        sleep(Duration::from_millis(20)).await;
+    }
+    while let Some(page) = scan.next_page().await.unwrap() {
+        accounts.extend(page);
+    }
+    accounts.sort_by_key(|account| account.id);
+    let expected = (0..ACCOUNT_COUNT).map(|id| (id, scan.get_block().0 as i64));
+    assert!(accounts.iter().map(|account| (account.id.0, account.balance)).eq(expected));
+}
+
+#[tokio::test]
+async fn feed_is_gap_free_and_ordered_by_block_then_shard() {
+    let server = FakeServer::start().await;
+    let client = server.connect_client().await;
+    let mut live_feed = client.export_payments(BlockNumber(0), None);
+    for ids in [0..40, 40..41, 41..80, 80..120] {
+        client
+            .submit_batch(
+                ids.map(|id| create_transfer(id, REFUSED_AMOUNT + id as u64 % 2)).collect(),
+            )
+            .await;
+    }
+    let mut expected: Vec<_> = server.lock_cluster().ledger.operations.values().cloned().collect();
+    expected.sort_by_key(|stored| {
+        (stored.outcome.get_block(), SHARD_COUNT.get_payment_shard(stored.operation.id))
+    });
+
+    let mut bounded_feed = client.export_payments(BlockNumber(1), client.get_newest_block());
+    for feed in [&mut live_feed, &mut bounded_feed] {
+        let mut actual = Vec::new();
+        while actual.len() < expected.len() {
+            for decided in feed.next_blocks().await.unwrap().unwrap() {
+                actual.extend(
+                    (0..decided.operations.len()).map(|index| decided.get_stored_operation(index)),
+                );
+            }
+        }
+        assert_eq!(actual, expected);
+    }
+    assert_eq!(bounded_feed.next_blocks().await, Ok(None));
+}
+
+#[tokio::test]
+async fn audit_reports_divergence_and_supply_errors_but_tolerates_a_stopped_node() {
+    let server = FakeServer::start().await;
+    let client = server.connect_client().await;
+    server.stop_node(NodeId(3));
+    let report = client.audit().await.unwrap();
+    assert!(report.ok, "{report:?}");
+    assert_eq!(report.unreachable_nodes, [NodeId(3)]);
+    assert_eq!((report.assets[0].account_count, report.assets[0].minted), (ACCOUNT_COUNT, 120));
+
+    server.lock_cluster().faults.insert(NodeId(2), Fault::Diverged);
+    server.lock_cluster().ledger.supply_error = 1;
+    let report = client.audit().await.unwrap();
+    assert_eq!((report.ok, report.problems.len()), (false, 13));
+    assert_eq!(report.problems[0], "shard 0: node 2 disagrees with node 1");
+    assert_eq!(
+        report.problems[12],
+        "asset 1: balances sum to 96, but 120 was minted and 36 was burned"
+    );
+}
+
+#[tokio::test]
+async fn administration_updates_the_cached_configuration() {
+    let server = FakeServer::start().await;
+    let client = server.connect_client().await;
+    client
+        .administer(AdminCommand::CreateAsset { id: AssetId(2), code: "XTS".into(), scale: 2 })
+        .await
+        .unwrap();
+    assert_eq!(client.get_cached_config().assets[0].code, "XTS");
+    let result = client.administer(AdminCommand::RemoveNode(NodeId(9))).await;
+    assert!(matches!(result, Err(ClientError::Rejected(Rejection::Invalid(_)))));
+}
+
+#[tokio::test]
+async fn profile_is_private_and_round_trips() {
+    let server = FakeServer::start().await;
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("profile.toml");
+    server.create_profile(Role::Pay).save(&path).unwrap();
+    assert_eq!(std::fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+    connect_with_defaults(&Profile::load(&path).unwrap()).await.unwrap();
+
+    std::fs::write(&path, "private_key_pem = \"secret").unwrap();
+    let message = Profile::load(&path).unwrap_err().to_string();
+    assert!(message.contains("profile.toml") && !message.contains("secret"), "{message}");
+}

@@ -1,0 +1,232 @@
+//! Latency and retry volume under node failures, stalls and overload, on simulated time.
+
+use std::collections::BTreeSet;
+
+use mergeledger_client::{Consistency, Rejection, SubmitResult};
+use mergeledger_protocol::client::{Query, Request};
+use mergeledger_types::{NodeId, PaymentId};
+
+use crate::fake_cluster::Fault;
+use crate::harness::{FIRST_NODE, Harness, LinkFault};
+
+const PAYMENTS_PER_CALL: u128 = 10;
+
+fn start_load(node_count: usize, duration_millis: u64) -> Harness {
+    let mut harness = Harness::new(node_count);
+    harness.run_load(duration_millis, PAYMENTS_PER_CALL);
+    harness
+}
+
+fn list_batch_receivers(harness: &Harness, start_millis: u64) -> BTreeSet<u32> {
+    let frames = harness.sent_frames.iter().filter(|entry| entry.0 >= start_millis);
+    let with_batches = frames.filter(|entry| {
+        entry.2.requests.iter().any(|request| matches!(request.1, Request::Submit { .. }))
+    });
+    with_batches.map(|entry| entry.1.0).collect()
+}
+
+fn count_outcomes(harness: &Harness) -> usize {
+    let results = harness.submissions.values().flat_map(|call| call.results.iter().flatten());
+    results.filter_map(SubmitResult::get_outcome).count()
+}
+
+/// Fails the first node under load, at several phases of the block interval.
+fn check_failover(max_latency_millis: u64, inject_fault: impl Fn(&mut Harness)) {
+    let mut worst_millis = 0;
+    for (node_count, phase_millis) in
+        [3, 6].into_iter().flat_map(|count| [0, 49, 100, 175].map(|phase| (count, phase)))
+    {
+        let mut harness = start_load(node_count, 1000 + phase_millis);
+        let fault_millis = harness.now_millis;
+        inject_fault(&mut harness);
+        harness.run_load(6000, PAYMENTS_PER_CALL);
+        worst_millis = worst_millis.max(harness.get_max_latency_millis(0));
+        assert!(harness.get_max_latency_millis(fault_millis + 1500) < 300);
+        assert_eq!(
+            count_outcomes(&harness),
+            harness.submissions.len() * PAYMENTS_PER_CALL as usize
+        );
+        let receivers = list_batch_receivers(&harness, fault_millis + 1500);
+        assert!(receivers.contains(&2) && receivers.contains(&3) && !receivers.contains(&1));
+    }
+    assert!(worst_millis <= max_latency_millis);
+}
+
+#[test]
+fn killed_node_is_replaced_at_once() {
+    check_failover(550, |harness| _ = harness.link_faults.insert(FIRST_NODE, LinkFault::Killed));
+}
+
+#[test]
+fn paused_node_is_detected_by_its_silence() {
+    check_failover(1100, |harness| _ = harness.link_faults.insert(FIRST_NODE, LinkFault::Paused));
+}
+
+#[test]
+fn slow_node_is_avoided() {
+    check_failover(1100, |harness| {
+        _ = harness.link_faults.insert(FIRST_NODE, LinkFault::Delayed(400))
+    });
+}
+
+#[test]
+fn isolated_node_is_detected_by_its_lag() {
+    check_failover(1100, |harness| {
+        _ = harness
+            .cluster
+            .faults
+            .insert(FIRST_NODE, Fault::Isolated(harness.cluster.finished_block))
+    });
+}
+
+#[test]
+fn unavailable_node_is_replaced_at_once() {
+    check_failover(350, |harness| {
+        _ = harness.cluster.faults.insert(FIRST_NODE, Fault::Rejecting(Rejection::Unavailable))
+    });
+}
+
+#[test]
+fn batches_that_a_healthy_looking_node_loses_are_resent() {
+    let mut harness = start_load(3, 1000);
+    harness.cluster.faults.insert(FIRST_NODE, Fault::IngestStuck);
+    harness.run_load(30_000, 1);
+    let latency_millis = harness.get_max_latency_millis(0);
+    assert!(latency_millis < 1600);
+    assert!(harness.core.get_statistics().resent_operation_count < 6000, "relapses must back off");
+}
+
+#[test]
+fn node_that_alone_rejects_every_batch_is_avoided() {
+    let mut harness = start_load(3, 1000);
+    harness.cluster.faults.insert(FIRST_NODE, Fault::Rejecting(Rejection::Overloaded));
+    harness.run_load(20_000, 1);
+    assert!(harness.get_max_latency_millis(0) < 1600);
+}
+
+#[test]
+fn lookup_flood_during_an_outage_is_held_in_the_client() {
+    for rejection in [Rejection::Unavailable, Rejection::Overloaded] {
+        let mut harness = start_load(3, 1000);
+        harness.cluster.faults =
+            (1..=3).map(|node| (NodeId(node), Fault::Rejecting(rejection.clone()))).collect();
+        let ids: Vec<_> = (0..50).map(PaymentId).collect();
+        for _ in 0..4000 {
+            harness.core.find_payments(harness.get_time(), &ids, Consistency::Session);
+            harness.run_for(1);
+        }
+        let count_keys = |(_, request): &_| match request {
+            Request::Query { query: Query::FindPayments(ids), .. } => ids.len(),
+            _ => 0,
+        };
+        let key_count: usize =
+            harness.sent_frames.iter().flat_map(|entry| &entry.2.requests).map(count_keys).sum();
+        assert!(key_count < 4000 * 50 / 4, "{key_count} keys");
+
+        harness.cluster.faults.clear();
+        let resume_millis = harness.now_millis;
+        harness.run_load(2000, PAYMENTS_PER_CALL);
+        assert!(harness.get_max_latency_millis(resume_millis + 500) < 300);
+        assert_eq!(harness.replies.values().flatten().count(), 4000);
+    }
+}
+
+#[test]
+fn node_gets_traffic_again_only_after_steady_probes() {
+    let mut harness = start_load(3, 1000);
+    harness.link_faults.insert(FIRST_NODE, LinkFault::Paused);
+    harness.run_load(5000, PAYMENTS_PER_CALL);
+    let resume_millis = harness.now_millis;
+    harness.link_faults.clear();
+    for _ in 0..3 {
+        harness.cluster.faults.insert(FIRST_NODE, Fault::Rejecting(Rejection::Unavailable));
+        harness.run_load(1000, PAYMENTS_PER_CALL);
+        harness.cluster.faults.clear();
+        harness.run_load(1000, PAYMENTS_PER_CALL);
+    }
+    assert_eq!(list_batch_receivers(&harness, resume_millis), [2, 3].into());
+    harness.run_load(3000, PAYMENTS_PER_CALL);
+    assert_eq!(list_batch_receivers(&harness, harness.now_millis - 500), [1].into());
+    assert!(harness.get_max_latency_millis(resume_millis) < 300);
+}
+
+#[test]
+fn two_failed_rows_leave_the_third() {
+    let mut harness = start_load(3, 1000);
+    harness.link_faults.extend([(NodeId(1), LinkFault::Paused), (NodeId(2), LinkFault::Paused)]);
+    harness.run_load(4000, PAYMENTS_PER_CALL);
+    assert!(harness.get_max_latency_millis(0) < 2000);
+}
+
+#[test]
+fn moved_shards_are_followed() {
+    let mut harness = start_load(6, 1000);
+    harness
+        .cluster
+        .config
+        .shards
+        .iter_mut()
+        .for_each(|placement| placement.replicas[0] = NodeId(4));
+    harness.cluster.config.version += 1;
+    harness.run_load(1000, PAYMENTS_PER_CALL);
+    assert_eq!(harness.core.get_config().version, 1);
+    assert_eq!(list_batch_receivers(&harness, harness.now_millis - 800), [4].into());
+    assert!(harness.get_max_latency_millis(0) < 350);
+}
+
+#[test]
+fn sequencer_election_causes_no_retry() {
+    for stall_millis in [600, 2000] {
+        let mut harness = start_load(6, 1000);
+        harness.cluster.is_stalled = true;
+        harness.run_load(stall_millis, PAYMENTS_PER_CALL);
+        harness.cluster.is_stalled = false;
+        harness.run_load(1000, PAYMENTS_PER_CALL);
+        assert!(harness.get_max_latency_millis(0) < stall_millis + 300);
+        assert_eq!(harness.core.get_statistics().resent_operation_count, 0);
+        assert_eq!(list_batch_receivers(&harness, 0), [1, 4].into());
+    }
+}
+
+#[test]
+fn latency_recovers_after_a_stall_with_rejections() {
+    let mut harness = start_load(6, 1000);
+    harness.cluster.block_capacity = 4000;
+    harness.cluster.is_stalled = true;
+    harness.run_load(1500, PAYMENTS_PER_CALL);
+    harness.cluster.is_stalled = false;
+    let resume_millis = harness.now_millis;
+    harness.run_load(5000, PAYMENTS_PER_CALL);
+    let statistics = harness.core.get_statistics();
+    assert!(statistics.overloaded_count > 0 && statistics.resent_operation_count < 5000);
+    assert!(harness.get_max_latency_millis(resume_millis + 2500) < 300);
+}
+
+#[test]
+fn cluster_wide_unavailability_causes_few_retries() {
+    let mut harness = start_load(3, 1000);
+    harness.cluster.faults =
+        (1..=3).map(|node| (NodeId(node), Fault::Rejecting(Rejection::Unavailable))).collect();
+    harness.run_load(4000, 100);
+    let statistics = harness.core.get_statistics();
+    assert!(statistics.resent_operation_count < 80_000);
+    harness.cluster.faults.clear();
+    let resume_millis = harness.now_millis;
+    harness.run_load(2000, PAYMENTS_PER_CALL);
+    assert!(harness.get_max_latency_millis(resume_millis) < 1000);
+}
+
+#[test]
+fn double_load_keeps_the_cluster_at_capacity_with_few_rejections() {
+    let mut harness = Harness::new(6);
+    harness.cluster.block_capacity = 4000;
+    // The first part fills the backlog, up to the timeout.
+    harness.run_load(20_000, 40);
+    let (previous_count, previous) = (count_outcomes(&harness), harness.core.get_statistics());
+    harness.run_load(10_000, 40);
+    let outcome_count = count_outcomes(&harness) - previous_count;
+    let sent_count = (harness.core.get_statistics().sent_operation_count
+        - previous.sent_operation_count) as usize;
+    assert!(outcome_count >= 50 * 4000 * 95 / 100);
+    assert!(sent_count <= outcome_count * 110 / 100);
+}

@@ -1,0 +1,277 @@
+//! Nodes that speak the client protocol with realistic timing, and fail as scripted. No I/O.
+//!
+//! Blocks are cut at multiples of the block interval. The submit deadline is a tenth of an interval
+//! before the cut, and a block finishes a quarter of an interval after it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+use std::time::Duration;
+
+use mergeledger_protocol::batch::decode_batch;
+use mergeledger_protocol::client::{
+    Answer, BlockSelector, MAX_READ_KEY_COUNT, OperationResult, Query, Rejection, Request,
+    RequestFrame, RequestId, Response, ResponseFrame,
+};
+use mergeledger_protocol::config::{AdminCommand, Asset, ClusterConfig, NodeRecord};
+use mergeledger_protocol::status::NodeStatus;
+use mergeledger_types::{BlockNumber, ClusterId, NodeId, OperationTable, ShardId};
+
+use crate::fake_ledger::{FakeLedger, SHARD_COUNT};
+
+const READABLE_BLOCK_COUNT: u64 = 8;
+
+/// A node, and a number that tells its connections apart.
+pub type Connection = (NodeId, u64);
+type Caller = (Connection, RequestId);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// Answers clients, and claims to serve, but stays at this block.
+    Isolated(BlockNumber),
+    /// Executes blocks, but its own batches are never cut.
+    IngestStuck,
+    /// Rejects every batch and query.
+    Rejecting(Rejection),
+    /// Its summaries have another digest.
+    Diverged,
+}
+
+pub struct FakeCluster {
+    pub config: ClusterConfig,
+    pub ledger: FakeLedger,
+    pub faults: BTreeMap<NodeId, Fault>,
+    /// The sequencer makes no cuts.
+    pub is_stalled: bool,
+    /// Operations per block. Nodes admit twice that, and then answer `Overloaded`.
+    pub block_capacity: usize,
+    pub finished_block: BlockNumber,
+    cut_block: BlockNumber,
+    next_cut_time: Duration,
+    uncut_batches: Vec<(Duration, Caller, OperationTable)>,
+    /// Responses that wait for a block to finish.
+    block_responses: Vec<(BlockNumber, Caller, Response)>,
+    waiting_queries: Vec<(Caller, Request)>,
+    pins: BTreeSet<(NodeId, ShardId, BlockNumber)>,
+    responses: Vec<(Caller, Response)>,
+}
+
+impl FakeCluster {
+    /// Node `n` has `addresses[n - 1]`, and is in row `(n - 1) % 3`.
+    pub fn new(addresses: Vec<String>, block_interval: Duration) -> Self {
+        let create_record = |(index, address)| NodeRecord {
+            id: NodeId(index + 1),
+            row: (index % 3) as u8,
+            address,
+            accepts_replicas: true,
+        };
+        let nodes = (0u32..).zip(addresses).map(create_record).collect();
+        Self {
+            config: ClusterConfig::new(ClusterId(1), nodes, 3, SHARD_COUNT, block_interval),
+            ledger: FakeLedger::default(),
+            faults: BTreeMap::new(),
+            is_stalled: false,
+            block_capacity: 1 << 30,
+            finished_block: BlockNumber(0),
+            cut_block: BlockNumber(0),
+            next_cut_time: block_interval,
+            uncut_batches: Vec::new(),
+            block_responses: Vec::new(),
+            waiting_queries: Vec::new(),
+            pins: BTreeSet::new(),
+            responses: Vec::new(),
+        }
+    }
+
+    pub fn handle_frame(&mut self, now: Duration, connection: Connection, frame: RequestFrame) {
+        for (id, request) in frame.requests {
+            self.handle_request(now, (connection, id), request);
+        }
+    }
+
+    pub fn poll(&mut self, now: Duration) -> BTreeMap<Connection, ResponseFrame> {
+        let interval = self.config.block_interval;
+        if now + interval * 3 / 4 >= self.next_cut_time && self.finished_block < self.cut_block {
+            self.finish_block(now);
+        }
+        if now >= self.next_cut_time {
+            if !self.is_stalled {
+                self.cut_batches(self.next_cut_time - interval / 10);
+            }
+            self.next_cut_time += interval;
+        }
+        let deadline = self.next_cut_time - interval / 10;
+        let remaining =
+            deadline.checked_sub(now).unwrap_or((deadline + interval).saturating_sub(now));
+        let mut frames = BTreeMap::<Connection, ResponseFrame>::new();
+        for ((connection, id), response) in self.responses.drain(..) {
+            let frame = frames.entry(connection).or_default();
+            frame.config_version = self.config.version;
+            frame.submit_deadline_micros = remaining.as_micros() as u64;
+            frame.responses.push((id, response));
+        }
+        frames
+    }
+
+    fn handle_request(&mut self, now: Duration, caller: Caller, request: Request) {
+        let node = caller.0.0;
+        let response = match &request {
+            Request::Submit { shard, .. } | Request::Query { shard, .. }
+                if let Some(rejection) = self.find_rejection(node, *shard) =>
+            {
+                Response::Rejected(rejection)
+            }
+            Request::Submit { shard, batch } => {
+                return self.admit_batch(now, caller, *shard, batch);
+            }
+            Request::Query { shard, block, query } => {
+                match self.run_query(node, *shard, *block, query) {
+                    Some(response) => response,
+                    None => return self.waiting_queries.push((caller, request)),
+                }
+            }
+            Request::GetCurrentBlock => Response::CurrentBlock(self.cut_block),
+            Request::GetConfig => Response::Config(Box::new(self.config.clone())),
+            Request::GetStatus => Response::Status(Box::new(self.get_status(node))),
+            Request::Administer(AdminCommand::CreateAsset { id, code, scale }) => {
+                self.config.assets.push(Asset {
+                    id: *id,
+                    code: code.clone(),
+                    scale: *scale,
+                    first_block: self.cut_block + 1,
+                });
+                self.config.version += 1;
+                Response::Administered
+            }
+            Request::Administer(_) => {
+                Response::Rejected(Rejection::Invalid("unsupported command".into()))
+            }
+        };
+        self.responses.push((caller, response));
+    }
+
+    fn find_rejection(&self, node: NodeId, shard: ShardId) -> Option<Rejection> {
+        match self.faults.get(&node) {
+            Some(Fault::Rejecting(rejection)) => Some(rejection.clone()),
+            _ => (!self.config.get_placement(shard).replicas.contains(&node))
+                .then_some(Rejection::WrongNode),
+        }
+    }
+
+    fn get_node_block(&self, node: NodeId) -> BlockNumber {
+        if let Some(&Fault::Isolated(block)) = self.faults.get(&node) {
+            block
+        } else {
+            self.finished_block
+        }
+    }
+
+    fn get_status(&self, node: NodeId) -> NodeStatus {
+        let finished_block = self.get_node_block(node);
+        NodeStatus {
+            node,
+            is_serving: self.faults.get(&node) != Some(&Fault::Rejecting(Rejection::Unavailable)),
+            last_cut_block: self.cut_block.min(finished_block + 1),
+            finished_block,
+            ..Default::default()
+        }
+    }
+
+    fn admit_batch(&mut self, now: Duration, caller: Caller, shard: ShardId, mut batch: &[u8]) {
+        let mut operations = OperationTable::default();
+        decode_batch(&mut batch, &mut operations).unwrap();
+        assert!(batch.is_empty(), "a request holds exactly one batch");
+        for operation in operations.iter_operations() {
+            assert_eq!(SHARD_COUNT.get_payment_shard(operation.id), shard);
+            assert_eq!(operation.body.validate(), Ok(()));
+        }
+        let queued_count: usize = self.uncut_batches.iter().map(|entry| entry.2.len()).sum();
+        if queued_count >= 2 * self.block_capacity {
+            self.responses.push((caller, Response::Rejected(Rejection::Overloaded)));
+        } else if !matches!(
+            self.faults.get(&caller.0.0),
+            Some(Fault::Isolated(_) | Fault::IngestStuck)
+        ) {
+            self.uncut_batches.push((now, caller, operations));
+        }
+    }
+
+    /// Returns `None` if the query must wait for a block.
+    fn run_query(
+        &mut self,
+        node: NodeId,
+        shard: ShardId,
+        selector: BlockSelector,
+        query: &Query,
+    ) -> Option<Response> {
+        let newest_block = self.get_node_block(node);
+        let block = match selector {
+            BlockSelector::AtLeast(minimum) => minimum.max(newest_block),
+            BlockSelector::Exactly(block) => block,
+        };
+        if block > newest_block {
+            return None;
+        }
+        let is_readable = block + READABLE_BLOCK_COUNT >= newest_block
+            || self.pins.contains(&(node, shard, block));
+        match query {
+            Query::ExportPayments { .. } => {}
+            _ if !is_readable => {
+                return Some(Response::Rejected(Rejection::BlockTooOld { newest_block }));
+            }
+            Query::PinBlock => _ = self.pins.insert((node, shard, block)),
+            Query::ReadAccounts(ids) => assert!(ids.len() <= MAX_READ_KEY_COUNT),
+            _ => {}
+        }
+        let mut answer = self.ledger.answer_query(shard, block, query, u64::from(node.0));
+        if let (Answer::Summary(summary), Some(Fault::Diverged)) =
+            (&mut answer, self.faults.get(&node))
+        {
+            summary.digest += 1;
+        }
+        Some(Response::Answer { block, answer })
+    }
+
+    fn cut_batches(&mut self, deadline: Duration) {
+        let block = self.cut_block + 1;
+        self.cut_block = block;
+        let mut operation_count = 0;
+        let batch_count = self
+            .uncut_batches
+            .iter()
+            .take_while(|(time, _, operations)| {
+                let previous_count = operation_count;
+                operation_count += operations.len();
+                *time <= deadline && previous_count < self.block_capacity
+            })
+            .count();
+        for (_, caller, operations) in self.uncut_batches.drain(..batch_count) {
+            let (mut exceptions, mut resolutions) = (Vec::new(), Vec::new());
+            for (index, operation) in (0..).zip(operations.iter_operations()) {
+                let id = operation.id;
+                let exception = self.ledger.execute_operation(block, operation);
+                if exception == Some(OperationResult::Deferred) {
+                    let outcome = self.ledger.operations[&id].outcome;
+                    resolutions.push((
+                        outcome.get_block(),
+                        caller,
+                        Response::Resolved { outcomes: vec![(index, outcome)] },
+                    ));
+                }
+                exceptions.extend(exception.map(|exception| (index, exception)));
+            }
+            self.block_responses.push((block, caller, Response::Executed { block, exceptions }));
+            self.block_responses.append(&mut resolutions);
+        }
+    }
+
+    fn finish_block(&mut self, now: Duration) {
+        self.finished_block = self.cut_block;
+        let due = self.block_responses.extract_if(.., |entry| entry.0 <= self.finished_block);
+        let is_isolated = |node| matches!(self.faults.get(&node), Some(Fault::Isolated(_)));
+        let answered = due.filter(|(_, ((node, _), _), _)| !is_isolated(*node));
+        self.responses.extend(answered.map(|(_, caller, response)| (caller, response)));
+        for (caller, request) in mem::take(&mut self.waiting_queries) {
+            self.handle_request(now, caller, request);
+        }
+    }
+}

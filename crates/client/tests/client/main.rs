@@ -1,0 +1,12 @@
+//! Tests of the core against a fake cluster on simulated time, and of the asynchronous API against
+//! the same cluster behind real connections.
+
+mod api;
+mod batching;
+mod failover;
+mod fake_cluster;
+mod fake_ledger;
+mod fake_server;
+mod harness;
+mod outcomes;
+mod reads;

@@ -1,0 +1,216 @@
+//! Each operation gets one result, and never a refusal that the cluster did not make.
+
+use mergeledger_client::{ClientError, Consistency, Rejection, SubmitResult};
+use mergeledger_protocol::client::{OperationResult, Response, ResponseFrame};
+use mergeledger_types::{
+    AccountId, AssetId, BlockNumber, Body, InvalidOperation, Leg, MAX_AMOUNT, NodeId, Operation,
+    OperationTable, Outcome, PaymentId, RefusalReason, Role, SupplyChange,
+};
+
+use crate::fake_cluster::Fault;
+use crate::fake_ledger::{
+    DEFERRED_AMOUNT, INSUFFICIENT_FUNDS, REFUSED_AMOUNT, create_transfer, create_transfers,
+};
+use crate::harness::{FIRST_NODE, Harness, LinkFault, Submission, TIMEOUT_MILLIS};
+
+fn get_stored_result(harness: &Harness, id: u128, is_replay: bool) -> SubmitResult {
+    SubmitResult::Decided {
+        outcome: harness.cluster.ledger.operations[&PaymentId(id)].outcome,
+        is_replay,
+    }
+}
+
+fn set_all_link_faults(harness: &mut Harness, fault: LinkFault) {
+    harness.link_faults = (1..=3).map(|node| (NodeId(node), fault)).collect();
+}
+
+#[test]
+fn malformed_or_forbidden_operation_fails_alone() {
+    let leg = Leg { from: AccountId(1), to: AccountId(2), amount: 1, asset: AssetId(1) };
+    let mint = SupplyChange { account: leg.to, amount: 1, asset: leg.asset, code: 0, reference: 0 };
+    let cases = [
+        (Leg { amount: 0, ..leg }.into(), SubmitResult::Invalid(InvalidOperation::Amount(0))),
+        (
+            Leg { amount: MAX_AMOUNT + 1, ..leg }.into(),
+            SubmitResult::Invalid(InvalidOperation::Amount(MAX_AMOUNT + 1)),
+        ),
+        (
+            Leg { amount: u64::MAX, ..leg }.into(),
+            SubmitResult::Invalid(InvalidOperation::Amount(u64::MAX)),
+        ),
+        (
+            Leg { to: leg.from, ..leg }.into(),
+            SubmitResult::Invalid(InvalidOperation::SameAccount(leg.from)),
+        ),
+        (
+            Body::Transfer { legs: vec![leg; 17].into(), code: 0, reference: 0 },
+            SubmitResult::Invalid(InvalidOperation::LegCount(17)),
+        ),
+        (Body::Mint(mint), SubmitResult::Forbidden { required_role: Role::Mint }),
+    ];
+    for (body, expected) in cases {
+        let mut harness = Harness::with_role(3, Role::Pay);
+        let other_call = harness.submit_operations(&create_transfers(10..50));
+        let operations =
+            [create_transfer(1, 1), Operation { id: PaymentId(2), body }, create_transfer(3, 1)];
+        let results = harness.run_submission(&operations.into_iter().collect());
+        assert_eq!(
+            results,
+            [
+                get_stored_result(&harness, 1, false),
+                expected,
+                get_stored_result(&harness, 3, false)
+            ]
+        );
+        assert!(
+            harness
+                .wait_for_results(other_call)
+                .iter()
+                .all(|result| result.get_outcome().is_some())
+        );
+        assert_eq!(harness.cluster.ledger.operations.len(), 42);
+    }
+}
+
+#[test]
+fn calls_without_valid_operations_end_without_a_frame() {
+    let mut harness = Harness::with_role(3, Role::Read);
+    assert_eq!(harness.run_submission(&OperationTable::default()), []);
+    assert_eq!(
+        harness.run_submission(&create_transfers(0..1)),
+        [SubmitResult::Forbidden { required_role: Role::Pay }]
+    );
+    assert!(harness.sent_frames.is_empty());
+}
+
+#[test]
+fn results_follow_their_operations_through_shared_batches() {
+    let mut harness = Harness::new(6);
+    let amounts = [1, REFUSED_AMOUNT, 1, DEFERRED_AMOUNT, 1];
+    let create_operations = |call_index: u128| {
+        let ids = call_index * 100..(call_index + 1) * 100;
+        ids.map(|id| create_transfer(id, amounts[id as usize % 5])).collect()
+    };
+    let calls: Vec<_> =
+        (0..5).map(|index| harness.submit_operations(&create_operations(index))).collect();
+    harness.run_for(300);
+    let decided_count = harness.submissions[&calls[0]].results.iter().flatten().count();
+    assert_eq!(decided_count, 80, "deferred operations must not delay the others");
+
+    let results: Vec<_> =
+        calls.into_iter().flat_map(|call| harness.wait_for_results(call)).collect();
+    let expected: Vec<_> = (0..500).map(|id| get_stored_result(&harness, id, false)).collect();
+    assert_eq!(results, expected);
+    assert_eq!(results[1].get_outcome().unwrap().get_refusal(), Some(INSUFFICIENT_FUNDS));
+    assert_eq!(
+        harness.core.get_newest_block(),
+        Some(results[3].get_outcome().unwrap().get_block())
+    );
+    assert_eq!(harness.core.get_statistics().resent_operation_count, 0);
+}
+
+#[test]
+fn repeated_id_gets_the_first_outcome_or_a_conflict() {
+    let mut harness = Harness::new(3);
+    let operations = [create_transfer(7, 1), create_transfer(7, 1), create_transfer(7, 2)];
+    let results = harness.run_submission(&operations.into_iter().collect());
+    assert_eq!(
+        results[..2],
+        [get_stored_result(&harness, 7, false), get_stored_result(&harness, 7, true)]
+    );
+    assert_eq!(
+        results[2].get_outcome().unwrap().get_refusal().unwrap().reason,
+        RefusalReason::IdConflict
+    );
+}
+
+#[test]
+fn dropped_reply_is_unknown_and_a_resend_returns_the_first_block() {
+    let mut harness = Harness::new(3);
+    set_all_link_faults(&mut harness, LinkFault::DropsResponses);
+    assert_eq!(harness.run_submission(&create_transfers(0..1)), [SubmitResult::Unknown]);
+    let expected = get_stored_result(&harness, 0, true);
+    harness.link_faults.clear();
+    assert_eq!(harness.run_submission(&create_transfers(0..1)), [expected]);
+}
+
+#[test]
+fn deferred_operation_is_resolved_by_another_replica() {
+    let mut harness = Harness::new(3);
+    let call =
+        harness.submit_operations(&[create_transfer(0, DEFERRED_AMOUNT)].into_iter().collect());
+    harness.run_for(300);
+    harness.link_faults.insert(FIRST_NODE, LinkFault::Killed);
+    assert_eq!(harness.wait_for_results(call), [get_stored_result(&harness, 0, false)]);
+}
+
+#[test]
+fn calls_end_by_their_deadline_while_the_cluster_is_down() {
+    for fault in [LinkFault::Killed, LinkFault::Paused] {
+        let mut harness = Harness::new(3);
+        set_all_link_faults(&mut harness, fault);
+        assert_eq!(
+            harness.run_submission(&create_transfers(0..20)),
+            vec![SubmitResult::Unknown; 20]
+        );
+        assert!(harness.get_max_latency_millis(0) <= TIMEOUT_MILLIS);
+        let reply = harness
+            .run_call(|core, now| core.read_accounts(now, &[AccountId(1)], Consistency::Current));
+        assert_eq!(reply, Err(ClientError::Timeout));
+        harness.run_for(100);
+        assert_eq!(harness.core.get_next_deadline(), None, "an idle client needs no timer");
+
+        harness.link_faults.clear();
+        assert_eq!(
+            harness.run_submission(&create_transfers(20..21)),
+            [get_stored_result(&harness, 20, false)]
+        );
+    }
+}
+
+#[test]
+fn final_rejection_ends_a_call_at_once_without_a_refusal() {
+    let mut harness = Harness::new(3);
+    harness.cluster.faults.insert(FIRST_NODE, Fault::Rejecting(Rejection::Revoked));
+    assert_eq!(harness.run_submission(&create_transfers(0..1)), [SubmitResult::Unknown]);
+    assert!(harness.get_max_latency_millis(0) < 10);
+    let reply = harness
+        .run_call(|core, now| core.read_accounts(now, &[AccountId(1)], Consistency::Current));
+    assert_eq!(reply, Err(ClientError::Rejected(Rejection::Revoked)));
+}
+
+#[test]
+fn malformed_response_is_unknown() {
+    let block = BlockNumber(1);
+    let responses = [
+        Response::Executed { block, exceptions: vec![(1, OperationResult::Deferred)] },
+        Response::Executed { block, exceptions: vec![(0, OperationResult::Deferred); 2] },
+        Response::Resolved { outcomes: vec![(u32::MAX, Outcome::Committed { block })] },
+        Response::Administered,
+    ];
+    for response in responses {
+        let mut harness = Harness::new(3);
+        let call = harness.submit_operations(&create_transfers(0..1));
+        harness.run_for(1);
+        let responses = vec![(harness.sent_frames[0].2.requests.last().unwrap().0, response)];
+        let frame =
+            ResponseFrame { responses, submit_deadline_micros: u64::MAX, config_version: 0 };
+        harness.core.handle_frame(harness.get_time(), FIRST_NODE, frame);
+        assert_eq!(harness.wait_for_results(call), [SubmitResult::Unknown]);
+    }
+}
+
+#[test]
+fn closing_ends_every_pending_call() {
+    let mut harness = Harness::new(3);
+    harness.run_load(1000, 1);
+    let read =
+        harness.core.read_accounts(harness.get_time(), &[AccountId(1)], Consistency::Current);
+    harness.core.close(harness.get_time());
+    harness.run_for(1);
+    assert!(harness.submissions.values().all(|call| call.end_millis.is_some()));
+    let is_unknown = |call: &&Submission| call.results == [Some(SubmitResult::Unknown)];
+    assert!((1..500).contains(&harness.submissions.values().filter(is_unknown).count()));
+    assert_eq!(harness.replies[&read], Err(ClientError::Closed));
+    assert_eq!(harness.run_submission(&create_transfers(0..1)), [SubmitResult::Unknown]);
+}
