@@ -12,6 +12,7 @@ use mergeledger_types::{MonotonicTime, NodeId};
 use crate::context::Context;
 use crate::message::{Feed, FeedContent, Leadership, Message, Push, Route};
 use crate::reports::ReportTable;
+use crate::state::LogPosition;
 
 const RELAY_COUNT_PER_GROUP: usize = 2;
 /// How long a node is served directly after a failure of its relays.
@@ -33,6 +34,19 @@ impl FeedDistributor {
 
     pub fn serve_directly(&mut self, now: MonotonicTime, node: NodeId) {
         self.direct_deadlines.insert(node, now + DIRECT_DURATION);
+    }
+
+    /// Tells a node without a feed who leads, without making it wait for the next push.
+    pub fn announce_leader(&mut self, context: &mut Context, node: NodeId, base: LogPosition) {
+        self.serve_directly(context.now, node);
+        let push = Push {
+            leadership: self.leadership,
+            sequence: self.push_count,
+            time_to_next_cut: Duration::ZERO,
+            route: Route::Direct,
+        };
+        let content = FeedContent::Entries { base, entries: Vec::new() };
+        context.send(node, Message::Feed(Feed { content, push: Some(push) }));
     }
 
     /// Sends `content` to `recipients`, which exclude the leader.

@@ -113,8 +113,10 @@ impl Leader {
     }
 
     /// A node probes when it receives no pushes.
-    pub fn handle_probe(&mut self, now: MonotonicTime, from: NodeId) {
-        self.distributor.serve_directly(now, from);
+    pub fn handle_probe(&mut self, context: &mut Context, from: NodeId) {
+        if self.state.config.find_node(from).is_some() {
+            self.distributor.announce_leader(context, from, self.pushed_position);
+        }
     }
 
     fn handle_registration(&mut self, node: NodeId, boot_nonce: u64, previous_count: u64) {

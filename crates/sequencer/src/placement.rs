@@ -13,6 +13,10 @@ use crate::context::Context;
 use crate::reports::ReportTable;
 use crate::state::{Entry, MoveStep, State};
 
+/// A joining replica copies blocks after the watermark has passed them, so even one that keeps up
+/// reports this far behind.
+const MIN_SWITCH_LAG_BLOCK_COUNT: u64 = 3;
+
 pub(crate) fn plan_placement(
     context: &Context,
     state: &State,
@@ -29,7 +33,8 @@ pub(crate) fn plan_placement(
 }
 
 fn advance_moves(context: &Context, state: &State, reports: &ReportTable) -> Vec<Entry> {
-    let max_lag = context.limits.get_cut_window(state.config.block_interval) / 4;
+    let cut_window = context.limits.get_cut_window(state.config.block_interval);
+    let max_lag = (cut_window / 4).max(MIN_SWITCH_LAG_BLOCK_COUNT);
     let caught_up_shards: BTreeSet<_> = (reports.iter_replica_reports(state))
         .filter(|(node, report)| {
             state.config.get_placement(report.shard).joining == Some(*node)

@@ -234,7 +234,7 @@ impl Sequencer {
             Message::Removed => stop_removed_node(context),
             Message::Probe(id) => {
                 if let Some(leader) = &mut self.leader {
-                    leader.handle_probe(context.now, from);
+                    leader.handle_probe(context, from);
                 } else if !is_active && from != context.node {
                     self.recovery.handle_probe(context, from);
                 }

@@ -61,6 +61,8 @@ pub(crate) struct RaftMember {
     election_timer: ElectionTimer,
     peers: PeerTable,
     last_transfer_time: Option<MonotonicTime>,
+    /// A leader's request to campaign at once, which waits until the log is persisted.
+    campaign_request: Option<RaftMessage>,
 }
 
 impl RaftMember {
@@ -117,6 +119,7 @@ impl RaftMember {
             election_timer: ElectionTimer::new(election_deadline),
             peers: PeerTable::default(),
             last_transfer_time: None,
+            campaign_request: None,
         }
     }
 
@@ -161,12 +164,10 @@ impl RaftMember {
     }
 
     pub fn is_caught_up(&self, context: &Context, id: MemberId) -> bool {
-        let raft = &self.node.raft;
-        self.peers.is_responsive(context, id)
-            && raft.prs().get(id.0).is_some_and(|progress| {
-                progress.state == ProgressState::Replicate
-                    && progress.matched + MAX_CAUGHT_UP_LAG >= raft.raft_log.committed
-            })
+        let matched_index = self.get_matched_index(id);
+        matched_index > 0
+            && matched_index + MAX_CAUGHT_UP_LAG >= self.node.raft.raft_log.committed
+            && self.peers.is_responsive(context, id)
     }
 
     /// Requires [`Self::get_leading_term`], and [`Self::can_change_membership`] for such an entry.
@@ -203,6 +204,10 @@ impl RaftMember {
             return;
         }
         self.last_senders.insert(sender.node, sender);
+        if message.msg_type == MessageType::MsgTimeoutNow {
+            self.campaign_request = Some(message);
+            return;
+        }
         let (message_type, term) = (message.msg_type, message.term);
         let is_leader_alive = self.is_leader() || self.election_timer.is_leader_alive(context);
         self.node.raft.election_elapsed = if is_leader_alive { 0 } else { ELECTION_TICK_COUNT };
@@ -231,7 +236,7 @@ impl RaftMember {
                 log.last_index() - log.persisted < MAX_UNPERSISTED_ENTRY_COUNT
                     || log.persisted < log.first_index()
             }
-            MessageType::MsgTimeoutNow => self.can_campaign(),
+
             MessageType::MsgPropose | MessageType::MsgReadIndex => false,
             _ => true,
         }
@@ -263,12 +268,23 @@ impl RaftMember {
         }
         if !self.is_leader() {
             self.peers = PeerTable::default();
-            if self.can_campaign() && self.election_timer.poll_expiry(context) {
-                self.node.campaign().expect("a voter can campaign");
-            }
+            self.poll_election(context);
         }
         self.process_readies(context, writes, &mut applied);
         applied
+    }
+
+    fn poll_election(&mut self, context: &mut Context) {
+        if !self.can_campaign() {
+            return;
+        }
+        let term = self.node.raft.term;
+        if let Some(request) = self.campaign_request.take().filter(|request| request.term == term) {
+            self.node.step(request).expect("a follower accepts a request to campaign");
+        }
+        if self.election_timer.poll_expiry(context) {
+            self.node.campaign().expect("a voter can campaign");
+        }
     }
 
     fn poll_leader_timers(&mut self, context: &mut Context, writes: &WriteQueue) {
@@ -287,6 +303,9 @@ impl RaftMember {
             let times = self.peers.get_times(id);
             is_heartbeat_due |=
                 context.poll_deadline(times.last_send + context.limits.heartbeat_interval);
+            if let Some(time) = times.first_unanswered_send {
+                context.poll_deadline(time + timeout);
+            }
             // raft-rs waits indefinitely for a lost snapshot. This is a no-op without a pending one.
             if context.now - times.last_snapshot_send >= timeout * 2 {
                 self.node.report_snapshot(id.0, SnapshotStatus::Failure);
