@@ -2,8 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::mem;
+use std::time::Duration;
 
 use mergeledger_protocol::client::{Request, RequestFrame, RequestId};
+use mergeledger_protocol::status::NodeStatus;
 use mergeledger_types::MonotonicTime;
 
 use super::health::{ClusterProgress, Condition, Health};
@@ -72,6 +74,20 @@ impl Link {
 
     pub fn take_queued_tasks(&mut self) -> impl Iterator<Item = TaskId> {
         self.queues.iter_mut().flat_map(|queue| mem::take(&mut queue.tasks))
+    }
+
+    pub fn record_status(
+        &mut self,
+        now: MonotonicTime,
+        status: &NodeStatus,
+        block_interval: Duration,
+        progress: &mut ClusterProgress,
+    ) {
+        let was_failing = self.health.get_condition() >= Condition::Failing;
+        self.health.record_status(now, status, block_interval, progress);
+        if was_failing && self.health.get_condition() < Condition::Failing {
+            self.queues.iter_mut().for_each(|queue| queue.window.end_throttle(now));
+        }
     }
 
     pub fn request_probe(&mut self, now: MonotonicTime, progress: &ClusterProgress) {

@@ -35,7 +35,6 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use self::dispatcher::Dispatcher;
-use self::health::Condition;
 use self::link::PROBE_REQUEST_ID;
 use self::monitor::Monitor;
 use self::pacer::Schedule;
@@ -211,18 +210,13 @@ impl ClientCore {
         for (request_id, response) in frame.responses {
             match response {
                 Response::Status(status) if request_id == PROBE_REQUEST_ID => {
-                    let link = self.dispatcher.router.get_link(node);
-                    link.health.record_status(
+                    let Dispatcher { router, progress, .. } = &mut self.dispatcher;
+                    router.get_link(node).record_status(
                         now,
                         &status,
                         schedule.block_interval,
-                        &mut self.dispatcher.progress,
+                        progress,
                     );
-                    if link.health.get_condition() == Condition::Recovering {
-                        for kind in TaskKind::ALL {
-                            link.get_queue(kind).window.end_throttle();
-                        }
-                    }
                 }
                 response => self.session.handle_response(
                     now,

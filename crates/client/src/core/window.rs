@@ -12,6 +12,7 @@ use mergeledger_types::MonotonicTime;
 const MIN_LIMIT: usize = 1 << 8;
 /// For this long after an overload, the limit grows slowly.
 const CONGESTION_DURATION: Duration = Duration::from_secs(3);
+const MIN_OUTAGE_DURATION: Duration = Duration::from_millis(500);
 const MAX_EXTRA_DELAY: Duration = Duration::from_millis(200);
 
 pub struct Window {
@@ -19,10 +20,11 @@ pub struct Window {
     limit: usize,
     /// The current overload reduces the limit no further than this.
     lowest_limit: usize,
+    initial_limit: usize,
     /// Rejections of requests sent up to this time belong to the current overload.
     overload_time: Option<MonotonicTime>,
     has_answer_since_overload: bool,
-    /// Since then the node has accepted nothing, so small frames test it. The limit is kept.
+    /// Since then the node has accepted nothing, so small frames test it.
     throttle_time: Option<MonotonicTime>,
     resume_time: MonotonicTime,
 }
@@ -33,6 +35,7 @@ impl Window {
             in_flight_count: 0,
             limit,
             lowest_limit: MIN_LIMIT,
+            initial_limit: limit,
             overload_time: None,
             has_answer_since_overload: true,
             throttle_time: None,
@@ -59,7 +62,8 @@ impl Window {
 
     /// Per round trip, a limit that binds grows by 1/16 during congestion, and otherwise doubles.
     pub fn record_answer(&mut self, now: MonotonicTime, item_count: usize, has_backlog: bool) {
-        (self.throttle_time, self.has_answer_since_overload) = (None, true);
+        self.has_answer_since_overload = true;
+        self.end_throttle(now);
         if has_backlog {
             let is_congested =
                 self.overload_time.is_some_and(|time| now - time < CONGESTION_DURATION);
@@ -97,9 +101,11 @@ impl Window {
         self.delay_sending(now, delay);
     }
 
-    pub fn end_throttle(&mut self) {
-        if self.throttle_time.take().is_some() {
-            self.resume_time = MonotonicTime::default();
+    pub fn end_throttle(&mut self, now: MonotonicTime) {
+        // After an outage there is a backlog to send, and no evidence of congestion.
+        if self.throttle_time.take().is_some_and(|time| now - time >= MIN_OUTAGE_DURATION) {
+            (self.overload_time, self.resume_time) = (None, now);
+            self.limit = self.limit.max(self.initial_limit);
         }
     }
 
