@@ -131,6 +131,8 @@ impl TokenCache {
 
     async fn fetch_snapshot(&self) -> Result<(), ClientError> {
         let fetch_time = Some(Instant::now());
+        // The barrier keeps a lagging or isolated node from renewing the lease with old tokens.
+        self.client.get_current_block().await?;
         let config = self.client.get_config().await?;
         let roles = config.tokens.iter().map(|token| (token.secret_hash, token.role)).collect();
         *self.snapshot.write().expect("no holder of the lock panics") =
