@@ -61,7 +61,8 @@ pub(crate) fn execute_command(state: &mut State, command: &AdminCommand) -> Resu
         AdminCommand::CreateAsset { id, code, scale } => create_asset(state, *id, code, *scale),
         AdminCommand::CreateToken(token) => create_token(state, token),
         AdminCommand::RevokeToken { name } => {
-            if state.config.tokens.iter().any(|token| token.name == *name) {
+            if let Some(token) = state.config.tokens.iter().find(|token| token.name == *name) {
+                state.revoked_secret_hashes.insert(token.secret_hash);
                 state.edit_config().tokens.retain(|token| token.name != *name);
             }
             Ok(())
@@ -99,6 +100,9 @@ fn create_asset(state: &mut State, id: AssetId, code: &str, scale: u8) -> Result
 }
 
 fn create_token(state: &mut State, token: &TokenRecord) -> Result<(), String> {
+    if state.revoked_secret_hashes.contains(&token.secret_hash) {
+        return Err(format!("the secret of token {:?} has been revoked", token.name));
+    }
     let has_conflict =
         |other: &&TokenRecord| other.name == token.name || other.secret_hash == token.secret_hash;
     match state.config.tokens.iter().find(has_conflict) {

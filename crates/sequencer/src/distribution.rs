@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use mergeledger_protocol::config::NodeRecord;
 use mergeledger_types::{MonotonicTime, NodeId};
 
 use crate::context::Context;
@@ -24,15 +25,28 @@ const DOWN_NODE_PUSH_DIVISOR: u64 = 16;
 pub(crate) struct FeedDistributor {
     leadership: Leadership,
     push_count: u64,
+    last_push_time: MonotonicTime,
     direct_deadlines: BTreeMap<NodeId, MonotonicTime>,
 }
 
 impl FeedDistributor {
     pub fn new(leadership: Leadership) -> Self {
-        Self { leadership, push_count: 0, direct_deadlines: BTreeMap::new() }
+        Self {
+            leadership,
+            push_count: 0,
+            last_push_time: MonotonicTime::default(),
+            direct_deadlines: BTreeMap::new(),
+        }
     }
 
-    pub fn serve_directly(&mut self, now: MonotonicTime, node: NodeId) {
+    /// Returns whether a node whose last push has `sequence` has missed one. Otherwise the leader
+    /// itself was late, and serving every node directly would slow it further.
+    pub fn has_missed_push(&self, context: &Context, sequence: u64) -> bool {
+        let is_in_flight = context.now - self.last_push_time < context.limits.retry_interval / 2;
+        sequence < self.push_count.saturating_sub(u64::from(is_in_flight))
+    }
+
+    fn serve_directly(&mut self, now: MonotonicTime, node: NodeId) {
         self.direct_deadlines.insert(node, now + DIRECT_DURATION);
     }
 
@@ -49,31 +63,38 @@ impl FeedDistributor {
         context.send(node, Message::Feed(Feed { content, push: Some(push) }));
     }
 
-    /// Sends `content` to `recipients`, which exclude the leader.
+    /// Sends `content` to all other `nodes`.
     pub fn push_feed(
         &mut self,
         context: &mut Context,
-        recipients: &[NodeId],
+        nodes: &[NodeRecord],
         reports: &ReportTable,
         content: &FeedContent,
         time_to_next_cut: Duration,
     ) {
         self.push_count += 1;
+        self.last_push_time = context.now;
         self.direct_deadlines.retain(|_, deadline| *deadline > context.now);
         let (leadership, sequence) = (self.leadership, self.push_count);
         let create_message = |route| {
             let push = Push { leadership, sequence, time_to_next_cut, route };
             Message::Feed(Feed { content: content.clone(), push: Some(push) })
         };
+        // A group within one row keeps its traffic in one zone, and has one replica of a shard at most.
+        let mut records: Vec<_> = nodes.iter().filter(|record| record.id != context.node).collect();
+        records.sort_by_key(|record| record.row);
+        let recipients: Vec<_> = records.iter().map(|record| record.id).collect();
         if recipients.len() < context.limits.max_direct_node_count {
             return context.broadcast(recipients.iter().copied(), &create_message(Route::Direct));
         }
-        let direct_nodes = self.select_direct_nodes(context, recipients, reports);
+        let direct_nodes = self.select_direct_nodes(context, &recipients, reports);
         context.broadcast(direct_nodes, &create_message(Route::Direct));
         let group_size = (recipients.len() * RELAY_COUNT_PER_GROUP).isqrt().max(1);
         for group in recipients.chunks(group_size) {
             let mut relays = group.to_vec();
-            relays.sort_by_key(|node| self.direct_deadlines.contains_key(node));
+            relays.sort_by_cached_key(|&node| {
+                (reports.is_overdue(context, node), self.direct_deadlines.contains_key(&node))
+            });
             for (index, &relay) in relays.iter().take(RELAY_COUNT_PER_GROUP).enumerate() {
                 let recipients = group.iter().copied().filter(|&node| node != relay).collect();
                 let route = Route::ToRelay { is_primary: index == 0, recipients };
@@ -91,7 +112,7 @@ impl FeedDistributor {
         let mut direct_nodes = Vec::new();
         for &node in recipients {
             let report_age = reports.get_report_age(context, node);
-            if report_age >= context.limits.get_report_timeout() {
+            if reports.is_overdue(context, node) {
                 self.serve_directly(context.now, node);
             }
             let is_selected = report_age < DIRECT_DURATION

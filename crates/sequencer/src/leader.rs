@@ -40,6 +40,8 @@ pub(crate) struct Leader {
     keepalive_time: MonotonicTime,
     /// Checked only during other work, so that it causes no wake-up.
     maintenance_time: MonotonicTime,
+    /// No move starts before this time.
+    rebalancing_time: MonotonicTime,
 }
 
 /// Current-block requests, at most one per process and stage.
@@ -68,6 +70,7 @@ impl Leader {
             urgent_indexes: Vec::new(),
             keepalive_time: context.now,
             maintenance_time: context.now,
+            rebalancing_time: context.now,
             state,
         }
     }
@@ -85,37 +88,38 @@ impl Leader {
     }
 
     /// Ignores messages that are not addressed to a leader.
-    pub fn handle_request(&mut self, now: MonotonicTime, from: NodeId, message: Message) {
+    pub fn handle_request(&mut self, context: &mut Context, from: NodeId, message: Message) {
         match message {
-            Message::Reports(reports) => self.handle_reports(now, reports),
+            Message::Reports(reports) => {
+                reports.into_iter().for_each(|report| self.handle_report(context, report));
+            }
+            Message::Probe(_) => self.announce_leader(context, from),
             Message::Register { boot_nonce, previous_count } => {
                 self.handle_registration(from, boot_nonce, previous_count);
             }
-            Message::Command { id, command } => self.handle_command(from, id, command),
+            Message::Command { id, command } => self.handle_command(context, from, id, command),
             Message::FetchCurrentBlock(id) => self.handle_current_block_request(from, id),
             _ => {}
         }
     }
 
-    fn handle_reports(&mut self, now: MonotonicTime, reports: Vec<NodeReport>) {
-        for report in reports {
-            if report.is_feed_late {
-                self.distributor.serve_directly(now, report.node);
-            }
-            let node = report.node;
-            self.reports.insert_report(now, &self.state, report);
-            let mut members = self.state.membership.iter_members().filter(|m| m.node == node);
-            if members.any(|member| self.reports.is_member_obsolete(&self.state, member)) {
-                // Until the member is replaced, one more failure may cost the quorum.
-                self.maintenance_time = MonotonicTime::default();
-            }
+    fn handle_report(&mut self, context: &mut Context, report: NodeReport) {
+        let NodeReport { node, stalled_push_sequence, .. } = report;
+        if stalled_push_sequence.is_some_and(|last| self.distributor.has_missed_push(context, last))
+        {
+            self.announce_leader(context, node);
+        }
+        self.reports.insert_report(context.now, &self.state, report);
+        let mut members = self.state.membership.iter_members().filter(|member| member.node == node);
+        if members.any(|member| self.reports.is_member_obsolete(&self.state, member)) {
+            // Until the member is replaced, one more failure may cost the quorum.
+            self.maintenance_time = MonotonicTime::default();
         }
     }
 
-    /// A node probes when it receives no pushes.
-    pub fn handle_probe(&mut self, context: &mut Context, from: NodeId) {
-        if self.state.config.find_node(from).is_some() {
-            self.distributor.announce_leader(context, from, self.pushed_position);
+    fn announce_leader(&mut self, context: &mut Context, node: NodeId) {
+        if node != context.node && self.state.config.find_node(node).is_some() {
+            self.distributor.announce_leader(context, node, self.pushed_position);
         }
     }
 
@@ -128,11 +132,20 @@ impl Leader {
         }
     }
 
-    fn handle_command(&mut self, node: NodeId, id: RequestId, command: AdminCommand) {
+    fn handle_command(
+        &mut self,
+        context: &Context,
+        node: NodeId,
+        id: RequestId,
+        command: AdminCommand,
+    ) {
         let registration = self.state.find_registration(node, id.boot_nonce);
         if registration.is_some_and(|registration| registration.last_command_sequence < id.sequence)
             && validate_command(&command).is_ok()
         {
+            if matches!(command, AdminCommand::AddNode(_) | AdminCommand::RemoveNode(_)) {
+                self.rebalancing_time = context.now + context.limits.rebalancing_delay;
+            }
             self.propose_entry(Entry::Command { node, sequence: id.sequence, command });
         }
     }
@@ -185,11 +198,10 @@ impl Leader {
         if let Some(ballot) = promised.filter(|&ballot| ballot > self.state.ballot_floor) {
             self.propose_entry(Entry::RaiseBallotFloor(ballot));
         }
-        for entry in plan_placement(context, &self.state, &self.reports) {
+        let may_start_moves = context.now >= self.rebalancing_time;
+        for entry in plan_placement(context, &self.state, &self.reports, may_start_moves) {
             tracing::debug!(?entry, "changing the placement");
-            if let Entry::DropNode(node) = entry {
-                tracing::info!(%node, "dropping a removed node");
-            }
+
             self.propose_entry(entry);
         }
         let is_caught_up = |id| member.is_caught_up(context, id);
@@ -228,10 +240,9 @@ impl Leader {
 
         let base = std::mem::replace(&mut self.pushed_position, committed.position);
         let content = follower.create_content(Some(base)).expect("the follower has a state");
-        let nodes = committed.config.nodes.iter().map(|record| record.id);
-        let recipients: Vec<_> = nodes.filter(|&node| node != context.node).collect();
+        let nodes = &committed.config.nodes;
         let time_to_cut = self.cuts.get_time_to_next_cut(context.now);
-        self.distributor.push_feed(context, &recipients, &self.reports, &content, time_to_cut);
+        self.distributor.push_feed(context, nodes, &self.reports, &content, time_to_cut);
         true
     }
 

@@ -23,6 +23,9 @@ pub struct SequencerLimits {
     pub voter_replacement_timeout: Duration,
     /// The time without a report after which a node's replicas are re-created on other nodes.
     pub rereplication_timeout: Duration,
+    /// No move starts for this long after a node was added or removed, so that a series of such
+    /// commands is planned as a whole and the shard ranges stay contiguous.
+    pub rebalancing_delay: Duration,
     /// Cuts stay within this many blocks of the watermark, or within `cut_window_duration` if that
     /// is more.
     pub min_cut_window_block_count: u64,
@@ -53,6 +56,7 @@ impl Default for SequencerLimits {
             request_timeout: Duration::from_secs(10),
             voter_replacement_timeout: Duration::from_secs(10),
             rereplication_timeout: Duration::from_secs(300),
+            rebalancing_delay: Duration::from_secs(2),
             min_cut_window_block_count: 8,
             cut_window_duration: Duration::from_millis(1600),
             max_move_count_per_node: 2,

@@ -114,8 +114,8 @@ pub(crate) struct NodeReport {
     pub id: RequestId,
     pub replicas: Vec<ReplicaReport>,
     pub voter: VoterStatus,
-    /// The node has missed pushes, and asks for them without a relay.
-    pub is_feed_late: bool,
+    /// If the next push is overdue, the sequence number of the last one received.
+    pub stalled_push_sequence: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -21,9 +21,12 @@ pub(crate) fn plan_placement(
     context: &Context,
     state: &State,
     reports: &ReportTable,
+    may_start_moves: bool,
 ) -> Vec<Entry> {
     let mut entries = advance_moves(context, state, reports);
-    entries.extend(start_moves(context, state, reports));
+    if may_start_moves {
+        entries.extend(start_moves(context, state, reports));
+    }
     let is_unused = |&&node: &&NodeId| {
         !state.membership.iter_members().any(|member| member.node == node)
             && !state.config.shards.iter().flat_map(|p| p.iter_holders()).any(|h| h == node)

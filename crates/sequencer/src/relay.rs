@@ -60,7 +60,11 @@ impl Router {
             return;
         }
         let (relay, is_primary) = match &push.route {
-            Route::Direct => return self.last_direct_push_time = Some(context.now),
+            Route::Direct => {
+                self.last_direct_push_time = Some(context.now);
+                self.last_push_sequence = self.last_push_sequence.max(push.sequence);
+                return;
+            }
             Route::FromRelay { is_primary } => (from, *is_primary),
             Route::ToRelay { is_primary, recipients } => {
                 let route = Route::FromRelay { is_primary: *is_primary };
@@ -70,19 +74,24 @@ impl Router {
                 (context.node, *is_primary)
             }
         };
-        if (push.sequence, is_primary) > (self.last_push_sequence, false) {
-            self.last_push_sequence = push.sequence;
+        if self.relay.is_none() || (push.sequence, is_primary) > (self.last_push_sequence, false) {
+            self.last_push_sequence = self.last_push_sequence.max(push.sequence);
             self.relay = Some(relay);
         }
     }
 
-    pub fn is_feed_late(&self, context: &Context) -> bool {
-        !is_recent(context, self.last_push_time)
+    /// Returns the sequence number of the last push if the next one is overdue.
+    pub fn poll_stall(&self, context: &mut Context) -> Option<u64> {
+        let deadline = self.last_push_time? + get_push_timeout(context);
+        context.poll_deadline(deadline).then_some(self.last_push_sequence)
     }
 
     pub fn send_report(&self, context: &mut Context, report: NodeReport) {
         let Some(leadership) = self.leadership else { return };
-        let is_direct = report.is_feed_late || is_recent(context, self.last_direct_push_time);
+        let is_direct = report.stalled_push_sequence.is_some()
+            || self
+                .last_direct_push_time
+                .is_some_and(|time| context.now - time < get_push_timeout(context));
         match self.relay.filter(|_| !is_direct) {
             Some(relay) => context.send(relay, Message::RelayReport(report)),
             None => context.send(leadership.node, Message::Reports(vec![report])),
@@ -116,8 +125,8 @@ impl Router {
     }
 }
 
-fn is_recent(context: &Context, push_time: Option<MonotonicTime>) -> bool {
-    push_time.is_some_and(|time| context.now - time < context.limits.keepalive_interval * 3 / 2)
+fn get_push_timeout(context: &Context) -> Duration {
+    context.limits.keepalive_interval * 6 / 5
 }
 
 /// Returns the time until the next flush, given that cuts recur every `block_interval` from

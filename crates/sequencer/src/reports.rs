@@ -71,8 +71,11 @@ impl ReportTable {
     }
 
     pub fn find_recent_report(&self, context: &Context, node: NodeId) -> Option<&NodeReport> {
-        let is_recent = self.get_report_age(context, node) < context.limits.get_report_timeout();
-        self.nodes.get(&node)?.report.as_ref().filter(|_| is_recent)
+        self.nodes.get(&node)?.report.as_ref().filter(|_| !self.is_overdue(context, node))
+    }
+
+    pub fn is_overdue(&self, context: &Context, node: NodeId) -> bool {
+        self.get_report_age(context, node) >= context.limits.get_report_timeout()
     }
 
     pub fn get_report_age(&self, context: &Context, node: NodeId) -> Duration {

@@ -20,6 +20,7 @@ const MAX_QUEUE_LENGTH: usize = 1 << 16;
 pub(crate) struct Reporter {
     replicas: Vec<ReplicaReport>,
     voter: VoterStatus,
+    stalled_push_sequence: Option<u64>,
     sequence: u64,
     report_timer: MonotonicTime,
     registration_timer: MonotonicTime,
@@ -56,9 +57,11 @@ impl Reporter {
             }
             return;
         }
-        if std::mem::replace(&mut self.voter, voter) != voter {
+        let stalled_push_sequence = router.poll_stall(context);
+        if voter != self.voter || stalled_push_sequence > self.stalled_push_sequence {
             self.expire_timers();
         }
+        (self.voter, self.stalled_push_sequence) = (voter, stalled_push_sequence);
         if context.poll_timer(&mut self.report_timer, context.limits.keepalive_interval) {
             self.sequence += 1;
             let report = NodeReport {
@@ -66,7 +69,7 @@ impl Reporter {
                 id: RequestId { boot_nonce, sequence: self.sequence },
                 replicas: self.replicas.clone(),
                 voter,
-                is_feed_late: router.is_feed_late(context),
+                stalled_push_sequence,
             };
             router.send_report(context, report);
         }

@@ -234,7 +234,7 @@ impl Sequencer {
             Message::Removed => stop_removed_node(context),
             Message::Probe(id) => {
                 if let Some(leader) = &mut self.leader {
-                    leader.handle_probe(context, from);
+                    leader.handle_request(context, from, message);
                 } else if !is_active && from != context.node {
                     self.recovery.handle_probe(context, from);
                 }
@@ -255,7 +255,7 @@ impl Sequencer {
             | Message::Command { .. }
             | Message::FetchCurrentBlock(_) => {
                 if let Some(leader) = &mut self.leader {
-                    leader.handle_request(context.now, from, message);
+                    leader.handle_request(context, from, message);
                 }
             }
         }

@@ -113,6 +113,8 @@ pub(crate) struct State {
     pub removed_nodes: BTreeSet<NodeId>,
     /// Declared lost, and not registered since.
     pub lost_nodes: BTreeSet<NodeId>,
+    /// Keeps a delayed repetition of `CreateToken` from restoring a revoked token.
+    pub revoked_secret_hashes: BTreeSet<[u8; 32]>,
     /// For each shard with a leaving replica, the last block that was cut before the switch.
     pub switch_blocks: BTreeMap<ShardId, BlockNumber>,
     pub last_block: BlockNumber,
@@ -137,6 +139,7 @@ impl State {
             removing_nodes: BTreeSet::new(),
             removed_nodes: BTreeSet::new(),
             lost_nodes: BTreeSet::new(),
+            revoked_secret_hashes: BTreeSet::new(),
             switch_blocks: BTreeMap::new(),
             last_block: BlockNumber(0),
             last_timestamp_micros: 0,

@@ -1,0 +1,172 @@
+//! Cuts in a healthy cluster, and while single nodes fail. All times are simulated.
+
+use std::time::Duration;
+
+use mergeledger_protocol::config::ClusterConfig;
+use mergeledger_types::NodeId;
+
+use crate::cluster::{Cluster, create_genesis, from_millis, from_secs};
+
+fn find_follower(cluster: &Cluster) -> NodeId {
+    cluster.list_voters().into_iter().find(|&node| node != cluster.get_leader()).unwrap()
+}
+
+#[test]
+fn founds_and_restarts_clusters_of_every_shape() {
+    for (node_count, row_count, voter_count) in
+        [(1, 1, 1), (2, 1, 1), (3, 1, 3), (3, 3, 3), (4, 3, 3), (5, 3, 5), (5, 5, 5), (16, 3, 5)]
+    {
+        let mut cluster = Cluster::launch(&create_genesis(node_count, row_count, 12));
+        assert_eq!(cluster.list_voters().len(), voter_count);
+        cluster.crash_all_machines();
+        cluster.start_all_processes();
+        let recovery_time = cluster.wait_for_progress(from_secs(1));
+        println!("{node_count} nodes: the watermark advances {recovery_time:?} after a power loss");
+    }
+}
+
+#[test]
+fn survives_a_rolling_restart() {
+    for node_count in [3, 5, 16] {
+        let mut cluster = Cluster::launch(&create_genesis(node_count, 3, 12));
+        for node in cluster.list_nodes().repeat(2) {
+            cluster.crash_machine(node);
+            cluster.wait_for_progress(from_secs(2));
+            cluster.start_process(node);
+            let is_ready = |cluster: &Cluster| cluster.get_status(node).waiting_for.is_none();
+            let rejoin_time = cluster.wait_until("the node to rejoin", from_secs(2), is_ready);
+            assert!(rejoin_time < from_millis(50), "node {node} rejoined after {rejoin_time:?}");
+        }
+    }
+}
+
+#[test]
+fn bounds_the_cut_gap_when_the_leader_fails() {
+    type Fault = fn(&mut Cluster, NodeId);
+    let block_inbound_links: Fault = |cluster, node| {
+        let links = cluster.list_nodes().into_iter().map(|other| (other, node));
+        cluster.conditions.blocked_links.extend(links);
+    };
+    let cases: [(&str, Fault, u64); 4] = [
+        ("crash", Cluster::crash_machine, 560),
+        ("pause", Cluster::pause_process, 560),
+        ("isolation", Cluster::isolate_node, 560),
+        ("inbound partition", block_inbound_links, 600),
+    ];
+    for (name, fault, max_gap_millis) in cases {
+        let mut longest_gap = Duration::ZERO;
+        for phase_millis in (0..200).step_by(10) {
+            let mut cluster = Cluster::launch(&create_genesis(16, 3, 12));
+            cluster.run_for(from_millis(phase_millis));
+            let leader = cluster.get_leader();
+            cluster.reset_counters();
+            fault(&mut cluster, leader);
+            let block = cluster.checker.get_last_block();
+            cluster.run_for(from_secs(3));
+            assert!(cluster.checker.get_last_block() >= block + 10);
+            longest_gap = longest_gap.max(cluster.get_longest_cut_gap(&[leader]));
+        }
+        println!("{name} of the leader: the longest cut gap is {longest_gap:?}");
+        assert!(longest_gap <= from_millis(max_gap_millis), "{name}: {longest_gap:?}");
+    }
+}
+
+#[test]
+fn a_failed_follower_delays_no_cut_and_its_return_deposes_nobody() {
+    for fault in [Cluster::crash_machine, Cluster::pause_process, Cluster::isolate_node] {
+        let mut cluster = Cluster::launch(&create_genesis(16, 3, 12));
+        let (leader, follower) = (cluster.get_leader(), find_follower(&cluster));
+        cluster.reset_counters();
+        fault(&mut cluster, follower);
+        cluster.run_for(from_secs(5));
+        cluster.conditions.blocked_links.clear();
+        cluster.resume_process(follower);
+        cluster.start_process(follower);
+        cluster.run_for(from_secs(2));
+        assert_eq!(cluster.get_leader(), leader);
+        assert!(cluster.get_longest_cut_gap(&[follower]) < from_millis(205));
+        cluster.wait_for_progress(from_secs(1));
+    }
+}
+
+#[test]
+fn a_full_disk_on_a_voter_delays_no_cut() {
+    for select_node in [Cluster::get_leader, find_follower] {
+        let mut cluster = Cluster::launch(&create_genesis(3, 3, 12));
+        let node = select_node(&cluster);
+        cluster.reset_counters();
+        cluster.get_machine(node).disk.set_capacity_bytes(0);
+        cluster.run_for(from_secs(60));
+        assert_ne!(cluster.get_leader(), node);
+        assert!(cluster.get_longest_cut_gap(&[node]) < from_millis(260));
+
+        cluster.get_machine(node).disk.set_capacity_bytes(u64::MAX);
+        cluster.run_for(from_secs(1));
+        cluster.crash_machine(cluster.get_leader());
+        cluster.wait_for_progress(from_secs(1));
+    }
+}
+
+#[test]
+fn replaces_a_voter_that_stays_down_or_whose_disk_stays_full() {
+    let fill_disk =
+        |cluster: &mut Cluster, node| cluster.get_machine(node).disk.set_capacity_bytes(0);
+    for fault in [Cluster::crash_machine, fill_disk] {
+        let mut cluster = Cluster::launch(&create_genesis(16, 3, 12));
+        let node = cluster.get_leader();
+        fault(&mut cluster, node);
+        cluster.run_for(from_secs(9));
+        assert!(cluster.list_voters().contains(&node));
+        cluster.run_for(from_secs(4));
+        let voters = cluster.list_voters();
+        assert!(voters.len() == 5 && !voters.contains(&node), "{voters:?}");
+    }
+}
+
+#[test]
+fn cuts_keep_their_phase_across_a_leader_change() {
+    for interval_millis in [20, 50, 200] {
+        let block_interval = from_millis(interval_millis);
+        let mut cluster =
+            Cluster::launch(&ClusterConfig { block_interval, ..create_genesis(5, 3, 12) });
+        cluster.pause_process(cluster.get_leader());
+        cluster.run_for(from_secs(1));
+        let block = cluster.checker.get_last_block();
+        cluster.run_for(from_secs(2));
+        let cuts: Vec<_> = cluster.checker.cuts.range(block + 1..).map(|(_, cut)| cut).collect();
+        assert_eq!(cuts.len() as u64, 2000 / interval_millis);
+        assert!(cuts.iter().all(|cut| cut.timestamp_micros % (interval_millis * 1000) == 0));
+    }
+}
+
+#[test]
+fn clock_jumps_do_not_stop_cuts() {
+    let mut cluster = Cluster::launch(&create_genesis(3, 3, 12));
+    let leader = cluster.get_leader();
+    for offset_micros in [3_600_000_123, -86_400_077_000, 0] {
+        cluster.get_machine(leader).clock_offset_micros = offset_micros;
+        let block = cluster.checker.get_last_block();
+        cluster.run_for(from_secs(2));
+        assert!((block + 9..=block + 11).contains(&cluster.checker.get_last_block()));
+    }
+}
+
+#[test]
+fn a_closed_cut_window_admits_registrations_and_reopens_at_once() {
+    let mut cluster = Cluster::launch(&create_genesis(3, 3, 12));
+    for node in [NodeId(1), NodeId(2)] {
+        cluster.get_machine(node).is_reporting = false;
+    }
+    cluster.run_for(from_secs(5));
+    let block = cluster.checker.get_last_block();
+    cluster.crash_machine(NodeId(2));
+    cluster.start_process(NodeId(2));
+    cluster.run_for(from_secs(5));
+    let update =
+        cluster.machines[&NodeId(2)].process.as_ref().unwrap().last_update.clone().unwrap();
+    assert_eq!((update.last_block, update.watermark + 8, update.cuts.len()), (block, block, 8));
+
+    cluster.get_machine(NodeId(2)).is_reporting = true;
+    cluster.send_report(NodeId(2));
+    cluster.wait_until("a cut", from_millis(6), |cluster| cluster.checker.get_last_block() > block);
+}

@@ -1,0 +1,176 @@
+//! Founding, recovery without a quorum, and the refusals that protect a ledger's history.
+
+use mergeledger_protocol::config::{AdminCommand, ClusterConfig};
+use mergeledger_sequencer::SequencerLimits;
+use mergeledger_storage::MemoryDisk;
+use mergeledger_types::{BlockNumber, NodeId};
+
+use crate::cluster::{Cluster, create_genesis, from_secs};
+
+fn empty_disks(cluster: &mut Cluster, nodes: &[NodeId]) {
+    nodes.iter().for_each(|&node| cluster.replace_disk(node, MemoryDisk::new(0)));
+}
+
+/// Asserts that no cut commits, and that every running node gives a reason with `expected_text`.
+#[track_caller]
+fn assert_halted(cluster: &mut Cluster, expected_text: &str) {
+    let block = cluster.checker.get_last_block();
+    cluster.run_for(from_secs(20));
+    assert_eq!(cluster.checker.get_last_block(), block);
+    for (node, _) in cluster.iter_processes() {
+        let text = cluster.get_status(node).waiting_for.unwrap_or_default();
+        assert!(text.contains(expected_text), "node {node} waits for: {text}");
+    }
+}
+
+#[test]
+fn founding_waits_for_every_node() {
+    let mut cluster = Cluster::new(0, &create_genesis(7, 3, 12), SequencerLimits::default());
+    (0..6).for_each(|id| cluster.start_process(NodeId(id)));
+    assert_halted(&mut cluster, "node 6 to start");
+    cluster.start_process(NodeId(6));
+    cluster.wait_for_progress(from_secs(1));
+}
+
+#[test]
+fn added_nodes_never_found_a_cluster() {
+    let genesis = ClusterConfig { version: 7, ..create_genesis(3, 3, 12) };
+    let mut cluster = Cluster::new(0, &genesis, SequencerLimits::default());
+    cluster.start_all_processes();
+    assert_halted(&mut cluster, "to which this node was added");
+}
+
+#[test]
+fn recovers_from_a_power_loss_with_an_empty_and_a_rolled_back_disk() {
+    for first_id in 0..5 {
+        let (empty_node, old_node) = (NodeId(first_id), NodeId((first_id + 1) % 5));
+        let mut cluster = Cluster::launch(&create_genesis(5, 3, 12));
+        let old_disk = cluster.get_machine(old_node).disk.create_deep_copy();
+        cluster.run_for(from_secs(3));
+        cluster.crash_all_machines();
+        cluster.replace_disk(old_node, old_disk);
+        empty_disks(&mut cluster, &[empty_node]);
+        cluster.start_all_processes();
+        cluster.wait_for_progress(from_secs(1));
+    }
+}
+
+#[test]
+fn a_majority_does_not_recover_without_the_only_intact_copy() {
+    let mut cluster = Cluster::launch(&create_genesis(3, 3, 12));
+    let old_disk = cluster.get_machine(NodeId(1)).disk.create_deep_copy();
+    cluster.isolate_node(NodeId(2));
+    cluster.run_for(from_secs(3));
+    cluster.crash_all_machines();
+    cluster.replace_disk(NodeId(1), old_disk);
+    cluster.conditions.blocked_links.clear();
+    cluster.start_process(NodeId(1));
+    cluster.start_process(NodeId(2));
+    assert_halted(&mut cluster, "an answer from node 0");
+    cluster.start_process(NodeId(0));
+    cluster.wait_for_progress(from_secs(1));
+}
+
+#[test]
+fn any_node_accepts_a_loss_declaration_without_a_quorum() {
+    let mut cluster = Cluster::launch(&create_genesis(16, 3, 12));
+    let lost_nodes = [NodeId(0), NodeId(3)];
+    cluster.crash_all_machines();
+    let survivors = cluster.list_nodes().into_iter().filter(|node| !lost_nodes.contains(node));
+    survivors.for_each(|node| cluster.start_process(node));
+    assert_halted(&mut cluster, "an answer from nodes 0, 3");
+
+    let result = cluster.execute_command(NodeId(9), AdminCommand::DeclareNodeLost(NodeId(99)));
+    assert_eq!(result, Err("node 99 is not in the cluster".into()));
+    assert_eq!(
+        cluster.execute_command(NodeId(9), AdminCommand::DeclareNodeLost(NodeId(0))),
+        Ok(())
+    );
+    assert_halted(&mut cluster, "an answer from node 3");
+    assert_eq!(
+        cluster.execute_command(NodeId(1), AdminCommand::DeclareNodeLost(NodeId(3))),
+        Ok(())
+    );
+    cluster.wait_for_progress(from_secs(1));
+
+    cluster.run_for(from_secs(11));
+    assert!(cluster.list_voters().iter().all(|voter| !lost_nodes.contains(voter)));
+    cluster.start_all_processes();
+    cluster.wait_for_progress(from_secs(1));
+}
+
+#[test]
+fn refuses_to_recover_when_empty_and_lost_voters_are_a_majority() {
+    let mut cluster = Cluster::launch(&create_genesis(3, 3, 12));
+    cluster.crash_all_machines();
+    empty_disks(&mut cluster, &[NodeId(1)]);
+    cluster.start_process(NodeId(0));
+    cluster.start_process(NodeId(1));
+    assert_eq!(
+        cluster.execute_command(NodeId(0), AdminCommand::DeclareNodeLost(NodeId(2))),
+        Ok(())
+    );
+    assert_halted(&mut cluster, "lost, empty or corrupt on nodes 1, 2");
+}
+
+#[test]
+fn emptied_voters_do_not_found_a_cluster_under_nodes_with_data() {
+    let mut cluster = Cluster::launch(&create_genesis(7, 3, 12));
+    let voters = cluster.list_voters();
+    cluster.crash_all_machines();
+    empty_disks(&mut cluster, &voters);
+    voters.iter().for_each(|&node| cluster.start_process(node));
+    assert_halted(&mut cluster, "nodes 5, 6 to start");
+    cluster.start_all_processes();
+    assert_halted(&mut cluster, "the data on nodes 5, 6 forbids founding");
+}
+
+#[test]
+fn a_node_with_data_of_another_lineage_stops() {
+    let genesis = create_genesis(7, 3, 12);
+    let foreign_disk = Cluster::launch(&genesis).get_machine(NodeId(6)).disk.create_deep_copy();
+    let mut cluster = Cluster::new(1, &genesis, SequencerLimits::default());
+    cluster.start_all_processes();
+    cluster.wait_for_progress(from_secs(1));
+    cluster.replace_disk(NodeId(6), foreign_disk);
+    cluster.start_process(NodeId(6));
+    cluster.wait_for_progress(from_secs(1));
+    assert!(
+        cluster.get_machine(NodeId(6)).stop_reason.as_ref().unwrap().contains("another lineage")
+    );
+}
+
+#[test]
+fn a_running_node_stops_when_all_voters_were_rolled_back() {
+    let mut cluster = Cluster::launch(&create_genesis(7, 3, 12));
+    let voters = cluster.list_voters();
+    let copy_disk = |node| (node, cluster.machines[&node].disk.create_deep_copy());
+    let old_disks: Vec<_> = voters.into_iter().map(copy_disk).collect();
+    cluster.run_for(from_secs(3));
+    cluster.crash_machine(NodeId(5));
+    cluster.isolate_node(NodeId(6));
+    // The fork is beyond the fault model, so only its detection is checked.
+    cluster.checker = Default::default();
+    for (node, disk) in old_disks {
+        cluster.replace_disk(node, disk);
+        cluster.start_process(node);
+    }
+    cluster.run_for(from_secs(10));
+    assert!(cluster.checker.get_last_block() > BlockNumber(0));
+    cluster.conditions.blocked_links.clear();
+    cluster.run_for(from_secs(1));
+    assert!(cluster.get_machine(NodeId(6)).stop_reason.as_ref().unwrap().contains("lost data"));
+}
+
+#[test]
+fn a_superseded_process_stops() {
+    let mut cluster = Cluster::launch(&create_genesis(7, 3, 12));
+    let node = NodeId(6);
+    let first_process = cluster.get_machine(node).process.take();
+    empty_disks(&mut cluster, &[node]);
+    cluster.start_process(node);
+    cluster.wait_for_progress(from_secs(1));
+    cluster.get_machine(node).process = first_process;
+    cluster.run_for(from_secs(1));
+    assert!(cluster.get_machine(node).stop_reason.as_ref().unwrap().contains("another process"));
+}
