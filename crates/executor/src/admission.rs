@@ -3,10 +3,10 @@
 //! An ID executes at most once, at its first position that is not a cancel. History and the
 //! deferred queue precede every position of the input.
 
-use mergeledger_types::{Body, Refusal, RefusalReason, StoredOperation};
+use mergeledger_types::{Body, PaymentId, Refusal, RefusalReason, StoredOperation};
 
 use crate::hash::{KeyIndex, hash_key};
-use crate::worklist::{Disposition, Position, WorkItem, Worklist};
+use crate::worklist::{Disposition, Position, Worklist};
 
 pub struct Admission {
     /// The positions to execute, ascending.
@@ -21,13 +21,8 @@ pub fn admit_operations(
     seed: u64,
 ) -> Admission {
     let length = worklist.get_length();
-    let mut first_positions = KeyIndex::with_capacity(length as usize);
-    let mut find_first_position = |position: Position, item: WorkItem| {
-        let id = item.row.id;
-        let hash = hash_key(id.0 as u64, (id.0 >> 64) as u64, seed);
-        first_positions
-            .find_or_insert(hash, position, |first| worklist.get_item(first).row.id == id)
-    };
+    let mut first_positions =
+        FirstPositions { index: KeyIndex::new(length as usize), worklist, seed };
     let mut admitted = Vec::with_capacity(length as usize);
     let (mut dispositions, mut cancels) = (Vec::new(), Vec::new());
     let mut stored = stored.iter().peekable();
@@ -40,7 +35,7 @@ pub fn admit_operations(
             dispositions.push((position, compare_with_stored(worklist, position, first)));
         } else if matches!(item.table.get_extended_body(item.row), Some(Body::Cancel)) {
             cancels.push(position);
-        } else if let Some(first) = find_first_position(position, item) {
+        } else if let Some(first) = first_positions.find_or_insert(item.row.id, position) {
             let is_repeat = get_body(worklist, first) == get_body(worklist, position);
             let disposition =
                 if is_repeat { Disposition::Repeats(first) } else { Disposition::IdConflict };
@@ -55,10 +50,25 @@ pub fn admit_operations(
     let cancelled =
         Disposition::Refused(Refusal { reason: RefusalReason::Cancelled, account: None });
     for position in cancels {
-        let target = find_first_position(position, worklist.get_item(position));
+        let target = first_positions.find_or_insert(worklist.get_item(position).row.id, position);
         dispositions.push((position, target.map_or(cancelled, Disposition::Repeats)));
     }
     Admission { admitted, dispositions }
+}
+
+struct FirstPositions<'a> {
+    index: KeyIndex,
+    worklist: Worklist<'a>,
+    seed: u64,
+}
+
+impl FirstPositions<'_> {
+    #[inline(always)]
+    fn find_or_insert(&mut self, id: PaymentId, position: Position) -> Option<Position> {
+        let hash = hash_key(id.0 as u64, (id.0 >> 64) as u64, self.seed);
+        self.index
+            .find_or_insert(hash, position, |first| self.worklist.get_item(first).row.id == id)
+    }
 }
 
 fn compare_with_stored(

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use mergeledger_types::ShardCount;
 
-use crate::delta::{Delta, Key, collect_deltas, split_leg};
+use crate::delta::{Delta, Key, collect_deltas, get_max_delta_count, split_leg};
 use crate::demand::Demand;
 use crate::hash::{KeyIndex, hash_key};
 use crate::message::EntryOffsets;
@@ -31,9 +31,10 @@ pub fn combine_deltas(
     shard_count: ShardCount,
     seed: u64,
 ) -> CombinedDemands {
-    let delta_count = positions.len() * 2;
+    let delta_count =
+        positions.iter().map(|&position| get_max_delta_count(worklist.get_item(position))).sum();
     let mut combiner = Combiner {
-        index: KeyIndex::with_capacity(delta_count),
+        index: KeyIndex::new(delta_count),
         seed,
         demands: Vec::with_capacity(delta_count),
         links: Vec::with_capacity(delta_count),

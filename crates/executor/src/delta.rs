@@ -39,6 +39,14 @@ pub fn split_leg(Leg { from, to, amount, asset }: Leg) -> [Delta; 2] {
         .map(|(account, side)| Delta { key: Key { account, side, asset }, amount: amount.into() })
 }
 
+#[inline]
+pub fn get_max_delta_count(item: WorkItem) -> usize {
+    match item.table.get_extended_body(item.row) {
+        Some(Body::Transfer { legs, .. }) => 2 * legs.len(),
+        _ => 2,
+    }
+}
+
 /// Replaces `deltas` with those of `item`, one per key. An account operation has none.
 #[inline]
 pub fn collect_deltas(item: WorkItem, deltas: &mut Vec<Delta>) {

@@ -1,5 +1,7 @@
 //! The multiplicative hash behind the crate's tables and checksums.
 
+const SLOTS_PER_KEY: usize = 3;
+
 /// Mixes two words. Checksums in stored effects depend on this function, so it can never change.
 #[inline(always)]
 pub fn mix_words(first: u64, second: u64) -> u64 {
@@ -19,13 +21,19 @@ fn multiply_folded(first: u64, second: u64) -> u64 {
 }
 
 /// Maps keys that the caller stores to their indices, for the duration of one step.
+///
+/// Linear probing at a load of at most 1/3, so that the first probe nearly always decides. A slot is 0
+/// if it is empty, and otherwise 1 + an index.
 pub struct KeyIndex {
-    table: hashbrown::HashTable<(u32, u32)>,
+    slots: Vec<u32>,
+    shift: u32,
 }
 
 impl KeyIndex {
-    pub fn with_capacity(key_count: usize) -> Self {
-        Self { table: hashbrown::HashTable::with_capacity(key_count) }
+    /// The index never grows: `max_key_count` must bound the insertions.
+    pub fn new(max_key_count: usize) -> Self {
+        let slot_count = (max_key_count.max(1) * SLOTS_PER_KEY).next_power_of_two();
+        Self { slots: vec![0; slot_count], shift: u64::BITS - slot_count.ilog2() }
     }
 
     /// Returns the stored index for which `is_match` holds, or else stores `new_index`.
@@ -36,14 +44,14 @@ impl KeyIndex {
         new_index: u32,
         is_match: impl Fn(u32) -> bool,
     ) -> Option<u32> {
-        let tag = (hash >> 32) as u32;
-        let expand = |tag: u32| u64::from(tag) << 32 | u64::from(tag);
-        match self.table.entry(expand(tag), |entry| is_match(entry.1), |entry| expand(entry.0)) {
-            hashbrown::hash_table::Entry::Occupied(entry) => Some(entry.get().1),
-            hashbrown::hash_table::Entry::Vacant(entry) => {
-                entry.insert((tag, new_index));
-                None
+        let mut slot_index = (hash >> self.shift) as usize;
+        while let Some(index) = self.slots[slot_index].checked_sub(1) {
+            if is_match(index) {
+                return Some(index);
             }
+            slot_index = (slot_index + 1) & (self.slots.len() - 1);
         }
+        self.slots[slot_index] = new_index + 1;
+        None
     }
 }

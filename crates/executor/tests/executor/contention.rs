@@ -1,0 +1,172 @@
+//! Hot accounts: the overspend race (F1), the merge fan-in (F2), the second pass and deferral.
+
+use mergeledger_executor::MAX_AGE;
+use mergeledger_protocol::client::OperationResult;
+use mergeledger_types::*;
+
+use crate::operations::*;
+use crate::row::{BlockReport, Row};
+
+const SHARD_COUNT: u16 = 120;
+
+fn count_results(report: &BlockReport, expected: Option<OperationResult>) -> usize {
+    report.results.iter().filter(|&&result| result == expected).count()
+}
+
+fn find_id(row: &Row, shard: u64) -> u128 {
+    (1..)
+        .find(|&id| u64::from(row.shard_count.get_payment_shard(PaymentId(id)).0) == shard)
+        .unwrap()
+}
+
+#[test]
+fn overspend_race_commits_exactly_the_allowance_in_one_pass() {
+    let cases = [
+        (30_000, None, RefusalReason::InsufficientFunds),
+        (1_000_000, Some(30_000), RefusalReason::DebitCapExceeded),
+    ];
+    for (balance, cap, reason) in cases {
+        for crowded_shard_count in [SHARD_COUNT, 20, 1] {
+            let mut row = Row::with_balances(SHARD_COUNT, &[balance, 0]);
+            row.commit_bodies([build_update(0, |patch| patch.debit_cap_per_block = Some(cap))]);
+            let shard_limits = (0..50_000)
+                .map(|index| if index % 10 == 0 { SHARD_COUNT } else { crowded_shard_count });
+            let operations: Vec<_> =
+                shard_limits.map(|limit| row.assign_id(build_payment(0, 1, 1), limit)).collect();
+            let report = row.execute_block(&operations);
+            let refusal = OperationResult::Refused(Refusal { reason, account: Some(AccountId(0)) });
+            assert_eq!(
+                (count_results(&report, None), count_results(&report, Some(refusal))),
+                (30_000, 20_000)
+            );
+            assert_eq!(row.get_balances(), [balance as i64 - 30_000, 30_000]);
+            assert_eq!(report.outboxes.len(), 4);
+        }
+    }
+}
+
+#[test]
+fn owner_load_of_a_hot_account_depends_on_shards_and_not_on_payments() {
+    const WALLET_COUNT: u64 = 1000;
+    // A shard sends one demand. Once the account is dry, a short grant, a release and a residual
+    // follow, and all four can repeat in the second pass.
+    for (balance_per_payment, entries_per_shard) in [(100, 1), (5, 8), (0, 4)] {
+        for payment_count in [10_000, 100_000] {
+            let mut balances = vec![0; 1 + WALLET_COUNT as usize];
+            balances[0] = balance_per_payment * payment_count;
+            let mut row = Row::with_balances(SHARD_COUNT, &balances);
+            let report = row.execute_bodies(
+                (0..payment_count)
+                    .map(|index| build_payment(0, 1 + index % WALLET_COUNT, 1 + index % 19)),
+            );
+            let statistics = &report.finished
+                [row.shard_count.get_account_shard(AccountId(0)).to_index()]
+            .statistics;
+            let expected_range =
+                u64::from(SHARD_COUNT)..=u64::from(SHARD_COUNT) * entries_per_shard;
+            assert!(expected_range.contains(&statistics.max_account_entry_count), "{statistics:?}");
+            assert_eq!(statistics.hottest_accounts[0].account, AccountId(0));
+            assert_eq!(
+                count_results(&report, None) == payment_count as usize,
+                balance_per_payment == 100
+            );
+        }
+    }
+}
+
+#[test]
+fn only_the_demand_round_has_bytes_when_all_grants_are_full() {
+    let mut row = Row::with_balances(4, &[1000, 0]);
+    let report = row.execute_bodies(vec![build_payment(0, 1, 1); 1000]);
+    let has_bytes = report
+        .outboxes
+        .iter()
+        .map(|outboxes| outboxes.iter().any(|outbox| outbox.get_byte_count() > 0));
+    assert_eq!(has_bytes.collect::<Vec<_>>(), [true, false, false, false]);
+}
+
+/// Returns a row of two shards, and a payment for each in the next block's priority order. Both
+/// demand the one unit of account 0, and the first fails at its other debit.
+fn create_competing_payments(pass_count: u8) -> (Row, Vec<Operation>) {
+    let mut row = Row::with_balances(2, &[1, 0, 0]);
+    row.ledgers.iter_mut().for_each(|ledger| ledger.set_max_pass_count(pass_count));
+    let first_shard = xxhash_rust::xxh3::xxh3_64(&2u64.to_le_bytes()) % 2;
+    let operations = vec![
+        build_operation(find_id(&row, first_shard), build_transfer(&[(0, 2, 1), (1, 2, 1)])),
+        build_operation(find_id(&row, 1 - first_shard), build_payment(0, 2, 1)),
+    ];
+    (row, operations)
+}
+
+#[test]
+fn second_pass_grants_what_the_first_released() {
+    let (mut row, operations) = create_competing_payments(2);
+    let report = row.execute_block(&operations);
+    assert_eq!((report.outboxes.len(), report.results[1]), (8, None));
+    assert_eq!(row.get_balances(), [0, 0, 1]);
+}
+
+#[test]
+fn deferred_id_keeps_its_content_and_is_resolved_in_a_later_block() {
+    let (mut row, operations) = create_competing_payments(1);
+    let deferred = &operations[1];
+    let cancel = Operation { id: deferred.id, body: Body::Cancel };
+    let report =
+        row.execute_block(&[&operations[..], &[deferred.clone(), cancel.clone()]].concat());
+    assert_eq!(report.results[1..], [Some(OperationResult::Deferred); 3]);
+    assert!(!row.history.contains_key(&deferred.id));
+
+    let conflicting = Operation { id: deferred.id, body: build_mint(2, 1) };
+    let report = row.execute_block(&[
+        conflicting,
+        cancel,
+        deferred.clone(),
+        build_operation(99, build_payment(0, 1, 1)),
+    ]);
+    let outcome = Outcome::Committed { block: BlockNumber(3) };
+    let expected = [
+        OperationResult::Refused(Refusal { reason: RefusalReason::IdConflict, account: None }),
+        OperationResult::Replayed(outcome),
+        OperationResult::Replayed(outcome),
+        OperationResult::Refused(Refusal {
+            reason: RefusalReason::InsufficientFunds,
+            account: Some(AccountId(0)),
+        }),
+    ];
+    assert_eq!(report.results, expected.map(Some));
+    assert_eq!(
+        report.finished[row.shard_count.get_payment_shard(deferred.id).to_index()].resolved,
+        [(deferred.id, outcome)]
+    );
+    assert_eq!(row.get_balances(), [0, 0, 1]);
+}
+
+#[test]
+fn payment_is_refused_as_contended_at_the_maximum_age_despite_repeats() {
+    // Payment `i`, on shard `i`, needs the only unit of accounts `i` and `i + 1`. Each holds the
+    // grant that its successor lacks, so a pass decides only the start of each undecided run.
+    let sink = u64::from(SHARD_COUNT) + 1;
+    let mut row = Row::with_balances(SHARD_COUNT, &[1; SHARD_COUNT as usize + 2]);
+    let build_link = |index| {
+        build_operation(
+            find_id(&row, index),
+            build_transfer(&[(index, sink, 1), (index + 1, sink, 1)]),
+        )
+    };
+    let operations: Vec<_> = (0..SHARD_COUNT.into()).map(build_link).collect();
+
+    let last_block = row.get_block() + 1 + u64::from(MAX_AGE);
+    while row.get_block() < last_block {
+        row.execute_block(&operations);
+    }
+    let contended = Refusal { reason: RefusalReason::Contended, account: None };
+    let outcomes = operations.iter().map(|operation| row.history[&operation.id].outcome);
+    let contended_blocks: Vec<_> = outcomes
+        .filter(|outcome| outcome.get_refusal() == Some(contended))
+        .map(|outcome| outcome.get_block())
+        .collect();
+    assert!(
+        !contended_blocks.is_empty() && contended_blocks.iter().all(|&block| block == last_block)
+    );
+    assert!(row.ledgers.iter().all(|ledger| ledger.get_deferred_count() == 0));
+}

@@ -1,0 +1,156 @@
+//! Seeded random ledgers with few accounts, tight limits and repeated IDs.
+
+use mergeledger_types::*;
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
+use crate::operations::*;
+
+pub struct Scenario {
+    pub shard_count: u16,
+    /// Ends with enough empty blocks to decide every deferred payment.
+    pub blocks: Vec<Vec<Operation>>,
+}
+
+struct Generator {
+    rng: StdRng,
+    account_count: u64,
+    /// Caps every account on both sides below its demand, which makes blocks defer payments.
+    is_saturated: bool,
+    /// The probability of each irregular value: a missing account, another asset, a huge amount.
+    outlier_probability: f64,
+    submitted: Vec<Operation>,
+}
+
+pub fn generate_scenario(seed: u64) -> Scenario {
+    let mut rng = StdRng::seed_from_u64(seed);
+    let shard_count = *[1, 2, 5, 16].choose(&mut rng).unwrap();
+    let (account_count, block_size) =
+        *[(3, 20), (6, 40), (10, 100), (20, 500), (400, 400)].choose(&mut rng).unwrap();
+    let outlier_probability = *[0.0, 0.02, 0.2].choose(&mut rng).unwrap();
+    let is_saturated = account_count == 20;
+    let outlier_probability = if is_saturated { 0.0 } else { outlier_probability };
+    let mut generator =
+        Generator { rng, account_count, is_saturated, outlier_probability, submitted: Vec::new() };
+    let opening_block = (0..account_count).flat_map(|account| {
+        let bodies = [
+            generator.generate_creation(account),
+            build_mint(account, generator.rng.random_range(1..200)),
+        ];
+        bodies.map(|body| build_operation(generator.rng.random(), body))
+    });
+    let mut blocks = vec![opening_block.collect()];
+    for _ in 0..7 {
+        let operation_count = generator.rng.random_range(0..block_size);
+        blocks.push((0..operation_count).map(|_| generator.generate_operation()).collect());
+    }
+    blocks.extend(vec![Vec::new(); mergeledger_executor::MAX_AGE.into()]);
+    Scenario { shard_count, blocks }
+}
+
+impl Generator {
+    fn generate_operation(&mut self) -> Operation {
+        let recent_operations = &self.submitted[self.submitted.len().saturating_sub(100)..];
+        let earlier = recent_operations.choose(&mut self.rng).cloned();
+        let operation = match (self.rng.random_range(0..25), earlier) {
+            (0 | 1, Some(earlier)) => earlier,
+            (2, Some(earlier)) => Operation { id: earlier.id, body: self.generate_body() },
+            (3, Some(earlier)) => Operation { id: earlier.id, body: Body::Cancel },
+            (4, _) => build_operation(self.rng.random(), Body::Cancel),
+            _ => build_operation(self.rng.random(), self.generate_body()),
+        };
+        self.submitted.push(operation.clone());
+        operation
+    }
+
+    fn generate_body(&mut self) -> Body {
+        let is_outlier = self.is_outlier();
+        let account = self.rng.random_range(0..self.account_count + 2 * u64::from(is_outlier));
+        match self.rng.random_range(0..30) {
+            0 => self.generate_creation(account),
+            1 => Body::UpdateAccount { account: AccountId(account), patch: self.generate_patch() },
+            2..=4 => Body::Mint(build_supply_change(
+                account,
+                self.generate_amount(),
+                self.generate_asset(),
+            )),
+            5 => Body::Burn(build_supply_change(
+                account,
+                self.generate_amount(),
+                self.generate_asset(),
+            )),
+            _ => {
+                let leg_count = *[1, 1, 1, 2, 2, 3, 4].choose(&mut self.rng).unwrap();
+                let legs = (0..leg_count).map(|_| self.generate_leg()).collect();
+                Body::Transfer { legs, code: self.is_outlier().into(), reference: 0 }
+            }
+        }
+    }
+
+    fn generate_leg(&mut self) -> Leg {
+        let account_count = self.account_count + u64::from(self.is_outlier());
+        let from = self.rng.random_range(0..account_count);
+        let to = (from + self.rng.random_range(1..account_count)) % account_count;
+        Leg {
+            from: AccountId(from),
+            to: AccountId(to),
+            amount: self.generate_amount(),
+            asset: self.generate_asset(),
+        }
+    }
+
+    fn generate_creation(&mut self, account: u64) -> Body {
+        let limits = Limits::default().apply_patch(&self.generate_patch());
+        let reference = if self.rng.random() { self.rng.random() } else { 0 };
+        Body::CreateAccount {
+            account: AccountId(account),
+            asset: self.generate_asset(),
+            limits,
+            reference,
+        }
+    }
+
+    fn generate_patch(&mut self) -> LimitsPatch {
+        if self.is_saturated {
+            let cap = Some(Some(self.rng.random_range(150..250)));
+            return LimitsPatch {
+                floor: Some(-10_000),
+                debit_cap_per_block: cap,
+                credit_cap_per_block: cap,
+                ..LimitsPatch::default()
+            };
+        }
+        let floor = if self.is_outlier() { -i64::MAX } else { self.rng.random_range(-300..=0) };
+        let ceiling = if self.is_outlier() { i64::MAX } else { self.rng.random_range(0..600) };
+        let caps =
+            [(); 2].map(|()| self.rng.random_bool(0.8).then_some(self.rng.random_range(0..150)));
+        let freezes = [self.is_outlier(), self.is_outlier()];
+        LimitsPatch {
+            floor: self.rng.random_bool(0.5).then_some(floor),
+            ceiling: self.rng.random_bool(0.3).then_some(ceiling),
+            debit_cap_per_block: self.rng.random_bool(0.6).then_some(caps[0]),
+            credit_cap_per_block: self.rng.random_bool(0.6).then_some(caps[1]),
+            debits_frozen: self.rng.random_bool(0.5).then_some(freezes[0]),
+            credits_frozen: self.rng.random_bool(0.5).then_some(freezes[1]),
+        }
+    }
+
+    fn generate_amount(&mut self) -> u64 {
+        if self.is_outlier() {
+            MAX_AMOUNT >> self.rng.random_range(0..3)
+        } else {
+            self.rng.random_range(1..40)
+        }
+    }
+
+    fn generate_asset(&mut self) -> AssetId {
+        if self.is_outlier() {
+            *[OTHER_ASSET, OTHER_ASSET, UNREGISTERED_ASSET].choose(&mut self.rng).unwrap()
+        } else {
+            ASSET
+        }
+    }
+
+    fn is_outlier(&mut self) -> bool {
+        self.rng.random_bool(self.outlier_probability)
+    }
+}

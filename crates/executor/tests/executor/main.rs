@@ -1,0 +1,11 @@
+//! Tests of the executor through its public API, with all shards of a row in one process.
+
+mod contention;
+mod decoding;
+mod generators;
+mod operations;
+mod properties;
+mod reads;
+mod reference;
+mod row;
+mod rules;

@@ -1,0 +1,174 @@
+//! Properties of random ledgers.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use mergeledger_executor::*;
+use mergeledger_types::*;
+use proptest::prelude::*;
+
+use crate::generators::generate_scenario;
+use crate::reference::{Amounts, Reference, get_bounds, get_deltas};
+use crate::row::{BlockReport, Row, collect_inbox};
+
+fn iter_decided(report: &BlockReport) -> impl Iterator<Item = StoredOperation> {
+    let blocks = report.finished.iter().map(|block| &block.decided);
+    blocks.flat_map(|block| {
+        (0..block.operations.len()).map(|index| block.get_stored_operation(index))
+    })
+}
+
+/// Checks P2 and P6 from the outcomes alone, without the reference's merge rule.
+fn assert_limits_and_refusals(
+    previous_accounts: &BTreeMap<AccountId, Account>,
+    row: &Row,
+    report: &BlockReport,
+) {
+    let mut snapshot = row.scan_accounts(row.get_block());
+    for account in snapshot.values_mut() {
+        account.balance = previous_accounts.get(&account.id).map_or(0, |previous| previous.balance);
+    }
+    let mut used = Amounts::new();
+    for stored in iter_decided(report).filter(|stored| stored.outcome.get_refusal().is_none()) {
+        for (key, amount) in get_deltas(&stored.operation.body) {
+            *used.entry(key).or_default() += amount;
+        }
+    }
+    let get_allowance = |key| get_bounds(&snapshot, key).into_iter().min().unwrap().0;
+    assert!(used.iter().all(|(&key, &amount)| amount <= get_allowance(key)), "a limit is exceeded");
+    for stored in iter_decided(report) {
+        let deltas = get_deltas(&stored.operation.body);
+        if let Some(Refusal { account: Some(account), .. }) = stored.outcome.get_refusal()
+            && !deltas.is_empty()
+        {
+            let is_failing =
+                |(&key, amount)| amount + used.get(&key).unwrap_or(&0) > get_allowance(key);
+            assert!(
+                deltas.iter().filter(|delta| delta.0.0 == account).any(is_failing),
+                "unjustified refusal: {stored:?}"
+            );
+        }
+    }
+}
+
+/// Stages `input` and replays the first `step_count` steps of `report`, which must not finish it.
+pub fn stage_block(
+    ledger: &mut ShardLedger,
+    shard: usize,
+    input: BlockInput,
+    report: &BlockReport,
+    step_count: usize,
+) {
+    assert_eq!(ledger.begin_block(input), report.outboxes[0][shard]);
+    for step in 0..step_count {
+        let progress = ledger.advance(&collect_inbox(&report.outboxes[step], shard)).unwrap();
+        assert!(
+            matches!(progress, Progress::Send(outbox) if outbox == report.outboxes[step + 1][shard])
+        );
+    }
+}
+
+proptest! {
+    #[test]
+    fn execution_equals_the_reference(seed: u64) {
+        let scenario = generate_scenario(seed);
+        let mut row = Row::new(scenario.shard_count);
+        let mut reference = Reference::new(row.shard_count);
+        for operations in &scenario.blocks {
+            let previous_accounts = reference.accounts.clone();
+            let deferred_ids: Vec<_> = reference.deferred.iter().map(|entry| entry.0.id).collect();
+            let report = row.execute_block(operations);
+            prop_assert_eq!(&report.results, &reference.execute_block(operations));
+            prop_assert_eq!(&row.history, &reference.history);
+            prop_assert_eq!(&row.scan_accounts(row.get_block()), &reference.accounts);
+
+            let resolved: BTreeMap<_, _> = report.finished.iter().flat_map(|block| block.resolved.clone()).collect();
+            let expected = deferred_ids.iter().filter_map(|id| Some((*id, reference.history.get(id)?.outcome)));
+            prop_assert_eq!(resolved, expected.collect::<BTreeMap<_, _>>());
+            assert_limits_and_refusals(&previous_accounts, &row, &report);
+            row.assert_audit_passes(row.get_block());
+        }
+        prop_assert!(scenario.blocks.iter().flatten().all(|operation| row.history.contains_key(&operation.id)));
+    }
+
+    /// A replica that mixes every way to advance sends and reports the same bytes as one that executes.
+    #[test]
+    fn replicas_agree_whatever_their_history(seed: u64, choices in prop::collection::vec((0..8usize, any::<[bool; 3]>()), 64)) {
+        let scenario = generate_scenario(seed);
+        let mut row = Row::new(scenario.shard_count);
+        let mut replicas = Row::new(scenario.shard_count).ledgers;
+        let mut choices = choices.iter().cycle();
+        for operations in &scenario.blocks {
+            let inputs = row.build_inputs(operations);
+            let report = row.execute_block(operations);
+            for (shard, (replica, input)) in replicas.iter_mut().zip(inputs).enumerate() {
+                let &(step_count, [is_reloaded, is_aborted, is_copied]) = choices.next().unwrap();
+                let (block, last_step) = (replica.get_block(), report.outboxes.len() - 1);
+                let committed_state = (replica.encode_checkpoint(), replica.summarize(block));
+                if is_reloaded {
+                    *replica = ShardLedger::decode_checkpoint(ShardId(shard as u16), row.shard_count, &committed_state.0).unwrap();
+                }
+                stage_block(replica, shard, input.clone(), &report, step_count.min(last_step));
+                if is_aborted {
+                    replica.abort_block();
+                }
+                prop_assert_eq!((replica.encode_checkpoint(), replica.summarize(block)), committed_state);
+
+                let expected = &report.finished[shard];
+                if is_copied {
+                    let finished = replica.apply_effects(input.operations, expected.effects.clone()).unwrap();
+                    prop_assert_eq!(finished, FinishedBlock { statistics: BlockStatistics::default(), ..expected.clone() });
+                } else {
+                    stage_block(replica, shard, input, &report, last_step);
+                    let progress = replica.advance(&collect_inbox(&report.outboxes[last_step], shard)).unwrap();
+                    prop_assert!(matches!(progress, Progress::Finished(finished) if finished == *expected));
+                }
+                prop_assert_eq!(replica.encode_checkpoint(), row.ledgers[shard].encode_checkpoint());
+            }
+        }
+    }
+
+    #[test]
+    fn past_blocks_read_as_they_did_when_newest(seed: u64) {
+        let scenario = generate_scenario(seed);
+        let mut row = Row::new(scenario.shard_count);
+        row.ledgers.iter_mut().for_each(|ledger| ledger.set_oldest_pinned_block(Some(BlockNumber(0))));
+        let ids: Vec<_> = (0..40).map(AccountId).collect();
+        let read_block = |row: &Row, block| {
+            let read_shard = |ledger: &ShardLedger| (ledger.read_accounts(block, &ids).unwrap(), ledger.summarize(block).unwrap());
+            (row.scan_accounts(block), row.ledgers.iter().map(read_shard).collect::<Vec<_>>())
+        };
+        let mut expected_reads = vec![read_block(&row, BlockNumber(0))];
+        for operations in &scenario.blocks {
+            row.execute_block(operations);
+            expected_reads.push(read_block(&row, row.get_block()));
+        }
+        for (block, expected) in (0..).map(BlockNumber).zip(expected_reads) {
+            prop_assert_eq!(read_block(&row, block), expected);
+        }
+    }
+}
+
+/// The properties above mean little unless the generator reaches the rare paths.
+#[test]
+fn scenarios_reach_every_stored_refusal_and_a_repeat_of_a_deferred_id() {
+    let (mut reasons, mut deferred_repeat_count) = (BTreeSet::new(), 0);
+    for scenario in (0..100).map(generate_scenario) {
+        let mut reference = Reference::new(ShardCount(scenario.shard_count));
+        for operations in &scenario.blocks {
+            let is_deferred = |operation: &&Operation| {
+                reference.deferred.iter().any(|entry| entry.0.id == operation.id)
+            };
+            deferred_repeat_count += operations.iter().filter(is_deferred).count();
+            reference.execute_block(operations);
+        }
+        reasons.extend(
+            reference
+                .history
+                .values()
+                .filter_map(|stored| Some(stored.outcome.get_refusal()?.reason)),
+        );
+    }
+    reasons.remove(&RefusalReason::Contended);
+    assert_eq!(reasons.len(), 11, "{reasons:?}");
+    assert!(deferred_repeat_count > 10, "{deferred_repeat_count}");
+}

@@ -1,0 +1,116 @@
+//! Readable blocks, scans, and tables large enough for huge pages.
+
+use std::ops::Range;
+
+use mergeledger_executor::*;
+use mergeledger_types::*;
+
+use crate::operations::*;
+use crate::row::{Row, collect_inbox};
+
+fn build_creations(accounts: Range<u64>, limits: Limits) -> impl Iterator<Item = Body> {
+    accounts.map(move |account| build_creation(account, ASSET, limits))
+}
+
+#[test]
+fn blocks_stay_readable_while_recent_or_pinned() {
+    let mut row = Row::with_balances(1, &[]);
+    let get_readable_range = |row: &Row| {
+        let blocks: Vec<_> = (0..100)
+            .filter(|&block| row.ledgers[0].is_block_readable(BlockNumber(block)))
+            .collect();
+        blocks[0]..=blocks[blocks.len() - 1]
+    };
+    row.ledgers[0].set_oldest_pinned_block(Some(BlockNumber(5)));
+    (1..50).for_each(|_| row.commit_bodies([]));
+    assert_eq!(get_readable_range(&row), 5..=50);
+    row.ledgers[0].set_oldest_pinned_block(None);
+    assert_eq!(get_readable_range(&row), 50 - READABLE_BLOCK_COUNT..=50);
+    assert_eq!(row.ledgers[0].read_accounts(BlockNumber(5), &[]), None);
+    row.ledgers[0] = ShardLedger::decode_checkpoint(
+        ShardId(0),
+        row.shard_count,
+        &row.ledgers[0].encode_checkpoint(),
+    )
+    .unwrap();
+    assert_eq!(get_readable_range(&row), 50..=50);
+}
+
+#[test]
+fn scan_returns_each_account_once_while_the_table_changes_and_grows() {
+    let mut row = Row::with_balances(1, &[10; 5000]);
+    let block = row.get_block();
+    row.ledgers[0].set_oldest_pinned_block(Some(block));
+    let (mut scanned, mut cursor) = (Vec::new(), Some(0));
+    while let Some(page_cursor) = cursor {
+        let (accounts, next_cursor) = row.ledgers[0].scan_accounts(block, page_cursor, 7).unwrap();
+        scanned.extend(accounts.iter().map(|account| (account.id.0, account.balance)));
+        cursor = next_cursor;
+        let account_count = row.ledgers[0].get_account_count();
+        let creations = build_creations(account_count..account_count + 20, Limits::default());
+        row.commit_bodies(creations.chain([build_payment(page_cursor, page_cursor + 8, 1)]));
+    }
+    scanned.sort();
+    assert_eq!(scanned, (0..5000).map(|account| (account, 10)).collect::<Vec<_>>());
+}
+
+#[test]
+fn accounts_take_at_most_100_bytes_at_any_fill() {
+    let with_floor = Limits { floor: -1, ..Limits::default() };
+    let with_all_limits = Limits {
+        ceiling: 5,
+        debit_cap_per_block: Some(1),
+        credit_cap_per_block: Some(2),
+        ..with_floor
+    };
+    for (limits, min_account_count) in [(with_floor, 0), (with_all_limits, 100_000)] {
+        let mut row = Row::new(1);
+        // The steps end just above each power of two and each capacity of the index.
+        for account_count in
+            (10..18).flat_map(|exponent| [2 << exponent, 3 << exponent]).map(|count| count + 1)
+        {
+            row.commit_bodies(build_creations(
+                row.ledgers[0].get_account_count()..account_count,
+                limits,
+            ));
+            (0..READABLE_BLOCK_COUNT).for_each(|_| row.commit_bodies([]));
+            row.history.clear();
+            let bytes_per_account = row.ledgers[0].get_memory_bytes().div_ceil(account_count);
+            assert!(
+                bytes_per_account <= 100 || account_count < min_account_count,
+                "{bytes_per_account} bytes at {account_count} accounts"
+            );
+        }
+    }
+}
+
+#[test]
+fn large_table_survives_an_aborted_growth_and_a_checkpoint() {
+    let limits = Limits { ceiling: 9, ..Limits::default() };
+    let mut row = Row::new(1);
+    row.commit_bodies(build_creations(0..90_000, limits));
+    let checkpoint = row.ledgers[0].encode_checkpoint();
+
+    let operations: Vec<_> =
+        build_creations(90_000..300_000, limits).map(|body| row.assign_id(body, 1)).collect();
+    let input = row.build_inputs(&operations).remove(0);
+    let outbox = row.ledgers[0].begin_block(input);
+    row.ledgers[0].advance(&collect_inbox(&[outbox], 0)).unwrap();
+    row.ledgers[0].abort_block();
+
+    let loaded = ShardLedger::decode_checkpoint(ShardId(0), row.shard_count, &checkpoint).unwrap();
+    let ids: Vec<_> = (0..300_000).map(AccountId).collect();
+    let create_expected = |&id: &AccountId| {
+        (id.0 < 90_000).then_some(Account { id, asset: ASSET, balance: 0, limits, reference: 0 })
+    };
+    for ledger in [&row.ledgers[0], &loaded] {
+        assert!(
+            ledger
+                .read_accounts(BlockNumber(1), &ids)
+                .unwrap()
+                .into_iter()
+                .eq(ids.iter().map(create_expected))
+        );
+    }
+    assert!(row.execute_block(&operations).results.iter().all(Option::is_none));
+}

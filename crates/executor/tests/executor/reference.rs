@@ -1,0 +1,233 @@
+//! The ledger rules on one machine, with no messages, ordered maps and 128-bit arithmetic.
+
+use std::{cmp::Reverse, collections::BTreeMap};
+
+use mergeledger_executor::{MAX_AGE, MAX_PASS_COUNT};
+use mergeledger_protocol::client::OperationResult;
+use mergeledger_types::{RefusalReason::*, *};
+
+use crate::operations::UNREGISTERED_ASSET;
+
+/// Account, whether the side is credit, and asset.
+pub type Key = (AccountId, bool, AssetId);
+pub type Amounts = BTreeMap<Key, u128>;
+
+pub struct Reference {
+    shard_count: ShardCount,
+    block: BlockNumber,
+    pub accounts: BTreeMap<AccountId, Account>,
+    pub history: BTreeMap<PaymentId, StoredOperation>,
+    /// Each with its age.
+    pub deferred: Vec<(Operation, u8)>,
+}
+
+pub fn get_deltas(body: &Body) -> Amounts {
+    let mut deltas = Amounts::new();
+    let mut add_delta = |key, amount: u64| *deltas.entry(key).or_default() += u128::from(amount);
+    match body {
+        Body::Transfer { legs, .. } => legs.iter().for_each(|leg| {
+            add_delta((leg.from, false, leg.asset), leg.amount);
+            add_delta((leg.to, true, leg.asset), leg.amount);
+        }),
+        Body::Mint(mint) => add_delta((mint.account, true, mint.asset), mint.amount),
+        Body::Burn(burn) => add_delta((burn.account, false, burn.asset), burn.amount),
+        _ => {}
+    }
+    deltas
+}
+
+/// Returns each upper bound on a key's gross amount in a block, in the order of refusal reasons.
+pub fn get_bounds(
+    accounts: &BTreeMap<AccountId, Account>,
+    (id, is_credit, asset): Key,
+) -> Vec<(u128, RefusalReason)> {
+    let Some(account) = accounts.get(&id) else { return vec![(0, AccountNotFound)] };
+    let (balance, limits) = (i128::from(account.balance), account.limits);
+    let widen_cap = |cap: Option<u64>| cap.map_or(u128::MAX, u128::from);
+    if account.asset != asset {
+        vec![(0, AssetMismatch)]
+    } else if (is_credit && limits.credits_frozen) || (!is_credit && limits.debits_frozen) {
+        vec![(0, AccountFrozen)]
+    } else if is_credit {
+        let headroom = u128::try_from(i128::from(limits.ceiling) - balance).unwrap();
+        vec![
+            (headroom, CeilingExceeded),
+            (widen_cap(limits.credit_cap_per_block), CreditCapExceeded),
+        ]
+    } else {
+        let headroom = u128::try_from(balance - i128::from(limits.floor)).unwrap();
+        vec![
+            (headroom, InsufficientFunds),
+            (widen_cap(limits.debit_cap_per_block), DebitCapExceeded),
+        ]
+    }
+}
+
+impl Reference {
+    pub fn new(shard_count: ShardCount) -> Self {
+        let (accounts, history, deferred) = Default::default();
+        Self { shard_count, block: BlockNumber(0), accounts, history, deferred }
+    }
+
+    /// Returns a result per operation; `None` is a first commit.
+    pub fn execute_block(&mut self, operations: &[Operation]) -> Vec<Option<OperationResult>> {
+        self.block = self.block + 1;
+        let mut admitted = std::mem::take(&mut self.deferred);
+        let mut is_first = vec![false; operations.len()];
+        let mut indices: Vec<usize> = (0..operations.len()).collect();
+        indices.sort_by_key(|&index| operations[index].body == Body::Cancel);
+        for index in indices {
+            let id = operations[index].id;
+            is_first[index] =
+                !self.history.contains_key(&id) && admitted.iter().all(|entry| entry.0.id != id);
+            admitted.extend(is_first[index].then(|| (operations[index].clone(), 0)));
+        }
+        admitted.sort_by_key(|entry| self.get_priority(entry));
+
+        let (mut payments, others): (Vec<_>, Vec<_>) =
+            admitted.into_iter().partition(|entry| !get_deltas(&entry.0.body).is_empty());
+        for (operation, _) in others {
+            let refusal = self.apply_non_payment(&operation.body);
+            self.record_outcome(operation, refusal);
+        }
+        let mut used = Amounts::new();
+        for _ in 0..MAX_PASS_COUNT {
+            payments = self.execute_pass(payments, &mut used);
+        }
+        for (operation, age) in payments {
+            match age {
+                MAX_AGE => self
+                    .record_outcome(operation, Some(Refusal { reason: Contended, account: None })),
+                _ => self.deferred.push((operation, age + 1)),
+            }
+        }
+        self.apply_amounts(&used);
+        operations
+            .iter()
+            .zip(is_first)
+            .map(|(operation, is_first)| self.get_result(operation, is_first))
+            .collect()
+    }
+
+    fn get_priority(&self, (operation, age): &(Operation, u8)) -> (Reverse<u8>, u64) {
+        let count = u64::from(self.shard_count.0);
+        let rotation = xxhash_rust::xxh3::xxh3_64(&self.block.0.to_le_bytes()) % count;
+        let shard = u64::from(self.shard_count.get_payment_shard(operation.id).0);
+        (Reverse(*age), (shard + count - rotation) % count)
+    }
+
+    fn record_outcome(&mut self, operation: Operation, refusal: Option<Refusal>) {
+        let outcome = Outcome::new(self.block, refusal);
+        self.history.insert(operation.id, StoredOperation { operation, outcome });
+    }
+
+    fn apply_non_payment(&mut self, body: &Body) -> Option<Refusal> {
+        let create_refusal = |reason, account| Some(Refusal { reason, account: Some(account) });
+        match *body {
+            Body::CreateAccount { account, asset: UNREGISTERED_ASSET, .. } => {
+                create_refusal(AssetNotFound, account)
+            }
+            Body::CreateAccount { account, .. } if self.accounts.contains_key(&account) => {
+                create_refusal(AccountExists, account)
+            }
+            Body::CreateAccount { account: id, asset, limits, reference } => {
+                self.accounts.insert(id, Account { id, asset, balance: 0, limits, reference });
+                None
+            }
+            Body::UpdateAccount { account: id, patch } => {
+                let Some(account) = self.accounts.get_mut(&id) else {
+                    return create_refusal(AccountNotFound, id);
+                };
+                let limits = account.limits.apply_patch(&patch);
+                if account.balance < limits.floor || account.balance > limits.ceiling {
+                    return create_refusal(BalanceOutsideLimits, id);
+                }
+                account.limits = limits;
+                None
+            }
+            _ => Some(Refusal { reason: Cancelled, account: None }),
+        }
+    }
+
+    fn compute_grants(
+        &self,
+        payments: &[(Operation, u8)],
+        used: &Amounts,
+    ) -> BTreeMap<(Reverse<u8>, u64), Amounts> {
+        let mut demands = BTreeMap::<_, Vec<u128>>::new();
+        for payment in payments {
+            for (key, amount) in get_deltas(&payment.0.body) {
+                demands.entry((self.get_priority(payment), key)).or_default().push(amount);
+            }
+        }
+        let (mut grants, mut taken) = (BTreeMap::<_, Amounts>::new(), used.clone());
+        for ((priority, key), amounts) in demands {
+            let taken = taken.entry(key).or_default();
+            let remaining = get_bounds(&self.accounts, key).into_iter().min().unwrap().0 - *taken;
+            let is_skipped = amounts.iter().all(|&amount| amount > remaining);
+            let grant = if is_skipped { 0 } else { remaining.min(amounts.iter().sum()) };
+            grants.entry(priority).or_default().insert(key, grant);
+            *taken += grant;
+        }
+        grants
+    }
+
+    /// Returns the undecided payments.
+    fn execute_pass(
+        &mut self,
+        payments: Vec<(Operation, u8)>,
+        used: &mut Amounts,
+    ) -> Vec<(Operation, u8)> {
+        let mut grants = self.compute_grants(&payments, used);
+        let mut excluded = Vec::new();
+        for payment in payments {
+            let (deltas, grants) = (
+                get_deltas(&payment.0.body),
+                grants.get_mut(&self.get_priority(&payment)).unwrap(),
+            );
+            if deltas.iter().any(|(key, amount)| *amount > grants[key]) {
+                excluded.push(payment);
+                continue;
+            }
+            for (key, amount) in deltas {
+                *grants.get_mut(&key).unwrap() -= amount;
+                *used.entry(key).or_default() += amount;
+            }
+            self.record_outcome(payment.0, None);
+        }
+        excluded.retain(|(operation, _)| {
+            let refusal = get_deltas(&operation.body).into_iter().find_map(|(key, amount)| {
+                let total = amount + used.get(&key).unwrap_or(&0);
+                let (_, reason) =
+                    get_bounds(&self.accounts, key).into_iter().find(|bound| total > bound.0)?;
+                Some(Refusal { reason, account: Some(key.0) })
+            });
+            refusal.inspect(|_| self.record_outcome(operation.clone(), refusal)).is_none()
+        });
+        excluded
+    }
+
+    fn apply_amounts(&mut self, used: &Amounts) {
+        for (&(id, is_credit, _), &amount) in used {
+            let balance = &mut self.accounts.get_mut(&id).unwrap().balance;
+            let difference = if is_credit { amount as i128 } else { -(amount as i128) };
+            *balance = i64::try_from(i128::from(*balance) + difference).unwrap();
+        }
+    }
+
+    fn get_result(&self, operation: &Operation, is_first: bool) -> Option<OperationResult> {
+        let stored = self.history.get(&operation.id);
+        let deferred =
+            self.deferred.iter().map(|entry| &entry.0).find(|first| first.id == operation.id);
+        let first_body = &stored.map(|stored| &stored.operation).or(deferred).unwrap().body;
+        if *first_body != operation.body && ![first_body, &operation.body].contains(&&Body::Cancel)
+        {
+            return Some(OperationResult::Refused(Refusal { reason: IdConflict, account: None }));
+        }
+        match stored {
+            None => Some(OperationResult::Deferred),
+            Some(stored) if is_first => stored.outcome.get_refusal().map(OperationResult::Refused),
+            Some(stored) => Some(OperationResult::Replayed(stored.outcome)),
+        }
+    }
+}

@@ -1,0 +1,176 @@
+//! One replica of every shard, with an in-memory history and exchange.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use mergeledger_executor::*;
+use mergeledger_protocol::client::OperationResult;
+use mergeledger_types::*;
+
+use crate::operations::*;
+
+pub struct Row {
+    pub shard_count: ShardCount,
+    pub ledgers: Vec<ShardLedger>,
+    pub history: BTreeMap<PaymentId, StoredOperation>,
+    next_id: u128,
+}
+
+pub struct BlockReport {
+    /// In submission order; `None` is a first commit.
+    pub results: Vec<Option<OperationResult>>,
+    /// By shard.
+    pub finished: Vec<FinishedBlock>,
+    /// By step and source shard.
+    pub outboxes: Vec<Vec<Outbox>>,
+}
+
+pub fn collect_inbox(outboxes: &[Outbox], destination: usize) -> Vec<Bytes> {
+    let destination = ShardId(destination as u16);
+    outboxes.iter().map(|outbox| Bytes::copy_from_slice(outbox.get_message(destination))).collect()
+}
+
+impl Row {
+    pub fn new(shard_count: u16) -> Self {
+        let shard_count = ShardCount(shard_count);
+        let ledgers = shard_count.iter_shards().map(|shard| ShardLedger::new(shard, shard_count));
+        Self { shard_count, ledgers: ledgers.collect(), history: BTreeMap::new(), next_id: 1 << 64 }
+    }
+
+    /// Creates accounts 0, 1, ... with `balances` and default limits, in block 1.
+    pub fn with_balances(shard_count: u16, balances: &[u64]) -> Self {
+        let mut row = Self::new(shard_count);
+        let accounts = (0..).zip(balances);
+        let creations =
+            accounts.clone().map(|(account, _)| build_creation(account, ASSET, Limits::default()));
+        let mints = accounts
+            .filter(|entry| *entry.1 > 0)
+            .map(|(account, &balance)| build_mint(account, balance));
+        row.commit_bodies(creations.chain(mints));
+        row
+    }
+
+    pub fn get_block(&self) -> BlockNumber {
+        self.ledgers[0].get_block()
+    }
+
+    /// Gives `body` an unused ID of one of the first `shard_limit` shards.
+    pub fn assign_id(&mut self, body: Body, shard_limit: u16) -> Operation {
+        loop {
+            self.next_id += 1;
+            if self.shard_count.get_payment_shard(PaymentId(self.next_id)).0 < shard_limit {
+                return build_operation(self.next_id, body);
+            }
+        }
+    }
+
+    /// Executes a block of `bodies` with unused IDs on all shards.
+    pub fn execute_bodies(&mut self, bodies: impl IntoIterator<Item = Body>) -> BlockReport {
+        let operations: Vec<_> =
+            bodies.into_iter().map(|body| self.assign_id(body, u16::MAX)).collect();
+        self.execute_block(&operations)
+    }
+
+    pub fn commit_bodies(&mut self, bodies: impl IntoIterator<Item = Body>) {
+        assert_eq!(self.execute_bodies(bodies).results.into_iter().flatten().next(), None);
+    }
+
+    /// Splits the next block by shard, and adds the history hits.
+    pub fn build_inputs(&self, operations: &[Operation]) -> Vec<BlockInput> {
+        let block = self.get_block() + 1;
+        let empty_input = BlockInput {
+            block,
+            timestamp_micros: block.0 * 200_000,
+            assets: [ASSET, OTHER_ASSET].into(),
+            operations: OperationTable::default(),
+            stored: Vec::new(),
+        };
+        let mut inputs = vec![empty_input; self.ledgers.len()];
+        for operation in operations {
+            let input = &mut inputs[self.shard_count.get_payment_shard(operation.id).to_index()];
+            let index = input.operations.len() as u32;
+            input
+                .stored
+                .extend(self.history.get(&operation.id).map(|stored| (index, stored.clone())));
+            input.operations.push_operation(operation.clone());
+        }
+        inputs
+    }
+
+    pub fn execute_block(&mut self, operations: &[Operation]) -> BlockReport {
+        let inputs = self.build_inputs(operations);
+        let first_outboxes =
+            self.ledgers.iter_mut().zip(inputs).map(|(ledger, input)| ledger.begin_block(input));
+        let mut outboxes: Vec<Vec<Outbox>> = vec![first_outboxes.collect()];
+        let mut finished = Vec::new();
+        while finished.is_empty() {
+            let mut next_outboxes = Vec::new();
+            for (shard, ledger) in self.ledgers.iter_mut().enumerate() {
+                match ledger.advance(&collect_inbox(outboxes.last().unwrap(), shard)).unwrap() {
+                    Progress::Send(outbox) => next_outboxes.push(outbox),
+                    Progress::Finished(block) => finished.push(block),
+                }
+            }
+            assert!(
+                finished.is_empty() || next_outboxes.is_empty(),
+                "shards finish after different steps"
+            );
+            outboxes.extend(finished.is_empty().then_some(next_outboxes));
+        }
+        finished.iter().for_each(|block| self.record_history(&block.decided));
+        BlockReport { results: self.collect_results(operations, &finished), finished, outboxes }
+    }
+
+    fn record_history(&mut self, decided: &DecidedBlock) {
+        for index in 0..decided.operations.len() {
+            let stored = decided.get_stored_operation(index);
+            assert_eq!(
+                self.history.insert(stored.operation.id, stored),
+                None,
+                "an ID is decided twice"
+            );
+        }
+    }
+
+    fn collect_results(
+        &self,
+        operations: &[Operation],
+        finished: &[FinishedBlock],
+    ) -> Vec<Option<OperationResult>> {
+        let mut indices = vec![0..; finished.len()];
+        let get_result = |operation: &Operation| {
+            let shard = self.shard_count.get_payment_shard(operation.id).to_index();
+            let (exceptions, index) = (&finished[shard].exceptions, indices[shard].next().unwrap());
+            exceptions
+                .binary_search_by_key(&index, |entry| entry.0)
+                .ok()
+                .map(|found| exceptions[found].1)
+        };
+        operations.iter().map(get_result).collect()
+    }
+
+    pub fn scan_accounts(&self, block: BlockNumber) -> BTreeMap<AccountId, Account> {
+        let pages =
+            self.ledgers.iter().map(|ledger| ledger.scan_accounts(block, 0, usize::MAX).unwrap().0);
+        pages.flatten().map(|account| (account.id, account)).collect()
+    }
+
+    /// Returns the newest balances in order of account ID, after auditing them.
+    pub fn get_balances(&self) -> Vec<i64> {
+        self.assert_audit_passes(self.get_block());
+        self.scan_accounts(self.get_block()).values().map(|account| account.balance).collect()
+    }
+
+    /// Asserts that limits hold, and that each asset's balances sum to minted minus burned.
+    pub fn assert_audit_passes(&self, block: BlockNumber) {
+        let mut surpluses = BTreeMap::<AssetId, i128>::new();
+        for summary in self.ledgers.iter().map(|ledger| ledger.summarize(block).unwrap()) {
+            assert_eq!(summary.limit_violation_count, 0);
+            for totals in summary.assets {
+                *surpluses.entry(totals.asset).or_default() +=
+                    totals.balance_sum - totals.minted as i128 + totals.burned as i128;
+            }
+        }
+        assert!(surpluses.values().all(|&surplus| surplus == 0), "{surpluses:?}");
+    }
+}
