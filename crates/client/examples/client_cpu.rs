@@ -31,8 +31,10 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[tokio::main(flavor = "current_thread")]
 async fn main() {
     let client = Client::connect(&start_node(), ClientOptions::default()).await.unwrap();
-    for (call_count, call_size) in [(1, 2000), (1, 2000), (1, 200), (100, 1)] {
+    // The first run includes page faults, and the "baseline" runs show this program's own share.
+    for (call_count, call_size) in [(1, 2000), (1, 2000), (1, 500), (100, 1)] {
         measure_calls(&client, "payment", call_count, call_size, submit_payments).await;
+        measure_calls(&client, "baseline", call_count, call_size, discard_payments).await;
     }
     for (call_count, call_size) in [(1, 100), (100, 1)] {
         measure_calls(&client, "read", call_count, call_size, read_accounts).await;
@@ -66,11 +68,11 @@ async fn measure_calls<F>(
     let frame_rate = (client.get_statistics().frame_count - start_frame_count) * 1000 / RUN_MILLIS;
     let rate = call_count * call_size * 1000;
     println!(
-        "{rate:>8} {item_name}s/s in calls of {call_size:>4}: {nanos:>5} ns per {item_name}, {frame_rate} frames/s"
+        "{item_name:<8} {rate:>7}/s in calls of {call_size:>4}: {nanos:>4} ns each, {frame_rate} frames/s"
     );
 }
 
-async fn submit_payments(client: Client, first_number: u64, payment_count: u64) {
+fn create_payments(first_number: u64, payment_count: u64) -> OperationTable {
     let mut operations = OperationTable::default();
     operations.reserve_rows(payment_count as usize);
     for number in first_number..first_number + payment_count {
@@ -83,7 +85,15 @@ async fn submit_payments(client: Client, first_number: u64, payment_count: u64) 
         };
         operations.push_plain_transfer(PaymentId(u128::from(number) << 64 | u128::from(bits)), leg);
     }
-    let mut stream = client.submit_streaming(operations);
+    operations
+}
+
+async fn discard_payments(_: Client, first_number: u64, payment_count: u64) {
+    std::hint::black_box(create_payments(first_number, payment_count));
+}
+
+async fn submit_payments(client: Client, first_number: u64, payment_count: u64) {
+    let mut stream = client.submit_streaming(create_payments(first_number, payment_count));
     while let Some(results) = stream.next_results().await {
         assert!(results.iter().all(|(_, result)| result.get_outcome().is_some()));
     }

@@ -165,8 +165,8 @@ impl Session {
             }
             Response::Resolved { outcomes } => {
                 for &(index, outcome) in outcomes {
-                    let result = SubmitResult::Decided { outcome, is_replay: false };
-                    self.submissions.record_results(&[origins[index as usize]], &result);
+                    let create_result = || SubmitResult::Decided { outcome, is_replay: false };
+                    self.submissions.record_results(&[origins[index as usize]], create_result);
                 }
                 (outcomes.iter().map(|entry| entry.1.get_block()).max(), true)
             }
@@ -206,7 +206,7 @@ impl Session {
         match (owner, error) {
             // An earlier attempt may have executed, so no rejection of a batch is a refusal.
             (Owner::Batch(origins), _) => {
-                self.submissions.record_results(&origins, &SubmitResult::Unknown)
+                self.submissions.record_results(&origins, || SubmitResult::Unknown)
             }
             (
                 Owner::Read(selector, origins),

@@ -69,7 +69,7 @@ impl Submissions {
         for (index, row) in operations.get_rows().iter().enumerate() {
             let origin = Origin { slot, index: index as u32 };
             if let Err(result) = check_operation(self.role, operations, row) {
-                self.record_results(&[origin], &result);
+                self.record_results(&[origin], || result.clone());
                 continue;
             }
             let shard = self.shard_count.get_payment_shard(row.id);
@@ -102,31 +102,33 @@ impl Submissions {
         exceptions: &[(u32, OperationResult)],
     ) {
         let outcome = Outcome::Committed { block };
-        let committed = SubmitResult::Decided { outcome, is_replay: false };
+        let create_commit = move || SubmitResult::Decided { outcome, is_replay: false };
         let mut run_start = 0;
         for &(index, exception) in exceptions {
             let index = index as usize;
-            self.record_results(&origins[run_start..index], &committed);
+            self.record_results(&origins[run_start..index], create_commit);
             run_start = index + 1;
             let (outcome, is_replay) = match exception {
                 OperationResult::Refused(refusal) => (Outcome::Refused { block, refusal }, false),
                 OperationResult::Replayed(outcome) => (outcome, true),
                 OperationResult::Deferred => continue,
             };
-            let result = SubmitResult::Decided { outcome, is_replay };
-            self.record_results(&origins[index..=index], &result);
+            self.record_results(&origins[index..=index], || SubmitResult::Decided {
+                outcome,
+                is_replay,
+            });
         }
-        self.record_results(&origins[run_start..], &committed);
+        self.record_results(&origins[run_start..], create_commit);
     }
 
-    /// Gives `result` to each operation that has none yet.
-    pub fn record_results(&mut self, origins: &[Origin], result: &SubmitResult) {
+    /// Gives a result to each operation that has none yet. Creating is cheaper than cloning.
+    pub fn record_results(&mut self, origins: &[Origin], create_result: impl Fn() -> SubmitResult) {
         for run in origins.chunk_by(|left, right| left.slot == right.slot) {
             let Some(call) = self.calls.get_call(run[0].slot) else { continue };
             let previous_count = call.results.len();
             for origin in run {
                 if mem::take(&mut call.is_pending[origin.index as usize]) {
-                    call.results.push((origin.index, result.clone()));
+                    call.results.push((origin.index, create_result()));
                 }
             }
             call.pending_count -= call.results.len() - previous_count;
