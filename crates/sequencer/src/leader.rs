@@ -37,6 +37,8 @@ pub(crate) struct Leader {
     pushed_position: LogPosition,
     /// The indexes of uncommitted entries that nodes must learn at once: all but barriers.
     urgent_indexes: Vec<u64>,
+    /// The removed nodes that have not been told yet.
+    dropped_nodes: Vec<NodeId>,
     keepalive_time: MonotonicTime,
     /// Checked only during other work, so that it causes no wake-up.
     maintenance_time: MonotonicTime,
@@ -68,6 +70,7 @@ impl Leader {
             distributor: FeedDistributor::new(leadership),
             pushed_position: LogPosition { index, ..state.position },
             urgent_indexes: Vec::new(),
+            dropped_nodes: Vec::new(),
             keepalive_time: context.now,
             maintenance_time: context.now,
             rebalancing_time: context.now,
@@ -83,6 +86,9 @@ impl Leader {
         self.state.apply_entry(&entry);
         if entry != Entry::Barrier {
             self.urgent_indexes.push(self.state.position.index);
+        }
+        if let Entry::DropNode(node) = entry {
+            self.dropped_nodes.push(node);
         }
         self.proposals.push(entry);
     }
@@ -227,6 +233,9 @@ impl Leader {
                 context.send(node, Message::CurrentBlock { id, block: committed.last_block });
             }
         }
+        let removed_nodes =
+            self.dropped_nodes.extract_if(.., |node| committed.removed_nodes.contains(node));
+        context.broadcast(removed_nodes, &Message::Removed);
         let urgent_count = self.urgent_indexes.partition_point(|&index| index <= committed_index);
         // Barriers alone must not push the last published entry out of the retained ones.
         let unpushed_count = committed_index - self.pushed_position.index;

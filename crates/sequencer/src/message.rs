@@ -148,10 +148,12 @@ pub(crate) struct RecoveryStatus {
     pub waiting_for: Option<String>,
 }
 
-/// The sender has durably promised `ballot`, so its log no longer changes.
+/// The sender has left its group and promised `ballot`, so its log no longer changes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Promise {
     pub ballot: Ballot,
+    /// False if the sender's disk is stalled.
+    pub is_durable: bool,
     pub status: RecoveryStatus,
     /// The state after the last entry of the log, committed or not.
     pub final_state: Option<State>,

@@ -300,3 +300,92 @@ fn check_format_version(file_name: &str, version: u8) -> Result<(), StorageError
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use mergeledger_protocol::config::ClusterConfig;
+    use mergeledger_storage::MemoryDisk;
+    use mergeledger_types::{ClusterId, ShardCount};
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::message::Message;
+    use crate::state::{Entry, State};
+    use crate::voter_log::LogEntry;
+
+    fn create_snapshot_record() -> Record {
+        let node =
+            NodeRecord { id: NodeId(0), row: 0, address: "a:1".into(), accepts_replicas: true };
+        let genesis =
+            ClusterConfig::new(ClusterId(1), vec![node], 1, ShardCount(1), Default::default());
+        Record {
+            sequence: 1,
+            snapshot: Some(VoterLog::new(State::new(genesis))),
+            ..Record::default()
+        }
+    }
+
+    fn create_append_record(sequence: u64, first_index: u64, terms: &[u64]) -> Record {
+        let entries = terms.iter().map(|&term| LogEntry { term, bytes: Entry::Barrier.encode() });
+        let append = LogAppend { first_index, entries: entries.collect(), commit_index: 0 };
+        Record { sequence, appends: vec![append], ..Record::default() }
+    }
+
+    /// Returns the terms of the entries, and whether the log is damaged.
+    fn replay_after_snapshot(records: impl IntoIterator<Item = Record>) -> (Vec<u64>, bool) {
+        let mut stored = StoredState::default();
+        stored.replay_record(create_snapshot_record());
+        records.into_iter().for_each(|record| stored.replay_record(record));
+        let log = stored.log.unwrap();
+        (log.tail.iter().map(|entry| entry.term).collect(), log.is_damaged)
+    }
+
+    #[test]
+    fn replay_overwrites_a_suffix_and_skips_a_repeated_record() {
+        let records = [(2, 1, &[2, 2, 2][..]), (3, 2, &[3]), (3, 2, &[3]), (4, 3, &[3])];
+        let records =
+            records.map(|(sequence, index, terms)| create_append_record(sequence, index, terms));
+        assert_eq!(replay_after_snapshot(records), (vec![2, 3, 3], false));
+    }
+
+    #[test]
+    fn replay_ends_at_a_missing_record_even_if_the_indexes_are_contiguous() {
+        let records = [create_append_record(2, 1, &[2, 2]), create_append_record(4, 3, &[3])];
+        assert_eq!(replay_after_snapshot(records), (vec![2, 2], true));
+    }
+
+    #[test]
+    fn open_refuses_newer_formats() {
+        let assert_refused = |disk: Arc<MemoryDisk>| {
+            let result = WriteQueue::open(disk, 4096);
+            assert!(matches!(result, Err(StorageError::NewerFormat { version: 2, .. })));
+        };
+        let disk = Arc::new(MemoryDisk::new(0));
+        write_atomic_file(&*disk, MARKER_FILE_NAME, &[2]).unwrap();
+        assert_refused(disk);
+
+        let disk = Arc::new(MemoryDisk::new(0));
+        let mut log = WriteQueue::open(disk.clone(), 4096).unwrap().0.idle_write.unwrap().log;
+        log.append(&[LogRecord { header: vec![2], payload: Default::default() }]).unwrap();
+        assert_refused(disk);
+    }
+
+    proptest! {
+        #[test]
+        fn records_round_trip(sequence: u64, first_index: u64, terms: Vec<u64>) {
+            let snapshot = create_snapshot_record().snapshot;
+            let record = Record { snapshot, ..create_append_record(sequence, first_index, &terms) };
+            prop_assert_eq!(decode(&encode(&record)), Ok(record));
+        }
+
+        /// Small bytes are valid tags and lengths, so decoding goes deep.
+        #[test]
+        fn garbage_is_rejected_or_round_trips(bytes in prop::collection::vec(0..14u8, 0..64)) {
+            fn check_decoder<T: Serialize + serde::de::DeserializeOwned + PartialEq>(bytes: &[u8]) -> bool {
+                decode::<T>(bytes).ok().is_none_or(|value| decode(&encode(&value)) == Ok(value))
+            }
+            prop_assert!(check_decoder::<Record>(&bytes) && check_decoder::<MarkerFile>(&bytes));
+            prop_assert!(check_decoder::<Message>(&bytes) && check_decoder::<Entry>(&bytes));
+        }
+    }
+}

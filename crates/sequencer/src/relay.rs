@@ -86,6 +86,11 @@ impl Router {
         context.poll_deadline(deadline).then_some(self.last_push_sequence)
     }
 
+    /// Returns the longest time for which a relay holds a report that arrives shortly before a cut.
+    pub fn get_report_delay(&self, block_interval: Duration) -> Duration {
+        self.relay.map_or(Duration::ZERO, |_| block_interval / FLUSH_LEAD_DIVISORS[2])
+    }
+
     pub fn send_report(&self, context: &mut Context, report: NodeReport) {
         let Some(leadership) = self.leadership else { return };
         let is_direct = report.stalled_push_sequence.is_some()

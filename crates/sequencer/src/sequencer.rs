@@ -1,6 +1,6 @@
 //! The facade: dispatches inputs to the roles, and polls them in dependency order.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use mergeledger_protocol::config::{AdminCommand, ClusterConfig, NodeRecord};
@@ -19,7 +19,6 @@ use crate::persistence::{WriteQueue, WriteResult};
 use crate::recovery::{RecoveredState, Recovery};
 use crate::relay::Router;
 use crate::requests::{CommandQueue, CurrentBlockQueue, Reporter};
-use crate::state::Ballot;
 use crate::voter::Voter;
 use crate::{SequencerOptions, SequencerOutput};
 
@@ -39,8 +38,6 @@ pub struct Sequencer {
     voter: Voter,
     leader: Option<Leader>,
     recovery: Recovery,
-    /// The coordinator that is owed a promise once that is durable.
-    fencing_coordinator: Option<(NodeId, Ballot)>,
     /// The leader to which requests were last sent.
     addressed_leadership: Option<Leadership>,
     has_stopped: bool,
@@ -67,7 +64,7 @@ impl Sequencer {
             voter: Voter::new(writes, stored.log),
             leader: None,
             recovery: Recovery::default(),
-            fencing_coordinator: None,
+
             addressed_leadership: None,
             has_stopped: false,
         };
@@ -171,6 +168,12 @@ impl Sequencer {
         }
     }
 
+    /// Returns how much earlier than on a direct link the node must report to reach the next cut.
+    /// Zero unless its reports pass through a relay.
+    pub fn get_report_delay(&self) -> Duration {
+        self.router.get_report_delay(self.genesis.block_interval)
+    }
+
     /// Returns the newest known nodes, sorted by ID. Available before the first update.
     pub fn get_known_nodes(&self) -> &[NodeRecord] {
         self.directory.get_nodes()
@@ -246,7 +249,7 @@ impl Sequencer {
             }
             Message::Fence { ballot, boot_nonce, is_founding } => {
                 if boot_nonce == context.boot_nonce && !is_active {
-                    self.handle_fence(from, ballot, is_founding);
+                    self.voter.handle_fence(from, ballot, is_founding.then_some(&self.genesis));
                 }
             }
             Message::Promise(promise) => self.recovery.handle_promise(from, *promise),
@@ -258,18 +261,6 @@ impl Sequencer {
                     leader.handle_request(context, from, message);
                 }
             }
-        }
-    }
-
-    fn handle_fence(&mut self, coordinator: NodeId, ballot: Ballot, is_founding: bool) {
-        let floor = self.voter.summarize_log().map(|log| log.ballot_floor).unwrap_or_default();
-        let promised_ballot = self.voter.writes.get_promised_ballot();
-        let is_member = self.voter.get_member().is_some();
-        // A repeated fence must not retire a member that has joined since the first one.
-        let is_repeated = ballot == promised_ballot && !is_member;
-        if ballot > floor && (ballot > promised_ballot || is_repeated) {
-            self.voter.promise_ballot(ballot, is_founding.then_some(&self.genesis));
-            self.fencing_coordinator = Some((coordinator, ballot));
         }
     }
 
@@ -340,12 +331,25 @@ impl Sequencer {
     }
 
     fn poll_recovery(&mut self) {
-        self.send_durable_promise();
+        self.send_promise();
         let timeout = self.context.limits.recovery_timeout;
         if self.get_last_activity_time().is_some_and(|t| !self.context.poll_deadline(t + timeout)) {
             // A group that has not published anything yet may still need the loss declarations.
             return self.recovery.reset(self.is_recent(self.router.get_last_push_time()));
         }
+        self.accept_loss_declarations();
+        self.directory.add_nodes(self.recovery.iter_voter_records());
+        let recovered = self.recovery.poll(&mut self.context, &self.genesis, &self.directory);
+        if let Some(RecoveredState { ballot, state, boot_nonces }) = recovered
+            && self.voter.is_fenced(ballot)
+        {
+            tracing::info!(round = ballot.round, block = %state.last_block, "starting a sequencer generation");
+            self.voter.start_generation(&self.context, ballot, state, &boot_nonces);
+            self.schedule_poll();
+        }
+    }
+
+    fn accept_loss_declarations(&mut self) {
         for (request, node) in self.commands.take_loss_declarations() {
             let is_known = self.get_known_nodes().iter().any(|record| record.id == node);
             if is_known {
@@ -354,28 +358,16 @@ impl Sequencer {
             let result = if is_known { Ok(()) } else { Err(describe_unknown_node(node)) };
             self.context.outputs.push(SequencerOutput::CommandResult { request, result });
         }
-        self.directory.add_nodes(self.recovery.iter_voter_records());
-        let recovered = self.recovery.poll(&mut self.context, &self.genesis, &self.directory);
-        if let Some(RecoveredState { ballot, state, boot_nonces }) = recovered
-            && self.voter.writes.get_promised_ballot() == ballot
-            && self.voter.get_member().is_none()
-        {
-            tracing::info!(round = ballot.round, block = %state.last_block, "starting a sequencer generation");
-            self.voter.start_generation(&self.context, ballot, state, &boot_nonces);
-            self.schedule_poll();
-        }
     }
 
-    fn send_durable_promise(&mut self) {
-        let writes = &self.voter.writes;
-        let is_durable = writes.is_durable(writes.get_last_ticket());
-        if let Some((coordinator, ballot)) = self.fencing_coordinator.take_if(|_| is_durable)
-            && self.voter.get_member().is_none()
-        {
-            let final_state = self.voter.export_log().map(|log| log.compute_final_state());
-            let promise = Promise { ballot, status: self.create_recovery_status(), final_state };
-            self.context.send(coordinator, Message::Promise(Box::new(promise)));
-        }
+    fn send_promise(&mut self) {
+        let Some((coordinator, is_durable)) = self.voter.take_due_promise(&self.context) else {
+            return;
+        };
+        let status = self.create_recovery_status();
+        let final_state = self.voter.export_log().map(|log| log.compute_final_state());
+        let promise = Promise { ballot: status.promised_ballot, is_durable, status, final_state };
+        self.context.send(coordinator, Message::Promise(Box::new(promise)));
     }
 
     fn poll_requests(&mut self) {

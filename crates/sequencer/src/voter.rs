@@ -25,12 +25,22 @@ pub(crate) struct Voter {
     former_log: Option<VoterLog>,
     /// Caches the summary, which every probe asks for, until the log may have changed.
     summary: Option<LogSummary>,
+    /// The node that awaits the last promise.
+    fencing_coordinator: Option<NodeId>,
 }
 
 impl Voter {
     pub fn new(writes: WriteQueue, former_log: Option<VoterLog>) -> Self {
         let join_time = MonotonicTime::default();
-        Self { writes, member: None, join_time, retired_member: None, former_log, summary: None }
+        Self {
+            writes,
+            member: None,
+            join_time,
+            retired_member: None,
+            former_log,
+            summary: None,
+            fencing_coordinator: None,
+        }
     }
 
     pub fn get_member(&self) -> Option<&RaftMember> {
@@ -76,6 +86,7 @@ impl Voter {
     fn install_member(&mut self, context: &Context, member: RaftMember) {
         self.retire_member();
         self.member = Some(member);
+        self.fencing_coordinator = None;
         self.join_time = context.now;
         self.summary = None;
     }
@@ -104,15 +115,42 @@ impl Voter {
         member.handle_message(context, envelope.from, &envelope.payload);
     }
 
-    /// Stops acting as a member, and promises `ballot`. While a cluster is founded, `genesis`
-    /// becomes the log, so that from then on only a disk that lost data is empty.
-    pub fn promise_ballot(&mut self, ballot: Ballot, genesis: Option<&ClusterConfig>) {
+    /// Stops acting as a member and promises `ballot`, unless it is outdated. While a cluster is
+    /// founded, `genesis` becomes the log, so that from then on only a disk that lost data is empty.
+    pub fn handle_fence(
+        &mut self,
+        coordinator: NodeId,
+        ballot: Ballot,
+        genesis: Option<&ClusterConfig>,
+    ) {
+        let floor = self.summarize_log().map(|log| log.ballot_floor).unwrap_or_default();
+        let is_new = ballot > self.writes.get_promised_ballot();
+        if ballot <= floor || !(is_new || self.is_fenced(ballot)) {
+            return;
+        }
         self.retire_member();
         if let (None, Some(genesis)) = (&self.former_log, genesis) {
             let log = self.former_log.insert(VoterLog::new(State::new(genesis.clone())));
             self.writes.push_snapshot(log.clone());
         }
-        self.writes.push_promise(ballot);
+        if is_new {
+            self.writes.push_promise(ballot);
+        }
+        self.fencing_coordinator = Some(coordinator);
+    }
+
+    /// Returns whether `ballot` is the last promise, and the process has joined no group since.
+    pub fn is_fenced(&self, ballot: Ballot) -> bool {
+        self.member.is_none() && self.writes.get_promised_ballot() == ballot
+    }
+
+    /// Returns the coordinator that awaits the promise, and whether that is durable, once it is
+    /// durable or the disk has stalled.
+    pub fn take_due_promise(&mut self, context: &Context) -> Option<(NodeId, bool)> {
+        let is_durable = self.writes.is_durable(self.writes.get_last_ticket());
+        let coordinator =
+            self.fencing_coordinator.take_if(|_| is_durable || self.writes.is_stalled(context))?;
+        Some((coordinator, is_durable))
     }
 
     /// Starts the generation `ballot` from `state`, with this process as its first candidate.

@@ -4,23 +4,24 @@
 //! cannot be trusted. Only acknowledgements of entries wait for the disk. Votes do not, and neither
 //! does applying an entry that a quorum of the other members has persisted.
 
+mod election_timer;
+mod links;
 mod storage;
-mod timers;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use bytes::Bytes;
 use mergeledger_protocol::decode;
-use mergeledger_types::{MonotonicTime, NodeId};
+use mergeledger_types::MonotonicTime;
 use protobuf::Message as _;
 use raft::eraftpb::{Message as RaftMessage, MessageType};
-use raft::{ProgressState, RawNode, SnapshotStatus, StateRole};
+use raft::{RawNode, Ready, StateRole};
 
+use self::election_timer::ElectionTimer;
+use self::links::Links;
 use self::storage::{MemoryStorage, convert_to_log_entry, create_conf_change, create_raft_entry};
-use self::timers::{ElectionTimer, PeerTable};
 use crate::context::Context;
 use crate::membership::{Member, MemberId};
-use crate::message::{Message, RaftEnvelope};
 use crate::persistence::{WriteQueue, WriteTicket};
 use crate::state::{Ballot, Entry, LogPosition, State};
 use crate::voter_log::{LogAppend, VoterLog};
@@ -34,8 +35,6 @@ const MAX_INFLIGHT_APPEND_COUNT: usize = 32;
 const MAX_UNPERSISTED_ENTRY_COUNT: u64 = 4096;
 /// A member that lags the commit index by at most this many entries may be promoted.
 const MAX_CAUGHT_UP_LAG: u64 = 8;
-/// The context of a heartbeat whose response would tell the leader nothing, and is not sent.
-const NO_RESPONSE: &[u8] = &[0];
 
 /// Entries that were committed and applied, in order.
 pub(crate) struct AppliedEntries {
@@ -52,14 +51,11 @@ struct PendingReady {
 
 pub(crate) struct RaftMember {
     node: RawNode<MemoryStorage>,
-    generation: Ballot,
-    identity: Member,
-    /// Routes responses to members that the applied state does not know yet.
-    last_senders: BTreeMap<NodeId, Member>,
+    links: Links,
     pending_readies: VecDeque<PendingReady>,
     entry_count_since_snapshot: usize,
     election_timer: ElectionTimer,
-    peers: PeerTable,
+
     last_transfer_time: Option<MonotonicTime>,
     /// A leader's request to campaign at once, which waits until the log is persisted.
     campaign_request: Option<RaftMessage>,
@@ -72,7 +68,7 @@ impl RaftMember {
         Self::with_storage(generation, identity, MemoryStorage::default(), deadline)
     }
 
-    /// Creates a member that has `log`, and campaigns as soon as that is durable.
+    /// Creates a member that has `log`, and campaigns at once.
     pub fn with_log(
         context: &Context,
         identity: Member,
@@ -80,14 +76,8 @@ impl RaftMember {
         writes: &mut WriteQueue,
     ) -> Self {
         writes.push_snapshot(log.clone());
-        let position = log.state.position;
-        let mut storage = MemoryStorage::new(log.state, log.state_term);
-        let tail = log.tail.iter().zip(position.index + 1..).map(|(entry, index)| {
-            let (term, context) = (entry.term, entry.bytes.clone());
-            raft::eraftpb::Entry { term, index, context, ..Default::default() }
-        });
-        storage.append_entries(tail.collect());
-        Self::with_storage(position.generation, identity, storage, context.now)
+        let generation = log.state.position.generation;
+        Self::with_storage(generation, identity, MemoryStorage::new(log), context.now)
     }
 
     fn with_storage(
@@ -111,13 +101,11 @@ impl RaftMember {
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         Self {
             node: RawNode::new(&config, storage, &logger).expect("the Raft configuration is valid"),
-            generation,
-            identity,
-            last_senders: BTreeMap::new(),
+            links: Links::new(generation, identity),
             pending_readies: VecDeque::new(),
             entry_count_since_snapshot: 0,
             election_timer: ElectionTimer::new(election_deadline),
-            peers: PeerTable::default(),
+
             last_transfer_time: None,
             campaign_request: None,
         }
@@ -125,7 +113,7 @@ impl RaftMember {
 
     /// Members of later generations, and later members of one generation, compare greater.
     pub fn get_key(&self) -> (Ballot, MemberId) {
-        (self.generation, self.identity.id)
+        (self.links.generation, self.links.identity.id)
     }
 
     pub fn get_applied_state(&self) -> Option<&State> {
@@ -167,15 +155,15 @@ impl RaftMember {
         let matched_index = self.get_matched_index(id);
         matched_index > 0
             && matched_index + MAX_CAUGHT_UP_LAG >= self.node.raft.raft_log.committed
-            && self.peers.is_responsive(context, id)
+            && self.links.is_responsive(context, id)
     }
 
     /// Requires [`Self::get_leading_term`], and [`Self::can_change_membership`] for such an entry.
     pub fn propose_entries(&mut self, entries: &[Entry]) {
-        let membership = &self.get_applied_state().expect("a leader has a state").membership;
+        let membership = self.node.store().get_membership();
         let proposal = RaftMessage {
             msg_type: MessageType::MsgPropose,
-            from: self.identity.id.0,
+            from: self.links.identity.id.0,
             entries: entries.iter().map(|entry| create_raft_entry(entry, membership)).collect(),
             ..RaftMessage::default()
         };
@@ -190,7 +178,7 @@ impl RaftMember {
         }
         let last_index = self.node.raft.raft_log.last_index();
         let successor = self.list_other_voters().into_iter().find(|&id| {
-            self.peers.is_responsive(context, id) && self.get_matched_index(id) == last_index
+            self.links.is_responsive(context, id) && self.get_matched_index(id) == last_index
         });
         if let Some(successor) = successor {
             self.last_transfer_time = Some(context.now);
@@ -203,7 +191,7 @@ impl RaftMember {
         if message.from != sender.id.0 || !self.can_accept(&message) {
             return;
         }
-        self.last_senders.insert(sender.node, sender);
+        self.links.record_message(context.now, sender);
         if message.msg_type == MessageType::MsgTimeoutNow {
             self.campaign_request = Some(message);
             return;
@@ -218,10 +206,7 @@ impl RaftMember {
         let raft = &self.node.raft;
         let is_from_leader = raft.leader_id == sender.id.0 && raft.term == term;
         let has_voted = message_type == MessageType::MsgRequestVote && raft.vote == sender.id.0;
-        if self.is_leader() {
-            let times = self.peers.get_times(sender.id);
-            (times.last_response, times.first_unanswered_send) = (Some(context.now), None);
-        } else if is_from_leader || has_voted || was_leader {
+        if is_from_leader || has_voted || was_leader {
             self.election_timer.restart(context, self.get_election_rank());
         }
         if is_from_leader {
@@ -233,10 +218,9 @@ impl RaftMember {
         let log = &self.node.raft.raft_log;
         match message.msg_type {
             MessageType::MsgAppend => {
-                log.last_index() - log.persisted < MAX_UNPERSISTED_ENTRY_COUNT
-                    || log.persisted < log.first_index()
+                log.last_index() - log.persisted.max(log.first_index() - 1)
+                    < MAX_UNPERSISTED_ENTRY_COUNT
             }
-
             MessageType::MsgPropose | MessageType::MsgReadIndex => false,
             _ => true,
         }
@@ -255,7 +239,7 @@ impl RaftMember {
         let voters = self.get_applied_state().into_iter().flat_map(|s| &s.membership.voters);
         voters
             .filter(|voter| voter.id.0 != self.node.raft.leader_id)
-            .take_while(|voter| voter.id != self.identity.id)
+            .take_while(|voter| voter.id != self.links.identity.id)
             .count()
     }
 
@@ -267,7 +251,7 @@ impl RaftMember {
             self.poll_leader_timers(context, writes);
         }
         if !self.is_leader() {
-            self.peers = PeerTable::default();
+            self.links.clear_followers();
             self.poll_election(context);
         }
         self.process_readies(context, writes, &mut applied);
@@ -288,32 +272,12 @@ impl RaftMember {
     }
 
     fn poll_leader_timers(&mut self, context: &mut Context, writes: &WriteQueue) {
-        let membership =
-            &self.node.store().state.as_ref().expect("a leader has a state").membership;
-        self.peers.retain_members(membership);
-        if !self.is_voter() || !self.peers.has_quorum(context, membership) {
+        if !self.is_voter() || !self.links.has_quorum(context, self.node.store().get_membership()) {
             return self.step_down(context);
         }
         self.election_timer.last_leader_contact = Some(context.now);
-
+        self.links.poll_followers(context, &mut self.node);
         let timeout = context.limits.election_timeout;
-        let peer_ids: Vec<_> = membership.iter_members().map(|member| member.id).collect();
-        let mut is_heartbeat_due = false;
-        for id in peer_ids.into_iter().filter(|&id| id != self.identity.id) {
-            let times = self.peers.get_times(id);
-            is_heartbeat_due |=
-                context.poll_deadline(times.last_send + context.limits.heartbeat_interval);
-            if let Some(time) = times.first_unanswered_send {
-                context.poll_deadline(time + timeout);
-            }
-            // raft-rs waits indefinitely for a lost snapshot. This is a no-op without a pending one.
-            if context.now - times.last_snapshot_send >= timeout * 2 {
-                self.node.report_snapshot(id.0, SnapshotStatus::Failure);
-            }
-        }
-        if is_heartbeat_due {
-            self.node.ping();
-        }
         if self.node.raft.lead_transferee.is_some() {
             if self.last_transfer_time.is_none_or(|time| context.poll_deadline(time + timeout)) {
                 self.node.raft.abort_leader_transfer();
@@ -338,7 +302,7 @@ impl RaftMember {
 
     fn list_other_voters(&self) -> Vec<MemberId> {
         let voters = self.get_applied_state().into_iter().flat_map(|s| &s.membership.voters);
-        voters.map(|voter| voter.id).filter(|&id| id != self.identity.id).collect()
+        voters.map(|voter| voter.id).filter(|&id| id != self.links.identity.id).collect()
     }
 
     fn get_matched_index(&self, id: MemberId) -> u64 {
@@ -353,13 +317,13 @@ impl RaftMember {
     ) {
         loop {
             if self.node.has_ready() {
-                self.take_ready(context, writes, applied);
+                self.take_ready(context, writes);
             }
             while let Some(ready) =
                 self.pending_readies.pop_front_if(|r| writes.is_durable(r.ticket))
             {
                 self.node.on_persist_ready(ready.number);
-                ready.acknowledgements.into_iter().for_each(|m| self.send_message(context, m));
+                self.send_messages(context, ready.acknowledgements);
             }
             if !self.node.has_ready() {
                 self.apply_committed_entries(context, applied);
@@ -378,19 +342,13 @@ impl RaftMember {
         self.entry_count_since_snapshot = 0;
     }
 
-    fn take_ready(
-        &mut self,
-        context: &mut Context,
-        writes: &mut WriteQueue,
-        applied: &mut AppliedEntries,
-    ) {
-        let mut ready = self.node.ready();
+    /// Moves the snapshot and entries of `ready` to memory, and queues them for the disk.
+    fn store_changes(&mut self, ready: &mut Ready, writes: &mut WriteQueue) {
         let snapshot = ready.snapshot();
-        let has_changes = !snapshot.is_empty() || !ready.entries().is_empty();
         if !snapshot.is_empty() {
             let state = decode(&snapshot.data).expect("a Raft snapshot must be decodable");
-            *self.node.mut_store() = MemoryStorage::new(state, snapshot.get_metadata().term);
-            applied.entries.clear();
+            let log = VoterLog { state_term: snapshot.get_metadata().term, ..VoterLog::new(state) };
+            *self.node.mut_store() = MemoryStorage::new(log);
             self.write_snapshot(writes);
         }
         let entries = ready.take_entries();
@@ -403,13 +361,24 @@ impl RaftMember {
             });
         }
         self.node.mut_store().append_entries(entries);
+    }
 
+    fn send_messages(&mut self, context: &mut Context, messages: Vec<RaftMessage>) {
+        for message in messages {
+            self.links.send_message(context, &self.node.raft, message);
+        }
+    }
+
+    fn take_ready(&mut self, context: &mut Context, writes: &mut WriteQueue) {
+        let mut ready = self.node.ready();
+        let has_changes = !ready.snapshot().is_empty() || !ready.entries().is_empty();
+        self.store_changes(&mut ready, writes);
         let messages = ready.take_messages().into_iter().chain(ready.take_persisted_messages());
         let (acknowledgements, others): (Vec<_>, Vec<_>) =
             messages.partition(|message| message.msg_type == MessageType::MsgAppendResponse);
         let number = ready.number();
         self.node.advance_append_async(ready);
-        others.into_iter().for_each(|message| self.send_message(context, message));
+        self.send_messages(context, others);
 
         // Merging by ticket bounds the queue while the disk is stalled.
         let previous_ticket = self.pending_readies.back().map(|pending| pending.ticket);
@@ -449,59 +418,5 @@ impl RaftMember {
         self.node.advance_apply_to(index);
         let retained_count = context.limits.retained_entry_count as u64;
         self.node.mut_store().discard_entries_through(index.saturating_sub(retained_count));
-    }
-
-    fn send_message(&mut self, context: &mut Context, mut message: RaftMessage) {
-        let id = MemberId(message.to);
-        let state = self.get_applied_state();
-        let ballot_floor = state.map_or(self.generation, |state| state.ballot_floor);
-        let recipient = (state.and_then(|state| state.membership.find_member(id)))
-            .or_else(|| self.last_senders.values().find(|sender| sender.id == id));
-        let Some(&to) = recipient else { return };
-        let should_send = match message.msg_type {
-            MessageType::MsgHeartbeatResponse => message.context != NO_RESPONSE,
-            MessageType::MsgAppend | MessageType::MsgHeartbeat | MessageType::MsgSnapshot => {
-                self.prepare_leader_message(context, &mut message)
-            }
-            _ => true,
-        };
-        if should_send {
-            let payload = message.write_to_bytes().expect("encoding cannot fail").into();
-            let (generation, from) = (self.generation, self.identity);
-            let envelope = RaftEnvelope { generation, ballot_floor, from, to, payload };
-            context.send(to.node, Message::Raft(envelope));
-        }
-    }
-
-    /// Records the send. Returns false for a heartbeat to a member that had a recent message.
-    fn prepare_leader_message(&mut self, context: &mut Context, message: &mut RaftMessage) -> bool {
-        let interval = context.limits.heartbeat_interval;
-        let times = self.peers.get_times(MemberId(message.to));
-        if message.msg_type == MessageType::MsgHeartbeat {
-            // Members that are nearly due share this wake-up.
-            if context.now - times.last_send < interval / 2
-                && times.last_send > MonotonicTime::default()
-            {
-                return false;
-            }
-            let raft = &self.node.raft;
-            let has_whole_log = raft.prs().get(message.to).is_some_and(|progress| {
-                progress.state == ProgressState::Replicate
-                    && progress.matched == raft.raft_log.last_index()
-            });
-            if has_whole_log && times.last_response.is_some_and(|t| context.now - t < interval * 2)
-            {
-                message.context = Bytes::from_static(NO_RESPONSE);
-            }
-        }
-        if message.msg_type == MessageType::MsgSnapshot {
-            times.last_snapshot_send = context.now;
-        }
-        if message.context != NO_RESPONSE {
-            times.first_unanswered_send.get_or_insert(context.now);
-        }
-        times.last_send = context.now;
-        context.poll_deadline(context.now + interval);
-        true
     }
 }

@@ -25,9 +25,18 @@ pub(super) struct MemoryStorage {
 }
 
 impl MemoryStorage {
-    pub fn new(state: State, term: u64) -> Self {
+    pub fn new(VoterLog { state, state_term, tail, .. }: VoterLog) -> Self {
         let base_index = state.position.index;
-        Self { state: Some(state), base_index, base_term: term, entries: VecDeque::new() }
+        let entries =
+            tail.into_iter().zip(base_index + 1..).map(|(LogEntry { term, bytes }, index)| {
+                eraftpb::Entry { term, index, context: bytes, ..Default::default() }
+            });
+        Self { state: Some(state), base_index, base_term: state_term, entries: entries.collect() }
+    }
+
+    /// Requires a state, which every voter has.
+    pub fn get_membership(&self) -> &Membership {
+        &self.state.as_ref().expect("a voter has a state").membership
     }
 
     pub fn get_applied_index(&self) -> u64 {

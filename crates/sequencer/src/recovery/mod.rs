@@ -2,7 +2,7 @@
 //!
 //! 1. Every node without a leader *probes* the voters. A probe changes nothing.
 //! 2. Once the answers permit a recovery (`plan`), the coordinator *fences* the voters with a new
-//!    ballot. Each leaves its group, makes its *promise* durable, and returns its final state.
+//!    ballot. Each leaves its group, writes its *promise* to disk, and returns its final state.
 //! 3. The coordinator starts a new Raft group from the most recent state. The group's voters are
 //!    the same nodes, and nothing is published until a majority of them has persisted that state.
 //!
@@ -20,6 +20,7 @@ use mergeledger_types::{MonotonicTime, NodeId};
 use self::plan::{RecoveryPlan, Statuses, VoterView, plan_recovery};
 use crate::context::Context;
 use crate::directory::Directory;
+use crate::membership::is_majority;
 use crate::message::{Message, ProbeId, Promise, RecoveryStatus};
 use crate::state::{Ballot, State};
 
@@ -37,6 +38,31 @@ struct Attempt {
     ballot: Ballot,
     promises: BTreeMap<NodeId, Promise>,
     fence_timer: MonotonicTime,
+}
+
+impl Attempt {
+    fn has_durable_promise(&self, node: &NodeId) -> bool {
+        self.promises.get(node).is_some_and(|promise| promise.is_durable)
+    }
+
+    fn is_complete(&self, plan: &RecoveryPlan) -> bool {
+        let has_durable_majority = |voters: &Vec<NodeId>| {
+            is_majority(
+                voters.iter().filter(|node| self.has_durable_promise(node)).count(),
+                voters.len(),
+            )
+        };
+        // A founder without the genesis on its disk would later count as a voter that has lost data.
+        let has_promised = |node| {
+            if plan.is_founding {
+                self.has_durable_promise(node)
+            } else {
+                self.promises.contains_key(node)
+            }
+        };
+        plan.participants.iter().all(has_promised)
+            && plan.voter_sets.iter().all(has_durable_majority)
+    }
 }
 
 /// The state of one outage, as seen by one node.
@@ -202,9 +228,7 @@ impl Recovery {
         self.waiting_for = Some("the sequencer's voters to write a recovery to disk".into());
         self.renew_ballot(context);
         let attempt = self.attempt.as_mut().expect("renew_ballot starts an attempt");
-        let awaited: Vec<_> =
-            plan.participants.iter().filter(|node| !attempt.promises.contains_key(node)).collect();
-        if awaited.is_empty() {
+        if attempt.is_complete(plan) {
             let Attempt { ballot, mut promises, .. } = self.attempt.take()?;
             let state = promises.get_mut(&plan.source?)?.final_state.take()?;
             let boot_nonces =
@@ -212,10 +236,15 @@ impl Recovery {
             return Some(RecoveredState { ballot, state, boot_nonces });
         }
         if context.poll_timer(&mut attempt.fence_timer, context.limits.retry_interval) {
-            for &node in awaited {
+            for &node in plan.participants.iter().filter(|node| !attempt.has_durable_promise(node))
+            {
                 let (ballot, is_founding) = (attempt.ballot, plan.is_founding);
-                let boot_nonce = self.statuses[&node].1.boot_nonce;
-                context.send(node, Message::Fence { ballot, boot_nonce, is_founding });
+                if let Some((_, RecoveryStatus { boot_nonce, .. })) = self.statuses.get(&node) {
+                    context.send(
+                        node,
+                        Message::Fence { ballot, boot_nonce: *boot_nonce, is_founding },
+                    );
+                }
             }
         }
         None

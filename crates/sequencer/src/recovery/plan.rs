@@ -23,6 +23,8 @@ pub(super) struct RecoveryPlan {
     pub source: Option<NodeId>,
     /// The nodes that must promise.
     pub participants: BTreeSet<NodeId>,
+    /// A majority of each set must promise durably, so that every later attempt learns the ballot.
+    pub voter_sets: Vec<Vec<NodeId>>,
     /// No node has ever followed the sequencer.
     pub is_founding: bool,
     /// The processes that are still voters might elect a leader without a recovery.
@@ -96,6 +98,7 @@ pub(super) fn plan_recovery(
             .filter(|n| statuses.contains_key(n))
             .chain(source)
             .collect(),
+        voter_sets: view.voter_sets.clone(),
         is_founding,
         has_voting_quorum: view.voter_sets.iter().all(has_voting_majority),
     })

@@ -333,7 +333,7 @@ impl Cluster {
         })
     }
 
-    fn describe_processes(&self) -> Vec<String> {
+    pub fn describe_processes(&self) -> Vec<String> {
         let describe = |(node, process): (NodeId, &Process)| {
             let blocks = process.last_update.as_ref().map(|u| (u.watermark, u.last_block));
             format!("node {node}: blocks {blocks:?}, {:?}", self.get_status(node))

@@ -133,7 +133,7 @@ impl Scenario {
         let node = self.draw_node();
         let cluster = &mut self.cluster;
         let random_value = cluster.random.random_range(0..1_000_000);
-        match cluster.random.random_range(0..24) {
+        match cluster.random.random_range(0..25) {
             0 => cluster.crash_machine(node),
             1 | 2 => {
                 cluster.crash_machine(node);
@@ -162,6 +162,7 @@ impl Scenario {
                 let copy = cluster.get_machine(node).disk.create_deep_copy();
                 self.disk_copies.insert(node, copy);
             }
+            21 => self.declare_node_lost(node),
             20 if self.can_resize => self.resize_cluster(node),
             _ => self.damage_disk(),
         }
@@ -209,6 +210,33 @@ impl Scenario {
         cluster.start_process(node);
     }
 
+    /// The declared node may well be running, which must be safe too.
+    fn declare_node_lost(&mut self, requester: NodeId) {
+        if let Some(&node) = self.unreliable_nodes.iter().choose(&mut self.cluster.random) {
+            self.cluster.submit_command(requester, AdminCommand::DeclareNodeLost(node));
+        }
+    }
+
+    /// A node with an unreliable disk stays down, and an operator declares it lost.
+    fn recover_without_one_node(&mut self) {
+        let cluster = &mut self.cluster;
+        let Some(&lost_node) = self.unreliable_nodes.first() else { return };
+        if self.can_resize || cluster.checker.get_last_block().0 == 0 {
+            return;
+        }
+        cluster.crash_machine(lost_node);
+        let (node, _) = cluster.iter_processes().last().unwrap();
+        for _ in 0..10 {
+            cluster.submit_command(node, AdminCommand::DeclareNodeLost(lost_node));
+            let request = cluster.request_current_block(node);
+            cluster.run_for(from_secs(2));
+            if cluster.current_blocks.contains_key(&request) {
+                return cluster.start_process(lost_node);
+            }
+        }
+        panic!("no recovery without node {lost_node}: {:#?}", cluster.describe_processes());
+    }
+
     /// Removes only nodes that leave enough voters for the unreliable disks to be a minority.
     fn resize_cluster(&mut self, node: NodeId) {
         let requester = self.draw_node();
@@ -239,6 +267,9 @@ impl Scenario {
     fn heal_cluster(&mut self) {
         self.cluster.conditions = Conditions::default();
         self.revive_nodes(1.0);
+        if self.cluster.random.random_bool(0.3) {
+            self.recover_without_one_node();
+        }
         self.remove_unadded_machines();
         let cluster = &mut self.cluster;
         cluster.wait_for_progress(HEALING_TIMEOUT);
@@ -276,7 +307,7 @@ impl Scenario {
         assert_eq!(stop_reason, None, "fork: a node that was not removed has stopped");
     }
 
-    /// The group must be back at full strength: it survives the loss of its leader without help.
+    /// The group must be back at full strength: it survives a pause of any minority.
     fn check_voters(&mut self) {
         let cluster = &mut self.cluster;
         cluster.run_for(from_secs(3));
@@ -289,10 +320,10 @@ impl Scenario {
                 "row {row} has a majority of {voters:?}"
             );
         }
-        let (leader, follower_count) = (cluster.get_leader(), voters.len() - 1);
-        let paused_nodes = voters.iter().filter(|&&node| node != leader).take(follower_count / 2);
-        let paused_nodes: Vec<_> =
-            [leader].iter().chain(paused_nodes).copied().take(follower_count / 2).collect();
+        let leader = cluster.get_leader();
+        let mut paused_nodes = voters.clone();
+        paused_nodes.sort_by_key(|&node| node != leader);
+        paused_nodes.truncate(voters.len() / 2);
         paused_nodes.iter().for_each(|&node| cluster.pause_process(node));
         let (node, _) = cluster.iter_processes().last().unwrap();
         let request = cluster.request_current_block(node);

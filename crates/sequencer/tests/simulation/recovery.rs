@@ -174,3 +174,14 @@ fn a_superseded_process_stops() {
     cluster.run_for(from_secs(1));
     assert!(cluster.get_machine(node).stop_reason.as_ref().unwrap().contains("another process"));
 }
+
+#[test]
+fn recovers_from_a_power_loss_with_one_full_disk() {
+    for id in 0..3 {
+        let mut cluster = Cluster::launch(&create_genesis(3, 3, 12));
+        cluster.crash_all_machines();
+        cluster.get_machine(NodeId(id)).disk.set_capacity_bytes(0);
+        cluster.start_all_processes();
+        cluster.wait_for_progress(from_secs(3));
+    }
+}
