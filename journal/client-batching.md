@@ -1,0 +1,83 @@
+# Client batching and flush timing
+
+## Problem
+
+On the target VMs a frame costs a node about 300 us of CPU, and a payment about 0.6 us. A client that
+sends each call at once would use the cluster up on frames. A client that flushes on a plain timer
+makes payments miss a cut by a few milliseconds and wait a whole block interval. The client must also
+be cheap itself: a load generator pushes millions of payments per second through one thread.
+
+## Design
+
+- Operations of all callers are staged per shard, and sealed into one batch per shard at a flush.
+  A batch remembers its origins as (call slot, index) pairs. The call table is a ring indexed by
+  slot, so a payment costs no allocation, lock or map entry. One task per batch tracks the retries.
+- Each node has four flush slots per block interval (two for rows above 8 nodes, one above 32; these
+  thresholds come from the frame cost and are not measured). One slot lies a round trip plus 4% of
+  the interval before the node's submit deadline.
+- A leaky bucket tells idle from busy. An idle client sends up to four frames at once. A client that
+  uses every slot keeps the bucket full, so it never sends outside the slots.
+- Reads use the same slots while the client is busy with payments. Otherwise each key delays the next
+  read frame by 1 ms, up to the next slot. A sequential reader is hardly delayed, and more than
+  1,000 keys per second to one node converge on the slots.
+
+## Flush timing
+
+Measured on the fake cluster of `crates/client/tests` (simulated time, 200 ms blocks, 70 ms from the
+submit deadline to the reply, one call per millisecond). "Worst phase" is a timer that ignores the
+deadline and happens to fire just after it.
+
+| Flushes per block | Phase | Frames/s | Mean latency | Highest latency |
+| --- | --- | --- | --- | --- |
+| 1 | worst | 5 | 368 ms | 468 ms |
+| 4 | worst | 20 | 218 ms | 318 ms |
+| 1, 2, 4 or 8 | before the deadline | 5, 10, 20 or 40 | 178 ms | 278 ms |
+
+The phase is the whole gain: with it, the number of flushes does not change latency at all. More
+flushes help only by spreading transfer and validation over the interval, which the fake does not
+model, and by bounding the loss to 50 ms when a frame misses the deadline. That is why four remain.
+
+Estimating the deadline:
+
+- Every response frame gives a sample, and delay only makes a sample later. The plain minimum does
+  not exist modulo the interval: a frame delayed by 120 ms looks 80 ms early. The client takes, among
+  the last 8 samples, the one that explains the others with the least total delay. It follows a
+  real shift within 8 frames.
+- The lead first used each node's lowest probe round trip. One sample of 110 ms then moved every
+  flush by 110 ms until the next probe, which a test with delayed frames found. It now uses the
+  minimum over all nodes, and takes four samples early, inside frames that are sent anyway.
+
+A Nagle-like rule for reads (send at once if nothing is in flight) was rejected on paper. Reads return
+in a millisecond, so it sends 1,000 frames per second at any high rate: 30% of a node's core per client.
+
+## CPU per payment
+
+`cargo run --release -p mergeledger-client --example client_cpu` reports the CPU time of the client's
+thread, with TLS and system calls, for 120 shards. The machine was a shared 32-core VM at a load of
+10 to 20, so runs vary by about 15%. The baseline is the same loop without the client.
+
+| Load | Total | Baseline | Client |
+| --- | --- | --- | --- |
+| 2M payments/s in calls of 2,000 | 157 ns | 24 ns | about 135 ns |
+| 500k payments/s in calls of 500 | 245 ns | 92 ns | about 155 ns |
+| 100k payments/s, one task and call each | 5.7 us | 1.2 us | about 4.5 us |
+| 100k reads/s in calls of 100 | 0.9 us | not measured | |
+| 100k reads/s, one task and call each | 4.6 us | not measured | |
+
+All of these send 20 to 22 frames per second. A call costs a few microseconds, spread over its channel,
+its task and cache misses on them, so high rates need `submit_batch`, `submit_streaming` and
+`read_accounts_independently`.
+
+At 2M/s a third of the time is in staging, nearly all of it store misses: 120 shards with two write
+streams each, over 5 MB per slot. Recording results takes 12%, and encoding 12%. Changes tried, as
+medians of five interleaved runs:
+
+| Change | Before | After | Kept |
+| --- | --- | --- | --- |
+| Reserve each call's result vector | 156 ns | 156 ns | no |
+| Then also push a row's fields, to avoid a copy through the stack | 156 ns | 166 ns | no |
+| Construct each result in place instead of cloning one (by itself) | 165 ns | 157 ns | yes; within the noise |
+
+The guess that a store-forwarding stall serialized the misses was wrong: the samples only moved to
+other stores. Not tried: staging only the origins and gathering the rows at the flush, and run-length
+encoded results. Each removes a 48-byte write per payment.

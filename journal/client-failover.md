@@ -1,0 +1,79 @@
+# Client failover and overload
+
+## Problem
+
+A paused, killed, isolated or slow node must not make a payment wait more than 2 s, and p99 must return
+below 500 ms within 3 s. Normal latency is 30 to 450 ms, a sequencer election stalls everything for
+about 600 ms, and saturation delays everything too. A timeout short enough for the first goal would
+fire in both cases, and resent batches double the load just when the cluster is weakest.
+
+## Design
+
+Lateness only triggers probes. When a request is older than 1.5 block intervals plus 100 ms, the
+client sends `GetStatus` to that node and to one node of each other row. The node is suspected only if
+it does worse than the others:
+
+| Evidence | Condition | Batches in flight |
+| --- | --- | --- |
+| The connection fails | unreachable | resent at once |
+| No frame for 250 ms after a probe, while another node answers | unreachable | resent |
+| `Unavailable`, not serving, or two blocks behind what the client knew when it probed | failing | resent |
+| Frames arrive, but the probe takes over 250 ms | slow | left alone |
+| Other nodes finished the blocks that should have held a batch | slow | those batches are resent |
+| It rejects every batch while other nodes finish blocks (a full disk) | slow | none |
+
+New work goes to the replica in the best condition. A suspected node's shards are spread over the other
+rows. It gets traffic again after 2 s of good probes, and a relapse doubles that, up to 16 s. With no
+evidence at all, an attempt times out after 3 s. Each shard has a budget for resending unanswered
+batches: two rounds, then one per 3 s.
+
+`Overloaded` does not fail over, because every row executes every batch. Each node has a congestion
+window for operations and another for read keys, and the rest waits in the client, oldest first.
+
+## Results on the fake cluster
+
+`cargo test -p mergeledger-client failover`: simulated time, 3 and 6 nodes, four phases of the block
+interval. The highest latency without a fault is 278 ms. In the first five rows, every call made 1.5 s
+or more after the fault takes under 300 ms.
+
+| Fault | Highest latency |
+| --- | --- |
+| Answers `Unavailable` | 308 ms |
+| Killed | 478 ms |
+| Responses delayed by 400 ms | 678 ms |
+| Paused | 878 ms |
+| Cut off from its peers, but claims to serve | 878 ms |
+| Looks healthy, but its batches are never cut (3 nodes, one phase) | 1,078 ms |
+
+A stall of 600 ms or 2 s causes no resend and no change of route.
+
+At twice the capacity, over 10 s of steady state with a 10 s timeout (capacity: about 204,000):
+
+| Variant | Outcomes reported | Operations sent |
+| --- | --- | --- |
+| Jittered backoff only, no window | 203,995 | 26,562,815 |
+| Window set to what the node accepted | 204,011 | 229,033 |
+| Window set to 7/8 of that (chosen) | 204,235 | 208,675 |
+| The same, but sending batches up to their deadline | 160,146 | 217,967 |
+
+The fake charges nothing for a rejection; a real node would collapse under the first row, where each
+backoff ends by sending the whole backlog. The last row shows why a queued batch is dropped 2 s before
+its deadline: a standing FIFO backlog sends every batch at the last moment, and commits are then
+reported as unknown.
+
+## What failed
+
+- **A budget that charged per timer tick.** Batches to an isolated node become late one flush after
+  another, so one failure used the budget up, and the rest waited 3,627 ms. A round now covers every
+  attempt that was in flight when it began: 878 ms.
+- **A probe timeout relative to the node's own round trip.** A node that was already slow at its first
+  probe set its own standard, and got its traffic back. The reference is now the fastest node.
+- **Never failing over on `Overloaded`.** A node with a full disk would have kept its clients until
+  their deadlines. Hence the last row of the evidence table.
+- **Reads with a per-request backoff only.** In an outage every waiting lookup would be retried 2.5 times
+  a second, so the load grows with the backlog. With a window, but the operations' initial limit of 2^19,
+  each change of route still sent the whole backlog (92,000 keys sent for 200,000 requested). The read
+  window now starts at 8,192 keys, and the same test sends under 50,000.
+- **Treating an outage as congestion.** A window that shrank during 4 s of rejections grew by only 1/16
+  per round trip afterwards. Rejections with no answer in between now throttle the node to small frames
+  without shrinking the window, and after 500 ms of that the window starts afresh.
