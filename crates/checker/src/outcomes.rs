@@ -35,7 +35,7 @@ pub struct Decision {
 
 #[derive(Default)]
 pub struct Resolution {
-    /// The decisions to replay, sorted by block.
+    /// The decisions to replay, sorted by block, and then by index for memory locality.
     pub decisions: Vec<Decision>,
     pub unchecked_accounts: HashSet<AccountId>,
 }
@@ -118,7 +118,10 @@ impl OutcomeLog {
             }));
             resolver.resolve_id(group[0].0, &records);
         }
-        resolver.resolution.decisions.sort_by_key(|decision| decision.block);
+        resolver
+            .resolution
+            .decisions
+            .sort_unstable_by_key(|decision| (decision.block, decision.index));
         resolver.resolution
     }
 }
