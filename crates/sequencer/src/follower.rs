@@ -23,6 +23,8 @@ pub(crate) struct Follower {
     /// A node that has reached a position beyond the state's.
     repair_source: Option<(NodeId, LogPosition)>,
     repair_timer: MonotonicTime,
+    /// The position in the last repair request.
+    requested_position: Option<Option<LogPosition>>,
     has_registered: bool,
     /// The configuration version and the last block of the previous update.
     delivered: Option<(u64, BlockNumber)>,
@@ -36,6 +38,7 @@ impl Follower {
             recent_entries: VecDeque::new(),
             repair_source: None,
             repair_timer: MonotonicTime::default(),
+            requested_position: None,
             has_registered: false,
             delivered: None,
         }
@@ -134,7 +137,6 @@ impl Follower {
     /// Emits an update only if `is_lineage_durable`, so that a node never stores ledger data
     /// without the marker that prevents a second founding.
     pub fn poll(&mut self, context: &mut Context, is_lineage_durable: bool) {
-        self.request_repair(context);
         let Some(state) = &self.state else { return };
         let node = context.node;
         if state.removed_nodes.contains(&node) {
@@ -164,8 +166,9 @@ impl Follower {
         }
     }
 
-    /// Sends one request per revealed gap. If it is lost, the next push reveals the gap again.
-    fn request_repair(&mut self, context: &mut Context) {
+    /// Sends one request per revealed gap. If that has no effect, the next push reveals the gap again,
+    /// and the request goes to the `leader`, because a relay may have the same gap.
+    pub fn request_repair(&mut self, context: &mut Context, leader: Option<NodeId>) {
         let position = self.get_position();
         self.repair_source.take_if(|(_, source_position)| Some(*source_position) <= position);
         if let Some((source, _)) = self.repair_source
@@ -173,7 +176,11 @@ impl Follower {
         {
             self.repair_source = None;
             self.repair_timer = context.now + context.limits.retry_interval / 4;
-            context.send(source, Message::FetchFeed(position));
+            let is_repeated = self.requested_position.replace(position) == Some(position);
+            context.send(
+                leader.filter(|_| is_repeated).unwrap_or(source),
+                Message::FetchFeed(position),
+            );
         }
     }
 }

@@ -379,6 +379,7 @@ impl Sequencer {
             self.current_blocks.expire_timer();
         }
         let leader = leadership.map(|leadership| leadership.node);
+        self.follower.request_repair(context, leader);
         let state = self.follower.get_state();
         if let Some(state) = state {
             self.reporter.poll(context, state, &self.router, self.voter.get_status(context));

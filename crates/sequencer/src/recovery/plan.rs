@@ -69,7 +69,7 @@ pub(super) fn plan_recovery(
     let lost_nodes: BTreeSet<_> = statuses.values().flat_map(|s| &s.lost_nodes).copied().collect();
     let founding_check = check_founding(statuses, genesis, &lost_nodes);
     let is_founding = founding_check.is_ok();
-    match view.newest_log {
+    match view.newest_log.filter(|(_, log)| log.lineage.is_some()) {
         Some((_, log)) => check_markers(statuses, log)?,
         None => founding_check?,
     }
