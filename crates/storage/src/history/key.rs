@@ -27,16 +27,25 @@ impl IdHash {
     /// Returns an index below `bucket_count`, which must be below 2^32. Monotonic in the hash.
     #[inline]
     pub fn select_bucket(self, bucket_count: usize) -> usize {
-        (((self.0 >> (HASH_BITS - 32)) * bucket_count as u64) >> 32) as usize
+        scale_to_bucket((self.0 >> (HASH_BITS - 32)) as u32, bucket_count)
     }
 
-    /// Returns 64 bits that each depend on the whole hash.
+    /// Returns two more indices, which are independent of [`Self::select_bucket`].
     #[inline]
-    pub fn expand_bits(self) -> u64 {
-        let product = u128::from(self.0) * 0x9e37_79b9_7f4a_7c15;
-        (product as u64).rotate_left(32).wrapping_mul(0xbf58_476d_1ce4_e5b9)
-            ^ (product >> 64) as u64
+    pub fn select_secondary_buckets(self, bucket_count: usize) -> [usize; 2] {
+        [0x9e37_79b9_7f4a_7c15, 0xbf58_476d_1ce4_e5b9]
+            .map(|multiplier| scale_to_bucket((self.0.wrapping_mul(multiplier) >> 32) as u32, bucket_count))
     }
+
+    #[inline]
+    pub fn get_low_bytes(self) -> [u8; 2] {
+        (self.0 as u16).to_le_bytes()
+    }
+}
+
+#[inline]
+fn scale_to_bucket(bits: u32, bucket_count: usize) -> usize {
+    ((u64::from(bits) * bucket_count as u64) >> 32) as usize
 }
 
 /// From the most significant bit: the ID's prefix (48 bits), its hash (40), and its block (40).
