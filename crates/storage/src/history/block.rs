@@ -3,17 +3,15 @@
 //! The body is a filter over the IDs in the dense range, followed by the pages. The header locates
 //! and checksums each of them.
 
-use std::ops::Range;
-
 use bytes::Bytes;
 use mergeledger_protocol::DecodeError;
-use mergeledger_types::{BlockNumber, DecidedBlock, OperationTable};
+use mergeledger_types::{BlockNumber, DecidedBlock, OperationRow};
 use serde::{Deserialize, Serialize};
 
 use super::container::Extent;
 use super::filter::{build_filter, compute_filter_bytes, insert_hash};
 use super::key::{IdHash, IndexEntry, KeyRange};
-use super::page::{PAGE_OPERATION_COUNT, decode_page, encode_page};
+use super::page::{PAGE_OPERATION_COUNT, Page, RowFormat, encode_page};
 
 /// The typical encoded size of a plain transfer, rounded up.
 pub(super) const OPERATION_BYTES: usize = 32;
@@ -26,6 +24,7 @@ pub(super) struct BlockHeader {
     /// The number of IDs outside `dense_range`.
     pub outlier_count: u32,
     pub dense_range: KeyRange,
+    pub row_format: RowFormat,
     /// Has no bytes if the block has one page. Extents are relative to the body.
     pub filter: Extent,
     pub pages: Vec<Extent>,
@@ -66,12 +65,16 @@ impl EncodedBlock {
         &self.body[extent.offset as usize..extent.get_end() as usize]
     }
 
+    pub fn parse_page(&self, page: Extent) -> Result<Page<'_>, DecodeError> {
+        Page::parse(self.header.row_format, self.get_section(page))
+    }
+
     pub fn decode_operations(&self) -> Result<DecidedBlock, DecodeError> {
         let BlockHeader { block, timestamp_micros, operation_count, .. } = self.header;
         let mut decided = DecidedBlock { block, timestamp_micros, ..DecidedBlock::default() };
         decided.operations.reserve_rows(self.body.len().min(operation_count as usize));
         for &page in &self.header.pages {
-            decode_page(self.get_section(page), &mut decided)?;
+            self.parse_page(page)?.decode_into(&mut decided)?;
         }
         Ok(decided)
     }
@@ -81,10 +84,13 @@ impl EncodedBlock {
         if outlier_count == 0 {
             return Ok(Vec::new());
         }
-        let decided = self.decode_operations()?;
-        let ids = decided.operations.get_rows().iter().map(|row| row.id);
-        let outlier_ids = ids.filter(|id| !dense_range.contains_key(id.0));
-        Ok(outlier_ids.map(|id| IndexEntry::new(id, IdHash::new(id), block)).collect())
+        let mut outliers = Vec::new();
+        for &page in &self.header.pages {
+            let page = self.parse_page(page)?;
+            let ids = page.iter_ids().filter(|id| !dense_range.contains_key(id.0));
+            outliers.extend(ids.map(|id| IndexEntry::new(id, IdHash::new(id), block)));
+        }
+        Ok(outliers)
     }
 }
 
@@ -112,7 +118,8 @@ impl MemoryBlock {
             }
         }
 
-        let mut body = Vec::with_capacity(rows.len() * OPERATION_BYTES);
+        let row_format = RowFormat::new(&decided.operations);
+        let mut body = Vec::with_capacity(rows.len() * (row_format.get_row_bytes() + 4));
         if page_count > 1 {
             body.resize(compute_filter_bytes(rows.len() - outliers.len()), 0);
             for (_, &hash) in
@@ -127,8 +134,14 @@ impl MemoryBlock {
             operation_count: u32::try_from(rows.len()).expect("a block has below 2^32 operations"),
             outlier_count: outliers.len() as u32,
             dense_range,
+            row_format,
             filter: Extent::new(0, &body),
-            pages: encode_pages(decided, &PageLayout::new(&hashes, page_count), &mut body),
+            pages: encode_pages(
+                decided,
+                &row_format,
+                &PageLayout::new(rows, &hashes, page_count),
+                &mut body,
+            ),
         };
         body.shrink_to_fit();
         Self::new(EncodedBlock { header, body: body.into() }, outliers)
@@ -159,53 +172,62 @@ impl MemoryBlock {
     }
 }
 
-/// A stable counting sort of a block's rows by page.
+/// A stable counting sort of a block's rows into *buckets*. Each page has two: one for its plain
+/// transfers, and one for its other operations.
 struct PageLayout {
-    /// The row indices of each page are a range of this list, in ascending order.
     row_indices: Vec<u32>,
-    page_ranges: Vec<Range<usize>>,
+    /// The position of each row in `row_indices`.
+    row_positions: Vec<u32>,
+    /// Where each bucket ends in `row_indices`.
+    bucket_ends: Vec<u32>,
 }
 
 impl PageLayout {
-    fn new(hashes: &[IdHash], page_count: usize) -> Self {
-        let mut page_ranges = vec![0..0; page_count];
-        for hash in hashes {
-            page_ranges[hash.select_bucket(page_count)].end += 1;
-        }
+    fn new(rows: &[OperationRow], hashes: &[IdHash], page_count: usize) -> Self {
+        let select_bucket = |(row, hash): (&OperationRow, &IdHash)| {
+            2 * hash.select_bucket(page_count) as u32 + u32::from(row.get_plain_leg().is_none())
+        };
+        let mut slots: Vec<u32> = rows.iter().zip(hashes).map(select_bucket).collect();
+        let mut bucket_ends = vec![0; 2 * page_count];
+        slots.iter().for_each(|&bucket| bucket_ends[bucket as usize] += 1);
         let mut start = 0;
-        for range in &mut page_ranges {
-            start += std::mem::replace(range, start..start).end;
+        bucket_ends.iter_mut().for_each(|count| start += std::mem::replace(count, start));
+        // Each slot changes from the row's bucket to its position, and each start grows to an end.
+        let mut row_indices = vec![0; rows.len()];
+        for (row_index, slot) in (0..).zip(&mut slots) {
+            let end = &mut bucket_ends[*slot as usize];
+            *slot = *end;
+            *end += 1;
+            row_indices[*slot as usize] = row_index;
         }
-        let mut row_indices = vec![0; hashes.len()];
-        for (row_index, hash) in (0..).zip(hashes) {
-            let range = &mut page_ranges[hash.select_bucket(page_count)];
-            row_indices[range.end] = row_index;
-            range.end += 1;
-        }
-        Self { row_indices, page_ranges }
+        Self { row_indices, row_positions: slots, bucket_ends }
     }
 }
 
-fn encode_pages(decided: &DecidedBlock, layout: &PageLayout, body: &mut Vec<u8>) -> Vec<Extent> {
-    // 0 for a committed row; otherwise 1 + the index of its refusal.
-    let mut refusal_numbers = vec![0_u32; decided.operations.len()];
-    for (number, &(row_index, _)) in (1..).zip(&decided.refusals) {
-        refusal_numbers[row_index as usize] = number;
-    }
-    let mut operations = OperationTable::default();
-    let mut refusals = Vec::new();
-    let encode_range = |range: &Range<usize>| {
-        operations.clear();
-        refusals.clear();
-        for (page_index, &row_index) in (0..).zip(&layout.row_indices[range.clone()]) {
-            operations.push_from(&decided.operations, row_index as usize);
-            if let Some(refusal_index) = refusal_numbers[row_index as usize].checked_sub(1) {
-                refusals.push((page_index, decided.refusals[refusal_index as usize].1));
-            }
-        }
+fn encode_pages(
+    decided: &DecidedBlock,
+    format: &RowFormat,
+    layout: &PageLayout,
+    body: &mut Vec<u8>,
+) -> Vec<Extent> {
+    let mut refusals = decided.refusals.clone();
+    refusals.iter_mut().for_each(|(index, _)| *index = layout.row_positions[*index as usize]);
+    refusals.sort_unstable_by_key(|entry| entry.0);
+    let mut refusals = &mut refusals[..];
+
+    let mut pages = Vec::with_capacity(layout.bucket_ends.len() / 2);
+    let mut start = 0;
+    for &[middle, end] in layout.bucket_ends.as_chunks().0 {
+        let page_refusals;
+        (page_refusals, refusals) =
+            refusals.split_at_mut(refusals.partition_point(|entry| entry.0 < end));
+        page_refusals.iter_mut().for_each(|entry| entry.0 -= start);
+        let indices = [start..middle, middle..end]
+            .map(|range| &layout.row_indices[range.start as usize..range.end as usize]);
         let offset = body.len();
-        encode_page(&operations, &refusals, body);
-        Extent::new(offset as u64, &body[offset..])
-    };
-    layout.page_ranges.iter().map(encode_range).collect()
+        encode_page(format, &decided.operations, indices, page_refusals, body);
+        pages.push(Extent::new(offset as u64, &body[offset..]));
+        start = end;
+    }
+    pages
 }

@@ -17,7 +17,8 @@ const fn create_mask_table(bit_count: u32) -> [u64; 256] {
     let (mut index, mut state) = (0, bit_count as u64);
     while index < table.len() {
         // Knuth's MMIX linear congruential generator.
-        state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
+        state =
+            state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
         table[index] |= 1 << (state >> 58);
         if table[index].count_ones() == bit_count {
             index += 1;
@@ -73,11 +74,13 @@ mod tests {
 
     #[test]
     fn filter_has_no_false_negatives_and_few_false_positives() {
-        let compute_hashes = |range: std::ops::Range<u32>| range.map(|id| IdHash::new(PaymentId(id.into())));
+        let compute_hashes =
+            |range: std::ops::Range<u32>| range.map(|id| IdHash::new(PaymentId(id.into())));
         let filter = build_filter(compute_hashes(0..16_384));
         assert!(compute_hashes(0..16_384).all(|hash| may_contain_hash(&filter, hash)));
         let absent_hashes = compute_hashes(16_384..10_016_384);
-        let false_positive_count = absent_hashes.filter(|&hash| may_contain_hash(&filter, hash)).count();
+        let false_positive_count =
+            absent_hashes.filter(|&hash| may_contain_hash(&filter, hash)).count();
         println!("{false_positive_count} false positives in 10 million probes");
         assert!(false_positive_count < 1_000);
     }

@@ -33,8 +33,9 @@ impl IdHash {
     /// Returns two more indices, which are independent of [`Self::select_bucket`].
     #[inline]
     pub fn select_secondary_buckets(self, bucket_count: usize) -> [usize; 2] {
-        [0x9e37_79b9_7f4a_7c15, 0xbf58_476d_1ce4_e5b9]
-            .map(|multiplier| scale_to_bucket((self.0.wrapping_mul(multiplier) >> 32) as u32, bucket_count))
+        [0x9e37_79b9_7f4a_7c15, 0xbf58_476d_1ce4_e5b9].map(|multiplier| {
+            scale_to_bucket((self.0.wrapping_mul(multiplier) >> 32) as u32, bucket_count)
+        })
     }
 
     #[inline]

@@ -7,13 +7,13 @@
 use std::sync::Arc;
 
 use mergeledger_protocol::DecodeError;
-use mergeledger_types::{BlockNumber, DecidedBlock, PaymentId, StoredOperation};
+use mergeledger_types::{BlockNumber, Outcome, PaymentId, StoredOperation};
 
 use super::block::{BlockHeader, MemoryBlock};
 use super::container::Extent;
 use super::files::ShardFiles;
 use super::filter::may_contain_hash;
-use super::page::{decode_page, may_contain_id};
+use super::page::Page;
 use super::query::{Candidate, Query, QueryList, probe_filter};
 use super::segment::Segment;
 use super::state::View;
@@ -44,7 +44,7 @@ pub(super) fn find_operations(
     candidates.sort_unstable();
     candidates.dedup();
 
-    let mut resolver = CandidateResolver { ids, page: DecidedBlock::default(), hits: Vec::new() };
+    let mut resolver = CandidateResolver { ids, hits: Vec::new() };
     let mut remainder = &candidates[..];
     while let Some(first) = remainder.first()
         && let Some(segment) = view.segments.get_segments_from(first.block).first()
@@ -149,8 +149,6 @@ impl CandidateSearch<'_> {
 /// Takes candidates in sorted order.
 struct CandidateResolver<'a> {
     ids: &'a [PaymentId],
-    /// Reused for each decoded page.
-    page: DecidedBlock,
     hits: Hits,
 }
 
@@ -168,11 +166,12 @@ impl CandidateResolver<'_> {
             let block = &directory[index.expect("a candidate's block is not empty")];
             for (page, group) in group_by_page(&block.header, group) {
                 pages.push(page.add_offset(block.body_offset));
-                page_candidates.push(group);
+                page_candidates.push((block.header.row_format, group));
             }
         }
         reader.visit_sections(&pages, |index, page| {
-            let result = self.search_page(page, page_candidates[index]);
+            let (format, group) = page_candidates[index];
+            let result = Page::parse(format, page).and_then(|page| self.search_page(&page, group));
             result.map_err(|error| reader.create_corruption_error(error))
         })
     }
@@ -182,26 +181,18 @@ impl CandidateResolver<'_> {
             let index = blocks.binary_search_by_key(&group[0].block, |block| block.get_block());
             let block = &blocks[index.expect("a candidate's block is not empty")].encoded;
             for (page, group) in group_by_page(&block.header, group) {
-                self.search_page(block.get_section(page), group)
-                    .expect("a page in memory is well-formed");
+                let result = block.parse_page(page).and_then(|page| self.search_page(&page, group));
+                result.expect("a page in memory is well-formed");
             }
         }
     }
 
-    fn search_page(&mut self, page: &[u8], candidates: &[Candidate]) -> Result<(), DecodeError> {
-        if let [candidate] = candidates
-            && !may_contain_id(page, self.ids[candidate.position as usize])?
-        {
-            return Ok(());
-        }
-        self.page.block = candidates[0].block;
-        self.page.operations.clear();
-        self.page.refusals.clear();
-        decode_page(page, &mut self.page)?;
-        for &Candidate { position, .. } in candidates {
-            let id = self.ids[position as usize];
-            let index = self.page.operations.get_rows().iter().position(|row| row.id == id);
-            self.hits.extend(index.map(|index| (position, self.page.get_stored_operation(index))));
+    fn search_page(&mut self, page: &Page, candidates: &[Candidate]) -> Result<(), DecodeError> {
+        for &Candidate { block, position, .. } in candidates {
+            if let Some((operation, refusal)) = page.find_operation(self.ids[position as usize])? {
+                let outcome = Outcome::new(block, refusal);
+                self.hits.push((position, StoredOperation { operation, outcome }));
+            }
         }
         Ok(())
     }

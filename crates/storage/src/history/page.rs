@@ -1,48 +1,247 @@
 //! A page: the operations of one block whose ID hashes select the same bucket.
 //!
-//! It is the unit of checksums and of disk reads. Its encoding is the list of refusals (postcard),
-//! followed by the operations as columnar batches.
+//! It is the unit of checksums and of disk reads. It consists of:
+//!
+//! 1. the number of plain transfers, the number of other operations, and the refusals (postcard);
+//! 2. a fixed-width *row* for each plain transfer;
+//! 3. a row with only the ID for each other operation;
+//! 4. the bodies of those operations (postcard).
+//!
+//! A row stores each field as its offset from the block's minimum, in as few little-endian bytes
+//! as the block needs. So one operation can be found and read without decoding the others.
 
-use mergeledger_protocol::batch::{MAX_BATCH_OPERATION_COUNT, decode_batches, encode_batches};
-use mergeledger_protocol::{DecodeError, column::Column, decode_prefix, encode_into};
-use mergeledger_types::{DecidedBlock, OperationTable, PaymentId, Refusal};
+use mergeledger_protocol::{DecodeError, decode_prefix, encode_into};
+use mergeledger_types::{AccountId, AssetId, Body, DecidedBlock, Leg, Operation};
+use mergeledger_types::{OperationTable, PaymentId, Refusal};
+use serde::{Deserialize, Serialize};
 
 /// The mean number of operations in a page is at most this. It determines the export order.
 pub(super) const PAGE_OPERATION_COUNT: usize = 128;
 
+/// The low and the high half of the ID, then from, to, amount and asset.
+const FIELD_COUNT: usize = 6;
+const ID_FIELD_COUNT: usize = 2;
+/// Every field is loaded and stored as one word, which may extend past the field's end.
+const WORD_BYTES: usize = 8;
+
+#[inline]
+fn split_id(id: PaymentId) -> [u64; ID_FIELD_COUNT] {
+    [id.0 as u64, (id.0 >> 64) as u64]
+}
+
+#[inline]
+fn split_transfer(id: PaymentId, leg: Leg) -> [u64; FIELD_COUNT] {
+    let [low, high] = split_id(id);
+    [low, high, leg.from.0, leg.to.0, leg.amount, leg.asset.0.into()]
+}
+
+/// The minimum and the width of each field, shared by all pages of a block.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct RowFormat {
+    minimums: [u64; FIELD_COUNT],
+    widths: [u8; FIELD_COUNT],
+}
+
+impl RowFormat {
+    pub fn new(operations: &OperationTable) -> Self {
+        let (mut minimums, mut maximums) = ([u64::MAX; FIELD_COUNT], [0; FIELD_COUNT]);
+        let mut include_fields = |fields: &[u64]| {
+            for (index, &value) in fields.iter().enumerate() {
+                minimums[index] = minimums[index].min(value);
+                maximums[index] = maximums[index].max(value);
+            }
+        };
+        for row in operations.get_rows() {
+            match row.get_plain_leg() {
+                Some(leg) => include_fields(&split_transfer(row.id, leg)),
+                None => include_fields(&split_id(row.id)),
+            }
+        }
+        let minimums: [u64; FIELD_COUNT] =
+            std::array::from_fn(|index| minimums[index].min(maximums[index]));
+        let get_width = |index: usize| {
+            (u64::BITS - (maximums[index] - minimums[index]).leading_zeros()).div_ceil(8) as u8
+        };
+        Self { minimums, widths: std::array::from_fn(get_width) }
+    }
+
+    /// Returns the size of a plain transfer's row.
+    pub fn get_row_bytes(&self) -> usize {
+        self.get_field_offset(FIELD_COUNT)
+    }
+
+    #[inline]
+    fn get_field_offset(&self, field_index: usize) -> usize {
+        self.widths[..field_index].iter().map(|&width| usize::from(width)).sum()
+    }
+
+    /// Appends rows that have the first `N` fields.
+    fn encode_rows<const N: usize>(
+        &self,
+        rows: impl ExactSizeIterator<Item = [u64; N]>,
+        output: &mut Vec<u8>,
+    ) {
+        let mut offset = output.len();
+        let end = offset + rows.len() * self.get_field_offset(N);
+        output.resize(end + WORD_BYTES, 0);
+        let (bytes, format) = (&mut output[..], *self);
+        for fields in rows {
+            for (index, value) in fields.into_iter().enumerate() {
+                bytes[offset..][..WORD_BYTES]
+                    .copy_from_slice(&(value - format.minimums[index]).to_le_bytes());
+                offset += usize::from(format.widths[index]);
+            }
+        }
+        output.truncate(end);
+    }
+
+    /// Reads the first `N` fields of the row at the start of `bytes`.
+    #[inline(always)]
+    fn decode_row<const N: usize>(&self, mut bytes: &[u8]) -> [u64; N] {
+        std::array::from_fn(|index| {
+            let width = usize::from(self.widths[index]);
+            let word = bytes
+                .first_chunk()
+                .map_or_else(|| load_partial_word(bytes), |word| u64::from_le_bytes(*word));
+            bytes = &bytes[width..];
+            self.minimums[index].wrapping_add(word & ((1_u128 << (8 * (width & 15))) - 1) as u64)
+        })
+    }
+}
+
+#[cold]
+fn load_partial_word(bytes: &[u8]) -> u64 {
+    bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte))
+}
+
+/// Appends a page with the rows `plain_indices`, which are the plain transfers, and then the rows
+/// `extended_indices`. The indices of `refusals` refer to that order.
 pub(super) fn encode_page(
+    format: &RowFormat,
     operations: &OperationTable,
+    [plain_indices, extended_indices]: [&[u32]; 2],
     refusals: &[(u32, Refusal)],
     output: &mut Vec<u8>,
 ) {
-    encode_into(refusals, output);
-    encode_batches(operations, output);
+    let get_row = |&index: &u32| &operations.get_rows()[index as usize];
+    encode_into(&(plain_indices.len(), extended_indices.len(), refusals), output);
+    let plain_rows = plain_indices.iter().map(get_row);
+    format.encode_rows(
+        plain_rows
+            .map(|row| split_transfer(row.id, row.get_plain_leg().expect("the row is plain"))),
+        output,
+    );
+    format.encode_rows(extended_indices.iter().map(|index| split_id(get_row(index).id)), output);
+    for row in extended_indices.iter().map(get_row) {
+        encode_into(operations.get_extended_body(row).expect("the row has a body"), output);
+    }
 }
 
-/// Appends the page's operations and refusals to `block`.
-pub(super) fn decode_page(mut page: &[u8], block: &mut DecidedBlock) -> Result<(), DecodeError> {
-    let first_index = block.operations.len() as u32;
-    let refusals: Vec<(u32, Refusal)> = decode_prefix(&mut page)?;
-    decode_batches(page, &mut block.operations)?;
-    let shift_index =
-        |(index, refusal): (u32, Refusal)| (first_index.saturating_add(index), refusal);
-    block.refusals.extend(refusals.into_iter().map(shift_index));
-    Ok(())
+/// A view of an encoded page.
+pub(super) struct Page<'a> {
+    format: RowFormat,
+    plain_count: usize,
+    extended_count: usize,
+    refusals: Vec<(u32, Refusal)>,
+    /// These three run to the end of the page, so that most loads can read a whole word.
+    plain_rows: &'a [u8],
+    extended_rows: &'a [u8],
+    bodies: &'a [u8],
 }
 
-/// Returns `false` only if `id` is not in the page. It reads one column, so a false positive of a
-/// filter costs much less than [`decode_page`].
-pub(super) fn may_contain_id(mut page: &[u8], id: PaymentId) -> Result<bool, DecodeError> {
-    decode_prefix::<Vec<(u32, Refusal)>>(&mut page)?;
-    if page.is_empty() {
-        return Ok(false);
+impl<'a> Page<'a> {
+    pub fn parse(format: RowFormat, mut bytes: &'a [u8]) -> Result<Self, DecodeError> {
+        let (plain_count, extended_count, refusals): (usize, usize, _) = decode_prefix(&mut bytes)?;
+        // IDs are distinct, so rows have no bytes only in a block of one operation.
+        if plain_count.saturating_add(extended_count) > bytes.len() + 1 {
+            return Err(DecodeError::Truncated);
+        }
+        if format.widths.iter().any(|&width| usize::from(width) > WORD_BYTES) {
+            return Err(DecodeError::Malformed("field width exceeds 8 bytes"));
+        }
+        let skip_bytes =
+            |bytes: &'a [u8], length| bytes.get(length..).ok_or(DecodeError::Truncated);
+        let extended_rows = skip_bytes(bytes, plain_count * format.get_row_bytes())?;
+        let bodies =
+            skip_bytes(extended_rows, extended_count * format.get_field_offset(ID_FIELD_COUNT))?;
+        Ok(Self {
+            format,
+            plain_count,
+            extended_count,
+            refusals,
+            plain_rows: bytes,
+            extended_rows,
+            bodies,
+        })
     }
-    let (operation_count, _plain_count): (usize, usize) = decode_prefix(&mut page)?;
-    if operation_count >= MAX_BATCH_OPERATION_COUNT {
-        // More batches may follow this one.
-        return Ok(true);
+
+    /// Returns the operation with this ID, and its refusal.
+    pub fn find_operation(
+        &self,
+        id: PaymentId,
+    ) -> Result<Option<(Operation, Option<Refusal>)>, DecodeError> {
+        let [low, _] = split_id(id);
+        let has_id = |row| self.format.decode_row(row) == [low] && self.decode_id(row) == id;
+        let (index, body) = if let Some((index, row)) =
+            self.iter_plain_rows().enumerate().find(|&(_, row)| has_id(row))
+        {
+            (index, self.decode_transfer(row).1.into())
+        } else if let Some(index) = self.iter_extended_rows().position(has_id) {
+            let mut bodies = self.bodies;
+            (0..index).try_for_each(|_| decode_prefix::<Body>(&mut bodies).map(drop))?;
+            (self.plain_count + index, decode_prefix(&mut bodies)?)
+        } else {
+            return Ok(None);
+        };
+        let refusal = self.refusals.iter().find(|entry| entry.0 as usize == index);
+        Ok(Some((Operation { id, body }, refusal.map(|entry| entry.1))))
     }
-    let _high_halves = Column::decode(&mut page, operation_count)?;
-    let low_halves = Column::decode(&mut page, operation_count)?;
-    Ok((0..operation_count).any(|index| low_halves.get_value(index) == id.0 as u64))
+
+    pub fn iter_ids(&self) -> impl Iterator<Item = PaymentId> {
+        self.iter_plain_rows().chain(self.iter_extended_rows()).map(|row| self.decode_id(row))
+    }
+
+    /// Appends the page's operations and refusals to `block`.
+    pub fn decode_into(&self, block: &mut DecidedBlock) -> Result<(), DecodeError> {
+        let first_index = block.operations.len() as u32;
+        let shift_index =
+            |&(index, refusal): &(u32, Refusal)| (first_index.saturating_add(index), refusal);
+        block.refusals.extend(self.refusals.iter().map(shift_index));
+        for row in self.iter_plain_rows() {
+            let (id, leg) = self.decode_transfer(row);
+            block.operations.push_plain_transfer(id, leg);
+        }
+        let mut bodies = self.bodies;
+        for row in self.iter_extended_rows() {
+            block.operations.push_operation(Operation {
+                id: self.decode_id(row),
+                body: decode_prefix(&mut bodies)?,
+            });
+        }
+        Ok(())
+    }
+
+    fn iter_plain_rows(&self) -> impl Iterator<Item = &'a [u8]> {
+        let row_bytes = self.format.get_row_bytes();
+        (0..self.plain_count).map(move |index| &self.plain_rows[index * row_bytes..])
+    }
+
+    fn iter_extended_rows(&self) -> impl Iterator<Item = &'a [u8]> {
+        let row_bytes = self.format.get_field_offset(ID_FIELD_COUNT);
+        (0..self.extended_count).map(move |index| &self.extended_rows[index * row_bytes..])
+    }
+
+    #[inline(always)]
+    fn decode_id(&self, row: &[u8]) -> PaymentId {
+        let [low, high] = self.format.decode_row(row);
+        PaymentId(u128::from(high) << 64 | u128::from(low))
+    }
+
+    #[inline(always)]
+    fn decode_transfer(&self, row: &[u8]) -> (PaymentId, Leg) {
+        let [_, _, from, to, amount, asset] = self.format.decode_row(row);
+        let leg =
+            Leg { from: AccountId(from), to: AccountId(to), amount, asset: AssetId(asset as u32) };
+        (self.decode_id(row), leg)
+    }
 }

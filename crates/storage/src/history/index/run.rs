@@ -229,8 +229,14 @@ fn decode_index_page(mut page: &[u8], entries: &mut Vec<IndexEntry>) -> Result<(
         return Err(DecodeError::Malformed("index page entry count is out of range"));
     }
     let mut decode_column = || Column::decode(&mut page, entry_count);
-    let columns = [decode_column()?, decode_column()?, decode_column()?];
-    let get_entry = |index| IndexEntry::from_columns(columns.map(|column| column.get_value(index)));
+    let (high, middle, block) = (decode_column()?, decode_column()?, decode_column()?);
+    let get_entry = |index| {
+        IndexEntry::from_columns([
+            high.get_value(index),
+            middle.get_value(index),
+            block.get_value(index),
+        ])
+    };
     entries.extend((0..entry_count).map(get_entry));
     Ok(())
 }
