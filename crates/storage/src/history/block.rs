@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::container::Extent;
 use super::filter::{build_filter, compute_filter_bytes, insert_hash};
-use super::key::{IdHash, IndexEntry, KeyRange};
+use super::key::{IdHash, IndexEntry, KeyRange, MAX_BLOCK};
 use super::page::{PAGE_OPERATION_COUNT, Page, RowFormat, encode_page};
 
 /// The typical encoded size of a plain transfer, rounded up.
@@ -97,7 +97,7 @@ impl EncodedBlock {
 /// A block that is not yet in a segment, and so has outliers that are not yet in the index.
 pub(super) struct MemoryBlock {
     pub encoded: EncodedBlock,
-    /// In no particular order.
+    /// Unsorted, which keeps the sort off the thread that executes blocks.
     pub outliers: Vec<IndexEntry>,
     pub outlier_filter: Vec<u8>,
 }
@@ -147,8 +147,13 @@ impl MemoryBlock {
         Self::new(EncodedBlock { header, body: body.into() }, outliers)
     }
 
-    /// The body of `encoded` must have been verified.
+    /// Validates a block from a checkpoint or a sibling, so that later reads of it cannot fail.
     pub fn load(encoded: EncodedBlock) -> Result<Self, DecodeError> {
+        if encoded.header.block > MAX_BLOCK {
+            return Err(DecodeError::Malformed("block number is out of range"));
+        }
+        encoded.verify_body()?;
+        encoded.decode_operations()?;
         encoded.collect_outliers().map(|outliers| Self::new(encoded, outliers))
     }
 
@@ -230,4 +235,86 @@ fn encode_pages(
         start = end;
     }
     pages
+}
+
+#[cfg(test)]
+mod tests {
+    use mergeledger_protocol::{decode, encode};
+    use mergeledger_types::*;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// Covers every field width, and a zero width for all fields at once.
+    fn generate_block() -> impl Strategy<Value = DecidedBlock> {
+        let fields = prop::collection::vec(any::<([u64; 6], u8)>(), 1..300);
+        (fields, [0..=64_u32, 0..=64, 0..=64, 0..=64, 0..=64, 0..=64]).prop_map(|(rows, shifts)| {
+            let mut block = DecidedBlock { block: BlockNumber(9), ..DecidedBlock::default() };
+            let mut used_ids = std::collections::BTreeSet::new();
+            for (values, kind) in rows {
+                let [low, high, from, to, amount, asset] = std::array::from_fn(|index| {
+                    values[index].checked_shr(shifts[index]).unwrap_or(0)
+                });
+                let id = PaymentId(u128::from(high) << 64 | u128::from(low));
+                let leg = Leg {
+                    from: AccountId(from),
+                    to: AccountId(to),
+                    amount,
+                    asset: AssetId(asset as u32),
+                };
+                if !used_ids.insert(id) {
+                    continue;
+                }
+                if kind % 4 == 0 {
+                    let refusal =
+                        Refusal { reason: RefusalReason::AccountFrozen, account: Some(leg.to) };
+                    block.refusals.push((block.operations.len() as u32, refusal));
+                }
+                let body = if kind < 32 { Body::Cancel } else { leg.into() };
+                block.operations.push_operation(Operation { id, body });
+            }
+            block
+        })
+    }
+
+    fn list_sorted_records(block: &DecidedBlock) -> Vec<StoredOperation> {
+        let mut records = Vec::from_iter(
+            (0..block.operations.len()).map(|index| block.get_stored_operation(index)),
+        );
+        records.sort_by_key(|record| record.operation.id);
+        records
+    }
+
+    proptest! {
+        #[test]
+        fn block_round_trips(decided in generate_block(), first: u128, last: u128) {
+            let mut original = MemoryBlock::encode(&decided, KeyRange { first, last });
+            let mut loaded = MemoryBlock::load(decode(&encode(&original.encoded)).unwrap()).unwrap();
+            let decoded = loaded.encoded.decode_operations().unwrap();
+            prop_assert_eq!(list_sorted_records(&decoded), list_sorted_records(&decided));
+            original.outliers.sort();
+            loaded.outliers.sort();
+            prop_assert_eq!(loaded.outliers, original.outliers);
+            for StoredOperation { operation, outcome } in list_sorted_records(&decided) {
+                let extent = loaded.encoded.header.select_page(IdHash::new(operation.id));
+                let found = loaded.encoded.parse_page(extent).unwrap().find_operation(operation.id);
+                prop_assert_eq!(found, Ok(Some((operation, outcome.get_refusal()))));
+            }
+        }
+
+        #[test]
+        fn block_with_a_garbage_header_is_rejected_or_readable(
+            decided in generate_block(),
+            changes in prop::collection::vec(any::<(u8, u8)>(), 1..4),
+        ) {
+            let mut bytes = encode(&MemoryBlock::encode(&decided, KeyRange::EMPTY).encoded);
+            for (offset, value) in changes {
+                let index = usize::from(offset) % bytes.len();
+                bytes[index] = value;
+            }
+            if let Ok(block) = decode(&bytes).and_then(MemoryBlock::load) {
+                prop_assert_eq!(block.encoded.decode_operations().unwrap().operations.len(), decided.operations.len());
+            }
+        }
+    }
 }

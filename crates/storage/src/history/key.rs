@@ -10,6 +10,8 @@ pub(super) const ID_SUFFIX_BITS: u32 = 80;
 const HASH_BITS: u32 = 40;
 const BLOCK_BITS: u32 = ID_SUFFIX_BITS - HASH_BITS;
 const BLOCK_MASK: u128 = (1 << BLOCK_BITS) - 1;
+/// Reached after about 700 years of 20 ms blocks.
+pub(super) const MAX_BLOCK: BlockNumber = BlockNumber(BLOCK_MASK as u64);
 
 /// Makes [`IdHash`] independent of the unseeded hash that assigned the ID to its shard.
 const HASH_SEED: u64 = u64::from_be_bytes(*b"history1");
@@ -59,7 +61,7 @@ pub(super) struct IndexEntry(pub u128);
 impl IndexEntry {
     #[inline]
     pub fn new(id: PaymentId, hash: IdHash, block: BlockNumber) -> Self {
-        assert!(u128::from(block.0) <= BLOCK_MASK, "block {block} exceeds {BLOCK_BITS} bits");
+        assert!(block <= MAX_BLOCK, "block {block} exceeds {MAX_BLOCK}");
         Self(compute_index_key(id.0, hash) | u128::from(block.0))
     }
 
@@ -104,6 +106,7 @@ pub(super) struct KeyRange {
 
 impl KeyRange {
     pub const EMPTY: Self = Self { first: u128::MAX, last: 0 };
+    pub const FULL: Self = Self { first: 0, last: u128::MAX };
 
     #[inline]
     pub fn from_key(key: u128) -> Self {

@@ -12,7 +12,7 @@ use mergeledger_types::{BlockNumber, Outcome, PaymentId, StoredOperation};
 use super::block::{BlockHeader, MemoryBlock};
 use super::container::Extent;
 use super::files::ShardFiles;
-use super::filter::may_contain_hash;
+use super::key::KeyRange;
 use super::page::Page;
 use super::query::{Candidate, Query, QueryList, probe_filter};
 use super::segment::Segment;
@@ -71,17 +71,18 @@ impl CandidateSearch<'_> {
         for block in self.memory_blocks {
             let header = &block.encoded.header;
             let filter = block.encoded.get_section(header.filter);
-            self.probe_dense_filter(header, list.select_range(header.dense_range), filter);
-
+            let queries = list.select_range(header.dense_range);
+            self.probe_block(header.block, queries, header.dense_range, filter);
             // For a short list, probing is cheaper than the range check.
-            let queries = list.get_queries();
-            if block.outliers.len() > queries.len() * 4
+            if list.get_queries().len() < block.outliers.len()
                 || block.outliers.iter().any(|entry| index_range.contains_key(entry.0))
             {
-                let matches = queries
-                    .iter()
-                    .filter(|query| may_contain_hash(&block.outlier_filter, query.hash));
-                self.candidates.extend(matches.map(|query| query.create_candidate(header.block)));
+                self.probe_block(
+                    header.block,
+                    list.get_queries(),
+                    KeyRange::FULL,
+                    &block.outlier_filter,
+                );
             }
         }
     }
@@ -110,20 +111,27 @@ impl CandidateSearch<'_> {
             let header = &block.header;
             let queries = list.select_range(header.dense_range);
             if queries.len() < MIN_FILTERED_QUERY_COUNT || header.filter.length == 0 {
-                self.probe_dense_filter(header, queries, &[]);
+                self.probe_block(header.block, queries, header.dense_range, &[]);
             } else {
                 let extent = header.filter.add_offset(block.body_offset);
                 let key = (segment.file_id, extent.offset);
                 let filter = self.files.cache.get_or_load(key, || reader.read_section(extent))?;
-                self.probe_dense_filter(header, queries, &filter);
+                self.probe_block(header.block, queries, header.dense_range, &filter);
             }
         }
         Ok(())
     }
 
-    fn probe_dense_filter(&mut self, header: &BlockHeader, queries: &[Query], filter: &[u8]) {
-        let matches = probe_filter(queries, header.dense_range, filter);
-        self.candidates.extend(matches.map(|query| query.create_candidate(header.block)));
+    fn probe_block(
+        &mut self,
+        block: BlockNumber,
+        queries: &[Query],
+        range: KeyRange,
+        filter: &[u8],
+    ) {
+        probe_filter(queries, range, filter, |query| {
+            self.candidates.push(query.create_candidate(block))
+        });
     }
 
     fn search_index(&mut self, list: QueryList) -> Result<(), StorageError> {

@@ -245,3 +245,28 @@ impl<'a> Page<'a> {
         (self.decode_id(row), leg)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn garbage_page_decodes_to_bounded_output(
+            minimums: [u64; FIELD_COUNT],
+            widths in prop::array::uniform(0..10_u8),
+            bytes in prop::collection::vec(prop_oneof![0..4_u8, any::<u8>()], 0..200),
+        ) {
+            let mut block = DecidedBlock::default();
+            if let Ok(page) = Page::parse(RowFormat { minimums, widths }, &bytes) {
+                let is_decodable = page.decode_into(&mut block).is_ok();
+                for id in page.iter_ids() {
+                    prop_assert!(matches!(page.find_operation(id), Ok(Some(_))) || !is_decodable);
+                }
+            }
+            prop_assert!(block.operations.len() <= bytes.len());
+        }
+    }
+}

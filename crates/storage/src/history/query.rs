@@ -3,7 +3,7 @@
 use mergeledger_types::{BlockNumber, PaymentId};
 
 use super::dense_range::find_densest_window;
-use super::filter::may_contain_hash;
+use super::filter::visit_filter_matches;
 use super::key::{IdHash, KeyRange, compute_index_key};
 
 #[derive(Clone, Copy)]
@@ -98,15 +98,23 @@ impl QueryList {
     }
 }
 
-/// Returns the queries that are in `range` and pass `filter`.
+/// Visits the queries that are in `range` and pass `filter`.
 #[inline]
-pub(super) fn probe_filter<'a>(
-    queries: &'a [Query],
+pub(super) fn probe_filter(
+    queries: &[Query],
     range: KeyRange,
-    filter: &'a [u8],
-) -> impl Iterator<Item = &'a Query> {
-    // The filter comes first: it rejects predictably, while a range check often mispredicts.
-    queries
-        .iter()
-        .filter(move |query| may_contain_hash(filter, query.hash) && range.contains_key(query.key))
+    filter: &[u8],
+    mut visit: impl FnMut(&Query),
+) {
+    // The filter comes first, because a range check on unsorted queries often mispredicts.
+    visit_filter_matches(
+        filter,
+        queries,
+        |query| query.hash,
+        |query| {
+            if range.contains_key(query.key) {
+                visit(query);
+            }
+        },
+    );
 }

@@ -175,15 +175,14 @@ impl SnapshotReceiver {
     }
 
     fn accept_blocks(&self, range: BlockRange, blocks: Vec<EncodedBlock>) -> bool {
-        let is_ordered = blocks.is_sorted_by(|left, right| left.header.block < right.header.block);
-        if !is_ordered || !range.contains_block(self.shard_store.get_last_block() + 1) {
+        let is_valid = range.contains_block(self.shard_store.get_last_block() + 1)
+            && blocks.is_sorted_by(|left, right| left.header.block < right.header.block)
+            && blocks.iter().all(|block| range.contains_block(block.header.block));
+        if !is_valid {
             return false;
         }
-        let load_block = |block: EncodedBlock| {
-            let is_valid = range.contains_block(block.header.block) && block.verify_body().is_ok();
-            is_valid.then(|| MemoryBlock::load(block).ok())?
-        };
-        let Some(blocks) = blocks.into_iter().map(load_block).collect::<Option<Vec<_>>>() else {
+        let Ok(blocks) = blocks.into_iter().map(MemoryBlock::load).collect::<Result<Vec<_>, _>>()
+        else {
             return false;
         };
         self.shard_store.lock_state().extend_history(blocks, range.last);

@@ -99,3 +99,23 @@ fn empty_blocks_and_checkpoints_create_no_segments() {
     assert_eq!(replica.applied_block, chain.get_last_block());
     replica.verify_history(&chain).unwrap();
 }
+
+#[test]
+fn unused_cache_entries_are_replaced_by_filters() {
+    let (mut chain, mut replica) = fill_replica(&[IdKind::Random], 40, 250_000);
+    replica.write_checkpoint().unwrap();
+    // Each reopening leaves the previous handle's filters in the cache.
+    for _ in 0..4 {
+        replica.verify_lookups(&chain).unwrap();
+        replica.reopen_shard().unwrap();
+    }
+    let mut count_lookup_operations = || {
+        let operation_count = replica.disk.get_operation_count();
+        for id in list_ids(chain.push_block(1_000, &[IdKind::Random])) {
+            assert_eq!(replica.history.find_operations(&[id], replica.applied_block).unwrap(), []);
+        }
+        replica.disk.get_operation_count() - operation_count
+    };
+    assert!(count_lookup_operations() > 0);
+    assert!(count_lookup_operations() < 10);
+}

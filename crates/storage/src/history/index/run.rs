@@ -18,9 +18,6 @@ use crate::history::key::{IndexEntry, KeyRange};
 use crate::history::query::{Candidate, Query, QueryList, probe_filter};
 
 pub(super) const PAGE_ENTRY_COUNT: usize = 256;
-/// With a full cache, fewer queries than this read their pages directly: the filter is larger than
-/// those pages together, and would evict another that is just as useful.
-const MIN_EVICTING_QUERY_COUNT: usize = 16;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Partition {
@@ -115,11 +112,8 @@ impl RunReader<'_> {
             }
             let filter = self.load_filter(partition, queries.len())?;
             matches.clear();
-            matches.extend(probe_filter(
-                queries,
-                partition.keys,
-                filter.as_ref().map_or(&[], |bytes| bytes),
-            ));
+            let filter: &[u8] = filter.as_ref().map_or(&[], |bytes| bytes);
+            probe_filter(queries, partition.keys, filter, |query| matches.push(*query));
             if !matches.is_empty() {
                 matches.sort_unstable_by_key(|query| query.key);
                 self.resolve_matches(partition, &matches, candidates)?;
@@ -174,6 +168,7 @@ impl RunReader<'_> {
         })
     }
 
+    /// Returns `None` if the queries should read their pages without a filter.
     fn load_filter(
         &self,
         partition: &Partition,
@@ -181,7 +176,7 @@ impl RunReader<'_> {
     ) -> Result<Option<Arc<Vec<u8>>>, StorageError> {
         let (cache, key) = (&self.files.cache, (self.run.file_id, partition.filter.offset));
         let mut filter = cache.get_value(key);
-        if filter.is_none() && (query_count >= MIN_EVICTING_QUERY_COUNT || cache.has_free_space()) {
+        if filter.is_none() && cache.should_load_filter(query_count) {
             filter = Some(cache.insert_value(key, self.file.read_section(partition.filter)?));
         }
         Ok(filter)
@@ -239,4 +234,31 @@ fn decode_index_page(mut page: &[u8], entries: &mut Vec<IndexEntry>) -> Result<(
     };
     entries.extend((0..entry_count).map(get_entry));
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn index_page_round_trips(values in prop::collection::vec(any::<u128>(), 0..=PAGE_ENTRY_COUNT)) {
+            let entries: Vec<IndexEntry> = values.into_iter().map(IndexEntry).collect();
+            let (mut page, mut decoded) = (Vec::new(), Vec::new());
+            encode_index_page(&entries, &mut page);
+            decode_index_page(&page, &mut decoded).unwrap();
+            prop_assert_eq!(decoded, entries);
+        }
+
+        #[test]
+        fn garbage_index_page_decodes_to_bounded_output(
+            page in prop::collection::vec(prop_oneof![0..9_u8, any::<u8>()], 0..100),
+        ) {
+            let mut entries = Vec::new();
+            let result = decode_index_page(&page, &mut entries);
+            prop_assert!(entries.len() <= PAGE_ENTRY_COUNT && (result.is_ok() || entries.is_empty()));
+        }
+    }
 }

@@ -1,0 +1,124 @@
+//! The disk formats: their bytes are fixed, a newer version is refused, and garbage is survived.
+
+use std::{collections::BTreeMap, fs, path::Path, sync::Arc};
+
+use mergeledger_storage::*;
+use mergeledger_types::*;
+use proptest::prelude::*;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+const LOG_OPTIONS: LogOptions = LogOptions { name_prefix: "log", segment_bytes: 1 << 20 };
+const LOG_NAME: &str = "log-000000000001-0000000000000000.log";
+const CHECKPOINT_NAME: &str = "shard-00003-checkpoint";
+const INDEX_NAME: &str = "shard-00003-000000000001-000000000001.index";
+const SEGMENT_NAME: &str = "shard-00003-000000000001-000000000001.segment";
+
+fn create_block(block: u64) -> DecidedBlock {
+    let millis = 1_800_000_000_000 + block * 200;
+    let create_operation = |index: u64| {
+        let bits = u128::from(block * 1000 + index)
+            .wrapping_mul(0x2360_ed05_1fc6_5da4_4385_df64_9fcc_f645);
+        let id = if index.is_multiple_of(10) {
+            bits
+        } else {
+            u128::from(millis - index) << 80 | bits >> 48
+        };
+        let leg = Leg {
+            from: AccountId(index),
+            to: AccountId(1 << 40),
+            amount: index + 1,
+            asset: AssetId(1),
+        };
+        Operation { id: PaymentId(id), body: if index == 7 { Body::Cancel } else { leg.into() } }
+    };
+    DecidedBlock {
+        block: BlockNumber(block),
+        timestamp_micros: millis * 1000,
+        operations: (0..200).map(create_operation).collect(),
+        refusals: vec![(7, Refusal { reason: RefusalReason::Cancelled, account: None })],
+    }
+}
+
+fn create_store(disk: Arc<dyn Disk>) -> Store {
+    let options = HistoryOptions {
+        flush_operation_count: 1,
+        recent_block_count: 1,
+        ..HistoryOptions::default()
+    };
+    Store::new(disk, options)
+}
+
+fn write_sample_files(path: &Path) {
+    let disk = Arc::new(FileDisk::open(path).unwrap());
+    write_atomic_file(&*disk, "state", b"content").unwrap();
+    let (mut log, _) = Log::open(disk.clone(), LOG_OPTIONS, |_, _, _| {}).unwrap();
+    log.append(&[LogRecord { header: b"header".to_vec(), payload: "payload".into() }]).unwrap();
+    let (history, _) = create_store(disk).open_shard(ShardId(3)).unwrap();
+    (1..=2).for_each(|block| history.append_block(create_block(block)));
+    history.write_checkpoint(BlockNumber(2), b"ledger").unwrap();
+}
+
+fn open_sample_files(path: &Path) -> Result<(), StorageError> {
+    let disk = Arc::new(FileDisk::open(path)?);
+    Log::open(disk.clone(), LOG_OPTIONS, |_, _, _| {})?;
+    create_store(disk.clone()).open_shard(ShardId(3))?;
+    read_atomic_file(&*disk, "state").map(drop)
+}
+
+/// A change of a hash function, a filter or a layout would make lookups miss the payments in
+/// existing files. It needs a new `FORMAT_VERSION`, and a reader for the old one.
+#[test]
+fn files_of_version_1_have_fixed_bytes() {
+    let directory = tempfile::tempdir().unwrap();
+    write_sample_files(directory.path());
+    let names = FileDisk::open(directory.path()).unwrap().list_files("").unwrap();
+    let compute_digest = |name| xxh3_64(&fs::read(directory.path().join(name)).unwrap());
+    let digests =
+        BTreeMap::from_iter(names.iter().map(|name| (name.as_str(), compute_digest(name))));
+    let expected = [
+        (LOG_NAME, 0xaf5a_df67_64a9_1173),
+        (INDEX_NAME, 0x4a47_d532_b055_7f34),
+        (SEGMENT_NAME, 0xd122_c770_30be_1c3a),
+        (CHECKPOINT_NAME, 0xff15_d19a_9b28_336b),
+        ("state", 0xada0_03e4_4d4f_483d),
+    ];
+    assert_eq!(digests, BTreeMap::from(expected));
+}
+
+#[test]
+fn newer_format_is_refused_and_kept() {
+    for name in ["state", LOG_NAME, CHECKPOINT_NAME, INDEX_NAME, SEGMENT_NAME] {
+        let directory = tempfile::tempdir().unwrap();
+        write_sample_files(directory.path());
+        let path = directory.path().join(name);
+        let mut bytes = fs::read(&path).unwrap();
+        let (header_range, seed) = match name {
+            "state" => (0..28, 0),
+            LOG_NAME => (0..44, 1 << 40),
+            _ => (bytes.len() - 32..bytes.len(), 0),
+        };
+        let (checksum, fields) = bytes[header_range].split_at_mut(8);
+        fields[..4].copy_from_slice(&(FORMAT_VERSION + 1).to_le_bytes());
+        checksum.copy_from_slice(&xxh3_64_with_seed(fields, seed).to_le_bytes());
+        fs::write(&path, &bytes).unwrap();
+
+        let message = open_sample_files(directory.path()).unwrap_err().to_string();
+        assert!(message.starts_with(&format!("file {name} has format version 2,")), "{message}");
+        assert_eq!(fs::read(&path).unwrap(), bytes);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(32))]
+
+    #[test]
+    fn garbage_files_are_rejected(bytes in prop::collection::vec(any::<u8>(), 0..9_000)) {
+        let directory = tempfile::tempdir().unwrap();
+        for name in ["state", LOG_NAME, CHECKPOINT_NAME, INDEX_NAME, SEGMENT_NAME] {
+            fs::write(directory.path().join(name), &bytes).unwrap();
+        }
+        let error = open_sample_files(directory.path()).unwrap_err();
+        prop_assert!(error.to_string().starts_with("file state is corrupt"));
+        prop_assert_eq!(FileDisk::open(directory.path()).unwrap().list_files("").unwrap(), [LOG_NAME, "state"]);
+    }
+}
