@@ -1,11 +1,9 @@
 //! Round 0 at the requester: combines the deltas of payments into one demand per key and age.
 
-use std::cmp::Reverse;
-
 use mergeledger_types::ShardCount;
 
 use crate::delta::{Delta, Key, collect_deltas, get_max_delta_count, split_leg};
-use crate::demand::Demand;
+use crate::demand::{Demand, DemandClass};
 use crate::hash::{KeyIndex, hash_key};
 use crate::message::EntryOffsets;
 use crate::worklist::{Position, Worklist};
@@ -68,26 +66,19 @@ impl Combiner {
     fn add_delta(&mut self, position: Position, age: u8, delta: Delta) {
         let Key { account, side, asset } = delta.key;
         let amount = delta.get_saturated_amount();
-        let qualifier = u64::from(asset.0) << 32 | u64::from(age) << 1 | side as u64;
-        let hash = hash_key(account.0, qualifier, self.seed);
+        let class = DemandClass::new(age, asset, side);
+        let hash = hash_key(account.0, class.0, self.seed);
         let new_index = self.demands.len() as u32;
         let found_index = self.index.find_or_insert(hash, new_index, |index| {
             let demand = &self.demands[index as usize];
-            (demand.account, demand.side, demand.asset, demand.age) == (account, side, asset, age)
+            (demand.account, demand.class) == (account, class)
         });
         if let Some(index) = found_index {
             let demand = &mut self.demands[index as usize];
             demand.total = demand.total.saturating_add(amount);
             demand.smallest = demand.smallest.min(amount);
         } else {
-            self.demands.push(Demand {
-                account,
-                total: amount,
-                smallest: amount,
-                asset,
-                side,
-                age,
-            });
+            self.demands.push(Demand { account, total: amount, smallest: amount, class });
         }
         self.links.push(DeltaLink { position, entry_number: found_index.unwrap_or(new_index) });
     }
@@ -99,11 +90,12 @@ impl Combiner {
             return CombinedDemands { demands, offsets: EntryOffsets::default(), links };
         };
         // A counting sort. The first demand is the oldest, because the worklist is oldest first.
-        let buckets_per_shard = 2 * (usize::from(first_demand.age) + 1);
+        let buckets_per_shard = 2 * (usize::from(first_demand.class.get_age()) + 1);
         let get_bucket = |demand: &Demand| {
             let destination = shard_count.get_account_shard(demand.account).to_index();
-            let age_rank = usize::from(first_demand.age - demand.age);
-            (destination * buckets_per_shard + age_rank * 2 + demand.side as usize) as u32
+            let age_rank = usize::from(first_demand.class.get_age() - demand.class.get_age());
+            (destination * buckets_per_shard + age_rank * 2 + demand.class.get_side() as usize)
+                as u32
         };
         let buckets: Vec<u32> = demands.iter().map(get_bucket).collect();
         let mut cursors = vec![0; shard_count.to_usize() * buckets_per_shard];
@@ -117,12 +109,10 @@ impl Combiner {
         let ends = cursors.chunks(buckets_per_shard).map(|ends| ends[buckets_per_shard - 1]);
         let offsets = EntryOffsets { ends: ends.collect() };
 
-        if demands.iter().any(|demand| demand.asset != first_demand.asset) {
+        if demands.iter().any(|demand| demand.class.get_asset() != first_demand.class.get_asset()) {
             for destination in shard_count.iter_shards() {
-                order[offsets.get_range(destination)].sort_by_key(|&index| {
-                    let demand = &demands[index as usize];
-                    (Reverse(demand.age), demand.asset)
-                });
+                order[offsets.get_range(destination)]
+                    .sort_by_key(|&index| demands[index as usize].class);
             }
         }
         let mut entry_numbers = buckets;

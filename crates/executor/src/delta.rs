@@ -11,6 +11,13 @@ pub enum Side {
     Credit = 1,
 }
 
+impl Side {
+    #[inline(always)]
+    pub fn from_low_bit(word: u64) -> Self {
+        if word & 1 == 0 { Self::Debit } else { Self::Credit }
+    }
+}
+
 /// A refusal names the lowest failing key in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Key {

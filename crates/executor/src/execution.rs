@@ -5,7 +5,6 @@ use mergeledger_protocol::DecodeError;
 use mergeledger_types::{AssetId, Body, OperationTable, Refusal, RefusalReason, ShardCount};
 
 use crate::admission::{Admission, admit_operations};
-use crate::demand::AccountOperation;
 use crate::effects::{Decisions, Supply, SupplyByAsset, compute_input_checksum};
 use crate::message::Outbox;
 use crate::owner::Owner;
@@ -142,7 +141,7 @@ fn classify_operations(
     let (mut requests, mut supply_positions) = (Vec::new(), Vec::new());
     for &position in &admission.admitted {
         let item = worklist.get_item(position);
-        let operation = match item.table.get_extended_body(item.row) {
+        let account = match item.table.get_extended_body(item.row) {
             None | Some(Body::Transfer { .. } | Body::Cancel) => continue,
             Some(Body::Mint(_) | Body::Burn(_)) => {
                 supply_positions.push(position);
@@ -156,15 +155,15 @@ fn classify_operations(
                 admission.dispositions.push((position, Disposition::Refused(refusal)));
                 continue;
             }
-            Some(&Body::CreateAccount { account, asset, limits, reference }) => {
-                AccountOperation::from_creation(account, asset, limits, reference)
-            }
-            Some(&Body::UpdateAccount { account, patch }) => {
-                AccountOperation::Update { account, patch }
+            Some(&(Body::CreateAccount { account, .. } | Body::UpdateAccount { account, .. })) => {
+                account
             }
         };
-        let owner = shard_count.get_account_shard(operation.get_account());
-        requests.push(AccountRequest { owner, position, operation });
+        requests.push(AccountRequest {
+            owner: shard_count.get_account_shard(account),
+            position,
+            account,
+        });
     }
     (requests, supply_positions)
 }

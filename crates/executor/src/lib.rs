@@ -28,6 +28,7 @@ mod settlement;
 mod sort;
 mod state;
 mod table;
+mod varint;
 mod versions;
 mod worklist;
 

@@ -123,6 +123,16 @@ pub struct EntryOffsets {
 }
 
 impl EntryOffsets {
+    pub fn from_counts(mut counts: Vec<u32>) -> Self {
+        let mut end = 0;
+        for count in &mut counts {
+            end += *count;
+            *count = end;
+        }
+        Self { ends: counts }
+    }
+
+    #[inline]
     pub fn get_range(&self, shard: ShardId) -> std::ops::Range<usize> {
         let get_end = |index: usize| self.ends.get(index).map_or(0, |&end| end as usize);
         shard.to_index().checked_sub(1).map_or(0, get_end)..get_end(shard.to_index())

@@ -9,19 +9,19 @@ use std::{cmp::Reverse, collections::BTreeMap};
 use bytes::Bytes;
 use mergeledger_protocol::{DecodeError, status::HotAccount};
 use mergeledger_types::{
-    Account, AccountId, AssetId, BlockNumber, Limits, RefusalReason, ShardCount, ShardId,
+    Account, AccountId, BlockNumber, Limits, RefusalReason, ShardCount, ShardId,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::BlockStatistics;
 use crate::delta::{Allowance, Side};
-use crate::demand::{AccountOperation, Group, ReceivedDemands};
+use crate::demand::{AccountOperation, ReceivedDemand, ReceivedDemands, decode_account_operations};
 use crate::effects::BalanceChange;
 use crate::message::{
     EntryOffsets, GrantRecord, Outbox, ReleaseRecord, ResidualRecord, visit_records,
 };
 use crate::sort::sort_by_radix;
-use crate::table::{AccountIndex, AccountTable, FoundAccount, PREFETCH_DISTANCE};
+use crate::table::{AccountIndex, AccountTable, FoundAccount};
 
 const HOTTEST_ACCOUNT_COUNT: usize = 4;
 
@@ -65,17 +65,8 @@ impl Target {
     }
 
     fn get_side(self) -> Side {
-        if self.0 & 1 == 0 { Side::Debit } else { Side::Credit }
+        Side::from_low_bit(self.0.into())
     }
-}
-
-/// A received demand, without its account.
-struct Request {
-    total: u64,
-    smallest: u64,
-    asset: AssetId,
-    entry_number: u32,
-    side: Side,
 }
 
 impl Owner {
@@ -96,37 +87,24 @@ impl Owner {
         table: &mut AccountTable,
         inbox: &[Bytes],
     ) -> Result<Outbox, DecodeError> {
-        let mut received = ReceivedDemands::default();
-        let mut ends = vec![0; inbox.len()];
-        for source in
-            (self.first_source..self.shard_count.0).chain(0..self.first_source).map(ShardId)
-        {
-            ends[source.to_index()] = received.decode_message(source, &inbox[source.to_index()])?;
-        }
-        let mut entry_count = 0;
-        for end in &mut ends {
-            entry_count += *end;
-            *end = entry_count;
-        }
-        self.offsets = EntryOffsets { ends };
-        self.targets = vec![Target::ACCOUNT_NOT_FOUND; entry_count as usize];
-
+        let sources = (self.first_source..self.shard_count.0).chain(0..self.first_source);
+        let ReceivedDemands { accounts, demands, entry_counts, operations } =
+            ReceivedDemands::decode(inbox, sources.map(ShardId))?;
+        self.offsets = EntryOffsets::from_counts(entry_counts);
         let mut records = Vec::new();
-        for (position, &(source, operation_index, ref operation)) in
-            received.operations.iter().enumerate()
-        {
-            if let Some((_, _, later_operation)) =
-                received.operations.get(position + PREFETCH_DISTANCE)
-            {
-                table.prefetch_id(later_operation.get_account());
-            }
-            if let Err(reason) = self.apply_account_operation(table, operation) {
-                records.push((source, GrantRecord::AccountRefusal { operation_index, reason }));
+        let mut source_operations = Vec::new();
+        for (source, input) in operations {
+            decode_account_operations(input, &mut source_operations)?;
+            source_operations
+                .iter()
+                .for_each(|operation| table.prefetch_id(operation.get_account()));
+            for (operation_index, operation) in (0..).zip(&source_operations) {
+                if let Err(reason) = self.apply_account_operation(table, operation) {
+                    records.push((source, GrantRecord::AccountRefusal { operation_index, reason }));
+                }
             }
         }
-        // The sort is stable, so the rotated order of sources remains within an age.
-        received.groups.sort_by_key(|group| Reverse(group.age));
-        self.grant_demands(table, &received, &mut records);
+        self.grant_demands(table, &accounts, &demands, &mut records);
         Ok(Outbox::from_records(self.shard_count, records))
     }
 
@@ -168,57 +146,35 @@ impl Owner {
     fn grant_demands(
         &mut self,
         table: &mut AccountTable,
-        received: &ReceivedDemands,
+        accounts: &[AccountId],
+        demands: &[ReceivedDemand],
         records: &mut Vec<(ShardId, GrantRecord)>,
     ) {
-        let mut ids = Vec::with_capacity(self.targets.len());
-        let mut requests = Vec::with_capacity(self.targets.len());
-        for group in &received.groups {
-            ids.extend((0..group.row_count).map(|row| AccountId(group.accounts.get_value(row))));
-            self.expand_group(group, &received.excesses, &mut requests);
-        }
-        self.usages.reserve(ids.len());
-        table.visit_accounts(&ids, |position, account| {
-            let request = &requests[position];
+        self.targets = vec![Target::ACCOUNT_NOT_FOUND; demands.len()];
+        self.usages.reserve(demands.len());
+        table.visit_accounts(accounts, |position, account| {
+            let demand @ &ReceivedDemand { source, entry_index, asset, .. } = &demands[position];
             let (target, short_amount) = match account {
                 None => (Target::ACCOUNT_NOT_FOUND, Some(0)),
-                Some(account) if account.record.asset != request.asset.0 => {
+                Some(account) if account.record.asset != asset.0 => {
                     (Target::ASSET_MISMATCH, Some(0))
                 }
-                Some(account) => self.grant_demand(account, request),
+                Some(account) => self.grant_demand(account, demand),
             };
-            self.targets[request.entry_number as usize] = target;
+            self.targets[self.offsets.get_range(source).start + entry_index as usize] = target;
             if let Some(amount) = short_amount {
-                let (source, entry_index) = self.offsets.locate_entry(request.entry_number);
                 records.push((source, GrantRecord::ShortGrant { entry_index, amount }));
             }
         });
     }
 
-    fn expand_group(&self, group: &Group, excesses: &[(u32, u64)], requests: &mut Vec<Request>) {
-        let first_entry_number =
-            self.offsets.get_range(group.source).start as u32 + group.first_entry_index;
-        let first_request = requests.len();
-        requests.extend((0..group.row_count).map(|row| {
-            let smallest = group.smallest_deltas.get_value(row);
-            let side = if row < group.debit_count { Side::Debit } else { Side::Credit };
-            Request {
-                total: smallest,
-                smallest,
-                asset: group.asset,
-                entry_number: first_entry_number + row as u32,
-                side,
-            }
-        }));
-        for &(row, excess) in &excesses[group.excess_range.clone()] {
-            let request = &mut requests[first_request + row as usize];
-            request.total = request.total.saturating_add(excess);
-        }
-    }
-
     /// Returns the demand's target, and the granted amount if the grant is short.
     #[inline(always)]
-    fn grant_demand(&mut self, account: FoundAccount, request: &Request) -> (Target, Option<u64>) {
+    fn grant_demand(
+        &mut self,
+        account: FoundAccount,
+        demand: &ReceivedDemand,
+    ) -> (Target, Option<u64>) {
         let usage_index = account.record.get_usage_index().unwrap_or_else(|| {
             let usage_index = self.usages.len() as u32;
             account.record.set_usage_index(usage_index);
@@ -233,10 +189,10 @@ impl Owner {
         });
         let usage = &mut self.usages[usage_index as usize];
         usage.demand_count = usage.demand_count.saturating_add(1);
-        usage.demanded_amount = usage.demanded_amount.saturating_add(request.total);
-        let used_amount = &mut usage.used_amounts[request.side as usize];
+        usage.demanded_amount = usage.demanded_amount.saturating_add(demand.total);
+        let used_amount = &mut usage.used_amounts[demand.side as usize];
         let compute_remaining = |limits: &Limits| {
-            Allowance::compute(account.record.balance, limits, request.side, *used_amount)
+            Allowance::compute(account.record.balance, limits, demand.side, *used_amount)
                 .get_amount()
         };
         let remaining = match self.staged_limits.get(&account.index) {
@@ -247,12 +203,12 @@ impl Owner {
             None => compute_remaining(&Limits { floor: account.record.floor, ..Limits::default() }),
         };
 
-        let target = Target::new(usage_index, request.side);
-        if request.total <= remaining && request.total != u64::MAX {
-            *used_amount += request.total;
+        let target = Target::new(usage_index, demand.side);
+        if demand.total <= remaining && demand.total != u64::MAX {
+            *used_amount += demand.total;
             return (target, None);
         }
-        let amount = if request.smallest <= remaining { remaining } else { 0 };
+        let amount = if demand.smallest <= remaining { remaining } else { 0 };
         *used_amount += amount;
         usage.exception_count = usage.exception_count.saturating_add(1);
         (target, Some(amount))

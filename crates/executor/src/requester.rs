@@ -11,17 +11,21 @@ use mergeledger_types::{AccountId, Refusal, ShardCount, ShardId};
 
 use crate::combiner::{CombinedDemands, DeltaLink, combine_deltas};
 use crate::delta::{Allowance, Delta, collect_deltas};
-use crate::demand::{AccountOperation, encode_message};
+use crate::demand::{
+    AccountOperation, TYPICAL_DEMAND_BYTES, encode_account_operations, encode_demands,
+};
 use crate::message::{
     EntryOffsets, GrantRecord, Outbox, ReleaseRecord, ResidualRecord, visit_records,
 };
+use crate::sort::sort_by_radix;
 use crate::worklist::{Disposition, Position, Worklist};
 
 /// An account operation on its way to the account's owner.
+#[derive(Clone, Copy)]
 pub struct AccountRequest {
     pub owner: ShardId,
     pub position: Position,
-    pub operation: AccountOperation,
+    pub account: AccountId,
 }
 
 pub struct Requester {
@@ -29,8 +33,8 @@ pub struct Requester {
     offsets: EntryOffsets,
     entry_count: usize,
     links: Vec<DeltaLink>,
-    /// The owner, position and account of each account operation, sorted by owner.
-    account_requests: Vec<(ShardId, Position, AccountId)>,
+    /// Sorted by owner, and then by position.
+    account_requests: Vec<AccountRequest>,
     short_grants: ShortGrants,
     /// The links of each payment that did not fit its grants, in order of position.
     excluded_payments: Vec<Range<usize>>,
@@ -76,25 +80,28 @@ impl Requester {
     ) -> (Self, Outbox) {
         let CombinedDemands { demands, offsets, links } =
             combine_deltas(worklist, positions, shard_count, seed);
-        requests.sort_by_key(|request| request.owner);
+        sort_by_radix(&mut requests, shard_count.0.into(), |request| request.owner.0.into());
+        let get_operation = |request: &AccountRequest| {
+            let item = worklist.get_item(request.position);
+            let operation =
+                item.table.get_extended_body(item.row).and_then(AccountOperation::from_body);
+            operation.expect("an account request names an account operation")
+        };
         let mut unsent = &requests[..];
-        let capacity_bytes = (demands.len() + requests.len()) * 10;
+        let capacity_bytes = (demands.len() + 2 * requests.len()) * TYPICAL_DEMAND_BYTES * 3 / 2;
         let outbox = Outbox::build(shard_count, capacity_bytes, |owner, output| {
+            encode_demands(&demands[offsets.get_range(owner)], output);
             let message_requests;
             (message_requests, unsent) =
                 unsent.split_at(unsent.partition_point(|request| request.owner == owner));
-            let operations = message_requests.iter().map(|request| &request.operation);
-            encode_message(&demands[offsets.get_range(owner)], operations, output);
+            encode_account_operations(message_requests.iter().map(get_operation), output);
         });
-        let summarize_request = |request: &AccountRequest| {
-            (request.owner, request.position, request.operation.get_account())
-        };
         let requester = Self {
             shard_count,
             offsets,
             entry_count: demands.len(),
             links,
-            account_requests: requests.iter().map(summarize_request).collect(),
+            account_requests: requests,
             short_grants: ShortGrants::default(),
             excluded_payments: Vec::new(),
         };
@@ -152,11 +159,9 @@ impl Requester {
         owner: ShardId,
         operation_index: u32,
     ) -> Result<(Position, AccountId), DecodeError> {
-        let first_index = self.account_requests.partition_point(|request| request.0 < owner);
+        let first_index = self.account_requests.partition_point(|request| request.owner < owner);
         match self.account_requests.get(first_index + operation_index as usize) {
-            Some(&(request_owner, position, account)) if request_owner == owner => {
-                Ok((position, account))
-            }
+            Some(request) if request.owner == owner => Ok((request.position, request.account)),
             _ => Err(DecodeError::Malformed("account operation index is out of range")),
         }
     }
@@ -209,7 +214,7 @@ impl Requester {
             let (owner, entry_index) = self.offsets.locate_entry(entry_number);
             (owner, ReleaseRecord { entry_index, unused_amount, smallest_excluded })
         };
-        crate::sort::sort_by_radix(&mut released_deltas, self.entry_count as u32, |delta| delta.0);
+        sort_by_radix(&mut released_deltas, self.entry_count as u32, |delta| delta.0);
         let full_grants = released_deltas.chunk_by(|left, right| left.0 == right.0).map(|deltas| {
             let total = deltas.iter().fold(0u64, |total, delta| total.saturating_add(delta.1));
             create_record(deltas[0].0, total, None)

@@ -21,7 +21,7 @@ use self::record::{Details, split_account};
 pub type AccountIndex = u32;
 
 /// How many elements ahead a loop prefetches, to overlap its cache misses.
-pub const PREFETCH_DISTANCE: usize = 64;
+const PREFETCH_DISTANCE: usize = 64;
 
 pub struct AccountTable {
     records: LargeArray<Record>,
