@@ -1,4 +1,4 @@
-//! Round 0 at the requester: combines the deltas of payments into one demand per key and age.
+//! Round 0 at the requester: combines the deltas of payments into one demand per key and rank.
 
 use mergeledger_types::ShardCount;
 
@@ -6,6 +6,8 @@ use crate::delta::{Delta, Key, collect_deltas, get_max_delta_count, split_leg};
 use crate::demand::{Demand, DemandClass};
 use crate::hash::{KeyIndex, hash_key};
 use crate::message::EntryOffsets;
+use crate::priority::{Rank, Tier};
+use crate::sort::convert_counts_to_offsets;
 use crate::worklist::{Position, Worklist};
 
 /// Links one delta of a payment to its demand.
@@ -13,6 +15,8 @@ use crate::worklist::{Position, Worklist};
 pub struct DeltaLink {
     pub position: Position,
     pub entry_number: u32,
+    /// Saturated.
+    pub amount: u64,
 }
 
 pub struct CombinedDemands {
@@ -25,28 +29,33 @@ pub struct CombinedDemands {
 
 pub fn combine_deltas(
     worklist: Worklist,
-    positions: &[Position],
+    payments: impl Iterator<Item = (Position, Tier)> + Clone,
     shard_count: ShardCount,
     seed: u64,
 ) -> CombinedDemands {
-    let delta_count =
-        positions.iter().map(|&position| get_max_delta_count(worklist.get_item(position))).sum();
+    let delta_count = payments
+        .clone()
+        .map(|(position, _)| get_max_delta_count(worklist.get_item(position)))
+        .sum();
     let mut combiner = Combiner {
         index: KeyIndex::new(delta_count),
         seed,
+        used_ranks: 0,
         demands: Vec::with_capacity(delta_count),
         links: Vec::with_capacity(delta_count),
     };
     let mut deltas = Vec::new();
-    for &position in positions {
+    for (position, tier) in payments {
         let item = worklist.get_item(position);
+        let rank = Rank::new(item.age, tier);
+        combiner.used_ranks |= 1 << rank.0;
         if let Some(leg) = item.row.get_plain_leg() {
             let [debit, credit] = split_leg(leg);
-            combiner.add_delta(position, item.age, debit);
-            combiner.add_delta(position, item.age, credit);
+            combiner.add_delta(position, rank, debit);
+            combiner.add_delta(position, rank, credit);
         } else {
             collect_deltas(item, &mut deltas);
-            deltas.iter().for_each(|&delta| combiner.add_delta(position, item.age, delta));
+            deltas.iter().for_each(|&delta| combiner.add_delta(position, rank, delta));
         }
     }
     combiner.sort_into_messages(shard_count)
@@ -55,6 +64,8 @@ pub fn combine_deltas(
 struct Combiner {
     index: KeyIndex,
     seed: u64,
+    /// One bit per rank.
+    used_ranks: u64,
     /// In order of first use.
     demands: Vec<Demand>,
     /// Until the demands are sorted, `entry_number` is an index into `demands`.
@@ -63,10 +74,10 @@ struct Combiner {
 
 impl Combiner {
     #[inline(always)]
-    fn add_delta(&mut self, position: Position, age: u8, delta: Delta) {
+    fn add_delta(&mut self, position: Position, rank: Rank, delta: Delta) {
         let Key { account, side, asset } = delta.key;
         let amount = delta.get_saturated_amount();
-        let class = DemandClass::new(age, asset, side);
+        let class = DemandClass::new(rank, asset, side);
         let hash = hash_key(account.0, class.0, self.seed);
         let new_index = self.demands.len() as u32;
         let found_index = self.index.find_or_insert(hash, new_index, |index| {
@@ -80,49 +91,64 @@ impl Combiner {
         } else {
             self.demands.push(Demand { account, total: amount, smallest: amount, class });
         }
-        self.links.push(DeltaLink { position, entry_number: found_index.unwrap_or(new_index) });
+        self.links.push(DeltaLink {
+            position,
+            entry_number: found_index.unwrap_or(new_index),
+            amount,
+        });
     }
 
-    /// Orders the demands by destination, descending age, asset, side and first use.
+    /// Orders the demands by destination, rank, asset, side and first use.
     fn sort_into_messages(self, shard_count: ShardCount) -> CombinedDemands {
-        let Self { demands, mut links, .. } = self;
-        let Some(&first_demand) = demands.first() else {
+        let Self { demands, mut links, used_ranks, .. } = self;
+        if demands.is_empty() {
             return CombinedDemands { demands, offsets: EntryOffsets::default(), links };
-        };
-        // A counting sort. The first demand is the oldest, because the worklist is oldest first.
-        let buckets_per_shard = 2 * (usize::from(first_demand.class.get_age()) + 1);
-        let get_bucket = |demand: &Demand| {
-            let destination = shard_count.get_account_shard(demand.account).to_index();
-            let age_rank = usize::from(first_demand.class.get_age() - demand.class.get_age());
-            (destination * buckets_per_shard + age_rank * 2 + demand.class.get_side() as usize)
-                as u32
-        };
-        let buckets: Vec<u32> = demands.iter().map(get_bucket).collect();
-        let mut cursors = vec![0; shard_count.to_usize() * buckets_per_shard];
-        buckets.iter().for_each(|&bucket| cursors[bucket as usize] += 1);
-        crate::sort::convert_counts_to_offsets(&mut cursors);
-        let mut order = vec![0u32; demands.len()];
-        for (index, &bucket) in buckets.iter().enumerate() {
-            order[cursors[bucket as usize] as usize] = index as u32;
-            cursors[bucket as usize] += 1;
         }
-        let ends = cursors.chunks(buckets_per_shard).map(|ends| ends[buckets_per_shard - 1]);
-        let offsets = EntryOffsets { ends: ends.collect() };
-
-        if demands.iter().any(|demand| demand.class.get_asset() != first_demand.class.get_asset()) {
-            for destination in shard_count.iter_shards() {
-                order[offsets.get_range(destination)]
-                    .sort_by_key(|&index| demands[index as usize].class);
-            }
-        }
-        let mut entry_numbers = buckets;
+        let (order, offsets) = compute_message_order(&demands, used_ranks, shard_count);
+        let mut entry_numbers = vec![0; demands.len()];
         for (entry_number, &index) in order.iter().enumerate() {
             entry_numbers[index as usize] = entry_number as u32;
         }
-        links
-            .iter_mut()
-            .for_each(|link| link.entry_number = entry_numbers[link.entry_number as usize]);
+        for link in &mut links {
+            link.entry_number = entry_numbers[link.entry_number as usize];
+        }
         let demands = order.iter().map(|&index| demands[index as usize]).collect();
         CombinedDemands { demands, offsets, links }
     }
+}
+
+/// Returns the indices of `demands` in message order, by a counting sort that has a bucket for each
+/// destination, used rank and side.
+fn compute_message_order(
+    demands: &[Demand],
+    used_ranks: u64,
+    shard_count: ShardCount,
+) -> (Vec<u32>, EntryOffsets) {
+    const { assert!(Rank::COUNT < 64) };
+    let first_buckets: [u32; Rank::COUNT as usize] =
+        std::array::from_fn(|rank| 2 * (used_ranks & ((1 << rank) - 1)).count_ones());
+    let buckets_per_shard = 2 * used_ranks.count_ones();
+    let get_bucket = |&Demand { account, class, .. }: &Demand| {
+        let bucket = first_buckets[usize::from(class.get_rank().0)] + class.get_side() as u32;
+        u32::from(shard_count.get_account_shard(account).0) * buckets_per_shard + bucket
+    };
+    let buckets: Vec<u32> = demands.iter().map(get_bucket).collect();
+    let mut cursors = vec![0; shard_count.to_usize() * buckets_per_shard as usize];
+    buckets.iter().for_each(|&bucket| cursors[bucket as usize] += 1);
+    convert_counts_to_offsets(&mut cursors);
+    let mut order = vec![0; demands.len()];
+    for (index, &bucket) in buckets.iter().enumerate() {
+        order[cursors[bucket as usize] as usize] = index as u32;
+        cursors[bucket as usize] += 1;
+    }
+    let ends = cursors.chunks(buckets_per_shard as usize).map(|ends| ends[ends.len() - 1]);
+    let offsets = EntryOffsets { ends: ends.collect() };
+
+    if demands.iter().any(|demand| demand.class.get_asset() != demands[0].class.get_asset()) {
+        for destination in shard_count.iter_shards() {
+            order[offsets.get_range(destination)]
+                .sort_by_key(|&index| demands[index as usize].class);
+        }
+    }
+    (order, offsets)
 }

@@ -1,11 +1,11 @@
 //! The demand message, the only one that carries bulk data.
 //!
-//! A message is a sequence of groups, oldest first, and then the account operations, if any. A
-//! group holds the demands of one age and asset, debits before credits:
+//! A message is a sequence of groups, by ascending rank, and then the account operations, if any. A
+//! group holds the demands of one rank and asset, debits before credits:
 //!
 //! | Part | Encoding |
 //! | --- | --- |
-//! | age | one byte |
+//! | rank | one byte |
 //! | asset, debit count, credit count | varints |
 //! | accounts | a column |
 //! | smallest deltas | varints |
@@ -16,18 +16,18 @@ use mergeledger_protocol::{DecodeError, decode_prefix, encode_into};
 use mergeledger_types::{AccountId, AssetId, Body, Limits, LimitsPatch, ShardId};
 use serde::{Deserialize, Serialize};
 
-use crate::MAX_AGE;
 use crate::delta::Side;
+use crate::priority::Rank;
 use crate::varint::{decode_varint, encode_varints};
 use bytes::Bytes;
 
-/// Replaces the age byte before the account operations, which run to the end of the message.
+/// Replaces the rank byte before the account operations, which run to the end of the message.
 const ACCOUNT_OPERATIONS_MARKER: u8 = u8::MAX;
 
 /// Sizes buffers. A five-byte account ID and a small amount take about this much.
 pub const TYPICAL_DEMAND_BYTES: usize = 6;
 
-/// The sum of one shard's deltas for one key and age.
+/// The sum of one shard's deltas for one key and rank.
 ///
 /// Amounts saturate at `u64::MAX`. No allowance is larger, so grants are still exact, provided
 /// that a saturated demand always counts as short-granted.
@@ -39,19 +39,19 @@ pub struct Demand {
     pub class: DemandClass,
 }
 
-/// A demand's age, asset and side in one word, whose order is that of a message.
+/// A demand's rank, asset and side in one word, whose order is that of a message.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct DemandClass(pub u64);
 
 impl DemandClass {
     #[inline(always)]
-    pub fn new(age: u8, asset: AssetId, side: Side) -> Self {
-        Self(u64::from(MAX_AGE - age) << 33 | u64::from(asset.0) << 1 | side as u64)
+    pub fn new(rank: Rank, asset: AssetId, side: Side) -> Self {
+        Self(u64::from(rank.0) << 33 | u64::from(asset.0) << 1 | side as u64)
     }
 
     #[inline(always)]
-    pub fn get_age(self) -> u8 {
-        MAX_AGE - (self.0 >> 33) as u8
+    pub fn get_rank(self) -> Rank {
+        Rank((self.0 >> 33) as u8)
     }
 
     #[inline(always)]
@@ -124,7 +124,7 @@ pub fn encode_demands(mut demands: &[Demand], output: &mut Vec<u8>) {
         (group, demands) = demands
             .split_at(demands.partition_point(|demand| demand.class.is_in_same_group(class)));
         let debit_count = group.partition_point(|demand| demand.class.get_side() == Side::Debit);
-        output.push(class.get_age());
+        output.push(class.get_rank().0);
         let header =
             [class.get_asset().0.into(), debit_count as u64, (group.len() - debit_count) as u64];
         encode_varints(header.into_iter(), output);
@@ -195,9 +195,9 @@ impl<'a> ReceivedDemands<'a> {
             entry_counts: vec![0; inbox.len()],
             operations: Vec::new(),
         };
-        for age in (0..=MAX_AGE).rev() {
+        while let Some(rank) = find_lowest_rank(&unread) {
             for (source, input) in &mut unread {
-                while input.first() == Some(&age) {
+                while input.first() == Some(&rank) {
                     *input = received.decode_group(*source, &input[1..])?;
                 }
             }
@@ -209,9 +209,7 @@ impl<'a> ReceivedDemands<'a> {
                     received.operations.push((source, operations))
                 }
                 _ => {
-                    return Err(DecodeError::Malformed(
-                        "demand group's age is out of range or order",
-                    ));
+                    return Err(DecodeError::Malformed("demand group's rank is out of range"));
                 }
             }
         }
@@ -265,6 +263,11 @@ impl<'a> ReceivedDemands<'a> {
         }
         Ok(input)
     }
+}
+
+fn find_lowest_rank(unread: &[(ShardId, &[u8])]) -> Option<u8> {
+    let first_bytes = unread.iter().filter_map(|(_, input)| input.first().copied());
+    first_bytes.min().filter(|&rank| rank < Rank::COUNT)
 }
 
 /// Replaces `operations` with those of one source.

@@ -8,6 +8,7 @@ use crate::admission::{Admission, admit_operations};
 use crate::effects::{Decisions, Supply, SupplyByAsset, compute_input_checksum};
 use crate::message::Outbox;
 use crate::owner::Owner;
+use crate::priority::Tier;
 use crate::requester::{AccountRequest, Requester};
 use crate::table::AccountTable;
 use crate::worklist::{DeferredQueue, Disposition, Position, Worklist, find_disposition};
@@ -48,7 +49,7 @@ impl StagedBlock {
             classify_operations(worklist, &mut admission, &input.assets, options.shard_count);
         let (requester, outbox) = Requester::send_demands(
             worklist,
-            &admission.admitted,
+            admission.admitted.iter().map(|&position| (position, Tier::FIRST)),
             requests,
             options.shard_count,
             options.seed,
@@ -92,7 +93,7 @@ impl StagedBlock {
                 let outbox;
                 (self.requester, outbox) = Requester::send_demands(
                     worklist,
-                    &result.undecided,
+                    result.undecided.iter().copied(),
                     Vec::new(),
                     shard_count,
                     seed,
@@ -170,12 +171,12 @@ fn classify_operations(
 
 fn defer_payments(
     worklist: Worklist,
-    undecided: &[Position],
+    undecided: &[(Position, Tier)],
     dispositions: &mut Vec<(Position, Disposition)>,
 ) {
     let contended =
         Disposition::Refused(Refusal { reason: RefusalReason::Contended, account: None });
-    dispositions.extend(undecided.iter().map(|&position| {
+    dispositions.extend(undecided.iter().map(|&(position, _)| {
         let is_expired = worklist.get_item(position).age == MAX_AGE;
         (position, if is_expired { contended } else { Disposition::Deferred })
     }));

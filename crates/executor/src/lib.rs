@@ -5,7 +5,7 @@
 //!
 //! | Round | Sender | Content |
 //! | --- | --- | --- |
-//! | 0, demand | requester | total and smallest delta per key and age; account operations |
+//! | 0, demand | requester | total and smallest delta per key and priority; account operations |
 //! | 1, grant | owner | grants below the demand; refusals of account operations |
 //! | 2, release | requester | the unused part of each grant |
 //! | 3, residual | owner | unused allowance behind each short grant; the request for another pass |
@@ -23,6 +23,7 @@ mod hash;
 mod ledger;
 mod message;
 mod owner;
+mod priority;
 mod requester;
 mod settlement;
 mod sort;

@@ -11,7 +11,6 @@ use mergeledger_protocol::{DecodeError, status::HotAccount};
 use mergeledger_types::{
     Account, AccountId, BlockNumber, Limits, RefusalReason, ShardCount, ShardId,
 };
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::BlockStatistics;
 use crate::delta::{Allowance, Side};
@@ -20,6 +19,7 @@ use crate::effects::BalanceChange;
 use crate::message::{
     EntryOffsets, GrantRecord, Outbox, ReleaseRecord, ResidualRecord, visit_records,
 };
+use crate::priority::iter_rotated_shards;
 use crate::sort::sort_by_radix;
 use crate::table::{AccountIndex, AccountTable, FoundAccount};
 
@@ -27,8 +27,7 @@ const HOTTEST_ACCOUNT_COUNT: usize = 4;
 
 pub struct Owner {
     shard_count: ShardCount,
-    /// The source shard with the highest priority in this block.
-    first_source: u16,
+    block: BlockNumber,
     staged_limits: BTreeMap<AccountIndex, Limits>,
     usages: Vec<Usage>,
     /// The current pass's demands, by entry number.
@@ -73,7 +72,7 @@ impl Owner {
     pub fn new(shard_count: ShardCount, block: BlockNumber) -> Self {
         Self {
             shard_count,
-            first_source: (xxh3_64(&block.0.to_le_bytes()) % u64::from(shard_count.0)) as u16,
+            block,
             staged_limits: BTreeMap::new(),
             usages: Vec::new(),
             targets: Vec::new(),
@@ -87,9 +86,9 @@ impl Owner {
         table: &mut AccountTable,
         inbox: &[Bytes],
     ) -> Result<Outbox, DecodeError> {
-        let sources = (self.first_source..self.shard_count.0).chain(0..self.first_source);
+        let sources = iter_rotated_shards(self.shard_count, self.block);
         let ReceivedDemands { accounts, demands, entry_counts, operations } =
-            ReceivedDemands::decode(inbox, sources.map(ShardId))?;
+            ReceivedDemands::decode(inbox, sources)?;
         self.offsets = EntryOffsets::from_counts(entry_counts);
         let mut records = Vec::new();
         let mut source_operations = Vec::new();

@@ -17,6 +17,7 @@ use crate::demand::{
 use crate::message::{
     EntryOffsets, GrantRecord, Outbox, ReleaseRecord, ResidualRecord, visit_records,
 };
+use crate::priority::Tier;
 use crate::sort::sort_by_radix;
 use crate::worklist::{Disposition, Position, Worklist};
 
@@ -42,7 +43,8 @@ pub struct Requester {
 
 /// What the residual round leaves open.
 pub struct PassResult {
-    pub undecided: Vec<Position>,
+    /// Each with its tier for the next pass.
+    pub undecided: Vec<(Position, Tier)>,
     /// Equal on all shards.
     pub is_another_pass_requested: bool,
 }
@@ -63,23 +65,29 @@ struct ShortGrant {
 
 impl ShortGrants {
     #[inline]
-    fn find_grant(&mut self, entry_number: u32) -> Option<&mut ShortGrant> {
+    fn find_grant(&self, entry_number: u32) -> Option<&ShortGrant> {
+        let index = self.numbers.get(entry_number as usize)?.checked_sub(1)?;
+        Some(&self.grants[index as usize])
+    }
+
+    #[inline]
+    fn find_grant_mut(&mut self, entry_number: u32) -> Option<&mut ShortGrant> {
         let index = self.numbers.get(entry_number as usize)?.checked_sub(1)?;
         Some(&mut self.grants[index as usize])
     }
 }
 
 impl Requester {
-    /// Starts a pass over the payments at `positions`, and returns its demand messages.
+    /// Starts a pass over `payments`, whose positions ascend, and returns its demand messages.
     pub fn send_demands(
         worklist: Worklist,
-        positions: &[Position],
+        payments: impl Iterator<Item = (Position, Tier)> + Clone,
         mut requests: Vec<AccountRequest>,
         shard_count: ShardCount,
         seed: u64,
     ) -> (Self, Outbox) {
         let CombinedDemands { demands, offsets, links } =
-            combine_deltas(worklist, positions, shard_count, seed);
+            combine_deltas(worklist, payments, shard_count, seed);
         sort_by_radix(&mut requests, shard_count.0.into(), |request| request.owner.0.into());
         let get_operation = |request: &AccountRequest| {
             let item = worklist.get_item(request.position);
@@ -169,25 +177,24 @@ impl Requester {
     /// Walks the payments that have a short grant; all others commit. Returns the entry number and
     /// the amount of each excluded delta that had a full grant.
     fn spend_grants(&mut self, worklist: Worklist) -> Vec<(u32, u64)> {
-        let (mut released_deltas, mut deltas) = (Vec::new(), Vec::new());
+        let mut released_deltas = Vec::new();
         let mut next_link = 0;
         while let Some(range) = self.find_short_granted_payment(next_link) {
             next_link = range.end;
             let links = &self.links[range.clone()];
-            collect_deltas(worklist.get_item(links[0].position), &mut deltas);
-            let is_committed = links.iter().zip(&deltas).all(|(link, delta)| {
+            let is_committed = links.iter().enumerate().all(|(index, link)| {
                 let grant = self.short_grants.find_grant(link.entry_number);
-                grant.is_none_or(|grant| delta.amount <= grant.unused_amount.into())
+                grant
+                    .is_none_or(|grant| is_delta_within(worklist, link, index, grant.unused_amount))
             });
-            for (link, delta) in links.iter().zip(&deltas) {
-                let amount = delta.get_saturated_amount();
-                match (self.short_grants.find_grant(link.entry_number), is_committed) {
+            for &DeltaLink { entry_number, amount, .. } in links {
+                match (self.short_grants.find_grant_mut(entry_number), is_committed) {
                     (Some(grant), true) => grant.unused_amount -= amount,
                     (Some(grant), false) => {
                         grant.smallest_excluded = grant.smallest_excluded.min(amount)
                     }
                     (None, true) => {}
-                    (None, false) => released_deltas.push((link.entry_number, amount)),
+                    (None, false) => released_deltas.push((entry_number, amount)),
                 }
             }
             if !is_committed {
@@ -237,20 +244,40 @@ impl Requester {
         for range in &self.excluded_payments {
             let links = &self.links[range.clone()];
             let position = links[0].position;
-            collect_deltas(worklist.get_item(position), &mut deltas);
-            let find_failure = |(link, delta): (&DeltaLink, &Delta)| {
-                let residual = self.short_grants.find_grant(link.entry_number)?.residual?;
-                Some((delta.key, residual.get_refusal_reason(delta)?))
-            };
-            match links.iter().zip(&deltas).filter_map(find_failure).min() {
-                Some((key, reason)) => {
-                    let refusal = Refusal { reason, account: Some(key.account) };
-                    dispositions.push((position, Disposition::Refused(refusal)));
-                }
-                None => undecided.push(position),
+            if let Some(tier) = self.compute_next_tier(worklist, links) {
+                undecided.push((position, tier));
+            } else {
+                collect_deltas(worklist.get_item(position), &mut deltas);
+                dispositions
+                    .push((position, Disposition::Refused(self.explain_refusal(links, &deltas))));
             }
         }
         Ok(PassResult { undecided, is_another_pass_requested })
+    }
+
+    #[inline]
+    fn find_residual(&self, link: &DeltaLink) -> Option<Allowance> {
+        self.short_grants.find_grant(link.entry_number)?.residual
+    }
+
+    /// Returns `None` if a delta of the payment exceeds its residual.
+    fn compute_next_tier(&self, worklist: Worklist, links: &[DeltaLink]) -> Option<Tier> {
+        links.iter().enumerate().try_fold(Tier::FIRST, |tier, (index, link)| {
+            let Some(unused_amount) = self.find_residual(link).map(Allowance::get_amount) else {
+                return Some(tier);
+            };
+            is_delta_within(worklist, link, index, unused_amount)
+                .then(|| tier.max(Tier::from_share(link.amount, unused_amount)))
+        })
+    }
+
+    fn explain_refusal(&self, links: &[DeltaLink], deltas: &[Delta]) -> Refusal {
+        let find_failure = |(link, delta): (&DeltaLink, &Delta)| {
+            Some((delta.key, self.find_residual(link)?.get_refusal_reason(delta)?))
+        };
+        let failures = links.iter().zip(deltas).filter_map(find_failure);
+        let (key, reason) = failures.min().expect("a refused payment exceeds a residual");
+        Refusal { reason, account: Some(key.account) }
     }
 
     /// Returns whether any owner requested another pass.
@@ -263,7 +290,7 @@ impl Requester {
                 ResidualRecord::AnotherPass => is_another_pass_requested = true,
                 ResidualRecord::Unused { entry_index, allowance } => {
                     let entry_number = self.offsets.get_entry_number(owner, entry_index)? as u32;
-                    self.short_grants.find_grant(entry_number).ok_or(MISMATCH)?.residual =
+                    self.short_grants.find_grant_mut(entry_number).ok_or(MISMATCH)?.residual =
                         Some(allowance);
                 }
             }
@@ -272,4 +299,15 @@ impl Requester {
         let is_complete = self.short_grants.grants.iter().all(|grant| grant.residual.is_some());
         if is_complete { Ok(is_another_pass_requested) } else { Err(MISMATCH) }
     }
+}
+
+/// Returns whether delta `index` of a payment, which has `link`, is at most `limit`.
+#[inline]
+fn is_delta_within(worklist: Worklist, link: &DeltaLink, index: usize, limit: u64) -> bool {
+    if link.amount < u64::MAX {
+        return link.amount <= limit;
+    }
+    let mut deltas = Vec::new();
+    collect_deltas(worklist.get_item(link.position), &mut deltas);
+    deltas[index].amount <= limit.into()
 }

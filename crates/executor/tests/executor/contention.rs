@@ -13,6 +13,11 @@ fn count_results(report: &BlockReport, expected: Option<OperationResult>) -> usi
     report.results.iter().filter(|&&result| result == expected).count()
 }
 
+/// Returns which of two shards has priority.
+fn get_first_shard_of_block_2() -> u64 {
+    xxhash_rust::xxh3::xxh3_64(&2u64.to_le_bytes()) % 2
+}
+
 fn find_id(row: &Row, shard: u64) -> u128 {
     (1..)
         .find(|&id| u64::from(row.shard_count.get_payment_shard(PaymentId(id)).0) == shard)
@@ -49,8 +54,9 @@ fn overspend_race_commits_exactly_the_allowance_in_one_pass() {
 fn owner_load_of_a_hot_account_depends_on_shards_and_not_on_payments() {
     const WALLET_COUNT: u64 = 1000;
     // A shard sends one demand. Once the account is dry, a short grant, a release and a residual
-    // follow, and all four can repeat in the second pass.
-    for (balance_per_payment, entries_per_shard) in [(100, 1), (5, 8), (0, 4)] {
+    // follow, and all four can repeat in the second pass, for each of the 3 tiers that amounts
+    // below 20 span.
+    for (balance_per_payment, entries_per_shard) in [(100, 1), (5, 16), (0, 4)] {
         for payment_count in [10_000, 100_000] {
             let mut balances = vec![0; 1 + WALLET_COUNT as usize];
             balances[0] = balance_per_payment * payment_count;
@@ -90,7 +96,7 @@ fn only_the_demand_round_has_bytes_when_all_grants_are_full() {
 fn create_competing_payments(pass_count: u8) -> (Row, Vec<Operation>) {
     let mut row = Row::with_balances(2, &[1, 0, 0]);
     row.ledgers.iter_mut().for_each(|ledger| ledger.set_max_pass_count(pass_count));
-    let first_shard = xxhash_rust::xxh3::xxh3_64(&2u64.to_le_bytes()) % 2;
+    let first_shard = get_first_shard_of_block_2();
     let operations = vec![
         build_operation(find_id(&row, first_shard), build_transfer(&[(0, 2, 1), (1, 2, 1)])),
         build_operation(find_id(&row, 1 - first_shard), build_payment(0, 2, 1)),
@@ -104,6 +110,24 @@ fn second_pass_grants_what_the_first_released() {
     let report = row.execute_block(&operations);
     assert_eq!((report.outboxes.len(), report.results[1]), (8, None));
     assert_eq!(row.get_balances(), [0, 0, 1]);
+}
+
+#[test]
+fn second_pass_grants_small_payments_first() {
+    let mut row = Row::with_balances(2, &[100, 0, 0]);
+    let first_shard = get_first_shard_of_block_2();
+    let mut operations = vec![build_operation(
+        find_id(&row, first_shard),
+        build_transfer(&[(0, 2, 100), (1, 2, 1)]),
+    )];
+    let mut ids = (1..)
+        .filter(|&id| u64::from(row.shard_count.get_payment_shard(PaymentId(id)).0) != first_shard);
+    operations.extend(
+        [100, 1, 2, 3]
+            .map(|amount| build_operation(ids.next().unwrap(), build_payment(0, 2, amount))),
+    );
+    assert_eq!(row.execute_block(&operations).results[2..], [None; 3]);
+    assert_eq!(row.get_balances(), [94, 0, 6]);
 }
 
 #[test]

@@ -12,6 +12,15 @@ use crate::operations::UNREGISTERED_ASSET;
 pub type Key = (AccountId, bool, AssetId);
 pub type Amounts = BTreeMap<Key, u128>;
 
+/// Age, tier and rotated shard.
+type Priority = (Reverse<u8>, u32, u64);
+
+struct Payment {
+    operation: Operation,
+    age: u8,
+    tier: u32,
+}
+
 pub struct Reference {
     shard_count: ShardCount,
     block: BlockNumber,
@@ -82,19 +91,23 @@ impl Reference {
                 !self.history.contains_key(&id) && admitted.iter().all(|entry| entry.0.id != id);
             admitted.extend(is_first[index].then(|| (operations[index].clone(), 0)));
         }
-        admitted.sort_by_key(|entry| self.get_priority(entry));
+        admitted.sort_by_key(|(operation, age)| self.get_priority(operation, *age, 0));
 
-        let (mut payments, others): (Vec<_>, Vec<_>) =
+        let (payments, others): (Vec<_>, Vec<_>) =
             admitted.into_iter().partition(|entry| !get_deltas(&entry.0.body).is_empty());
         for (operation, _) in others {
             let refusal = self.apply_non_payment(&operation.body);
             self.record_outcome(operation, refusal);
         }
         let mut used = Amounts::new();
+        let mut payments = payments
+            .into_iter()
+            .map(|(operation, age)| Payment { operation, age, tier: 0 })
+            .collect();
         for _ in 0..MAX_PASS_COUNT {
             payments = self.execute_pass(payments, &mut used);
         }
-        for (operation, age) in payments {
+        for Payment { operation, age, .. } in payments {
             match age {
                 MAX_AGE => self
                     .record_outcome(operation, Some(Refusal { reason: Contended, account: None })),
@@ -109,11 +122,11 @@ impl Reference {
             .collect()
     }
 
-    fn get_priority(&self, (operation, age): &(Operation, u8)) -> (Reverse<u8>, u64) {
+    fn get_priority(&self, operation: &Operation, age: u8, tier: u32) -> Priority {
         let count = u64::from(self.shard_count.0);
         let rotation = xxhash_rust::xxh3::xxh3_64(&self.block.0.to_le_bytes()) % count;
         let shard = u64::from(self.shard_count.get_payment_shard(operation.id).0);
-        (Reverse(*age), (shard + count - rotation) % count)
+        (Reverse(age), tier, (shard + count - rotation) % count)
     }
 
     fn record_outcome(&mut self, operation: Operation, refusal: Option<Refusal>) {
@@ -149,62 +162,75 @@ impl Reference {
         }
     }
 
+    fn get_unused_allowance(&self, key: Key, used: &Amounts) -> u128 {
+        get_bounds(&self.accounts, key).into_iter().min().unwrap().0 - used.get(&key).unwrap_or(&0)
+    }
+
+    /// Returns each demand's grant, and whether it is short.
     fn compute_grants(
         &self,
-        payments: &[(Operation, u8)],
+        payments: &[Payment],
         used: &Amounts,
-    ) -> BTreeMap<(Reverse<u8>, u64), Amounts> {
+    ) -> BTreeMap<(Priority, Key), (u128, bool)> {
         let mut demands = BTreeMap::<_, Vec<u128>>::new();
-        for payment in payments {
-            for (key, amount) in get_deltas(&payment.0.body) {
-                demands.entry((self.get_priority(payment), key)).or_default().push(amount);
+        for Payment { operation, age, tier } in payments {
+            for (key, amount) in get_deltas(&operation.body) {
+                demands
+                    .entry((self.get_priority(operation, *age, *tier), key))
+                    .or_default()
+                    .push(amount);
             }
         }
-        let (mut grants, mut taken) = (BTreeMap::<_, Amounts>::new(), used.clone());
+        let (mut grants, mut taken) = (BTreeMap::new(), used.clone());
         for ((priority, key), amounts) in demands {
-            let taken = taken.entry(key).or_default();
-            let remaining = get_bounds(&self.accounts, key).into_iter().min().unwrap().0 - *taken;
+            let (remaining, total) = (self.get_unused_allowance(key, &taken), amounts.iter().sum());
             let is_skipped = amounts.iter().all(|&amount| amount > remaining);
-            let grant = if is_skipped { 0 } else { remaining.min(amounts.iter().sum()) };
-            grants.entry(priority).or_default().insert(key, grant);
-            *taken += grant;
+            let grant = if is_skipped { 0 } else { remaining.min(total) };
+            grants.insert((priority, key), (grant, grant < total));
+            *taken.entry(key).or_default() += grant;
         }
         grants
     }
 
     /// Returns the undecided payments.
-    fn execute_pass(
-        &mut self,
-        payments: Vec<(Operation, u8)>,
-        used: &mut Amounts,
-    ) -> Vec<(Operation, u8)> {
+    fn execute_pass(&mut self, payments: Vec<Payment>, used: &mut Amounts) -> Vec<Payment> {
         let mut grants = self.compute_grants(&payments, used);
         let mut excluded = Vec::new();
         for payment in payments {
-            let (deltas, grants) = (
-                get_deltas(&payment.0.body),
-                grants.get_mut(&self.get_priority(&payment)).unwrap(),
-            );
-            if deltas.iter().any(|(key, amount)| *amount > grants[key]) {
-                excluded.push(payment);
+            let priority = self.get_priority(&payment.operation, payment.age, payment.tier);
+            let mut deltas = get_deltas(&payment.operation.body);
+            if deltas.iter().any(|(&key, &amount)| amount > grants[&(priority, key)].0) {
+                deltas.retain(|&key, _| grants[&(priority, key)].1);
+                excluded.push((payment, deltas));
                 continue;
             }
             for (key, amount) in deltas {
-                *grants.get_mut(&key).unwrap() -= amount;
+                grants.get_mut(&(priority, key)).unwrap().0 -= amount;
                 *used.entry(key).or_default() += amount;
             }
-            self.record_outcome(payment.0, None);
+            self.record_outcome(payment.operation, None);
         }
-        excluded.retain(|(operation, _)| {
-            let refusal = get_deltas(&operation.body).into_iter().find_map(|(key, amount)| {
-                let total = amount + used.get(&key).unwrap_or(&0);
-                let (_, reason) =
-                    get_bounds(&self.accounts, key).into_iter().find(|bound| total > bound.0)?;
-                Some(Refusal { reason, account: Some(key.0) })
-            });
-            refusal.inspect(|_| self.record_outcome(operation.clone(), refusal)).is_none()
-        });
-        excluded
+        let mut undecided = Vec::new();
+        for (payment, short_granted_deltas) in excluded {
+            if let Some(refusal) = self.find_refusal(&payment.operation.body, used) {
+                self.record_outcome(payment.operation, Some(refusal));
+                continue;
+            }
+            let ratios = short_granted_deltas
+                .into_iter()
+                .map(|(key, amount)| self.get_unused_allowance(key, used) / amount);
+            undecided.push(Payment { tier: 7 - ratios.min().unwrap().ilog(4).min(7), ..payment });
+        }
+        undecided
+    }
+
+    fn find_refusal(&self, body: &Body, used: &Amounts) -> Option<Refusal> {
+        get_deltas(body).into_iter().find_map(|(key, amount)| {
+            let total = amount + used.get(&key).unwrap_or(&0);
+            let (_, reason) =
+                get_bounds(&self.accounts, key).into_iter().find(|bound| total > bound.0)?;
+            Some(Refusal { reason, account: Some(key.0) })
+        })
     }
 
     fn apply_amounts(&mut self, used: &Amounts) {
