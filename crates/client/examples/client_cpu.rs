@@ -44,7 +44,7 @@ async fn main() {
 /// Spawns `call_count` calls of `call_size` items every millisecond.
 async fn measure_calls<F>(
     client: &Client,
-    item_name: &str,
+    name: &str,
     call_count: u64,
     call_size: u64,
     make_call: fn(Client, u64, u64) -> F,
@@ -68,7 +68,7 @@ async fn measure_calls<F>(
     let frame_rate = (client.get_statistics().frame_count - start_frame_count) * 1000 / RUN_MILLIS;
     let rate = call_count * call_size * 1000;
     println!(
-        "{item_name:<8} {rate:>7}/s in calls of {call_size:>4}: {nanos:>4} ns each, {frame_rate} frames/s"
+        "{name:<8} {rate:>7}/s, {call_size:>4} per call: {nanos:>4} ns, {frame_rate} frames/s"
     );
 }
 
@@ -144,8 +144,10 @@ async fn serve_connection(mut connection: Connection, config: ClusterConfig) {
             result = connection.reader.read_frame() => {
                 let Ok(Some(bytes)) = result else { return };
                 let requests = decode::<RequestFrame>(&bytes).unwrap().requests.into_iter();
-                let mut responses: Vec<_> = requests.map(|(id, request)| (id, create_response(request, &config))).collect();
-                executed.extend(responses.extract_if(.., |entry| matches!(entry.1, Response::Executed { .. })));
+                let answer = |(id, request)| (id, create_response(request, &config));
+                let mut responses: Vec<_> = requests.map(answer).collect();
+                let is_executed = |entry: &mut _| matches!(entry, (_, Response::Executed { .. }));
+                executed.extend(responses.extract_if(.., is_executed));
                 responses
             }
         };

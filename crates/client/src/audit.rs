@@ -80,7 +80,10 @@ fn check_summaries(
     }
     for &AssetTotals { asset, balance_sum, minted, burned, .. } in totals.values() {
         if burned.checked_add_signed(balance_sum) != Some(minted) {
-            problems.push(format!("asset {asset}: balances sum to {balance_sum}, but {minted} was minted and {burned} was burned"));
+            problems.push(format!(
+                "asset {asset}: balances sum to {balance_sum}, \
+                 but {minted} was minted and {burned} was burned"
+            ));
         }
     }
     Ok((totals.into_values().collect(), problems))

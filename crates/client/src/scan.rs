@@ -49,7 +49,7 @@ impl AccountScan {
         self.pin.block
     }
 
-    /// Returns some accounts in no particular order, or `None` after the last one. An error is final.
+    /// Returns some accounts in no particular order, or `None` at the end. An error is final.
     pub async fn next_page(&mut self) -> Result<Option<Vec<Account>>, ClientError> {
         while self.pages.is_empty() && self.error.is_none() {
             self.start_shard_scans();
