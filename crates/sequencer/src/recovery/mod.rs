@@ -99,6 +99,8 @@ impl Recovery {
 
     pub fn declare_node_lost(&mut self, now: MonotonicTime, node: NodeId) {
         self.lost_nodes.insert(node, now + LOSS_DECLARATION_LIFETIME);
+        // Declarations reach the plan in probe responses, also this node's own.
+        self.probe_timer = now;
     }
 
     pub fn list_lost_nodes(&self) -> Vec<NodeId> {

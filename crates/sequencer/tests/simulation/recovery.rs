@@ -185,3 +185,34 @@ fn recovers_from_a_power_loss_with_one_full_disk() {
         cluster.wait_for_progress(from_secs(3));
     }
 }
+
+#[test]
+fn voters_fenced_by_an_abandoned_recovery_rejoin_the_old_group() {
+    let mut cluster = Cluster::launch(&create_genesis(5, 5, 12));
+    let [coordinator, restarted_node, unfenced_node, isolated_nodes @ ..] =
+        [0, 1, 2, 3, 4].map(NodeId);
+    isolated_nodes.iter().for_each(|&node| cluster.isolate_node(node));
+    for node in [coordinator, restarted_node] {
+        cluster.crash_machine(node);
+        cluster.start_process(node);
+    }
+    cluster.run_for(from_secs(3));
+    cluster.conditions.blocked_links.insert((coordinator, unfenced_node));
+    for node in isolated_nodes {
+        assert_eq!(
+            cluster.execute_command(coordinator, AdminCommand::DeclareNodeLost(node)),
+            Ok(())
+        );
+    }
+    let text = cluster.get_status(coordinator).waiting_for.unwrap();
+    assert!(text.contains("to write a recovery to disk"), "{text}");
+
+    cluster.conditions.blocked_links.retain(|&(from, _)| from == coordinator);
+    cluster.run_for(from_secs(2));
+    cluster.conditions.blocked_links.clear();
+    cluster.run_for(from_secs(2));
+    isolated_nodes.iter().for_each(|&node| cluster.crash_machine(node));
+    let block = cluster.checker.get_last_block();
+    cluster
+        .wait_until("a cut", from_secs(1), |cluster| cluster.checker.get_last_block() > block + 1);
+}
