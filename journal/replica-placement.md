@@ -1,0 +1,41 @@
+# Choosing replica moves
+
+## Problem
+
+Adding, removing or losing a node moves replicas, each with its whole history. Few moves are cheap. But
+a node replicates to every node with which it shares a shard, so ranges that are contiguous and aligned
+across rows keep its frames per block low.
+
+## Options
+
+| Option | Moves when a row grows from 5 to 6 | Ranges |
+| --- | --- | --- |
+| Recompute equal contiguous ranges | about half of the shards (by arithmetic) | perfect |
+| **Each node keeps its lowest shards; the surplus is dealt in runs** | one sixth, the minimum | the new node gets one run per donor |
+
+The second was chosen. Doubling or halving a row keeps one aligned range per node, and rows that change
+alike stay aligned. The plan is a function of the replicated state, and performing any of its moves leaves
+the others unchanged, so a new leader resumes it without stored intent.
+
+## Measurements
+
+From 12 to 24 nodes with 120 shards, one `AddNode` every 100 ms, in the crate's simulation:
+
+| Variant | Moves | Most siblings of a node |
+| --- | --- | --- |
+| Start moves at once | 180 | 6 |
+| Start 2 s after the last addition or removal | 180 | 2 |
+
+Moves that started under an intermediate plan fragmented the ranges. Going back to 12 nodes takes 180
+moves and again leaves 2 siblings.
+
+## Rules
+
+- A node sends or receives at most 2 replicas at a time. A source that is down does not count, so all
+  other nodes of its row rebuild in parallel.
+- A joining replica is switched in when its durable block is within a quarter of the cut window, and at
+  least 3 blocks, of the watermark. Without that floor, 4 of 150 seeds with tiny windows never finished a
+  move: a replica that copies always reports a little behind.
+- A move is cancelled when its destination has been down for 10 s.
+- A node that is down for 5 minutes, or is declared lost, is left out of the plan until it returns.
+  With one row it is not, because it has the only copy.

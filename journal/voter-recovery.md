@@ -1,0 +1,84 @@
+# Restarting sequencer voters
+
+## Problem
+
+A voter cannot tell that its disk was rolled back, and an emptied disk looks like a first start. Raft
+assumes neither happens. A voter that forgot an entry can elect a leader that lacks it, and raft-rs
+panics on the first heartbeat to such a follower. The sequencer must still survive a power loss of every
+machine with a minority of disks empty, old or corrupt.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Resume under the old Raft ID | Kept as the planted bug `restarted_voter_votes_at_once`. 408 of 1,000 seeds fail: 348 with the raft-rs panic, 9 with a fork, 17 with an old state or a stale read, 34 otherwise. |
+| After a total restart, recover from any majority | Loses a cut that only the rolled-back voter and an absent one had. `a_majority_does_not_recover_without_the_only_intact_copy` scripts the case. |
+| Remove the old ID, then add the new one | Not built. It passes through 2 or 4 voters, and with 2, losing one blocks recovery. |
+| Fence with Raft terms and resume the old group | Not built. Terms and votes would need an fsync, and that is exactly what a rollback undoes. |
+| **A member lives in one process; recovery starts a new group** | Chosen. |
+
+## Design
+
+A Raft member is bound to a boot nonce and exists only in memory. Terms and votes are therefore never
+written, and an election needs no fsync. The log on disk serves only recovery.
+
+**With a quorum**, a restarted voter gets a new ID, joins as a learner, and replaces its old ID through
+joint consensus. The number of voters stays odd, and no row ever has a majority. The same steps replace
+a voter that has been down, or has had a full disk, for 10 s.
+
+**Without a quorum**, recovery is one round of Paxos that starts a new *generation* of the group:
+
+1. Nodes without a leader probe the voters. Probes change nothing, so a pause or a partition that heals
+   ends in an ordinary election.
+2. When every voter of the newest log has answered or been declared lost, and a majority has an intact
+   log, the first voter fences them with a ballot. Each leaves its group and returns its final state.
+3. The coordinator takes the most recent state, by generation, term and index, as the initial snapshot
+   of a new group on the same nodes. Nothing is published until a majority has persisted it.
+
+An attempt can be abandoned halfway while the old group elects a leader. The fenced voters must not
+rejoin while the attempt might still complete. So the leader first commits a *ballot floor* at their
+ballot. Any voter with that entry makes the attempt fail.
+
+**Founding** is the same protocol with the genesis as the log. Each node writes a marker with the
+cluster's lineage before it stores ledger data, and founding requires every node of the genesis to
+answer that it has none. The price is that a new cluster waits for all of its nodes. Markers also carry
+a log position: recovery refuses a log that is behind any marker, and a node stops if a generation
+starts behind what it has followed.
+
+## Measurements
+
+Simulated time, with 0.5 ms links and 0.5 to 2 ms writes.
+
+| Event | Time |
+| --- | --- |
+| Power loss of 1 to 16 nodes, until the watermark advances everywhere | 198 ms, one block |
+| Restart of a voter, until it votes again | under 50 ms |
+
+Rejoining first took 400 ms: one block to learn the leader from its next push, and one for the next
+append, which the promotion waited for. A rolling restart that waited only for cuts lost the quorum in
+that window. Now the leader answers a probe with its identity, promotes on the snapshot's
+acknowledgement, and `waiting_for` is set until the vote is back.
+
+## What failed
+
+- A voter with a full disk blocked recovery, because its promise never became durable. Durability only
+  has to make later ballots higher, for which a majority suffices. A stalled voter now promises from memory.
+- That change broke founding in 4 of 8,000 seeds. A founder that never wrote the genesis later counted
+  as emptied, and with one really emptied voter made a majority. Founding needs every promise on disk.
+- An interrupted founding resumed as an ordinary recovery, with the same effect (1 of 40,000 seeds).
+
+## How well the tests see
+
+Each line removes one safeguard. The count is of failing seeds in 1,000.
+
+| Removed | Random faults | Scripted test |
+| --- | --- | --- |
+| Acknowledging only after fsync | 258 | not run |
+| Compare-and-set of registrations | 37 | not run |
+| Waiting for every voter | 1 | fails |
+| Waiting for the barrier's commit | 0 | fails |
+| Raising the ballot floor | 0 | fails |
+| A fenced voter's refusal to join below its promise | 0 | none |
+
+The last safeguard rests on the argument above. It matters only when a node that was declared lost is
+in fact running, and two messages race.
