@@ -3,6 +3,7 @@
 use mergeledger_types::{AccountId, AssetId, Body, Leg, Limits, RefusalReason};
 use serde::{Deserialize, Serialize};
 
+use crate::hash::mix_words;
 use crate::worklist::WorkItem;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -61,22 +62,30 @@ pub fn collect_deltas(item: WorkItem, deltas: &mut Vec<Delta>) {
     match item.table.get_extended_body(item.row) {
         None => deltas
             .extend(split_leg(item.row.get_plain_leg().expect("a row without a body is plain"))),
-        Some(Body::Transfer { legs, .. }) => {
-            for &leg in legs {
-                for delta in split_leg(leg) {
-                    match deltas.iter_mut().find(|earlier| earlier.key == delta.key) {
-                        Some(earlier) => earlier.amount += delta.amount,
-                        None => deltas.push(delta),
-                    }
-                }
-            }
-        }
+        Some(Body::Transfer { legs, .. }) => merge_legs(legs, deltas),
         Some(body @ (Body::Mint(change) | Body::Burn(change))) => {
             let side = if matches!(body, Body::Mint(_)) { Side::Credit } else { Side::Debit };
             let key = Key { account: change.account, side, asset: change.asset };
             deltas.push(Delta { key, amount: change.amount.into() });
         }
         Some(Body::CreateAccount { .. } | Body::UpdateAccount { .. } | Body::Cancel) => {}
+    }
+}
+
+#[inline]
+fn merge_legs(legs: &[Leg], deltas: &mut Vec<Delta>) {
+    // A one-word Bloom filter per side spares most deltas the search, whose length is unpredictable.
+    let mut filters = [0u64; 2];
+    for &leg in legs {
+        for (delta, filter) in split_leg(leg).into_iter().zip(&mut filters) {
+            let bit = 1 << (mix_words(delta.key.account.0, 0) >> 58);
+            let candidates = if *filter & bit == 0 { &mut [] } else { &mut deltas[..] };
+            match candidates.iter_mut().find(|earlier| earlier.key == delta.key) {
+                Some(earlier) => earlier.amount += delta.amount,
+                None => deltas.push(delta),
+            }
+            *filter |= bit;
+        }
     }
 }
 

@@ -281,14 +281,20 @@ impl Owner {
                 hottest.push(usage);
             }
         }
-        hottest.sort_by_key(|usage| Reverse((usage.demand_count, usage.demanded_amount)));
+        let get_order = |usage: &&Usage| {
+            Reverse((usage.demand_count, usage.demanded_amount, usage.account_index))
+        };
+        if hottest.len() > HOTTEST_ACCOUNT_COUNT {
+            hottest.select_nth_unstable_by_key(HOTTEST_ACCOUNT_COUNT, get_order);
+            hottest.truncate(HOTTEST_ACCOUNT_COUNT);
+        }
+        hottest.sort_by_key(get_order);
         let describe_usage = |usage: &&Usage| HotAccount {
             account: table.get_account(usage.account_index).id,
             demand_count: usage.demand_count.into(),
             demanded_amount: usage.demanded_amount,
         };
-        let hottest_accounts =
-            hottest.iter().take(HOTTEST_ACCOUNT_COUNT).map(describe_usage).collect();
+        let hottest_accounts = hottest.iter().map(describe_usage).collect();
         BlockStatistics { max_account_entry_count, hottest_accounts }
     }
 

@@ -11,7 +11,7 @@ use mergeledger_protocol::{DecodeError, decode_prefix, encode_into};
 use mergeledger_types::AccountId;
 
 use super::record::{Details, FLAG_MASK, Record};
-use super::{AccountIndex, AccountTable, PREFETCH_DISTANCE};
+use super::{AccountIndex, AccountTable};
 
 /// Keeps a chunk in the L1 cache for all columns, and confines the width of an outlier to it.
 const CHUNK_ACCOUNT_COUNT: usize = 512;
@@ -64,10 +64,8 @@ impl AccountTable {
         let floors = Column::decode(input, account_count)?;
         let assets = Column::decode(input, account_count)?;
         let flags = Column::decode(input, account_count)?;
+        (0..account_count).for_each(|row| self.prefetch_id(AccountId(ids.get_value(row))));
         for row in 0..account_count {
-            if row + PREFETCH_DISTANCE < account_count {
-                self.prefetch_id(AccountId(ids.get_value(row + PREFETCH_DISTANCE)));
-            }
             let record = Record {
                 id: ids.get_value(row),
                 balance: decode_signed(balances.get_value(row)),

@@ -17,6 +17,16 @@ const MAX_ACCOUNTS_PER_BUCKET: usize = 12;
 #[repr(C, align(64))]
 struct Bucket([u32; SLOTS_PER_BUCKET]);
 
+impl Bucket {
+    /// Returns the bitwise OR of the slots that have `tag`. The loop compiles to SIMD instructions.
+    #[inline(always)]
+    fn merge_matching_slots(&self, tag: u32, tag_mask: u32) -> u32 {
+        self.0
+            .iter()
+            .fold(0, |merged, &slot| merged | if slot & tag_mask == tag { slot } else { 0 })
+    }
+}
+
 pub struct HashIndex {
     buckets: LargeArray<Bucket>,
     layout: Layout,
@@ -86,9 +96,7 @@ impl HashIndex {
                 prefetch_value(&buckets[layout.locate_id(later_id).0]);
             }
             let (bucket, tag) = layout.locate_id(id);
-            let select_slot = |&slot: &u32| if slot & layout.tag_mask == tag { slot } else { 0 };
-            let slot =
-                buckets[bucket].0.iter().map(select_slot).fold(0, |union, slot| union | slot);
+            let slot = buckets[bucket].merge_matching_slots(tag, layout.tag_mask);
             (slot & !layout.tag_mask).wrapping_sub(1)
         };
         ids.iter().enumerate().map(guess_index).collect()
@@ -99,7 +107,9 @@ impl HashIndex {
         let (mut bucket, tag) = self.layout.locate_id(id);
         loop {
             let slots = &buckets[bucket].0;
-            for &slot in slots.iter().filter(|&&slot| slot & tag_mask == tag && slot != 0) {
+            let has_match = buckets[bucket].merge_matching_slots(tag, tag_mask) != 0;
+            let candidates = if has_match { &slots[..] } else { &[] };
+            for &slot in candidates.iter().filter(|&&slot| slot & tag_mask == tag && slot != 0) {
                 let index = (slot & !tag_mask) - 1;
                 if records[index as usize].id == id.0 {
                     return Some(index);
