@@ -1,0 +1,178 @@
+//! A one-shard ledger in memory, around the real executor, into which tests plant bugs.
+
+use std::collections::HashMap;
+use std::mem;
+
+use mergeledger_executor::{BlockInput, FinishedBlock, Progress, ShardLedger};
+use mergeledger_protocol::batch::decode_batch;
+use mergeledger_protocol::client::{
+    Answer, BlockSelector, OperationResult, Query, Rejection, Request, Response,
+};
+use mergeledger_protocol::config::{AdminCommand, Asset, ClusterConfig};
+use mergeledger_protocol::status::NodeStatus;
+use mergeledger_types::*;
+
+const SHARD: ShardId = ShardId(0);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Bug {
+    /// Executes 1% of the transfers with the payer and the payee exchanged.
+    ReversePayments,
+    /// Executes 1% of the transfers a second time, under another ID.
+    RepeatPayments,
+    SkipDuplicateCheck,
+    IgnoreCaps,
+    /// Lookups find no committed operation.
+    ForgetCommits,
+}
+
+pub type Reply = Box<dyn Fn(&ClusterConfig, Response) + Send>;
+
+pub struct FaultyLedger {
+    config: ClusterConfig,
+    bug: Option<Bug>,
+    ledger: ShardLedger,
+    history: HashMap<PaymentId, StoredOperation>,
+    operations: OperationTable,
+    /// The end index in `operations` of each submitted batch.
+    batches: Vec<(usize, Reply)>,
+    /// Executed batches with the index and ID of each operation that is still deferred.
+    deferrals: Vec<(Vec<(u32, PaymentId)>, Reply)>,
+}
+
+impl FaultyLedger {
+    pub fn new(config: ClusterConfig, bug: Option<Bug>) -> Self {
+        let mut ledger = ShardLedger::new(SHARD, ShardCount(1));
+        ledger.set_oldest_pinned_block(Some(BlockNumber(0)));
+        let (history, operations, batches, deferrals) = Default::default();
+        Self { config, bug, ledger, history, operations, batches, deferrals }
+    }
+
+    pub fn handle_request(&mut self, request: Request, reply: Reply) {
+        let newest_block = self.ledger.get_block();
+        let response = match request {
+            Request::Submit { batch, .. } => {
+                decode_batch(&mut &batch[..], &mut self.operations).unwrap();
+                return self.batches.push((self.operations.len(), reply));
+            }
+            Request::Query { block: selector, query, .. } => {
+                let block =
+                    if let BlockSelector::Exactly(block) = selector { block } else { newest_block };
+                let answer = self.answer_query(block, query);
+                answer.map_or(Response::Rejected(Rejection::Unavailable), |answer| {
+                    Response::Answer { block, answer }
+                })
+            }
+            Request::GetCurrentBlock => Response::CurrentBlock(newest_block),
+            Request::GetConfig => Response::Config(Box::new(self.config.clone())),
+            Request::GetStatus => {
+                let status = NodeStatus {
+                    is_serving: true,
+                    finished_block: newest_block,
+                    ..NodeStatus::default()
+                };
+                Response::Status(Box::new(status))
+            }
+            Request::Administer(AdminCommand::CreateAsset { id, code, scale }) => {
+                self.config.assets = vec![Asset { id, code, scale, first_block: newest_block + 1 }];
+                self.config.version += 1;
+                Response::Administered
+            }
+            Request::Administer(command) => panic!("the benchmark sent {command:?}"),
+        };
+        reply(&self.config, response);
+    }
+
+    fn answer_query(&self, block: BlockNumber, query: Query) -> Option<Answer> {
+        let is_visible = |stored: &&StoredOperation| {
+            self.bug != Some(Bug::ForgetCommits) || stored.outcome.get_refusal().is_some()
+        };
+        Some(match query {
+            Query::ReadAccounts(ids) => Answer::Accounts(self.ledger.read_accounts(block, &ids)?),
+            Query::FindPayments(ids) => Answer::Payments(
+                ids.iter().map(|id| self.history.get(id).filter(is_visible).cloned()).collect(),
+            ),
+            Query::PinBlock => Answer::Pinned,
+            Query::ScanAccounts { cursor } => {
+                let (accounts, next_cursor) = self.ledger.scan_accounts(block, cursor, 4096)?;
+                Answer::AccountPage { accounts, next_cursor }
+            }
+            Query::Summarize => Answer::Summary(self.ledger.summarize(block)?),
+            Query::ExportPayments { .. } => panic!("the benchmark does not export"),
+        })
+    }
+
+    pub fn run_block(&mut self) {
+        let submitted = mem::take(&mut self.operations);
+        let operations = self.plant_bug(&submitted);
+        let FinishedBlock { decided, exceptions, .. } = self.execute_operations(operations);
+        let stored = (0..decided.operations.len()).map(|index| decided.get_stored_operation(index));
+        self.history.extend(stored.map(|stored| (stored.operation.id, stored)));
+        self.deferrals.retain_mut(|(deferred, reply)| {
+            let resolved = deferred.extract_if(.., |entry| self.history.contains_key(&entry.1));
+            let outcomes = resolved.map(|(index, id)| (index, self.history[&id].outcome)).collect();
+            reply(&self.config, Response::Resolved { outcomes });
+            !deferred.is_empty()
+        });
+        let mut start = 0;
+        for (end, reply) in mem::take(&mut self.batches) {
+            let in_batch =
+                exceptions.iter().filter(|entry| (start..end).contains(&(entry.0 as usize)));
+            let exceptions: Vec<_> =
+                in_batch.map(|&(index, result)| (index - start as u32, result)).collect();
+            let deferred = exceptions.iter().filter(|entry| entry.1 == OperationResult::Deferred);
+            let deferred: Vec<_> = deferred
+                .map(|entry| (entry.0, submitted.get_rows()[start + entry.0 as usize].id))
+                .collect();
+            reply(&self.config, Response::Executed { block: decided.block, exceptions });
+            self.deferrals.extend((!deferred.is_empty()).then_some((deferred, reply)));
+            start = end;
+        }
+    }
+
+    fn plant_bug(&self, submitted: &OperationTable) -> OperationTable {
+        let mut operations: Vec<_> = submitted.iter_operations().collect();
+        let mut repetitions = Vec::new();
+        for Operation { id, body } in &mut operations {
+            let is_selected = id.0.is_multiple_of(100);
+            match (self.bug, body) {
+                (Some(Bug::ReversePayments), Body::Transfer { legs, reference: 0, .. })
+                    if is_selected =>
+                {
+                    (legs[0].from, legs[0].to) = (legs[0].to, legs[0].from);
+                }
+                (Some(Bug::RepeatPayments), body @ Body::Transfer { .. }) if is_selected => {
+                    repetitions.push(Operation { id: PaymentId(!id.0), body: body.clone() });
+                }
+                (Some(Bug::IgnoreCaps), Body::UpdateAccount { patch, .. }) => {
+                    *patch = LimitsPatch::default()
+                }
+                _ => {}
+            }
+        }
+        operations.into_iter().chain(repetitions).collect()
+    }
+
+    fn execute_operations(&mut self, operations: OperationTable) -> FinishedBlock {
+        let rows =
+            (0..).zip(operations.get_rows()).filter(|_| self.bug != Some(Bug::SkipDuplicateCheck));
+        let stored = rows
+            .filter_map(|(index, row)| Some((index, self.history.get(&row.id)?.clone())))
+            .collect();
+        let assets = self.config.assets.iter().map(|asset| asset.id).collect();
+        let block = self.ledger.get_block() + 1;
+        let mut outbox = self.ledger.begin_block(BlockInput {
+            block,
+            timestamp_micros: 0,
+            assets,
+            operations,
+            stored,
+        });
+        loop {
+            match self.ledger.advance(&[outbox.get_message(SHARD).to_vec().into()]).unwrap() {
+                Progress::Send(next_outbox) => outbox = next_outbox,
+                Progress::Finished(finished) => return finished,
+            }
+        }
+    }
+}
