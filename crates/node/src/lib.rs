@@ -1,1 +1,29 @@
 //! Streams, exchange, catch-up and reads as sans-I/O state machines.
+//!
+//! A [`Node`] takes frames, job results and the time, and returns frames and [`Job`]s. It never
+//! blocks after [`Node::open`], so the server and the simulator drive the same code.
+
+mod context;
+mod control;
+mod counters;
+mod error;
+mod exchange;
+mod feed;
+mod identity;
+mod ingest;
+mod job;
+mod limits;
+mod log;
+mod node;
+mod outgoing;
+mod replica;
+mod replica_set;
+mod requests;
+mod retention;
+mod status;
+
+pub use error::NodeError;
+pub use job::{Job, JobResult, Lane, Task, TaskResult};
+pub use limits::NodeLimits;
+pub use node::{Node, NodeOptions, Outputs};
+pub use outgoing::ConnectionId;

@@ -4,6 +4,7 @@ use mergeledger_types::{BlockNumber, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::config::ShardEpoch;
+use crate::peer::EntryId;
 
 /// The entries that one replica accepted for one shard in one epoch. Positions start at 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -22,6 +23,13 @@ pub struct StreamRange {
     /// The chained hash of the stream up to `last_position`.
     #[serde(with = "postcard::fixint::le")]
     pub last_hash: u64,
+}
+
+impl StreamRange {
+    pub fn iter_entry_ids(&self) -> impl Iterator<Item = EntryId> + use<> {
+        let stream = self.stream;
+        (self.first_position..=self.last_position).map(move |position| EntryId { stream, position })
+    }
 }
 
 /// The complete input of one block.

@@ -1,0 +1,45 @@
+//! What every role of a node shares.
+
+use std::time::Duration;
+
+use mergeledger_protocol::status::NodeCounters;
+use mergeledger_storage::Store;
+use mergeledger_types::{MonotonicTime, NodeId};
+
+use crate::feed::Feed;
+use crate::log::LogWriter;
+use crate::outgoing::Outgoing;
+use crate::{NodeError, NodeLimits};
+
+pub(crate) struct Context {
+    pub node: NodeId,
+    pub now: MonotonicTime,
+    pub limits: NodeLimits,
+    pub feed: Feed,
+    pub log: LogWriter,
+    pub store: Store,
+    pub outgoing: Outgoing,
+    pub counters: NodeCounters,
+    /// The first fatal error. The next poll returns it instead of any output.
+    pub failure: Option<NodeError>,
+}
+
+impl Context {
+    pub fn stop_node(&mut self, error: impl Into<NodeError>) {
+        self.failure.get_or_insert(error.into());
+    }
+
+    pub fn has_elapsed(&self, since: MonotonicTime, timeout: Duration) -> bool {
+        self.now - since >= timeout
+    }
+
+    /// Returns how many blocks behind the watermark a replica still executes.
+    pub fn get_execution_slack(&self) -> u64 {
+        self.feed.convert_to_block_count(self.limits.max_execution_lag)
+    }
+
+    /// Returns how many blocks ahead of a replica its entries and messages are still buffered.
+    pub fn get_buffer_window(&self) -> u64 {
+        2 * self.feed.convert_to_block_count(Duration::from_millis(1600)).max(8)
+    }
+}

@@ -1,0 +1,30 @@
+//! Conditions that stop a node.
+
+use mergeledger_protocol::DecodeError;
+use mergeledger_storage::StorageError;
+use mergeledger_types::{BlockNumber, ClusterId, NodeId, ShardId};
+
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error(
+        "the data directory belongs to node {node} of cluster {cluster_id}; \
+         start this node with its own or an empty directory"
+    )]
+    ForeignDataDirectory { cluster_id: ClusterId, node: NodeId },
+    #[error(
+        "the data directory has format version {found}, but this release reads up to version \
+         {supported}; run a newer release"
+    )]
+    NewerFormat { found: u32, supported: u32 },
+    #[error(
+        "shard {shard} disagrees with the majority of its replicas at block {block}; keep the data \
+         directory for analysis, and start this node with an empty one"
+    )]
+    Diverged { shard: ShardId, block: BlockNumber },
+    #[error("shard {shard} received input that passed its checksum but is malformed: {error}")]
+    MalformedInput { shard: ShardId, error: DecodeError },
+    #[error("{0}")]
+    StoppedBySequencer(String),
+}

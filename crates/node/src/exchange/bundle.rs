@@ -1,0 +1,82 @@
+//! Packs the messages of many shard pairs into bundles, and unpacks them.
+
+use bytes::Bytes;
+use mergeledger_executor::{MAX_STEP_COUNT, Outbox};
+use mergeledger_protocol::DecodeError;
+use mergeledger_protocol::peer::{ExchangeBundle, RoundId};
+use mergeledger_types::{ShardCount, ShardId};
+
+/// A bundle ends with the source that reaches this size.
+const TARGET_BUNDLE_BYTES: usize = 2 << 20;
+
+/// Returns bundles that cover every pair of a source in `outboxes` and a shard in `destinations`.
+pub(super) fn pack_bundles(
+    round: RoundId,
+    mut outboxes: &[&(ShardId, Outbox)],
+    destinations: &[ShardId],
+) -> Vec<ExchangeBundle> {
+    let mut bundles = Vec::new();
+    while !outboxes.is_empty() {
+        let mut sources = Vec::new();
+        let mut layout = Vec::new();
+        let mut messages = Vec::new();
+        let (mut empty_count, mut byte_count) = (0, 0);
+        while byte_count < TARGET_BUNDLE_BYTES
+            && let Some((source, outbox)) = outboxes.split_off_first()
+        {
+            sources.push(*source);
+            for message in destinations.iter().map(|&destination| outbox.get_message(destination)) {
+                if message.is_empty() {
+                    empty_count += 1;
+                } else {
+                    layout.push((std::mem::take(&mut empty_count), message.len() as u32));
+                    byte_count += message.len();
+                    messages.push(message);
+                }
+            }
+        }
+        let (destinations, payload) = (destinations.to_vec(), messages.concat().into());
+        bundles.push(ExchangeBundle { round, sources, destinations, layout, payload });
+    }
+    bundles
+}
+
+pub(super) fn validate_bundle(
+    bundle: &ExchangeBundle,
+    shard_count: ShardCount,
+) -> Result<(), DecodeError> {
+    let is_shard_list = |shards: &[ShardId]| {
+        shards.len() <= shard_count.to_usize() && shards.iter().all(|shard| shard.0 < shard_count.0)
+    };
+    if bundle.round.step >= MAX_STEP_COUNT
+        || !is_shard_list(&bundle.sources)
+        || !is_shard_list(&bundle.destinations)
+    {
+        return Err(DecodeError::Malformed("bundle step or shard is out of range"));
+    }
+    let pair_count: u64 =
+        bundle.layout.iter().map(|&(empty_count, _)| u64::from(empty_count) + 1).sum();
+    let byte_count: u64 = bundle.layout.iter().map(|&(_, length)| u64::from(length)).sum();
+    if pair_count > (bundle.sources.len() * bundle.destinations.len()) as u64
+        || byte_count != bundle.payload.len() as u64
+    {
+        return Err(DecodeError::Malformed("bundle layout does not match its payload"));
+    }
+    Ok(())
+}
+
+/// Yields the source index, the destination index and the bytes of each non-empty message of a
+/// validated bundle.
+pub(super) fn unpack_bundle(
+    bundle: &ExchangeBundle,
+) -> impl Iterator<Item = (usize, usize, Bytes)> + '_ {
+    let destination_count = bundle.destinations.len();
+    let (mut next_pair_index, mut offset) = (0, 0);
+    bundle.layout.iter().map(move |&(empty_count, length)| {
+        let pair_index = next_pair_index + empty_count as usize;
+        let message = bundle.payload.slice(offset..offset + length as usize);
+        next_pair_index = pair_index + 1;
+        offset += length as usize;
+        (pair_index / destination_count, pair_index % destination_count, message)
+    })
+}

@@ -1,0 +1,202 @@
+//! Takes the messages of late source shards from another row, until their own row is on time again.
+//!
+//! A wrong suspicion costs only bandwidth. To keep that from growing at saturation, a source is
+//! late only after it has also taken twice as long as this node's own longest round.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use mergeledger_protocol::peer::{ExchangeBundle, PeerMessage, RoundId, Subscription};
+use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
+
+use super::inboxes::Inboxes;
+use super::{Waiter, find_row, get_first_round};
+use crate::context::Context;
+
+/// A subscription reaches this many blocks past the block that caused it.
+const SUBSCRIPTION_BLOCK_COUNT: u64 = 2;
+/// One bit for each round of the first pass.
+const ALL_ROUNDS_MASK: u8 = 0b1111;
+
+#[derive(Default)]
+pub(super) struct Bypass {
+    /// By source shard.
+    redirects: BTreeMap<ShardId, Redirect>,
+    /// When this node first sent its own messages of a round.
+    own_send_times: BTreeMap<RoundId, MonotonicTime>,
+    /// A slowly decaying maximum of the duration of this node's compute jobs.
+    compute_time: Duration,
+}
+
+struct Redirect {
+    /// Selects the provider among the source's replicas.
+    attempt_count: usize,
+    request_time: MonotonicTime,
+    last_block: BlockNumber,
+    destinations: BTreeSet<ShardId>,
+    /// For each recent block, the rounds in which this node's own row was on time.
+    timely_rounds: BTreeMap<BlockNumber, u8>,
+}
+
+/// The sources and destinations to request, by provider and first round.
+type Requests = BTreeMap<(NodeId, RoundId), (BTreeSet<ShardId>, BTreeSet<ShardId>)>;
+
+impl Bypass {
+    pub fn record_compute_time(&mut self, duration: Duration) {
+        self.compute_time = duration.max(self.compute_time * 15 / 16);
+    }
+
+    /// At the start of a block, extends the subscriptions of sources that were recently late.
+    pub fn handle_own_round(&mut self, round: RoundId, context: &mut Context) {
+        if self.own_send_times.contains_key(&round) {
+            return;
+        }
+        self.own_send_times.insert(round, context.now);
+        if round.step > 0 {
+            return;
+        }
+        // The last round of the previous block may still be within its timeout.
+        let judged_block = round.block.saturating_sub(2);
+        let last_block = round.block + SUBSCRIPTION_BLOCK_COUNT;
+        let mut requests = Requests::new();
+        self.redirects.retain(|&source, redirect| {
+            redirect.timely_rounds = redirect.timely_rounds.split_off(&judged_block);
+            let timely_mask = redirect.timely_rounds.get(&judged_block).copied().unwrap_or(0);
+            let is_late = timely_mask & ALL_ROUNDS_MASK != ALL_ROUNDS_MASK;
+            if is_late && redirect.last_block == round.block {
+                if let Some(provider) = choose_provider(source, redirect.attempt_count, context) {
+                    let request =
+                        requests.entry((provider, get_first_round(round.block + 1))).or_default();
+                    request.0.insert(source);
+                    request.1.extend(&redirect.destinations);
+                }
+                redirect.last_block = last_block;
+            }
+            redirect.last_block >= round.block
+        });
+        send_subscriptions(requests, |_| last_block, context);
+    }
+
+    pub fn handle_bundle(&mut self, from: NodeId, bundle: &ExchangeBundle, context: &Context) {
+        if self.redirects.is_empty() || find_row(from, context) != find_row(context.node, context) {
+            return;
+        }
+        let own_send_time = self.own_send_times.get(&bundle.round);
+        if own_send_time.is_some_and(|&time| context.has_elapsed(time, self.get_timeout(context))) {
+            return;
+        }
+        for source in &bundle.sources {
+            if let Some(redirect) = self.redirects.get_mut(source) {
+                *redirect.timely_rounds.entry(bundle.round.block).or_default() |=
+                    1 << bundle.round.step;
+            }
+        }
+    }
+
+    pub fn subscribe_to_late_sources(
+        &mut self,
+        waiters: impl Iterator<Item = Waiter>,
+        inboxes: &Inboxes,
+        context: &mut Context,
+    ) {
+        let timeout = self.get_timeout(context);
+        let shard_count = context.feed.config.get_shard_count();
+        let mut late_sources = BTreeMap::<ShardId, (RoundId, BTreeSet<ShardId>)>::new();
+        for waiter in waiters.filter(|waiter| context.has_elapsed(waiter.since, timeout)) {
+            for source in inboxes.iter_missing_sources(waiter.shard, waiter.round, shard_count) {
+                let redirect = self.redirects.get(&source);
+                if redirect
+                    .is_none_or(|redirect| context.has_elapsed(redirect.request_time, timeout))
+                {
+                    let (round, destinations) =
+                        late_sources.entry(source).or_insert((waiter.round, BTreeSet::new()));
+                    *round = waiter.round.min(*round);
+                    destinations.insert(waiter.shard);
+                }
+            }
+        }
+        let mut requests = Requests::new();
+        for (source, (round, destinations)) in late_sources {
+            let attempt_count = self.record_attempt(source, round, &destinations, context);
+            let provider = choose_provider(source, attempt_count, context);
+            // The source's own row may have lost only a frame, or be the only one left.
+            let home =
+                find_home(source, context).filter(|_| attempt_count > 1 || provider.is_none());
+            for node in provider.into_iter().chain(home) {
+                let request = requests.entry((node, round)).or_default();
+                request.0.insert(source);
+                request.1.extend(&destinations);
+            }
+        }
+        context.counters.bypass_count += requests.len() as u64;
+        send_subscriptions(requests, |round| round.block + SUBSCRIPTION_BLOCK_COUNT, context);
+    }
+
+    pub fn discard_blocks_before(&mut self, block: BlockNumber) {
+        self.own_send_times = self.own_send_times.split_off(&get_first_round(block));
+        self.redirects.retain(|_, redirect| redirect.last_block >= block);
+    }
+
+    pub fn list_bypassed_nodes(&self, context: &Context) -> Vec<NodeId> {
+        let homes = self.redirects.keys().filter_map(|&source| find_home(source, context));
+        homes.collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    /// Moves `source` to its next provider, and returns the number of attempts so far.
+    fn record_attempt(
+        &mut self,
+        source: ShardId,
+        round: RoundId,
+        destinations: &BTreeSet<ShardId>,
+        context: &Context,
+    ) -> usize {
+        let redirect = self.redirects.entry(source).or_insert_with(|| Redirect {
+            attempt_count: 0,
+            request_time: context.now,
+            last_block: round.block,
+            destinations: BTreeSet::new(),
+            timely_rounds: BTreeMap::new(),
+        });
+        redirect.attempt_count += 1;
+        redirect.request_time = context.now;
+        redirect.last_block = round.block + SUBSCRIPTION_BLOCK_COUNT;
+        redirect.destinations.extend(destinations);
+        redirect.attempt_count
+    }
+
+    fn get_timeout(&self, context: &Context) -> Duration {
+        let base_timeout = context.limits.bypass_timeout;
+        self.compute_time.clamp(base_timeout, base_timeout * 3)
+    }
+}
+
+/// Returns the voting replica of `source` in this node's row.
+fn find_home(source: ShardId, context: &Context) -> Option<NodeId> {
+    let row = find_row(context.node, context)?;
+    context.feed.config.get_placement(source).replicas.get(usize::from(row)).copied()
+}
+
+/// Rotates over the other rows. The node's ID spreads a row's subscriptions over them.
+fn choose_provider(source: ShardId, attempt_count: usize, context: &Context) -> Option<NodeId> {
+    let home = find_home(source, context);
+    let replicas = &context.feed.config.get_placement(source).replicas;
+    let providers: Vec<_> = replicas.iter().copied().filter(|&node| Some(node) != home).collect();
+    let index = (context.node.0 as usize + attempt_count).checked_rem(providers.len())?;
+    Some(providers[index])
+}
+
+fn send_subscriptions(
+    requests: Requests,
+    get_last_block: impl Fn(RoundId) -> BlockNumber,
+    context: &mut Context,
+) {
+    for ((provider, first_round), (sources, destinations)) in requests {
+        let subscription = Subscription {
+            first_round,
+            last_block: get_last_block(first_round),
+            sources: sources.into_iter().collect(),
+            destinations: destinations.into_iter().collect(),
+        };
+        context.outgoing.send_message(provider, PeerMessage::Subscribe(subscription));
+    }
+}

@@ -1,0 +1,115 @@
+//! The shard-to-shard messages of each round.
+//!
+//! After the cut, every message is a pure function of the block, so any replica of the source
+//! shard can supply it, and a duplicate is harmless. Nodes push to their own row, and subscribe to
+//! another row for sources that are late.
+
+mod bundle;
+mod bypass;
+mod inboxes;
+mod publisher;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use mergeledger_executor::Outbox;
+use mergeledger_protocol::peer::{ExchangeBundle, RoundId, Subscription};
+use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
+
+use self::bypass::Bypass;
+use self::inboxes::Inboxes;
+use self::publisher::Publisher;
+use crate::context::Context;
+
+#[derive(Default)]
+pub(crate) struct Exchange {
+    publisher: Publisher,
+    inboxes: Inboxes,
+    bypass: Bypass,
+}
+
+/// A replica that has sent its messages of `round`, and waits for those of the other shards.
+pub(crate) struct Waiter {
+    pub shard: ShardId,
+    pub round: RoundId,
+    pub since: MonotonicTime,
+}
+
+impl Exchange {
+    pub fn update_routes(&mut self, context: &Context) {
+        self.publisher.update_routes(context);
+    }
+
+    /// Sends and retains the messages that local replicas produced in one job.
+    pub fn publish_round(
+        &mut self,
+        round: RoundId,
+        outboxes: Vec<(ShardId, Outbox)>,
+        context: &mut Context,
+    ) {
+        self.bypass.handle_own_round(round, context);
+        self.publisher.publish_round(round, outboxes, context);
+    }
+
+    /// `is_needed` says whether the local replica of a shard can use messages of a block.
+    pub fn handle_bundle(
+        &mut self,
+        from: NodeId,
+        bundle: &ExchangeBundle,
+        is_needed: impl Fn(ShardId, BlockNumber) -> bool,
+        context: &Context,
+    ) {
+        let shard_count = context.feed.config.get_shard_count();
+        if let Err(error) = bundle::validate_bundle(bundle, shard_count) {
+            tracing::warn!(%from, %error, "dropped an exchange bundle");
+            return;
+        }
+        self.bypass.handle_bundle(from, bundle, context);
+        self.inboxes.insert_bundle(bundle, shard_count, is_needed);
+    }
+
+    pub fn handle_subscription(
+        &mut self,
+        from: NodeId,
+        subscription: Subscription,
+        context: &mut Context,
+    ) {
+        self.publisher.handle_subscription(from, subscription, context);
+    }
+
+    /// Returns the messages of `round` for `shard`, indexed by source, once all have arrived.
+    pub fn take_inbox(&mut self, shard: ShardId, round: RoundId) -> Option<Vec<Bytes>> {
+        self.inboxes.take_inbox(shard, round)
+    }
+
+    pub fn record_compute_time(&mut self, duration: Duration) {
+        self.bypass.record_compute_time(duration);
+    }
+
+    pub fn bypass_late_sources(
+        &mut self,
+        waiters: impl Iterator<Item = Waiter>,
+        context: &mut Context,
+    ) {
+        self.bypass.subscribe_to_late_sources(waiters, &self.inboxes, context);
+    }
+
+    /// Drops what nobody can need: a replica behind `oldest_block` copies effects instead.
+    pub fn discard_blocks_before(&mut self, oldest_block: BlockNumber) {
+        self.publisher.discard_blocks_before(oldest_block);
+        self.inboxes.discard_blocks_before(oldest_block);
+        self.bypass.discard_blocks_before(oldest_block);
+    }
+
+    pub fn list_bypassed_nodes(&self, context: &Context) -> Vec<NodeId> {
+        self.bypass.list_bypassed_nodes(context)
+    }
+}
+
+fn get_first_round(block: BlockNumber) -> RoundId {
+    RoundId { block, step: 0 }
+}
+
+fn find_row(node: NodeId, context: &Context) -> Option<u8> {
+    context.feed.config.find_node(node).map(|record| record.row)
+}

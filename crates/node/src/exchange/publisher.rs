@@ -1,0 +1,117 @@
+//! The sending side of the exchange: pushes to the row and to subscribers, and retains messages so
+//! that any node can ask for them again.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use mergeledger_executor::Outbox;
+use mergeledger_protocol::peer::{PeerMessage, RoundId, Subscription};
+use mergeledger_types::{BlockNumber, NodeId, ShardId};
+
+use super::bundle::pack_bundles;
+use super::{find_row, get_first_round};
+use crate::context::Context;
+
+#[derive(Default)]
+pub(super) struct Publisher {
+    /// The shards that each node of this row holds, this node included.
+    routes: BTreeMap<NodeId, Vec<ShardId>>,
+    subscribers: BTreeMap<NodeId, Subscriber>,
+    retained: BTreeMap<RoundId, Vec<(ShardId, Outbox)>>,
+}
+
+#[derive(Default)]
+struct Subscriber {
+    /// The last subscribed block of each source.
+    last_blocks: BTreeMap<ShardId, BlockNumber>,
+    destinations: BTreeSet<ShardId>,
+}
+
+impl Publisher {
+    pub fn update_routes(&mut self, context: &Context) {
+        let config = &context.feed.config;
+        let own_row = find_row(context.node, context);
+        self.routes.clear();
+        for shard in config.get_shard_count().iter_shards() {
+            for holder in config.get_placement(shard).iter_holders() {
+                if find_row(holder, context) == own_row {
+                    self.routes.entry(holder).or_default().push(shard);
+                }
+            }
+        }
+    }
+
+    pub fn publish_round(
+        &mut self,
+        round: RoundId,
+        outboxes: Vec<(ShardId, Outbox)>,
+        context: &mut Context,
+    ) {
+        let all_outboxes: Vec<_> = outboxes.iter().collect();
+        for (&node, destinations) in &self.routes {
+            send_bundles(node, round, &all_outboxes, destinations, context);
+        }
+        for (&node, subscriber) in &self.subscribers {
+            let is_subscribed = |source| {
+                subscriber.last_blocks.get(source).is_some_and(|&last| round.block <= last)
+            };
+            let subscribed: Vec<_> =
+                outboxes.iter().filter(|(source, _)| is_subscribed(source)).collect();
+            let destinations: Vec<_> = subscriber.destinations.iter().copied().collect();
+            send_bundles(node, round, &subscribed, &destinations, context);
+        }
+        let retained = self.retained.entry(round).or_default();
+        retained.retain(|(source, _)| outboxes.iter().all(|(new_source, _)| new_source != source));
+        retained.extend(outboxes);
+    }
+
+    pub fn handle_subscription(
+        &mut self,
+        from: NodeId,
+        subscription: Subscription,
+        context: &mut Context,
+    ) {
+        let Subscription { first_round, last_block, sources, destinations } = subscription;
+        let shard_count = context.feed.config.get_shard_count();
+        let collect_shards = |shards: Vec<ShardId>| -> BTreeSet<ShardId> {
+            shards.into_iter().filter(|shard| shard.0 < shard_count.0).collect()
+        };
+        let sources = collect_shards(sources);
+        let destinations: Vec<_> = collect_shards(destinations).into_iter().collect();
+        let rounds =
+            self.retained.range(first_round..).take_while(|(round, _)| round.block <= last_block);
+        for (&round, outboxes) in rounds {
+            let requested: Vec<_> =
+                outboxes.iter().filter(|(source, _)| sources.contains(source)).collect();
+            send_bundles(from, round, &requested, &destinations, context);
+        }
+        // A node of this row gets future rounds anyway.
+        if !self.routes.contains_key(&from) {
+            let subscriber = self.subscribers.entry(from).or_default();
+            subscriber.destinations.extend(destinations);
+            for source in sources {
+                let subscribed_block = subscriber.last_blocks.entry(source).or_default();
+                *subscribed_block = last_block.max(*subscribed_block);
+            }
+        }
+    }
+
+    pub fn discard_blocks_before(&mut self, block: BlockNumber) {
+        self.retained = self.retained.split_off(&get_first_round(block));
+        self.subscribers.retain(|_, subscriber| {
+            subscriber.last_blocks.retain(|_, last_block| *last_block >= block);
+            !subscriber.last_blocks.is_empty()
+        });
+    }
+}
+
+fn send_bundles(
+    node: NodeId,
+    round: RoundId,
+    outboxes: &[&(ShardId, Outbox)],
+    destinations: &[ShardId],
+    context: &mut Context,
+) {
+    for bundle in pack_bundles(round, outboxes, destinations) {
+        context.outgoing.send_message(node, PeerMessage::Exchange(bundle));
+    }
+}

@@ -1,0 +1,79 @@
+//! The node's copy of what the sequencer has committed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use mergeledger_protocol::config::ClusterConfig;
+use mergeledger_protocol::cut::Cut;
+use mergeledger_sequencer::FeedUpdate;
+use mergeledger_types::{AssetId, BlockNumber, MonotonicTime};
+
+/// A node that has seen no cut for this long past the block interval presumes that it is cut off.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(1200);
+
+pub(crate) struct Feed {
+    /// The genesis configuration until the node is registered.
+    pub config: Arc<ClusterConfig>,
+    pub watermark: BlockNumber,
+    pub last_block: BlockNumber,
+    cuts: BTreeMap<BlockNumber, Arc<Cut>>,
+    /// `None` until the sequencer has registered this process.
+    last_cut_time: Option<MonotonicTime>,
+}
+
+impl Feed {
+    pub fn new(genesis: ClusterConfig) -> Self {
+        Self {
+            config: Arc::new(genesis),
+            watermark: BlockNumber(0),
+            last_block: BlockNumber(0),
+            cuts: BTreeMap::new(),
+            last_cut_time: None,
+        }
+    }
+
+    /// Keeps the cuts of `slack` blocks at and below the watermark, for replicas that lag slightly.
+    pub fn apply_update(&mut self, now: MonotonicTime, update: &FeedUpdate, slack: u64) {
+        assert!(
+            update.watermark >= self.watermark && update.last_block >= self.last_block,
+            "the feed went back from block {} to {}",
+            self.last_block,
+            update.last_block
+        );
+        if update.last_block > self.last_block || !self.is_registered() {
+            self.last_cut_time = Some(now);
+        }
+        self.config = Arc::clone(&update.config);
+        self.watermark = update.watermark;
+        self.last_block = update.last_block;
+        self.cuts.extend(update.cuts.iter().map(|cut| (cut.block, Arc::clone(cut))));
+        self.cuts = self.cuts.split_off(&self.watermark.saturating_sub(slack));
+    }
+
+    pub fn is_registered(&self) -> bool {
+        self.last_cut_time.is_some()
+    }
+
+    pub fn is_live(&self, now: MonotonicTime) -> bool {
+        let timeout = self.config.block_interval + SILENCE_TIMEOUT;
+        self.last_cut_time.is_some_and(|time| now - time < timeout)
+    }
+
+    pub fn find_cut(&self, block: BlockNumber) -> Option<&Arc<Cut>> {
+        self.cuts.get(&block)
+    }
+
+    /// Returns the assets that `block` knows, sorted.
+    pub fn get_assets(&self, block: BlockNumber) -> Arc<[AssetId]> {
+        let assets = self.config.assets.iter().filter(|asset| asset.first_block <= block);
+        let mut ids: Vec<_> = assets.map(|asset| asset.id).collect();
+        ids.sort_unstable();
+        ids.into()
+    }
+
+    /// Rounds up, so the result is at least 1 for a non-zero `duration`.
+    pub fn convert_to_block_count(&self, duration: Duration) -> u64 {
+        duration.as_micros().div_ceil(self.config.block_interval.as_micros().max(1)) as u64
+    }
+}

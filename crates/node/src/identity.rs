@@ -1,0 +1,54 @@
+//! The file that binds a data directory to one node of one cluster.
+
+use mergeledger_protocol::{decode_prefix, encode};
+use mergeledger_storage::{Disk, StorageError, read_atomic_file, write_atomic_file};
+use mergeledger_types::{BlockNumber, ClusterId, NodeId, ShardId};
+use serde::{Deserialize, Serialize};
+
+use crate::NodeError;
+
+const FILE_NAME: &str = "identity";
+
+/// The version of this file, of the log's record headers and of the checkpoint's header.
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Identity {
+    pub cluster_id: ClusterId,
+    pub node: NodeId,
+    /// Set once a replica has disagreed with its majority, so that a restart cannot serve its data.
+    pub divergence: Option<(ShardId, BlockNumber)>,
+}
+
+impl Identity {
+    /// Checks that `disk` belongs to this identity, and claims it if it belongs to none.
+    pub fn claim_disk(&self, disk: &dyn Disk) -> Result<(), NodeError> {
+        let bytes = match read_atomic_file(disk, FILE_NAME) {
+            Ok(bytes) => bytes.unwrap_or_default(),
+            Err(StorageError::Corrupt { .. }) => Vec::new(),
+            Err(error) => return Err(error.into()),
+        };
+        let mut input = bytes.as_slice();
+        if let Ok(found) = decode_prefix(&mut input)
+            && found > FORMAT_VERSION
+        {
+            return Err(NodeError::NewerFormat { found, supported: FORMAT_VERSION });
+        }
+        match decode_prefix(&mut input) {
+            Ok(Self { cluster_id, node, .. })
+                if (cluster_id, node) != (self.cluster_id, self.node) =>
+            {
+                Err(NodeError::ForeignDataDirectory { cluster_id, node })
+            }
+            Ok(Self { divergence: Some((shard, block)), .. }) => {
+                Err(NodeError::Diverged { shard, block })
+            }
+            Ok(_) => Ok(()),
+            Err(_) => Ok(self.write_file(disk)?),
+        }
+    }
+
+    pub fn write_file(&self, disk: &dyn Disk) -> Result<(), StorageError> {
+        write_atomic_file(disk, FILE_NAME, &encode(&(FORMAT_VERSION, self)))
+    }
+}

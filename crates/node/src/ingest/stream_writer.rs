@@ -1,0 +1,127 @@
+//! This node's own stream of one shard in one epoch: appending, and counting acknowledgements.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use mergeledger_protocol::config::ShardEpoch;
+use mergeledger_protocol::cut::StreamId;
+use mergeledger_protocol::peer::{EntryId, ReplicaMessage, StreamEntry};
+use mergeledger_types::{MonotonicTime, NodeId};
+
+use crate::context::Context;
+use crate::log::ShardLog;
+
+pub(crate) struct StreamWriter {
+    stream: StreamId,
+    /// The entries after the certified position, in order.
+    uncertified: VecDeque<UncertifiedEntry>,
+    certified_position: u64,
+    certified_hash: u64,
+}
+
+struct UncertifiedEntry {
+    entry: StreamEntry,
+    hash: u64,
+    voters: Vec<NodeId>,
+    send_time: MonotonicTime,
+    send_count: u32,
+}
+
+impl StreamWriter {
+    pub fn new(stream: StreamId) -> Self {
+        Self { stream, uncertified: VecDeque::new(), certified_position: 0, certified_hash: 0 }
+    }
+
+    pub fn get_epoch(&self) -> ShardEpoch {
+        self.stream.epoch
+    }
+
+    /// Returns the certified position and the stream's hash there.
+    pub fn get_certified_prefix(&self) -> (u64, u64) {
+        (self.certified_position, self.certified_hash)
+    }
+
+    pub fn is_certified(&self) -> bool {
+        self.uncertified.is_empty()
+    }
+
+    /// Logs `batches` as the next entry, and sends it to the shard's other replicas.
+    pub fn append_entry(
+        &mut self,
+        batches: Bytes,
+        log: &mut ShardLog,
+        context: &mut Context,
+    ) -> EntryId {
+        let position = self.certified_position + self.uncertified.len() as u64 + 1;
+        let previous_hash = self.uncertified.back().map_or(self.certified_hash, |last| last.hash);
+        let id = EntryId { stream: self.stream, position };
+        let entry = StreamEntry { id, previous_hash, batches };
+        let hash = log.append_entry(entry.clone(), &mut context.log);
+        context.log.request_write();
+        let mut uncertified = UncertifiedEntry {
+            entry,
+            hash,
+            voters: Vec::new(),
+            send_time: context.now,
+            send_count: 0,
+        };
+        uncertified.send_to_siblings(context);
+        self.uncertified.push_back(uncertified);
+        id
+    }
+
+    /// Counts that `voter`, which may be this node, has fsynced an entry.
+    pub fn record_vote(
+        &mut self,
+        voter: NodeId,
+        epoch: ShardEpoch,
+        position: u64,
+        context: &Context,
+    ) {
+        let config = &context.feed.config;
+        if epoch != self.stream.epoch
+            || !config.get_placement(self.stream.shard).replicas.contains(&voter)
+        {
+            return;
+        }
+        let index = position.checked_sub(self.certified_position + 1);
+        if let Some(uncertified) = index.and_then(|index| self.uncertified.get_mut(index as usize))
+            && !uncertified.voters.contains(&voter)
+        {
+            uncertified.voters.push(voter);
+        }
+        let quorum_size = config.get_quorum_size();
+        while let Some(first) =
+            self.uncertified.pop_front_if(|first| first.voters.len() >= quorum_size)
+        {
+            (self.certified_position, self.certified_hash) = (first.entry.id.position, first.hash);
+        }
+    }
+
+    /// A sibling that misses a certified entry fetches it when it is cut, so only the others repeat.
+    pub fn retransmit_entries(&mut self, context: &mut Context) {
+        let quorum_size = context.feed.config.get_quorum_size();
+        for uncertified in &mut self.uncertified {
+            let timeout = context.limits.retransmit_timeout * uncertified.send_count.min(8);
+            if uncertified.voters.len() < quorum_size
+                && context.has_elapsed(uncertified.send_time, timeout)
+            {
+                uncertified.send_to_siblings(context);
+            }
+        }
+    }
+}
+
+impl UncertifiedEntry {
+    fn send_to_siblings(&mut self, context: &mut Context) {
+        self.send_time = context.now;
+        self.send_count += 1;
+        let shard = self.entry.id.stream.shard;
+        for holder in context.feed.config.get_placement(shard).iter_holders() {
+            if holder != context.node && !self.voters.contains(&holder) {
+                let message = ReplicaMessage::Entries(vec![self.entry.clone()]);
+                context.outgoing.send_to_sibling(holder, shard, message);
+            }
+        }
+    }
+}

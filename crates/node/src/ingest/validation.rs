@@ -1,0 +1,56 @@
+//! The only check of a batch's content and of the caller's role. Execution trusts its result.
+
+use mergeledger_protocol::batch::decode_batch;
+use mergeledger_protocol::client::Rejection;
+use mergeledger_types::{OperationTable, Role, ShardCount, ShardId};
+
+/// Larger than any batch of valid operations.
+const MAX_BATCH_BYTES: usize = 16 << 20;
+
+#[derive(Default)]
+pub(crate) struct BatchValidator {
+    /// Reused between batches.
+    operations: OperationTable,
+}
+
+impl BatchValidator {
+    /// Returns the number of operations in `batch`.
+    pub fn validate_batch(
+        &mut self,
+        mut batch: &[u8],
+        shard: ShardId,
+        shard_count: ShardCount,
+        role: Role,
+    ) -> Result<usize, Rejection> {
+        if batch.len() > MAX_BATCH_BYTES {
+            return Err(Rejection::Invalid(format!("batch exceeds {MAX_BATCH_BYTES} bytes")));
+        }
+        self.operations.clear();
+        decode_batch(&mut batch, &mut self.operations)
+            .map_err(|error| Rejection::Invalid(format!("batch: {error}")))?;
+        if !batch.is_empty() || self.operations.is_empty() {
+            return Err(Rejection::Invalid(
+                "a request must hold exactly one non-empty batch".into(),
+            ));
+        }
+        let mut required_role = Role::Pay;
+        for row in self.operations.get_rows() {
+            let id = row.id;
+            let validity = match self.operations.get_extended_body(row) {
+                Some(body) => {
+                    required_role = required_role.max(body.get_required_role());
+                    body.validate()
+                }
+                None => row.get_plain_leg().map_or(Ok(()), |leg| leg.validate()),
+            };
+            validity.map_err(|error| Rejection::Invalid(format!("operation {id}: {error}")))?;
+            if shard_count.get_payment_shard(id) != shard {
+                return Err(Rejection::Invalid(format!("operation {id} is not of shard {shard}")));
+            }
+        }
+        if role < required_role {
+            return Err(Rejection::Forbidden { required_role });
+        }
+        Ok(self.operations.len())
+    }
+}

@@ -1,0 +1,67 @@
+//! Blocking work that the node hands to its driver.
+
+use mergeledger_types::ShardId;
+
+use crate::log::LogWriteResult;
+use crate::replica::ReplicaEvent;
+
+/// The node has at most one job per lane in flight. A lane must not wait for another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lane {
+    /// One round of the current block, for each shard that is ready.
+    Compute,
+    /// Reads for clients and for siblings.
+    Query,
+    /// Opening shards, applying effects and writing snapshots.
+    Recovery,
+    /// The write-ahead log's group commit.
+    Log,
+    /// The sequencer's log.
+    Sequencer,
+    /// Checkpoints and history.
+    Background,
+}
+
+impl Lane {
+    pub const ALL: [Self; 6] =
+        [Self::Compute, Self::Query, Self::Recovery, Self::Log, Self::Sequencer, Self::Background];
+}
+
+/// Independent tasks, which may run in parallel.
+pub struct Job {
+    pub lane: Lane,
+    pub tasks: Vec<Task>,
+}
+
+pub struct Task(Box<dyn FnOnce() -> Completion + Send>);
+
+pub struct TaskResult(pub(crate) Completion);
+
+pub struct JobResult {
+    pub lane: Lane,
+    /// In the order of the tasks.
+    pub results: Vec<TaskResult>,
+}
+
+pub(crate) enum Completion {
+    Log(Box<LogWriteResult>),
+    Sequencer(mergeledger_sequencer::WriteResult),
+    Replica(ShardId, ReplicaEvent),
+}
+
+impl Job {
+    /// Runs the tasks in sequence.
+    pub fn run(self) -> JobResult {
+        JobResult { lane: self.lane, results: self.tasks.into_iter().map(Task::run).collect() }
+    }
+}
+
+impl Task {
+    pub(crate) fn new(work: impl FnOnce() -> Completion + Send + 'static) -> Self {
+        Self(Box::new(work))
+    }
+
+    pub fn run(self) -> TaskResult {
+        TaskResult((self.0)())
+    }
+}

@@ -1,0 +1,85 @@
+//! Every bound and timeout of a node. The defaults are the product; the simulator shrinks them.
+
+use std::time::Duration;
+
+use mergeledger_sequencer::SequencerLimits;
+use mergeledger_storage::HistoryOptions;
+
+#[derive(Clone, Debug)]
+pub struct NodeLimits {
+    pub sequencer: SequencerLimits,
+    pub history: HistoryOptions,
+
+    /// The longest time between two polls, and so the resolution of all timeouts.
+    pub tick_interval: Duration,
+    /// Accepted batches are replicated before the submit deadline once they reach this size.
+    pub early_flush_bytes: usize,
+    /// Operations admitted per block interval at first. The budget then follows the backlog.
+    pub initial_admission_budget: usize,
+    /// Accepted operations without a reply. Above this, ingest answers `Overloaded`.
+    pub max_outstanding_operation_count: usize,
+    /// Below this much free disk space, ingest answers `Overloaded`.
+    pub disk_reserve_bytes: u64,
+
+    /// An uncertified entry is sent again, and a missing one asked of another sibling, after this.
+    pub retransmit_timeout: Duration,
+    /// A source shard is bypassed when its message is this late.
+    pub bypass_timeout: Duration,
+    /// A request for blocks or a snapshot chunk goes to another sibling after this.
+    pub fetch_timeout: Duration,
+    /// A replica further behind the watermark than this copies effects instead of executing.
+    pub max_execution_lag: Duration,
+    /// Bytes of blocks that the whole node requests or replays at once.
+    pub catch_up_bytes: usize,
+    /// Further replicas wait for their turn to receive a snapshot.
+    pub max_snapshot_transfer_count: usize,
+
+    pub log_segment_bytes: u64,
+    /// Records waiting for the disk. Above this, the node stops taking entries and executing.
+    pub max_log_queue_bytes: usize,
+    /// Every shard is checkpointed each time the log grows by this much, or by three times the
+    /// size of the checkpoints if that is more.
+    pub checkpoint_log_bytes: u64,
+    /// Every shard is checkpointed at least this often, which bounds an idle node's log.
+    pub max_checkpoint_interval: Duration,
+    /// Checkpointed log is kept up to this total size, so that a sibling can catch up from it.
+    pub retained_log_bytes: u64,
+
+    /// Keys of one replica's waiting queries. Above this, a query gets `Overloaded`.
+    pub max_query_key_count: usize,
+    /// A query whose block does not come within this time gets `Unavailable`.
+    pub query_timeout: Duration,
+    /// Accounts per scan page, and operations per export page.
+    pub page_size: usize,
+    /// A pin ends when its block is this old, which bounds the memory of before-images.
+    pub max_pin_block_count: u64,
+}
+
+impl Default for NodeLimits {
+    fn default() -> Self {
+        Self {
+            sequencer: SequencerLimits::default(),
+            history: HistoryOptions::default(),
+            tick_interval: Duration::from_millis(20),
+            early_flush_bytes: 384 << 10,
+            initial_admission_budget: 1 << 17,
+            max_outstanding_operation_count: 1 << 22,
+            disk_reserve_bytes: 512 << 20,
+            retransmit_timeout: Duration::from_millis(120),
+            bypass_timeout: Duration::from_millis(90),
+            fetch_timeout: Duration::from_secs(1),
+            max_execution_lag: Duration::from_millis(600),
+            catch_up_bytes: 8 << 20,
+            max_snapshot_transfer_count: 4,
+            log_segment_bytes: 64 << 20,
+            max_log_queue_bytes: 256 << 20,
+            checkpoint_log_bytes: 512 << 20,
+            max_checkpoint_interval: Duration::from_secs(600),
+            retained_log_bytes: 1 << 30,
+            max_query_key_count: 1 << 17,
+            query_timeout: Duration::from_secs(1),
+            page_size: 1 << 14,
+            max_pin_block_count: 1500,
+        }
+    }
+}

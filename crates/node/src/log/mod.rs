@@ -1,0 +1,11 @@
+//! The node's write-ahead log: stream entries and block effects of all its shards.
+
+mod frontier;
+mod record;
+mod shard_log;
+mod writer;
+
+pub(crate) use frontier::Frontier;
+pub(crate) use record::{PayloadError, RecordHeader};
+pub(crate) use shard_log::{BlockSource, EntrySource, ShardLog};
+pub(crate) use writer::{LogWriteResult, LogWriter};

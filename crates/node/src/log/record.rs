@@ -1,0 +1,78 @@
+//! The format of log records, and references to their payloads.
+
+use bytes::Bytes;
+use mergeledger_protocol::cut::StreamRange;
+use mergeledger_protocol::peer::EntryId;
+use mergeledger_storage::{LogLocation, LogReader, StorageError};
+use mergeledger_types::{BlockNumber, ShardId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum RecordHeader {
+    /// The payload is the entry's batches.
+    Entry { id: EntryId, previous_hash: u64 },
+    /// The payload is the executor's effects. The entries of `ranges` precede it in the log.
+    Effects { shard: ShardId, block: BlockNumber, ranges: Vec<StreamRange> },
+}
+
+impl RecordHeader {
+    pub fn get_shard(&self) -> ShardId {
+        match self {
+            Self::Entry { id, .. } => id.stream.shard,
+            Self::Effects { shard, .. } => *shard,
+        }
+    }
+}
+
+/// A record's payload: in memory, on disk, or both.
+#[derive(Clone)]
+pub(crate) struct Payload {
+    bytes: Option<Bytes>,
+    location: Option<LogLocation>,
+    byte_count: usize,
+}
+
+pub(crate) enum PayloadError {
+    /// The record is damaged or recycled.
+    Lost(LogLocation),
+    Storage(StorageError),
+}
+
+impl Payload {
+    pub fn from_memory(bytes: Bytes) -> Self {
+        Self { byte_count: bytes.len(), bytes: Some(bytes), location: None }
+    }
+
+    pub fn from_disk(location: LogLocation, byte_count: usize) -> Self {
+        Self { bytes: None, location: Some(location), byte_count }
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    /// Returns `None` until the record is fsynced.
+    pub fn get_location(&self) -> Option<LogLocation> {
+        self.location
+    }
+
+    pub fn set_location(&mut self, location: LogLocation) {
+        self.location = Some(location);
+    }
+
+    pub fn release_memory_if_durable(&mut self) {
+        if self.location.is_some() {
+            self.bytes = None;
+        }
+    }
+
+    /// Blocks on the disk unless the payload is in memory.
+    pub fn load_bytes(self, reader: &LogReader) -> Result<Bytes, PayloadError> {
+        if let Some(bytes) = self.bytes {
+            return Ok(bytes);
+        }
+        let location = self.location.expect("a payload leaves memory only when it is durable");
+        let record = reader.read_record(location).map_err(PayloadError::Storage)?;
+        record.map(|record| record.payload).ok_or(PayloadError::Lost(location))
+    }
+}

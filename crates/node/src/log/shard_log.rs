@@ -1,0 +1,256 @@
+//! The index of one shard's log records, whether queued or durable.
+//!
+//! It holds data and makes no claim about it: a cut decides which entries matter, and the hash
+//! chain decides whether they are intact.
+
+use std::collections::{BTreeMap, BTreeSet, btree_map};
+
+use bytes::Bytes;
+use mergeledger_protocol::cut::StreamRange;
+use mergeledger_protocol::peer::{EntryId, StreamEntry};
+use mergeledger_storage::{LogLocation, LogReader};
+use mergeledger_types::{BlockNumber, ShardId};
+
+use super::record::{Payload, PayloadError, RecordHeader};
+use super::{Frontier, LogWriter};
+
+#[derive(Default)]
+pub(crate) struct ShardLog {
+    entries: BTreeMap<EntryId, LoggedEntry>,
+    blocks: BTreeMap<BlockNumber, LoggedBlock>,
+}
+
+struct LoggedEntry {
+    previous_hash: u64,
+    hash: u64,
+    batches: Payload,
+}
+
+struct LoggedBlock {
+    ranges: Vec<StreamRange>,
+    effects: Payload,
+}
+
+/// An entry that a task can load.
+pub(crate) struct EntrySource {
+    id: EntryId,
+    previous_hash: u64,
+    batches: Payload,
+}
+
+/// A finished block that a task can load.
+pub(crate) struct BlockSource {
+    pub block: BlockNumber,
+    pub ranges: Vec<StreamRange>,
+    pub entries: Vec<EntrySource>,
+    pub effects: Payload,
+}
+
+impl EntrySource {
+    pub fn get_byte_count(&self) -> usize {
+        self.batches.get_byte_count()
+    }
+
+    pub fn load_entry(self, reader: &LogReader) -> Result<StreamEntry, PayloadError> {
+        let Self { id, previous_hash, batches } = self;
+        Ok(StreamEntry { id, previous_hash, batches: batches.load_bytes(reader)? })
+    }
+}
+
+impl BlockSource {
+    pub fn get_byte_count(&self) -> usize {
+        let entry_bytes = self.entries.iter().map(EntrySource::get_byte_count);
+        self.effects.get_byte_count() + entry_bytes.sum::<usize>()
+    }
+}
+
+impl ShardLog {
+    /// Indexes a record that was found when the log was opened.
+    pub(super) fn recover_record(
+        &mut self,
+        header: RecordHeader,
+        location: LogLocation,
+        bytes: &[u8],
+    ) {
+        let payload = Payload::from_disk(location, bytes.len());
+        match header {
+            RecordHeader::Entry { id, previous_hash } => {
+                let hash = StreamEntry::compute_hash(previous_hash, bytes);
+                self.entries.insert(id, LoggedEntry { previous_hash, hash, batches: payload });
+            }
+            RecordHeader::Effects { block, ranges, .. } => {
+                self.blocks.insert(block, LoggedBlock { ranges, effects: payload });
+            }
+        }
+    }
+
+    /// Queues `entry` for the disk unless it is known. Returns the stream's hash after it.
+    pub fn append_entry(&mut self, entry: StreamEntry, log: &mut LogWriter) -> u64 {
+        let StreamEntry { id, previous_hash, batches } = entry;
+        match self.entries.entry(id) {
+            btree_map::Entry::Occupied(known) => known.get().hash,
+            btree_map::Entry::Vacant(vacant) => {
+                let hash = StreamEntry::compute_hash(previous_hash, &batches);
+                log.queue_record(RecordHeader::Entry { id, previous_hash }, batches.clone());
+                vacant.insert(LoggedEntry {
+                    previous_hash,
+                    hash,
+                    batches: Payload::from_memory(batches),
+                });
+                hash
+            }
+        }
+    }
+
+    /// Queues a block's effects for the disk.
+    pub fn append_block(
+        &mut self,
+        (shard, block): (ShardId, BlockNumber),
+        ranges: Vec<StreamRange>,
+        effects: Bytes,
+        log: &mut LogWriter,
+    ) {
+        log.queue_record(
+            RecordHeader::Effects { shard, block, ranges: ranges.clone() },
+            effects.clone(),
+        );
+        self.blocks.insert(block, LoggedBlock { ranges, effects: Payload::from_memory(effects) });
+    }
+
+    pub fn mark_durable(&mut self, header: &RecordHeader, location: LogLocation) {
+        let payload = match header {
+            RecordHeader::Entry { id, .. } => {
+                self.entries.get_mut(id).map(|entry| &mut entry.batches)
+            }
+            RecordHeader::Effects { block, .. } => {
+                self.blocks.get_mut(block).map(|block| &mut block.effects)
+            }
+        };
+        if let Some(payload) = payload {
+            payload.set_location(location);
+        }
+    }
+
+    pub fn is_entry_durable(&self, id: EntryId) -> bool {
+        self.entries.get(&id).is_some_and(|entry| entry.batches.get_location().is_some())
+    }
+
+    /// Returns whether the effects and all entries of `block` are fsynced.
+    pub fn is_block_durable(&self, block: BlockNumber) -> bool {
+        self.blocks.get(&block).is_some_and(|logged| {
+            logged.effects.get_location().is_some()
+                && iter_entry_ids(&logged.ranges).all(|id| self.is_entry_durable(id))
+        })
+    }
+
+    pub fn release_block_memory(&mut self, block: BlockNumber) {
+        let Some(logged) = self.blocks.get_mut(&block) else { return };
+        logged.effects.release_memory_if_durable();
+        for id in iter_entry_ids(&logged.ranges) {
+            if let Some(entry) = self.entries.get_mut(&id) {
+                entry.batches.release_memory_if_durable();
+            }
+        }
+    }
+
+    pub fn find_entry(&self, id: EntryId) -> Option<EntrySource> {
+        let entry = self.entries.get(&id)?;
+        Some(EntrySource { id, previous_hash: entry.previous_hash, batches: entry.batches.clone() })
+    }
+
+    /// Returns the entries of `ranges` in execution order, if all are present and intact.
+    pub fn find_entries(&self, ranges: &[StreamRange]) -> Option<Vec<EntrySource>> {
+        let is_complete = ranges.iter().all(|range| self.verify_range(range) == Some(true));
+        is_complete.then(|| iter_entry_ids(ranges).filter_map(|id| self.find_entry(id)).collect())
+    }
+
+    /// Returns the entries of `ranges` to fetch, after dropping those that fail the hash chain.
+    pub fn list_missing_entries(&mut self, ranges: &[StreamRange]) -> Vec<EntryId> {
+        for range in ranges {
+            if self.verify_range(range) == Some(false) {
+                tracing::warn!(
+                    ?range,
+                    "stream entries do not match their cut; fetching them again"
+                );
+                let ids: BTreeSet<_> = iter_entry_ids(std::slice::from_ref(range)).collect();
+                self.entries.retain(|id, _| !ids.contains(id));
+            }
+        }
+        iter_entry_ids(ranges).filter(|id| !self.entries.contains_key(id)).collect()
+    }
+
+    /// Returns consecutive complete blocks from `first_block`, ending at `last_block` or with the
+    /// block that reaches `byte_limit`.
+    pub fn find_blocks(
+        &self,
+        first_block: BlockNumber,
+        last_block: BlockNumber,
+        byte_limit: usize,
+    ) -> Vec<BlockSource> {
+        /// Makes empty blocks count towards the limit.
+        const BLOCK_OVERHEAD_BYTES: usize = 256;
+        let mut sources = Vec::new();
+        let mut byte_count = 0;
+        for block in (first_block.0..=last_block.0).map(BlockNumber) {
+            let Some(LoggedBlock { ranges, effects }) = self.blocks.get(&block) else { break };
+            let Some(entries) = self.find_entries(ranges) else { break };
+            let source =
+                BlockSource { block, ranges: ranges.clone(), entries, effects: effects.clone() };
+            byte_count += source.get_byte_count() + BLOCK_OVERHEAD_BYTES;
+            sources.push(source);
+            if byte_count >= byte_limit {
+                break;
+            }
+        }
+        sources
+    }
+
+    pub fn has_block(&self, block: BlockNumber) -> bool {
+        self.blocks.get(&block).is_some_and(|logged| {
+            logged.ranges.iter().all(|range| self.verify_range(range) == Some(true))
+        })
+    }
+
+    pub fn forget_block(&mut self, block: BlockNumber) {
+        self.blocks.remove(&block);
+    }
+
+    /// Drops the durable records for whose location `is_gone` holds. Returns whether it found any.
+    pub fn forget_records(&mut self, is_gone: impl Fn(LogLocation) -> bool) -> bool {
+        let record_count = self.entries.len() + self.blocks.len();
+        let is_kept = |payload: &Payload| !payload.get_location().is_some_and(&is_gone);
+        self.entries.retain(|_, entry| is_kept(&entry.batches));
+        self.blocks.retain(|_, block| is_kept(&block.effects));
+        self.entries.len() + self.blocks.len() < record_count
+    }
+
+    /// Returns the oldest segment with a record that the checkpoint does not cover.
+    pub fn find_oldest_needed_segment(
+        &self,
+        checkpoint_block: BlockNumber,
+        checkpoint_frontier: &Frontier,
+    ) -> Option<u64> {
+        let entries =
+            self.entries.iter().filter(|(id, _)| !checkpoint_frontier.contains_entry(**id));
+        let blocks = self.blocks.range(checkpoint_block + 1..);
+        let payloads =
+            entries.map(|(_, entry)| &entry.batches).chain(blocks.map(|(_, block)| &block.effects));
+        payloads.filter_map(Payload::get_location).map(|location| location.segment).min()
+    }
+
+    /// Returns whether the entries of `range` chain to its hash, or `None` if one is missing.
+    fn verify_range(&self, range: &StreamRange) -> Option<bool> {
+        let mut expected_hash = range.last_hash;
+        let mut is_intact = true;
+        for position in (range.first_position..=range.last_position).rev() {
+            let entry = self.entries.get(&EntryId { stream: range.stream, position })?;
+            is_intact &= entry.hash == expected_hash;
+            expected_hash = entry.previous_hash;
+        }
+        Some(is_intact)
+    }
+}
+
+fn iter_entry_ids(ranges: &[StreamRange]) -> impl Iterator<Item = EntryId> + '_ {
+    ranges.iter().flat_map(StreamRange::iter_entry_ids)
+}

@@ -1,0 +1,198 @@
+//! Group commit: records queue here, and each job writes and fsyncs all of them at once.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use mergeledger_protocol::{decode, encode};
+use mergeledger_storage::{Disk, Log, LogLocation, LogOptions, LogReader, LogRecord, StorageError};
+use mergeledger_types::{MonotonicTime, ShardId};
+
+use super::ShardLog;
+use super::record::RecordHeader;
+use crate::NodeLimits;
+use crate::job::{Completion, Task};
+
+/// Records that nobody waits for are written once they reach this size.
+const LAZY_WRITE_BYTES: usize = 4 << 20;
+const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+pub(crate) struct LogWriter {
+    /// `None` while a job has it.
+    log: Option<Log>,
+    disk: Arc<dyn Disk>,
+    reader: LogReader,
+    queue: Vec<(RecordHeader, Bytes)>,
+    /// Includes the records of the job in flight.
+    queued_bytes: usize,
+    max_queue_bytes: usize,
+    is_write_requested: bool,
+    /// Set while the disk is full.
+    retry_time: Option<MonotonicTime>,
+    /// The next job removes the segments before this one.
+    first_retained_segment: u64,
+    /// Segment numbers and sizes, oldest first.
+    segments: Vec<(u64, u64)>,
+    written_bytes: u64,
+    disk_free_bytes: u64,
+}
+
+pub(crate) struct LogWriteResult {
+    log: Log,
+    records: Vec<(RecordHeader, Bytes)>,
+    locations: Result<Vec<LogLocation>, StorageError>,
+    disk_free_bytes: u64,
+}
+
+impl LogWriter {
+    /// Scans the log, and returns the index of each shard that has records in it.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        limits: &NodeLimits,
+    ) -> Result<(Self, BTreeMap<ShardId, ShardLog>), StorageError> {
+        let mut shard_logs = BTreeMap::<ShardId, ShardLog>::new();
+        let options = LogOptions { name_prefix: "log", segment_bytes: limits.log_segment_bytes };
+        let (log, recovery) =
+            Log::open(Arc::clone(&disk), options, |location, header, payload| {
+                if let Ok(header) = decode::<RecordHeader>(header) {
+                    shard_logs
+                        .entry(header.get_shard())
+                        .or_default()
+                        .recover_record(header, location, payload);
+                }
+            })?;
+        // Damage needs no special repair: a starting replica fetches whatever its log lacks.
+        tracing::info!(?recovery, "opened the write-ahead log");
+        let writer = Self {
+            reader: log.create_reader(),
+            segments: log.get_segments(),
+            log: Some(log),
+            disk_free_bytes: disk.get_free_bytes()?,
+            disk,
+            queue: Vec::new(),
+            queued_bytes: 0,
+            max_queue_bytes: limits.max_log_queue_bytes,
+            is_write_requested: false,
+            retry_time: None,
+            first_retained_segment: 0,
+            written_bytes: 0,
+        };
+        Ok((writer, shard_logs))
+    }
+
+    pub(super) fn queue_record(&mut self, header: RecordHeader, payload: Bytes) {
+        self.queued_bytes += payload.len();
+        self.queue.push((header, payload));
+    }
+
+    /// Makes the next poll write the queue, however short it is.
+    pub fn request_write(&mut self) {
+        self.is_write_requested = true;
+    }
+
+    pub fn remove_segments_before(&mut self, segment: u64) {
+        self.first_retained_segment = segment;
+        self.request_write();
+    }
+
+    pub fn create_task(&mut self, now: MonotonicTime) -> Option<Task> {
+        let is_due = match self.retry_time {
+            Some(retry_time) => now >= retry_time,
+            None => self.is_write_requested || self.queued_bytes >= LAZY_WRITE_BYTES,
+        };
+        let mut log = self.log.take_if(|_| is_due)?;
+        self.is_write_requested = false;
+        let records = mem::take(&mut self.queue);
+        let (disk, first_retained_segment) = (Arc::clone(&self.disk), self.first_retained_segment);
+        Some(Task::new(move || {
+            let locations = write_records(&mut log, &records, first_retained_segment);
+            let disk_free_bytes = disk.get_free_bytes().unwrap_or(0);
+            Completion::Log(Box::new(LogWriteResult { log, records, locations, disk_free_bytes }))
+        }))
+    }
+
+    /// Calls `on_durable` for each record that the job has fsynced.
+    pub fn handle_result(
+        &mut self,
+        now: MonotonicTime,
+        result: LogWriteResult,
+        mut on_durable: impl FnMut(&RecordHeader, LogLocation),
+    ) -> Result<(), StorageError> {
+        let LogWriteResult { log, mut records, locations, disk_free_bytes } = result;
+        self.segments = log.get_segments();
+        self.log = Some(log);
+        self.disk_free_bytes = disk_free_bytes;
+        match locations {
+            Ok(locations) => {
+                self.retry_time = None;
+                for ((header, payload), location) in records.iter().zip(locations) {
+                    self.queued_bytes -= payload.len();
+                    self.written_bytes += payload.len() as u64;
+                    on_durable(header, location);
+                }
+            }
+            Err(StorageError::NoSpace) => {
+                if self.retry_time.replace(now + FULL_DISK_RETRY_INTERVAL).is_none() {
+                    tracing::error!(
+                        "the disk is full; this node is out of service until space is freed"
+                    );
+                }
+                records.append(&mut self.queue);
+                self.queue = records;
+            }
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    /// While this holds, the node must create no further records.
+    pub fn is_blocked(&self) -> bool {
+        self.retry_time.is_some() || self.queued_bytes > self.max_queue_bytes
+    }
+
+    pub fn is_write_pending(&self) -> bool {
+        self.log.is_none() || self.is_write_requested
+    }
+
+    pub fn get_reader(&self) -> LogReader {
+        self.reader.clone()
+    }
+
+    pub fn get_segments(&self) -> &[(u64, u64)] {
+        &self.segments
+    }
+
+    pub fn get_total_bytes(&self) -> u64 {
+        self.segments.iter().map(|(_, byte_count)| byte_count).sum()
+    }
+
+    /// Returns the payload bytes written since the node started.
+    pub fn get_written_bytes(&self) -> u64 {
+        self.written_bytes
+    }
+
+    pub fn get_disk_free_bytes(&self) -> u64 {
+        self.disk_free_bytes
+    }
+}
+
+fn write_records(
+    log: &mut Log,
+    records: &[(RecordHeader, Bytes)],
+    first_retained_segment: u64,
+) -> Result<Vec<LogLocation>, StorageError> {
+    // Removal comes first, because it may be what makes room for the records.
+    if log.get_segments().first().is_some_and(|&(segment, _)| segment < first_retained_segment) {
+        log.remove_segments_before(first_retained_segment)?;
+    }
+    if records.is_empty() {
+        return Ok(Vec::new());
+    }
+    let encode_record = |(header, payload): &(RecordHeader, Bytes)| LogRecord {
+        header: encode(header),
+        payload: payload.clone(),
+    };
+    log.append(&records.iter().map(encode_record).collect::<Vec<_>>())
+}

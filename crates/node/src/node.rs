@@ -1,0 +1,373 @@
+//! The facade that a driver calls: it routes inputs to the roles, and collects their outputs.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use mergeledger_protocol::client::{Rejection, RequestFrame, Response, ResponseFrame};
+use mergeledger_protocol::config::{ClusterConfig, NodeRecord};
+use mergeledger_protocol::peer::{PeerFrame, PeerMessage};
+use mergeledger_protocol::status::{NodeCounters, NodeStatus};
+use mergeledger_sequencer::{FeedUpdate, Sequencer, SequencerOptions, SequencerOutput};
+use mergeledger_storage::{Disk, Store};
+use mergeledger_types::{MonotonicTime, NodeId, Principal};
+
+use crate::context::Context;
+use crate::exchange::Exchange;
+use crate::feed::Feed;
+use crate::identity::Identity;
+use crate::ingest::FlushSchedule;
+use crate::job::{Completion, Job, JobResult, Lane, Task};
+use crate::log::{LogWriteResult, LogWriter};
+use crate::outgoing::{ConnectionId, Outgoing, ReplyAddress};
+use crate::replica::Replica;
+use crate::replica_set::ReplicaSet;
+use crate::requests::{RequestHandler, Roles};
+use crate::retention::Retention;
+use crate::status::collect_status;
+use crate::{NodeError, NodeLimits};
+
+pub struct NodeOptions {
+    pub node: NodeId,
+    /// Random for each start of the process.
+    pub boot_nonce: u64,
+    /// The first configuration of a new cluster, and the peers to contact at first.
+    pub genesis: ClusterConfig,
+    pub limits: NodeLimits,
+}
+
+pub struct Outputs {
+    pub peer_frames: Vec<(NodeId, PeerFrame)>,
+    /// The driver drops frames for connections that have closed.
+    pub response_frames: Vec<(ConnectionId, ResponseFrame)>,
+    pub jobs: Vec<Job>,
+    /// The latest time for the next poll.
+    pub next_deadline: MonotonicTime,
+}
+
+/// One machine's share of the ledger.
+///
+/// The driver passes in all available inputs with the `handle_` methods, and then calls
+/// [`Node::poll`]. The more inputs precede a poll, the fewer frames and fsyncs result.
+pub struct Node {
+    context: Context,
+    disk: Arc<dyn Disk>,
+    sequencer: Sequencer,
+    replicas: ReplicaSet,
+    exchange: Exchange,
+    requests: RequestHandler,
+    schedule: FlushSchedule,
+    retention: Retention,
+    /// The start time of each lane's job in flight.
+    busy_lanes: BTreeMap<Lane, MonotonicTime>,
+    next_tick: MonotonicTime,
+}
+
+impl Node {
+    /// Blocks while it scans the log. Shards are opened later, by jobs.
+    pub fn open(
+        options: NodeOptions,
+        disk: Arc<dyn Disk>,
+        now: MonotonicTime,
+    ) -> Result<Self, NodeError> {
+        let NodeOptions { node, boot_nonce, genesis, limits } = options;
+        Identity { cluster_id: genesis.cluster_id, node, divergence: None }
+            .claim_disk(disk.as_ref())?;
+        let (log, mut shard_logs) = LogWriter::open(Arc::clone(&disk), &limits)?;
+        let store = Store::new(Arc::clone(&disk), limits.history.clone());
+        for shard in store.list_shards()? {
+            shard_logs.entry(shard).or_default();
+        }
+        let sequencer_options = SequencerOptions {
+            node,
+            boot_nonce,
+            genesis: genesis.clone(),
+            limits: limits.sequencer.clone(),
+        };
+        Ok(Self {
+            sequencer: Sequencer::open(sequencer_options, Arc::clone(&disk), now)?,
+            disk,
+            replicas: ReplicaSet::new(shard_logs),
+            exchange: Exchange::default(),
+            requests: RequestHandler::new(limits.initial_admission_budget),
+            schedule: FlushSchedule::new(now, genesis.block_interval),
+            retention: Retention::new(now),
+            busy_lanes: BTreeMap::new(),
+            next_tick: now,
+            context: Context {
+                node,
+                now,
+                limits,
+                feed: Feed::new(genesis),
+                log,
+                store,
+                outgoing: Outgoing::new(node),
+                counters: NodeCounters::default(),
+                failure: None,
+            },
+        })
+    }
+
+    pub fn handle_peer_frame(&mut self, now: MonotonicTime, from: NodeId, frame: PeerFrame) {
+        self.context.now = now;
+        for message in frame.messages {
+            self.handle_peer_message(from, message);
+        }
+    }
+
+    pub fn handle_request_frame(
+        &mut self,
+        now: MonotonicTime,
+        connection: ConnectionId,
+        principal: &Principal,
+        frame: RequestFrame,
+    ) {
+        self.context.now = now;
+        let mut roles = Roles {
+            replicas: &mut self.replicas,
+            sequencer: &mut self.sequencer,
+            exchange: &self.exchange,
+        };
+        for (request_id, request) in frame.requests {
+            let address = ReplyAddress { connection, request: request_id };
+            if let Err(rejection) = self.requests.handle_request(
+                address,
+                principal,
+                request,
+                &mut roles,
+                &mut self.context,
+            ) {
+                self.context.outgoing.send_rejection(address, rejection);
+            }
+        }
+    }
+
+    pub fn handle_job_result(&mut self, now: MonotonicTime, result: JobResult) {
+        self.context.now = now;
+        let start_time = self.busy_lanes.remove(&result.lane);
+        if let (Lane::Compute, Some(start_time)) = (result.lane, start_time) {
+            self.exchange.record_compute_time(now - start_time);
+        }
+        let mut outboxes_by_round = BTreeMap::<_, Vec<_>>::new();
+        for task_result in result.results {
+            match task_result.0 {
+                Completion::Log(result) => self.handle_log_write(*result),
+                Completion::Sequencer(result) => self.sequencer.handle_write_result(now, result),
+                Completion::Replica(shard, event) => {
+                    let replica =
+                        self.replicas.find_replica(shard).expect("a replica outlives its tasks");
+                    if let Some((round, outbox)) = replica.handle_event(event, &mut self.context) {
+                        outboxes_by_round.entry(round).or_default().push((shard, outbox));
+                    }
+                    replica.update_votes(&mut self.context);
+                }
+            }
+        }
+        for (round, outboxes) in outboxes_by_round {
+            self.exchange.publish_round(round, outboxes, &mut self.context);
+        }
+    }
+
+    /// Returns what the inputs and the time have caused. After an error, the process must exit.
+    pub fn poll(&mut self, now: MonotonicTime, unix_micros: u64) -> Result<Outputs, NodeError> {
+        self.context.now = now;
+        let mut jobs = Vec::new();
+        self.deliver_local_messages();
+        self.flush_and_report();
+        self.poll_sequencer(unix_micros, &mut jobs);
+        if now >= self.next_tick {
+            self.handle_tick();
+        }
+        self.replicas.request_missing_data(&mut self.context);
+        self.deliver_local_messages();
+        self.create_jobs(&mut jobs);
+        self.check_failure()?;
+
+        let flush_deadline = self.schedule.get_flush_deadline();
+        let config_version = self.context.feed.config.version;
+        let submit_deadline_micros = (flush_deadline - now).as_micros() as u64;
+        let create_frame = |(connection, responses)| {
+            (connection, ResponseFrame { config_version, submit_deadline_micros, responses })
+        };
+        Ok(Outputs {
+            peer_frames: self.context.outgoing.take_peer_frames(),
+            response_frames: self.context.outgoing.take_responses().map(create_frame).collect(),
+            jobs,
+            next_deadline: self
+                .next_tick
+                .min(flush_deadline)
+                .min(self.sequencer.get_next_deadline()),
+        })
+    }
+
+    pub fn get_status(&self) -> NodeStatus {
+        collect_status(&self.replicas, &self.sequencer, &self.exchange, &self.context)
+    }
+
+    pub fn get_known_nodes(&self) -> &[NodeRecord] {
+        self.sequencer.get_known_nodes()
+    }
+
+    fn handle_peer_message(&mut self, from: NodeId, message: PeerMessage) {
+        let context = &mut self.context;
+        match message {
+            PeerMessage::Sequencer(bytes) => {
+                self.sequencer.handle_message(context.now, from, bytes)
+            }
+            // The sequencer tells a removed node to stop; nothing else listens to it.
+            _ if context.feed.config.find_node(from).is_none() => {}
+            PeerMessage::Exchange(bundle) => {
+                let is_needed =
+                    |shard, block| self.replicas.is_block_in_window(shard, block, context);
+                self.exchange.handle_bundle(from, &bundle, is_needed, context);
+            }
+            PeerMessage::Subscribe(subscription) => {
+                self.exchange.handle_subscription(from, subscription, context)
+            }
+            PeerMessage::Replica { shard, message } => {
+                if let Some(replica) = self.replicas.find_replica(shard) {
+                    replica.handle_message(from, message, context);
+                }
+            }
+        }
+    }
+
+    fn deliver_local_messages(&mut self) {
+        loop {
+            let messages = self.context.outgoing.take_local_messages();
+            if messages.is_empty() {
+                return;
+            }
+            for message in messages {
+                self.handle_peer_message(self.context.node, message);
+            }
+        }
+    }
+
+    fn handle_log_write(&mut self, result: LogWriteResult) {
+        let written =
+            self.context.log.handle_result(self.context.now, result, |header, location| {
+                if let Some(replica) = self.replicas.find_replica(header.get_shard()) {
+                    replica.mark_durable(header, location);
+                }
+            });
+        if let Err(error) = written {
+            self.context.stop_node(error);
+        }
+        self.replicas.iter_mut().for_each(|replica| replica.update_votes(&mut self.context));
+    }
+
+    fn flush_and_report(&mut self) {
+        let context = &mut self.context;
+        let is_deadline = self.schedule.take_due_flush(context.now);
+        if is_deadline {
+            self.requests
+                .admission
+                .start_interval(self.replicas.count_backlog_blocks(context), context);
+            // The last block's effects have waited for this write.
+            context.log.request_write();
+        }
+        if is_deadline || self.requests.unflushed_bytes >= context.limits.early_flush_bytes {
+            self.requests.unflushed_bytes = 0;
+            self.replicas.iter_mut().for_each(|replica| replica.flush_batches(context));
+        }
+        let is_settled = || {
+            self.replicas.iter().all(Replica::is_stream_certified)
+                && !context.log.is_write_pending()
+        };
+        if self.schedule.take_due_report(context.now, is_settled) && context.feed.is_registered() {
+            let reports = self.replicas.iter().filter_map(|replica| replica.create_report(context));
+            self.sequencer.set_reports(reports.collect());
+        }
+    }
+
+    fn poll_sequencer(&mut self, unix_micros: u64, jobs: &mut Vec<Job>) {
+        let mut outputs = Vec::new();
+        self.sequencer.poll(self.context.now, unix_micros, &mut outputs);
+        for output in outputs {
+            let (context, control) = (&mut self.context, &mut self.requests.control);
+            match output {
+                SequencerOutput::Send { to, message } => {
+                    context.outgoing.send_message(to, PeerMessage::Sequencer(message))
+                }
+                SequencerOutput::Write(write) => {
+                    let task = Task::new(move || Completion::Sequencer(write.run()));
+                    jobs.push(Job { lane: Lane::Sequencer, tasks: vec![task] });
+                }
+                SequencerOutput::Update(update) => self.handle_feed_update(&update),
+                SequencerOutput::CommandResult { request, result } => {
+                    let reject = |reason| Response::Rejected(Rejection::Invalid(reason));
+                    control.answer_request(
+                        request,
+                        result.map_or_else(reject, |()| Response::Administered),
+                        context,
+                    );
+                }
+                SequencerOutput::CurrentBlock { request, block } => {
+                    control.answer_request(request, Response::CurrentBlock(block), context);
+                }
+                SequencerOutput::Stop(reason) => {
+                    context.stop_node(NodeError::StoppedBySequencer(reason))
+                }
+            }
+        }
+    }
+
+    fn handle_feed_update(&mut self, update: &FeedUpdate) {
+        let context = &mut self.context;
+        let is_new_config =
+            !context.feed.is_registered() || update.config.version != context.feed.config.version;
+        if update.last_block > context.feed.last_block {
+            self.schedule.handle_cut(context.now);
+        }
+        let slack = context.get_execution_slack();
+        context.feed.apply_update(context.now, update, slack);
+        self.replicas.handle_feed_update(update, context);
+        if is_new_config {
+            self.exchange.update_routes(context);
+            self.replicas.iter_mut().for_each(|replica| replica.update_votes(context));
+        }
+        self.exchange.discard_blocks_before(update.watermark.saturating_sub(slack));
+    }
+
+    fn handle_tick(&mut self) {
+        let context = &mut self.context;
+        self.next_tick = context.now + context.limits.tick_interval;
+        self.requests.control.expire_requests(context);
+        self.replicas.iter_mut().for_each(|replica| replica.handle_tick(context));
+        let waiters: Vec<_> =
+            self.replicas.iter().filter_map(|replica| replica.get_waiter(context)).collect();
+        self.exchange.bypass_late_sources(waiters.into_iter(), context);
+        // Before that, the replicas that need the log do not exist yet.
+        if context.feed.is_registered() {
+            self.retention.schedule_checkpoint(&mut self.replicas, context);
+            self.retention.recycle_segments(&mut self.replicas, context);
+        }
+    }
+
+    fn create_jobs(&mut self, jobs: &mut Vec<Job>) {
+        let now = self.context.now;
+        for lane in Lane::ALL {
+            if self.busy_lanes.contains_key(&lane) {
+                continue;
+            }
+            let tasks = match lane {
+                Lane::Log => self.context.log.create_task(now).into_iter().collect(),
+                _ => self.replicas.create_tasks(lane, &mut self.exchange, &mut self.context),
+            };
+            if !tasks.is_empty() {
+                self.busy_lanes.insert(lane, now);
+                jobs.push(Job { lane, tasks });
+            }
+        }
+    }
+
+    fn check_failure(&mut self) -> Result<(), NodeError> {
+        let Some(error) = self.context.failure.take() else { return Ok(()) };
+        if let NodeError::Diverged { shard, block } = error {
+            let (cluster_id, node) = (self.context.feed.config.cluster_id, self.context.node);
+            Identity { cluster_id, node, divergence: Some((shard, block)) }
+                .write_file(self.disk.as_ref())?;
+        }
+        Err(error)
+    }
+}

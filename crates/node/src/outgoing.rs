@@ -1,0 +1,152 @@
+//! Collects the messages of one poll into one frame per peer and per client.
+
+use std::collections::BTreeMap;
+use std::mem;
+
+use mergeledger_protocol::client::{Answer, Rejection, RequestId, Response};
+use mergeledger_protocol::peer::{PeerFrame, PeerMessage, ReplicaMessage};
+use mergeledger_types::{NodeId, ShardId};
+
+/// A frame ends with the message that reaches this size, far below the wire limit.
+const TARGET_FRAME_BYTES: usize = 4 << 20;
+
+/// Chosen by the driver, and never reused.
+pub type ConnectionId = u64;
+
+/// Where the response to a request goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ReplyAddress {
+    pub connection: ConnectionId,
+    pub request: RequestId,
+}
+
+pub(crate) struct Outgoing {
+    node: NodeId,
+    /// What the node sends to itself, so that no role treats its own shards specially.
+    local_messages: Vec<PeerMessage>,
+    peer_messages: FrameBuilder<NodeId, PeerMessage>,
+    responses: FrameBuilder<ConnectionId, (RequestId, Response)>,
+}
+
+impl Outgoing {
+    pub fn new(node: NodeId) -> Self {
+        Self {
+            node,
+            local_messages: Vec::new(),
+            peer_messages: FrameBuilder::default(),
+            responses: FrameBuilder::default(),
+        }
+    }
+
+    pub fn send_message(&mut self, peer: NodeId, message: PeerMessage) {
+        if peer == self.node {
+            self.local_messages.push(message);
+        } else {
+            self.peer_messages.push_item(peer, estimate_message_bytes(&message), message);
+        }
+    }
+
+    pub fn take_local_messages(&mut self) -> Vec<PeerMessage> {
+        mem::take(&mut self.local_messages)
+    }
+
+    pub fn send_to_sibling(&mut self, peer: NodeId, shard: ShardId, message: ReplicaMessage) {
+        self.send_message(peer, PeerMessage::Replica { shard, message });
+    }
+
+    pub fn send_response(&mut self, address: ReplyAddress, response: Response) {
+        let byte_count = estimate_response_bytes(&response);
+        self.responses.push_item(address.connection, byte_count, (address.request, response));
+    }
+
+    pub fn send_rejection(&mut self, address: ReplyAddress, rejection: Rejection) {
+        self.send_response(address, Response::Rejected(rejection));
+    }
+
+    pub fn take_peer_frames(&mut self) -> Vec<(NodeId, PeerFrame)> {
+        self.peer_messages
+            .take_frames()
+            .map(|(peer, messages)| (peer, PeerFrame { messages }))
+            .collect()
+    }
+
+    pub fn take_responses(
+        &mut self,
+    ) -> impl Iterator<Item = (ConnectionId, Vec<(RequestId, Response)>)> + use<> {
+        self.responses.take_frames()
+    }
+}
+
+struct FrameBuilder<Receiver, Item> {
+    full_frames: Vec<(Receiver, Vec<Item>)>,
+    open_frames: BTreeMap<Receiver, (usize, Vec<Item>)>,
+}
+
+impl<Receiver, Item> Default for FrameBuilder<Receiver, Item> {
+    fn default() -> Self {
+        Self { full_frames: Vec::new(), open_frames: BTreeMap::new() }
+    }
+}
+
+impl<Receiver: Copy + Ord, Item> FrameBuilder<Receiver, Item> {
+    fn push_item(&mut self, receiver: Receiver, byte_count: usize, item: Item) {
+        let (frame_bytes, items) = self.open_frames.entry(receiver).or_default();
+        items.push(item);
+        *frame_bytes += byte_count;
+        if *frame_bytes >= TARGET_FRAME_BYTES {
+            *frame_bytes = 0;
+            self.full_frames.push((receiver, mem::take(items)));
+        }
+    }
+
+    fn take_frames(&mut self) -> impl Iterator<Item = (Receiver, Vec<Item>)> + use<Receiver, Item> {
+        let open_frames = mem::take(&mut self.open_frames).into_iter();
+        mem::take(&mut self.full_frames)
+            .into_iter()
+            .chain(open_frames.map(|(receiver, (_, items))| (receiver, items)))
+            .filter(|(_, items)| !items.is_empty())
+    }
+}
+
+fn estimate_message_bytes(message: &PeerMessage) -> usize {
+    let bulk_bytes = match message {
+        PeerMessage::Sequencer(bytes) => bytes.len(),
+        PeerMessage::Exchange(bundle) => bundle.payload.len() + 3 * bundle.layout.len(),
+        PeerMessage::Subscribe(_) => 0,
+        PeerMessage::Replica { message, .. } => match message {
+            ReplicaMessage::Entries(entries) => {
+                entries.iter().map(|entry| entry.batches.len()).sum()
+            }
+            ReplicaMessage::Blocks(blocks) => blocks
+                .iter()
+                .map(|block| {
+                    let entry_bytes = block.entries.iter().map(|entry| entry.batches.len());
+                    block.effects.len() + entry_bytes.sum::<usize>()
+                })
+                .sum(),
+            ReplicaMessage::SnapshotChunk(bytes) => bytes.len(),
+            _ => 0,
+        },
+    };
+    bulk_bytes + 32
+}
+
+fn estimate_response_bytes(response: &Response) -> usize {
+    let bulk_bytes = match response {
+        Response::Executed { exceptions, .. } => 24 * exceptions.len(),
+        Response::Resolved { outcomes } => 24 * outcomes.len(),
+        Response::Answer { answer, .. } => match answer {
+            Answer::Accounts(accounts) => 64 * accounts.len(),
+            Answer::AccountPage { accounts, .. } => 64 * accounts.len(),
+            Answer::Payments(payments) => 256 * payments.len(),
+            Answer::ExportedBlocks { blocks, .. } => {
+                blocks.iter().map(|block| block.batches.len()).sum()
+            }
+            Answer::Pinned | Answer::Summary(_) => 0,
+        },
+        Response::Config(config) => 32 * (config.shards.len() + config.nodes.len()),
+        Response::Status(_) => 512,
+        Response::CurrentBlock(_) | Response::Administered | Response::Rejected(_) => 0,
+    };
+    bulk_bytes + 32
+}

@@ -1,0 +1,179 @@
+//! The results of a replica's tasks, and what the replica does about each.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use mergeledger_executor::Outbox;
+use mergeledger_protocol::client::{Rejection, Response};
+use mergeledger_protocol::peer::{ReplicaMessage, RoundId};
+use mergeledger_storage::StorageError;
+use mergeledger_types::NodeId;
+
+use super::open_shard::OpenShard;
+use super::shard::{CheckpointExtent, CompletedBlock, Shard, ShardError, StepResult};
+use super::snapshot::SnapshotResult;
+use super::{Phase, Replica};
+use crate::NodeError;
+use crate::context::Context;
+use crate::outgoing::ReplyAddress;
+
+const FULL_DISK_REOPEN_DELAY: Duration = Duration::from_secs(1);
+
+pub(crate) enum ReplicaEvent {
+    Opened(Result<(Arc<Shard>, CheckpointExtent), ShardError>),
+    /// If the step sent messages, they belong to this round.
+    Stepped(RoundId, Result<StepResult, ShardError>),
+    /// The blocks that were applied before any error.
+    Applied(Vec<CompletedBlock>, Result<(), ShardError>),
+    Answered(Vec<(ReplyAddress, Result<Response, StorageError>)>),
+    Served(Vec<(NodeId, ReplicaMessage)>, Result<(), ShardError>),
+    CheckpointEncoded(CheckpointExtent, Vec<u8>),
+    CheckpointWritten(Result<CheckpointExtent, StorageError>),
+    Maintained(Result<(), StorageError>),
+    SnapshotAdvanced(SnapshotResult),
+    Removed(Result<(), StorageError>),
+}
+
+impl Replica {
+    /// Returns the messages to publish, if the event is a round that produced some.
+    pub fn handle_event(
+        &mut self,
+        event: ReplicaEvent,
+        context: &mut Context,
+    ) -> Option<(RoundId, Outbox)> {
+        self.task_count -= 1;
+        self.apply_event(event, context).unwrap_or_else(|error| {
+            self.handle_error(error, context);
+            None
+        })
+    }
+
+    fn apply_event(
+        &mut self,
+        event: ReplicaEvent,
+        context: &mut Context,
+    ) -> Result<Option<(RoundId, Outbox)>, ShardError> {
+        match (event, &mut self.phase) {
+            (ReplicaEvent::Opened(result), Phase::Opening) => {
+                let (shard, checkpoint) = result?;
+                self.phase =
+                    Phase::Open(Box::new(OpenShard::new(self.id, shard, checkpoint.block)));
+                self.checkpoint = checkpoint;
+            }
+            (ReplicaEvent::Stepped(round, result), Phase::Open(open)) => {
+                open.execution.become_idle();
+                match result? {
+                    StepResult::Sent(outbox) => {
+                        open.execution.handle_messages_sent(round.step, context.now);
+                        return Ok(Some((round, outbox)));
+                    }
+                    StepResult::Completed(mut completed) => {
+                        open.record_block(&mut completed, context);
+                        // The cut has fixed the outcomes, so the reply need not wait for the effects' fsync.
+                        self.streams.replies.answer_block(&completed, context);
+                        let CompletedBlock { block, ranges, effects, .. } = *completed;
+                        self.log.append_block((self.id, block), ranges, effects, &mut context.log);
+                        context.counters.executed_block_count += 1;
+                    }
+                }
+            }
+            (ReplicaEvent::Applied(blocks, result), Phase::Open(open)) => {
+                open.execution.become_idle();
+                for mut completed in blocks {
+                    open.record_block(&mut completed, context);
+                    self.streams.replies.answer_block(&completed, context);
+                }
+                result?;
+            }
+            (ReplicaEvent::Answered(answers), _) => send_answers(answers, context)?,
+            (ReplicaEvent::Served(messages, result), _) => {
+                for (sibling, message) in messages {
+                    context.outgoing.send_to_sibling(sibling, self.id, message);
+                }
+                result?;
+            }
+            (ReplicaEvent::CheckpointEncoded(extent, bytes), Phase::Open(open)) => {
+                open.maintenance.handle_checkpoint_encoded(extent, bytes);
+            }
+            (ReplicaEvent::CheckpointWritten(result), Phase::Open(open)) => {
+                open.maintenance.handle_checkpoint_ended();
+                self.checkpoint = result?;
+                context.counters.checkpoint_count += 1;
+            }
+            (ReplicaEvent::Maintained(result), Phase::Open(_)) => result?,
+            (ReplicaEvent::SnapshotAdvanced(result), Phase::Receiving(transfer)) => {
+                let (receiver, progress) = result?;
+                if !transfer.handle_progress(receiver, progress, context) {
+                    self.enter_phase(Phase::Closed(context.now), context);
+                }
+            }
+            (ReplicaEvent::Removed(result), Phase::Removing) => {
+                result?;
+                self.phase = Phase::Removed;
+            }
+            // The replica left the phase that started the task.
+            _ => {}
+        }
+        Ok(None)
+    }
+
+    fn handle_error(&mut self, error: ShardError, context: &mut Context) {
+        let shard = self.id;
+        match (error, &mut self.phase) {
+            (ShardError::LostRecord(location), _) => {
+                if self.log.forget_records(|other| other == location) {
+                    tracing::warn!(%shard, ?location, "a log record is damaged; siblings supply it");
+                    // The record may be this replica's only copy of a block that it has voted for.
+                    self.request_checkpoint();
+                }
+            }
+            (ShardError::RejectedEffects(block), Phase::Open(open)) => {
+                tracing::warn!(%shard, %block, "effects do not continue the digest; fetching others");
+                self.log.forget_block(block);
+                if open.catch_up.count_effect_sources(block)
+                    >= context.feed.config.get_quorum_size()
+                {
+                    context.stop_node(NodeError::Diverged { shard, block });
+                }
+            }
+            (ShardError::Storage(StorageError::NoSpace), Phase::Open(open)) => {
+                open.maintenance.handle_full_disk(context.now);
+            }
+            (ShardError::Storage(StorageError::NoSpace), Phase::Opening | Phase::Receiving(_)) => {
+                self.enter_phase(Phase::Closed(context.now + FULL_DISK_REOPEN_DELAY), context);
+            }
+            (
+                ShardError::Storage(error @ StorageError::Corrupt { .. }),
+                Phase::Open(_) | Phase::Opening | Phase::Receiving(_),
+            ) => {
+                tracing::warn!(%shard, %error, "reopening the shard to repair it from a sibling");
+                self.enter_phase(Phase::Closed(context.now), context);
+            }
+            (
+                ShardError::Storage(StorageError::NoSpace | StorageError::Corrupt { .. })
+                | ShardError::RejectedEffects(_),
+                _,
+            ) => {}
+            (ShardError::Storage(error), _) => context.stop_node(error),
+            (ShardError::Malformed(error), _) => {
+                context.stop_node(NodeError::MalformedInput { shard, error })
+            }
+        }
+    }
+}
+
+/// Answers every query, and then returns the first error.
+fn send_answers(
+    answers: Vec<(ReplyAddress, Result<Response, StorageError>)>,
+    context: &mut Context,
+) -> Result<(), StorageError> {
+    let mut first_error = None;
+    for (address, result) in answers {
+        let response = result.unwrap_or_else(|error| {
+            first_error.get_or_insert(error);
+            Response::Rejected(Rejection::Unavailable)
+        });
+        context.outgoing.send_response(address, response);
+    }
+    first_error.map_or(Ok(()), Err)
+}

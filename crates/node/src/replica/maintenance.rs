@@ -1,0 +1,92 @@
+//! One shard's checkpoints and history flushes.
+//!
+//! A checkpoint is encoded at a finished block and written only once the watermark has passed that
+//! block. So a checkpoint on disk is always usable, and one file is enough.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use mergeledger_types::MonotonicTime;
+
+use super::membership::Membership;
+use super::shard::{CheckpointExtent, Shard};
+use super::{ReplicaEvent, Work};
+use crate::context::Context;
+
+const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Maintenance {
+    checkpoint: CheckpointStage,
+    retry_time: MonotonicTime,
+}
+
+#[derive(Default)]
+enum CheckpointStage {
+    #[default]
+    Idle,
+    Requested,
+    /// A task encodes or writes it.
+    Running,
+    Encoded(CheckpointExtent, Vec<u8>),
+}
+
+impl Maintenance {
+    pub fn is_checkpoint_pending(&self) -> bool {
+        !matches!(self.checkpoint, CheckpointStage::Idle)
+    }
+
+    pub fn request_checkpoint(&mut self) {
+        if !self.is_checkpoint_pending() {
+            self.checkpoint = CheckpointStage::Requested;
+        }
+    }
+
+    pub fn create_work(
+        &mut self,
+        shard: &Arc<Shard>,
+        membership: &Membership,
+        context: &Context,
+    ) -> Option<Work> {
+        if context.now < self.retry_time {
+            return None;
+        }
+        let watermark = context.feed.watermark;
+        match std::mem::replace(&mut self.checkpoint, CheckpointStage::Running) {
+            CheckpointStage::Requested => {
+                let (shard, (epoch, start_block)) =
+                    (Arc::clone(shard), membership.get_epoch_start());
+                Some(Box::new(move || {
+                    let (extent, bytes) = shard.encode_checkpoint(epoch, start_block);
+                    ReplicaEvent::CheckpointEncoded(extent, bytes)
+                }))
+            }
+            CheckpointStage::Encoded(extent, bytes) if extent.block <= watermark => {
+                let shard = Arc::clone(shard);
+                Some(Box::new(move || {
+                    let result = shard.store.write_checkpoint(extent.block, &bytes);
+                    ReplicaEvent::CheckpointWritten(result.map(|()| extent))
+                }))
+            }
+            stage => {
+                self.checkpoint = stage;
+                let shard = shard.store.is_maintenance_due(watermark).then(|| Arc::clone(shard))?;
+                Some(Box::new(move || {
+                    ReplicaEvent::Maintained(shard.store.run_maintenance(watermark))
+                }))
+            }
+        }
+    }
+
+    pub fn handle_checkpoint_encoded(&mut self, extent: CheckpointExtent, bytes: Vec<u8>) {
+        self.checkpoint = CheckpointStage::Encoded(extent, bytes);
+    }
+
+    pub fn handle_checkpoint_ended(&mut self) {
+        self.checkpoint = CheckpointStage::Idle;
+    }
+
+    pub fn handle_full_disk(&mut self, now: MonotonicTime) {
+        self.retry_time = now + FULL_DISK_RETRY_INTERVAL;
+    }
+}

@@ -1,0 +1,50 @@
+//! When a replica may vote.
+//!
+//! An acknowledgement or a report is a vote. A replica cannot tell whether its disk has lost votes
+//! that it gave earlier, so whenever it starts or becomes a voter, it first makes durable every
+//! block that was cut until then. Those contain all that its earlier votes can have certified,
+//! because the new epoch discarded the rest.
+
+use mergeledger_protocol::config::ShardEpoch;
+use mergeledger_types::{BlockNumber, ShardId};
+
+use crate::context::Context;
+
+#[derive(Default)]
+pub(super) struct Membership {
+    epoch: ShardEpoch,
+    /// The last block that was cut when this node learned of `epoch`.
+    epoch_start_block: BlockNumber,
+    is_voter: bool,
+    required_block: BlockNumber,
+}
+
+impl Membership {
+    pub fn update_placement(&mut self, shard: ShardId, context: &Context) {
+        let placement = context.feed.config.get_placement(shard);
+        let is_voter = placement.replicas.contains(&context.node);
+        if placement.epoch != self.epoch {
+            (self.epoch, self.epoch_start_block) = (placement.epoch, context.feed.last_block);
+        }
+        if is_voter && !self.is_voter {
+            self.require_current_block(context);
+        }
+        self.is_voter = is_voter;
+    }
+
+    pub fn require_current_block(&mut self, context: &Context) {
+        self.required_block = context.feed.last_block;
+    }
+
+    pub fn is_voter(&self) -> bool {
+        self.is_voter
+    }
+
+    pub fn can_vote(&self, durable_block: BlockNumber) -> bool {
+        self.is_voter && durable_block >= self.required_block
+    }
+
+    pub fn get_epoch_start(&self) -> (ShardEpoch, BlockNumber) {
+        (self.epoch, self.epoch_start_block)
+    }
+}

@@ -1,0 +1,436 @@
+//! One replica of one shard: its life cycle, and the dispatch to its roles.
+//!
+//! A replica that starts, finds damage or installs a snapshot always takes the same path: it opens
+//! its checkpoint, applies effects up to the watermark, and executes from there.
+
+mod catch_up;
+mod digests;
+mod events;
+mod execution;
+mod maintenance;
+mod membership;
+mod open_shard;
+mod queries;
+mod shard;
+mod sibling_requests;
+mod snapshot;
+mod streams;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use mergeledger_protocol::client::Rejection;
+use mergeledger_protocol::cut::{Cut, ReplicaReport};
+use mergeledger_protocol::peer::{BlockRequest, ReplicaMessage, StreamEntry};
+use mergeledger_protocol::status::NodeStatus;
+use mergeledger_storage::LogLocation;
+use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
+
+pub(crate) use self::events::ReplicaEvent;
+use self::membership::Membership;
+use self::open_shard::OpenShard;
+pub(crate) use self::queries::PendingQuery;
+pub(crate) use self::shard::CompletedBlock;
+use self::shard::{CheckpointExtent, Shard};
+use self::sibling_requests::SiblingRequests;
+use self::snapshot::SnapshotTransfer;
+use self::streams::Streams;
+use crate::context::Context;
+use crate::exchange::{Exchange, Waiter};
+use crate::ingest::AcceptedBatch;
+use crate::job::{Completion, Task};
+use crate::log::{RecordHeader, ShardLog};
+
+/// Blocking work whose result returns to the replica.
+type Work = Box<dyn FnOnce() -> ReplicaEvent + Send>;
+
+pub(crate) struct Replica {
+    id: ShardId,
+    phase: Phase,
+    /// Files change owner between phases, so a phase's work waits for all earlier tasks to end.
+    task_count: usize,
+    membership: Membership,
+    log: ShardLog,
+    checkpoint: CheckpointExtent,
+    streams: Streams,
+    sibling_requests: SiblingRequests,
+}
+
+enum Phase {
+    /// To be opened at this time.
+    Closed(MonotonicTime),
+    Opening,
+    Open(Box<OpenShard>),
+    Receiving(SnapshotTransfer),
+    /// The node no longer holds the shard, and deletes its files.
+    Removing,
+    Removed,
+}
+
+impl Replica {
+    pub fn new(id: ShardId, log: ShardLog, context: &Context) -> Self {
+        Self {
+            id,
+            phase: Phase::Closed(context.now),
+            task_count: 0,
+            membership: Membership::default(),
+            log,
+            checkpoint: CheckpointExtent::default(),
+            streams: Streams::new(id, context),
+            sibling_requests: SiblingRequests::default(),
+        }
+    }
+
+    pub fn handle_feed_update(&mut self, cuts: &[Arc<Cut>], context: &mut Context) {
+        for range in cuts.iter().flat_map(|cut| cut.get_shard_ranges(self.id)) {
+            self.streams.replies.mark_cut(range);
+        }
+        self.streams.update_epoch(context);
+        self.membership.update_placement(self.id, context);
+        let is_held = context
+            .feed
+            .config
+            .get_placement(self.id)
+            .iter_holders()
+            .any(|node| node == context.node);
+        if !is_held && !self.is_removed() {
+            self.enter_phase(Phase::Removing, context);
+            self.log = ShardLog::default();
+        }
+    }
+
+    pub fn handle_message(&mut self, from: NodeId, message: ReplicaMessage, context: &mut Context) {
+        match (message, &mut self.phase) {
+            (_, Phase::Removing | Phase::Removed) => {}
+            (ReplicaMessage::Entries(entries), _) => self.handle_entries(from, entries, context),
+            (ReplicaMessage::Acknowledge { epoch, position }, _) => {
+                self.streams.writer.record_vote(from, epoch, position, context);
+            }
+            (ReplicaMessage::FetchEntries(ids), _) => {
+                self.sibling_requests.queue_entry_request(from, &ids, &self.log);
+            }
+            (ReplicaMessage::FetchBlocks(request), _) => {
+                self.handle_block_request(from, request, context)
+            }
+            (ReplicaMessage::Blocks(blocks), Phase::Open(open)) => {
+                open.catch_up.handle_blocks(from, blocks, &open.execution, &mut self.log, context);
+            }
+            (
+                ReplicaMessage::BlocksUnavailable { first_block, checkpoint_block },
+                Phase::Open(open),
+            ) => {
+                open.catch_up.handle_blocks_unavailable(
+                    from,
+                    first_block,
+                    checkpoint_block,
+                    context,
+                );
+            }
+            (ReplicaMessage::FetchSnapshot(request), Phase::Open(open)) => {
+                self.sibling_requests.queue_snapshot_request(from, request, &open.shard);
+            }
+            (ReplicaMessage::SnapshotChunk(chunk), Phase::Receiving(transfer)) => {
+                transfer.handle_chunk(from, chunk)
+            }
+            (ReplicaMessage::Digest { block, digest }, Phase::Open(open)) => {
+                open.digests.record_digest(from, block, digest, context);
+            }
+            // The sender repeats the message or no longer needs an answer.
+            _ => {}
+        }
+    }
+
+    pub fn queue_batch(&mut self, batch: AcceptedBatch) {
+        self.streams.replies.queue_batch(batch);
+    }
+
+    pub fn queue_query(&mut self, query: PendingQuery, context: &Context) -> Result<(), Rejection> {
+        let is_answerable = self.can_vote()
+            && (query.get_required_block() <= self.get_finished_block()
+                || self.is_serving(context));
+        match &mut self.phase {
+            Phase::Open(open) if is_answerable => open.queries.queue_query(query, context),
+            _ => Err(Rejection::Unavailable),
+        }
+    }
+
+    pub fn mark_durable(&mut self, header: &RecordHeader, location: LogLocation) {
+        self.log.mark_durable(header, location);
+    }
+
+    /// Gives the votes that a log write, a new block or a new epoch has made possible.
+    pub fn update_votes(&mut self, context: &mut Context) {
+        if let Phase::Open(open) = &mut self.phase {
+            open.advance_durable_block(&mut self.log, self.checkpoint.block);
+        }
+        if self.can_vote() {
+            self.streams.acknowledge_entries(&self.log, context);
+        }
+    }
+
+    pub fn flush_batches(&mut self, context: &mut Context) {
+        if !self.membership.is_voter() || context.log.is_blocked() {
+            self.streams.replies.reject_all(context);
+        }
+        self.streams.flush_batches(&mut self.log, context);
+        if let Phase::Open(open) = &mut self.phase {
+            open.digests.send_digest(context);
+        }
+    }
+
+    pub fn handle_tick(&mut self, context: &mut Context) {
+        self.streams.writer.retransmit_entries(context);
+        if let Phase::Open(open) = &mut self.phase
+            && let Some(arrival_limit) = context.now.0.checked_sub(context.limits.query_timeout)
+        {
+            open.queries.reject_queries(MonotonicTime(arrival_limit), context);
+        }
+    }
+
+    /// `free_transfer_count` is the number of snapshot transfers that the node may still start.
+    pub fn request_missing_data(
+        &mut self,
+        byte_limit: usize,
+        free_transfer_count: &mut usize,
+        context: &mut Context,
+    ) {
+        match &mut self.phase {
+            Phase::Open(open) => {
+                let source = open.catch_up.request_missing_data(
+                    &open.execution,
+                    &mut self.log,
+                    byte_limit,
+                    context,
+                );
+                if let Some(source) = source.filter(|_| *free_transfer_count > 0) {
+                    *free_transfer_count -= 1;
+                    self.enter_phase(
+                        Phase::Receiving(SnapshotTransfer::new(self.id, source)),
+                        context,
+                    );
+                }
+            }
+            Phase::Receiving(transfer) => {
+                let is_continuing = transfer.request_chunk(context);
+                if !is_continuing {
+                    self.enter_phase(Phase::Closed(context.now), context);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub fn create_compute_task(
+        &mut self,
+        exchange: &mut Exchange,
+        context: &mut Context,
+    ) -> Option<Task> {
+        let Phase::Open(open) = &mut self.phase else { return None };
+        let work = open.execution.create_round_work(&open.shard, &self.log, exchange, context)?;
+        Some(self.create_task(work))
+    }
+
+    pub fn create_query_task(
+        &mut self,
+        cost_budget: &mut usize,
+        context: &Context,
+    ) -> Option<Task> {
+        let Phase::Open(open) = &mut self.phase else { return None };
+        let finished_block = open.execution.get_finished_block();
+        let work = open.queries.create_work(&open.shard, finished_block, cost_budget, context)?;
+        Some(self.create_task(work))
+    }
+
+    pub fn create_sibling_task(&mut self, context: &Context) -> Option<Task> {
+        let work = self.sibling_requests.create_work(|| context.log.get_reader())?;
+        Some(self.create_task(work))
+    }
+
+    pub fn create_recovery_task(&mut self, byte_limit: usize, context: &Context) -> Option<Task> {
+        let id = self.id;
+        let work: Work = match &mut self.phase {
+            Phase::Open(open) => {
+                open.execution.create_apply_work(&open.shard, &self.log, byte_limit, context)?
+            }
+            _ if self.task_count > 0 => return None,
+            Phase::Closed(open_time) if context.now >= *open_time => {
+                self.phase = Phase::Opening;
+                let (store, reader) = (context.store.clone(), context.log.get_reader());
+                let shard_count = context.feed.config.get_shard_count();
+                let max_pin_block_count = context.limits.max_pin_block_count;
+                Box::new(move || {
+                    let result =
+                        Shard::open(&store, reader, (id, shard_count), max_pin_block_count);
+                    ReplicaEvent::Opened(
+                        result.map(|(shard, checkpoint)| (Arc::new(shard), checkpoint)),
+                    )
+                })
+            }
+            Phase::Receiving(transfer) => transfer.create_work(context)?,
+            Phase::Removing => {
+                let store = context.store.clone();
+                Box::new(move || ReplicaEvent::Removed(store.remove_shard(id)))
+            }
+            Phase::Closed(_) | Phase::Opening | Phase::Removed => return None,
+        };
+        Some(self.create_task(work))
+    }
+
+    pub fn create_background_task(&mut self, context: &Context) -> Option<Task> {
+        let Phase::Open(open) = &mut self.phase else { return None };
+        let work = open.maintenance.create_work(&open.shard, &self.membership, context)?;
+        Some(self.create_task(work))
+    }
+
+    /// A replica that is joining reports too, so that the sequencer learns when it has caught up.
+    pub fn create_report(&self, context: &Context) -> Option<ReplicaReport> {
+        let durable_block = self.get_open_shard()?.durable_block;
+        let is_joining = context.feed.config.get_placement(self.id).joining == Some(context.node);
+        let (certified_position, certified_hash) = self.streams.writer.get_certified_prefix();
+        let (shard, epoch) = (self.id, self.streams.writer.get_epoch());
+        (is_joining || self.can_vote()).then_some(ReplicaReport {
+            shard,
+            epoch,
+            durable_block,
+            certified_position,
+            certified_hash,
+        })
+    }
+
+    pub fn request_checkpoint(&mut self) {
+        if let Phase::Open(open) = &mut self.phase {
+            open.maintenance.request_checkpoint();
+        }
+    }
+
+    /// Returns the block of the current checkpoint, if a newer one could start now.
+    pub fn get_replaceable_checkpoint_block(&self) -> Option<BlockNumber> {
+        let open = self.get_open_shard()?;
+        let has_changed = open.execution.get_finished_block() > self.checkpoint.block;
+        (has_changed && !open.maintenance.is_checkpoint_pending()).then_some(self.checkpoint.block)
+    }
+
+    pub fn get_checkpoint_bytes(&self) -> u64 {
+        self.checkpoint.byte_count
+    }
+
+    pub fn find_oldest_needed_segment(&self) -> Option<u64> {
+        self.log.find_oldest_needed_segment(self.checkpoint.block, &self.checkpoint.frontier)
+    }
+
+    pub fn forget_segments_before(&mut self, segment: u64) {
+        self.log.forget_records(|location| location.segment < segment);
+    }
+
+    /// Returns whether the replica takes new operations: it votes, and it is not behind.
+    pub fn is_serving(&self, context: &Context) -> bool {
+        /// With short block intervals, a healthy replica can briefly trail the watermark.
+        const TOLERATED_LAG: Duration = Duration::from_millis(200);
+        let tolerated_block_count = context.feed.convert_to_block_count(TOLERATED_LAG) - 1;
+        self.can_vote()
+            && self.get_finished_block() + tolerated_block_count >= context.feed.watermark
+            && context.feed.is_live(context.now)
+            && !context.log.is_blocked()
+    }
+
+    /// Returns whether the replica may soon execute `block`.
+    pub fn is_block_in_window(&self, block: BlockNumber, context: &Context) -> bool {
+        let finished_block = self.get_finished_block();
+        block > finished_block && block <= finished_block + context.get_buffer_window()
+    }
+
+    pub fn get_finished_block(&self) -> BlockNumber {
+        self.get_open_shard().map_or(BlockNumber(0), |open| open.execution.get_finished_block())
+    }
+
+    pub fn get_waiter(&self, context: &Context) -> Option<Waiter> {
+        self.get_open_shard()?.execution.get_waiter(context)
+    }
+
+    pub fn get_outstanding_count(&self) -> usize {
+        self.streams.replies.get_outstanding_count()
+    }
+
+    pub fn is_voter(&self) -> bool {
+        self.membership.is_voter()
+    }
+
+    pub fn is_stream_certified(&self) -> bool {
+        self.streams.writer.is_certified()
+    }
+
+    pub fn is_receiving_snapshot(&self) -> bool {
+        matches!(self.phase, Phase::Receiving(_))
+    }
+
+    pub fn is_removed(&self) -> bool {
+        matches!(self.phase, Phase::Removed)
+    }
+
+    pub fn add_to_status(&self, status: &mut NodeStatus, context: &Context) {
+        if self.is_voter() {
+            status.replica_count += 1;
+            status.serving_replica_count += u32::from(self.is_serving(context));
+            status.finished_block = status.finished_block.min(self.get_finished_block());
+        }
+        if let Some(open) = self.get_open_shard() {
+            status.account_count += open.account_count;
+            status.account_table_bytes += open.account_table_bytes;
+            status.history_bytes += open.shard.store.get_history_bytes();
+            status.hottest_accounts.extend(&open.hottest_accounts);
+        }
+    }
+
+    fn can_vote(&self) -> bool {
+        self.get_open_shard().is_some_and(|open| self.membership.can_vote(open.durable_block))
+    }
+
+    fn get_open_shard(&self) -> Option<&OpenShard> {
+        if let Phase::Open(open) = &self.phase { Some(open) } else { None }
+    }
+
+    fn create_task(&mut self, work: Work) -> Task {
+        self.task_count += 1;
+        let id = self.id;
+        Task::new(move || Completion::Replica(id, work()))
+    }
+
+    /// Leaves the current phase for one without a ledger, and ends all requests.
+    fn enter_phase(&mut self, phase: Phase, context: &mut Context) {
+        if let Phase::Open(mut open) = std::mem::replace(&mut self.phase, phase) {
+            open.queries.reject_queries(context.now, context);
+        }
+        self.streams.replies.reject_all(context);
+        self.sibling_requests = SiblingRequests::default();
+        self.membership.require_current_block(context);
+    }
+
+    fn handle_entries(&mut self, from: NodeId, entries: Vec<StreamEntry>, context: &mut Context) {
+        // A distant replica gets entries with the copied blocks; holding them would be unbounded.
+        let is_distant =
+            self.get_finished_block() + context.get_buffer_window() < context.feed.last_block;
+        if is_distant || context.log.is_blocked() {
+            return;
+        }
+        for entry in entries.into_iter().filter(|entry| entry.id.stream.shard == self.id) {
+            if entry.id.stream.writer == from && self.membership.is_voter() {
+                self.streams.expect_acknowledgement(entry.id);
+            }
+            self.log.append_entry(entry, &mut context.log);
+            context.log.request_write();
+        }
+    }
+
+    fn handle_block_request(&mut self, from: NodeId, request: BlockRequest, context: &mut Context) {
+        if self.sibling_requests.queue_block_request(from, request, &self.log) {
+            return;
+        }
+        let checkpoint_block =
+            self.get_open_shard().map_or(BlockNumber(0), |_| self.checkpoint.block);
+        let message = ReplicaMessage::BlocksUnavailable {
+            first_block: request.first_block,
+            checkpoint_block,
+        };
+        context.outgoing.send_to_sibling(from, self.id, message);
+    }
+}

@@ -1,0 +1,68 @@
+//! The roles that exist only while a replica has a ledger in memory.
+
+use std::sync::Arc;
+
+use mergeledger_protocol::status::HotAccount;
+use mergeledger_types::{BlockNumber, ShardId};
+
+use super::catch_up::CatchUp;
+use super::digests::Digests;
+use super::execution::Execution;
+use super::maintenance::Maintenance;
+use super::queries::QueryQueue;
+use super::shard::{CompletedBlock, Shard};
+use crate::context::Context;
+use crate::log::ShardLog;
+
+pub(super) struct OpenShard {
+    pub shard: Arc<Shard>,
+    pub execution: Execution,
+    pub catch_up: CatchUp,
+    pub digests: Digests,
+    pub maintenance: Maintenance,
+    pub queries: QueryQueue,
+    /// Every block up to this one is finished, and is in the checkpoint or fsynced in the log.
+    pub durable_block: BlockNumber,
+    pub account_count: u64,
+    pub account_table_bytes: u64,
+    pub hottest_accounts: Vec<HotAccount>,
+}
+
+impl OpenShard {
+    pub fn new(id: ShardId, shard: Arc<Shard>, checkpoint_block: BlockNumber) -> Self {
+        Self {
+            shard,
+            execution: Execution::new(id, checkpoint_block),
+            catch_up: CatchUp::new(id),
+            digests: Digests::new(id),
+            maintenance: Maintenance::default(),
+            queries: QueryQueue::default(),
+            durable_block: checkpoint_block,
+            account_count: 0,
+            account_table_bytes: 0,
+            hottest_accounts: Vec::new(),
+        }
+    }
+
+    pub fn record_block(&mut self, completed: &mut CompletedBlock, context: &mut Context) {
+        self.execution.handle_block_completed(completed.block);
+        self.digests.record_own_digest(completed.block, completed.digest, context);
+        self.account_count = completed.account_count;
+        self.account_table_bytes = completed.account_table_bytes;
+        self.hottest_accounts = std::mem::take(&mut completed.statistics.hottest_accounts);
+        let entry_count = &mut context.counters.max_account_entry_count;
+        *entry_count = completed.statistics.max_account_entry_count.max(*entry_count);
+    }
+
+    /// Blocks up to `checkpoint_block` are durable whatever the log holds.
+    pub fn advance_durable_block(&mut self, log: &mut ShardLog, checkpoint_block: BlockNumber) {
+        while self.durable_block < self.execution.get_finished_block() {
+            let block = self.durable_block + 1;
+            if block > checkpoint_block && !log.is_block_durable(block) {
+                break;
+            }
+            log.release_block_memory(block);
+            self.durable_block = block;
+        }
+    }
+}

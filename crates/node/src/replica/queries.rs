@@ -1,0 +1,161 @@
+//! Reads of one shard. Each answer reflects exactly one finished block, and names it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use mergeledger_protocol::batch::encode_batches;
+use mergeledger_protocol::client::{
+    Answer, BlockSelector, ExportedBlock, MAX_READ_KEY_COUNT, Query, Rejection, Response,
+};
+use mergeledger_storage::StorageError;
+use mergeledger_types::{BlockNumber, DecidedBlock, MonotonicTime};
+
+use super::shard::Shard;
+use super::{ReplicaEvent, Work};
+use crate::context::Context;
+use crate::outgoing::ReplyAddress;
+
+#[derive(Default)]
+pub(super) struct QueryQueue {
+    /// In order of arrival.
+    queries: VecDeque<PendingQuery>,
+    cost_sum: usize,
+}
+
+pub(crate) struct PendingQuery {
+    pub address: ReplyAddress,
+    pub selector: BlockSelector,
+    pub query: Query,
+    pub arrival_time: MonotonicTime,
+}
+
+impl PendingQuery {
+    pub fn get_required_block(&self) -> BlockNumber {
+        let (BlockSelector::AtLeast(block) | BlockSelector::Exactly(block)) = self.selector;
+        block
+    }
+
+    /// Returns the work in keys. A bulk query counts as a fraction of its page.
+    fn estimate_cost(&self) -> usize {
+        match &self.query {
+            Query::ReadAccounts(ids) => ids.len() + 1,
+            Query::FindPayments(ids) => ids.len() + 1,
+            Query::PinBlock => 1,
+            Query::ScanAccounts { .. } | Query::Summarize | Query::ExportPayments { .. } => 1 << 12,
+        }
+    }
+}
+
+impl QueryQueue {
+    pub fn queue_query(&mut self, query: PendingQuery, context: &Context) -> Result<(), Rejection> {
+        if query.estimate_cost() > MAX_READ_KEY_COUNT + 1 {
+            return Err(Rejection::Invalid(format!(
+                "a query can name at most {MAX_READ_KEY_COUNT} IDs"
+            )));
+        }
+        if self.cost_sum >= context.limits.max_query_key_count {
+            return Err(Rejection::Overloaded);
+        }
+        self.cost_sum += query.estimate_cost();
+        self.queries.push_back(query);
+        Ok(())
+    }
+
+    /// Rejects the queries that arrived before `arrival_limit`.
+    pub fn reject_queries(&mut self, arrival_limit: MonotonicTime, context: &mut Context) {
+        while let Some(query) =
+            self.queries.pop_front_if(|query| query.arrival_time <= arrival_limit)
+        {
+            self.cost_sum -= query.estimate_cost();
+            context.outgoing.send_rejection(query.address, Rejection::Unavailable);
+        }
+    }
+
+    /// Takes the queries whose block is finished, as far as the job's `cost_budget` lasts. Small
+    /// queries always pass, so that a scan does not delay balance reads.
+    pub fn create_work(
+        &mut self,
+        shard: &Arc<Shard>,
+        finished_block: BlockNumber,
+        cost_budget: &mut usize,
+        context: &Context,
+    ) -> Option<Work> {
+        const SMALL_QUERY_COST: usize = 256;
+        let mut ready_queries = Vec::new();
+        for _ in 0..self.queries.len() {
+            let query = self.queries.pop_front()?;
+            let cost = query.estimate_cost();
+            if query.get_required_block() <= finished_block
+                && (*cost_budget > 0 || cost <= SMALL_QUERY_COST)
+            {
+                *cost_budget = cost_budget.saturating_sub(cost);
+                self.cost_sum -= cost;
+                ready_queries.push(query);
+            } else {
+                self.queries.push_back(query);
+            }
+        }
+        if ready_queries.is_empty() {
+            return None;
+        }
+        let (shard, now, page_size) = (Arc::clone(shard), context.now, context.limits.page_size);
+        Some(Box::new(move || {
+            let answer =
+                |query: PendingQuery| (query.address, answer_query(&shard, query, page_size, now));
+            ReplicaEvent::Answered(ready_queries.into_iter().map(answer).collect())
+        }))
+    }
+}
+
+fn answer_query(
+    shard: &Shard,
+    pending: PendingQuery,
+    page_size: usize,
+    now: MonotonicTime,
+) -> Result<Response, StorageError> {
+    let mut state = shard.lock_state();
+    let newest_block = state.ledger.get_block();
+    let block = match pending.selector {
+        BlockSelector::AtLeast(_) => newest_block,
+        BlockSelector::Exactly(block) => block,
+    };
+    state.renew_pin(block, now);
+    let answer = match pending.query {
+        Query::ReadAccounts(ids) => state.ledger.read_accounts(block, &ids).map(Answer::Accounts),
+        Query::PinBlock => state.pin_block(block, now).then_some(Answer::Pinned),
+        Query::ScanAccounts { cursor } => (state.ledger.scan_accounts(block, cursor, page_size))
+            .map(|(accounts, next_cursor)| Answer::AccountPage { accounts, next_cursor }),
+        Query::Summarize => state.ledger.summarize(block).map(Answer::Summary),
+        // History reads can wait for the disk, so they release the ledger first.
+        Query::FindPayments(ids) => {
+            drop(state);
+            let mut payments = vec![None; ids.len()];
+            for (index, stored) in shard.store.find_operations(&ids, block)? {
+                payments[index as usize] = Some(stored);
+            }
+            Some(Answer::Payments(payments))
+        }
+        Query::ExportPayments { first_block } if first_block > block => {
+            Some(Answer::ExportedBlocks { blocks: Vec::new(), last_block: block })
+        }
+        Query::ExportPayments { first_block } => {
+            drop(state);
+            let (blocks, last_block) = shard.store.read_blocks(first_block, block, page_size)?;
+            Some(Answer::ExportedBlocks {
+                blocks: blocks.into_iter().map(encode_block).collect(),
+                last_block,
+            })
+        }
+    };
+    Ok(match answer {
+        Some(answer) => Response::Answer { block, answer },
+        None => Response::Rejected(Rejection::BlockTooOld { newest_block }),
+    })
+}
+
+fn encode_block(decided: DecidedBlock) -> ExportedBlock {
+    let DecidedBlock { block, timestamp_micros, operations, refusals } = decided;
+    let mut batches = Vec::new();
+    encode_batches(&operations, &mut batches);
+    ExportedBlock { block, timestamp_micros, batches: batches.into(), refusals }
+}

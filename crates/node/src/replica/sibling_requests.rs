@@ -1,0 +1,111 @@
+//! Serves entries, blocks and snapshot chunks to siblings.
+//!
+//! This is no vote, so a replica serves whatever it has in every state. The receiver verifies
+//! entries against the cut, and effects against its digest.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use mergeledger_protocol::peer::{BlockRequest, CopiedBlock, EntryId, ReplicaMessage, StreamEntry};
+use mergeledger_storage::LogReader;
+use mergeledger_types::NodeId;
+
+use super::shard::{Shard, ShardError};
+use super::{ReplicaEvent, Work};
+use crate::log::{BlockSource, EntrySource, ShardLog};
+
+const MAX_ANSWER_BYTES: usize = 8 << 20;
+
+/// A sibling has one request of each kind outstanding, so a newer one replaces the older.
+#[derive(Default)]
+pub(super) struct SiblingRequests {
+    entries: BTreeMap<NodeId, Vec<EntrySource>>,
+    blocks: BTreeMap<NodeId, Vec<BlockSource>>,
+    snapshot_chunks: BTreeMap<NodeId, (Arc<Shard>, Bytes)>,
+}
+
+impl SiblingRequests {
+    pub fn queue_entry_request(&mut self, from: NodeId, ids: &[EntryId], log: &ShardLog) {
+        let mut byte_count = 0;
+        let sources = ids.iter().filter_map(|&id| log.find_entry(id)).take_while(|source| {
+            let has_room = byte_count < MAX_ANSWER_BYTES;
+            byte_count += source.get_byte_count();
+            has_room
+        });
+        self.entries.insert(from, sources.collect());
+    }
+
+    /// Returns false if the log lacks the first block.
+    pub fn queue_block_request(
+        &mut self,
+        from: NodeId,
+        request: BlockRequest,
+        log: &ShardLog,
+    ) -> bool {
+        let byte_limit = MAX_ANSWER_BYTES.min(request.byte_limit as usize);
+        let mut sources = log.find_blocks(request.first_block, request.last_block, byte_limit);
+        if sources.is_empty() {
+            return false;
+        }
+        for source in
+            sources.iter_mut().filter(|source| source.block < request.first_block_with_entries)
+        {
+            source.entries.clear();
+        }
+        self.blocks.insert(from, sources);
+        true
+    }
+
+    pub fn queue_snapshot_request(&mut self, from: NodeId, request: Bytes, shard: &Arc<Shard>) {
+        self.snapshot_chunks.insert(from, (Arc::clone(shard), request));
+    }
+
+    pub fn create_work(&mut self, get_reader: impl FnOnce() -> LogReader) -> Option<Work> {
+        if self.entries.is_empty() && self.blocks.is_empty() && self.snapshot_chunks.is_empty() {
+            return None;
+        }
+        let (requests, reader) = (std::mem::take(self), get_reader());
+        Some(Box::new(move || {
+            let mut messages = Vec::new();
+            let result = requests.load_answers(&reader, &mut messages);
+            ReplicaEvent::Served(messages, result)
+        }))
+    }
+
+    fn load_answers(
+        self,
+        reader: &LogReader,
+        messages: &mut Vec<(NodeId, ReplicaMessage)>,
+    ) -> Result<(), ShardError> {
+        for (sibling, sources) in self.entries {
+            messages.push((sibling, ReplicaMessage::Entries(load_entries(sources, reader)?)));
+        }
+        for (sibling, sources) in self.blocks {
+            let blocks = sources.into_iter().map(|source| load_block(source, reader));
+            messages.push((sibling, ReplicaMessage::Blocks(blocks.collect::<Result<_, _>>()?)));
+        }
+        for (sibling, (shard, request)) in self.snapshot_chunks {
+            let chunk = shard.store.serve_snapshot_request(&request)?;
+            messages.push((sibling, ReplicaMessage::SnapshotChunk(chunk.into())));
+        }
+        Ok(())
+    }
+}
+
+fn load_entries(
+    sources: Vec<EntrySource>,
+    reader: &LogReader,
+) -> Result<Vec<StreamEntry>, ShardError> {
+    sources.into_iter().map(|source| Ok(source.load_entry(reader)?)).collect()
+}
+
+fn load_block(source: BlockSource, reader: &LogReader) -> Result<CopiedBlock, ShardError> {
+    let BlockSource { block, ranges, entries, effects } = source;
+    Ok(CopiedBlock {
+        block,
+        ranges,
+        entries: load_entries(entries, reader)?,
+        effects: effects.load_bytes(reader)?,
+    })
+}

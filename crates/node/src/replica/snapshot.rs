@@ -1,0 +1,91 @@
+//! Copies a sibling's checkpoint and history, for a replica that no sibling's log reaches back to.
+
+use bytes::Bytes;
+use mergeledger_protocol::peer::ReplicaMessage;
+use mergeledger_storage::{SnapshotProgress, SnapshotReceiver, StorageError};
+use mergeledger_types::{MonotonicTime, NodeId, ShardId};
+
+use super::{ReplicaEvent, Work};
+use crate::context::Context;
+
+/// After this many unanswered requests in a row, the replica looks for another source.
+const MAX_REQUEST_COUNT: u32 = 5;
+
+pub(super) struct SnapshotTransfer {
+    shard: ShardId,
+    source: NodeId,
+    /// `None` before the first task, and while a task has it.
+    receiver: Option<Box<SnapshotReceiver>>,
+    chunk: Option<Bytes>,
+    request_time: Option<MonotonicTime>,
+    request_count: u32,
+}
+
+pub(crate) type SnapshotResult = Result<(Box<SnapshotReceiver>, SnapshotProgress), StorageError>;
+
+impl SnapshotTransfer {
+    pub fn new(shard: ShardId, source: NodeId) -> Self {
+        tracing::info!(%shard, %source, "copying a snapshot");
+        Self { shard, source, receiver: None, chunk: None, request_time: None, request_count: 0 }
+    }
+
+    pub fn handle_chunk(&mut self, from: NodeId, chunk: Bytes) {
+        if from == self.source {
+            self.chunk = Some(chunk);
+        }
+    }
+
+    /// Must not be called while a task of this replica is in flight.
+    pub fn create_work(&mut self, context: &Context) -> Option<Work> {
+        if self.receiver.is_none() {
+            let (store, shard) = (context.store.clone(), self.shard);
+            return Some(Box::new(move || {
+                let result = SnapshotReceiver::new(&store, shard);
+                ReplicaEvent::SnapshotAdvanced(
+                    result.map(|receiver| (Box::new(receiver), SnapshotProgress::Continue)),
+                )
+            }));
+        }
+        let chunk = self.chunk.take()?;
+        let mut receiver = self.receiver.take()?;
+        Some(Box::new(move || {
+            let result = receiver.handle_response(&chunk);
+            ReplicaEvent::SnapshotAdvanced(result.map(|progress| (receiver, progress)))
+        }))
+    }
+
+    /// Returns whether the transfer goes on.
+    pub fn handle_progress(
+        &mut self,
+        receiver: Box<SnapshotReceiver>,
+        progress: SnapshotProgress,
+        context: &mut Context,
+    ) -> bool {
+        self.receiver = Some(receiver);
+        match progress {
+            SnapshotProgress::Continue => (self.request_time, self.request_count) = (None, 0),
+            SnapshotProgress::Ignored => {}
+            SnapshotProgress::SourceHasNoCheckpoint => return false,
+            SnapshotProgress::Installed => {
+                context.counters.installed_snapshot_count += 1;
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Sends the next request if it is due. Returns whether the transfer goes on.
+    pub fn request_chunk(&mut self, context: &mut Context) -> bool {
+        let Some(receiver) = &self.receiver else { return true };
+        if self
+            .request_time
+            .is_none_or(|time| context.has_elapsed(time, context.limits.fetch_timeout))
+        {
+            self.request_time = Some(context.now);
+            self.request_count += 1;
+            let request = ReplicaMessage::FetchSnapshot(receiver.create_request().into());
+            context.outgoing.send_to_sibling(self.source, self.shard, request);
+        }
+        self.request_count <= MAX_REQUEST_COUNT
+    }
+}

@@ -1,0 +1,78 @@
+//! One replica's part in its shard's streams: it writes its own, and acknowledges its siblings'.
+
+use std::collections::BTreeSet;
+
+use mergeledger_protocol::config::ShardEpoch;
+use mergeledger_protocol::cut::StreamId;
+use mergeledger_protocol::peer::{EntryId, ReplicaMessage};
+use mergeledger_types::ShardId;
+
+use crate::context::Context;
+use crate::ingest::{Replies, StreamWriter};
+use crate::log::ShardLog;
+
+pub(super) struct Streams {
+    shard: ShardId,
+    pub writer: StreamWriter,
+    pub replies: Replies,
+    /// Entries, own ones included, whose writer waits for this replica's vote.
+    unacknowledged: BTreeSet<EntryId>,
+}
+
+impl Streams {
+    pub fn new(shard: ShardId, context: &Context) -> Self {
+        let writer = create_writer(shard, context);
+        Self { shard, writer, replies: Replies::default(), unacknowledged: BTreeSet::new() }
+    }
+
+    /// Opens a new stream if the shard's epoch has changed. The cuts up to that change must have
+    /// been passed to `replies`.
+    pub fn update_epoch(&mut self, context: &Context) {
+        let epoch = get_current_epoch(self.shard, context);
+        if epoch != self.writer.get_epoch() {
+            self.writer = create_writer(self.shard, context);
+            self.replies.requeue_uncut_batches();
+            self.unacknowledged.retain(|id| id.stream.epoch >= epoch);
+        }
+    }
+
+    pub fn flush_batches(&mut self, log: &mut ShardLog, context: &mut Context) {
+        self.replies.flush_batches(|batches| {
+            let id = self.writer.append_entry(batches, log, context);
+            self.unacknowledged.insert(id);
+            id
+        });
+    }
+
+    pub fn expect_acknowledgement(&mut self, id: EntryId) {
+        if id.stream.epoch >= self.writer.get_epoch() {
+            self.unacknowledged.insert(id);
+        }
+    }
+
+    /// Votes for the durable entries of the current epoch. The replica must be allowed to vote.
+    ///
+    /// An entry of a later epoch waits, because that epoch may have superseded this process.
+    pub fn acknowledge_entries(&mut self, log: &ShardLog, context: &mut Context) {
+        let epoch = self.writer.get_epoch();
+        for id in self
+            .unacknowledged
+            .extract_if(.., |&id| id.stream.epoch == epoch && log.is_entry_durable(id))
+        {
+            let message = ReplicaMessage::Acknowledge { epoch, position: id.position };
+            context.outgoing.send_to_sibling(id.stream.writer, self.shard, message);
+        }
+    }
+}
+
+fn get_current_epoch(shard: ShardId, context: &Context) -> ShardEpoch {
+    context.feed.config.get_placement(shard).epoch
+}
+
+fn create_writer(shard: ShardId, context: &Context) -> StreamWriter {
+    StreamWriter::new(StreamId {
+        shard,
+        epoch: get_current_epoch(shard, context),
+        writer: context.node,
+    })
+}

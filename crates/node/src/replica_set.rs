@@ -1,0 +1,131 @@
+//! The replicas that the placement gives this node, and the jobs that run them together.
+//!
+//! One job takes every ready shard through a round, which makes one frame per peer per round.
+
+use std::collections::BTreeMap;
+
+use mergeledger_sequencer::FeedUpdate;
+use mergeledger_types::{BlockNumber, ShardId};
+
+use crate::context::Context;
+use crate::exchange::Exchange;
+use crate::job::{Lane, Task};
+use crate::log::ShardLog;
+use crate::replica::Replica;
+
+/// Keys that one query job reads, so that bulk queries leave the lane to others regularly.
+const QUERY_JOB_COST: usize = 1 << 15;
+
+pub(crate) struct ReplicaSet {
+    replicas: BTreeMap<ShardId, Replica>,
+    /// What was on disk at the start, until the first configuration says which shards remain.
+    recovered_logs: BTreeMap<ShardId, ShardLog>,
+    /// Where the next query job starts, so that each shard's bulk queries get their turn.
+    next_query_shard: ShardId,
+}
+
+impl ReplicaSet {
+    pub fn new(recovered_logs: BTreeMap<ShardId, ShardLog>) -> Self {
+        Self { replicas: BTreeMap::new(), recovered_logs, next_query_shard: ShardId(0) }
+    }
+
+    pub fn handle_feed_update(&mut self, update: &FeedUpdate, context: &mut Context) {
+        self.replicas.retain(|_, replica| !replica.is_removed());
+        for shard in update.config.get_shard_count().iter_shards() {
+            let recovered_log = self.recovered_logs.remove(&shard);
+            let is_held =
+                update.config.get_placement(shard).iter_holders().any(|node| node == context.node);
+            if is_held || recovered_log.is_some() {
+                (self.replicas.entry(shard)).or_insert_with(|| {
+                    Replica::new(shard, recovered_log.unwrap_or_default(), context)
+                });
+            }
+        }
+        for replica in self.replicas.values_mut() {
+            replica.handle_feed_update(&update.cuts, context);
+        }
+    }
+
+    pub fn find_replica(&mut self, shard: ShardId) -> Option<&mut Replica> {
+        self.replicas.get_mut(&shard)
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &Replica> {
+        self.replicas.values()
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Replica> {
+        self.replicas.values_mut()
+    }
+
+    pub fn is_block_in_window(
+        &self,
+        shard: ShardId,
+        block: BlockNumber,
+        context: &Context,
+    ) -> bool {
+        self.replicas.get(&shard).is_some_and(|replica| replica.is_block_in_window(block, context))
+    }
+
+    /// Returns how many cut blocks the slowest serving replica has not finished.
+    pub fn count_backlog_blocks(&self, context: &Context) -> u64 {
+        let serving_replicas = self.iter().filter(|replica| replica.is_serving(context));
+        let finished_block = serving_replicas.map(Replica::get_finished_block).min();
+        finished_block.map_or(0, |block| context.feed.last_block.0 - block.0)
+    }
+
+    pub fn request_missing_data(&mut self, context: &mut Context) {
+        let byte_limit = self.get_catch_up_share(context);
+        let transfer_count = self.iter().filter(|replica| replica.is_receiving_snapshot()).count();
+        let mut free_transfer_count =
+            context.limits.max_snapshot_transfer_count.saturating_sub(transfer_count);
+        for replica in self.iter_mut() {
+            replica.request_missing_data(byte_limit, &mut free_transfer_count, context);
+        }
+    }
+
+    /// Returns the replicas' tasks for `lane`, which must be idle.
+    pub fn create_tasks(
+        &mut self,
+        lane: Lane,
+        exchange: &mut Exchange,
+        context: &mut Context,
+    ) -> Vec<Task> {
+        let byte_limit = self.get_catch_up_share(context);
+        let replicas = self.replicas.values_mut();
+        match lane {
+            Lane::Compute if !context.log.is_blocked() => replicas
+                .filter_map(|replica| replica.create_compute_task(exchange, context))
+                .collect(),
+            Lane::Query => self.create_query_tasks(context),
+            Lane::Recovery => replicas
+                .filter_map(|replica| replica.create_recovery_task(byte_limit, context))
+                .collect(),
+            Lane::Background => {
+                replicas.filter_map(|replica| replica.create_background_task(context)).collect()
+            }
+            Lane::Compute | Lane::Log | Lane::Sequencer => Vec::new(),
+        }
+    }
+
+    fn create_query_tasks(&mut self, context: &Context) -> Vec<Task> {
+        let mut tasks = Vec::new();
+        let mut cost_budget = QUERY_JOB_COST;
+        let first_shard = self.next_query_shard;
+        for range in [first_shard..ShardId(u16::MAX), ShardId(0)..first_shard] {
+            for (&shard, replica) in self.replicas.range_mut(range) {
+                if cost_budget > 0 {
+                    self.next_query_shard = ShardId(shard.0 + 1);
+                }
+                tasks.extend(replica.create_sibling_task(context));
+                tasks.extend(replica.create_query_task(&mut cost_budget, context));
+            }
+        }
+        tasks
+    }
+
+    /// All replicas catch up at once with equal shares, so that they reach the watermark together.
+    fn get_catch_up_share(&self, context: &Context) -> usize {
+        context.limits.catch_up_bytes / self.replicas.len().max(1)
+    }
+}

@@ -1,0 +1,140 @@
+//! Checks each client request and hands it to the role that answers it.
+
+use bytes::Bytes;
+use mergeledger_protocol::client::{Rejection, Request, Response};
+use mergeledger_protocol::config::AdminCommand;
+use mergeledger_sequencer::Sequencer;
+use mergeledger_types::{Principal, Role, ShardId};
+
+use crate::context::Context;
+use crate::control::ControlRequests;
+use crate::ingest::{AcceptedBatch, Admission, BatchValidator};
+use crate::outgoing::ReplyAddress;
+use crate::replica::{PendingQuery, Replica};
+use crate::replica_set::ReplicaSet;
+use crate::status::collect_status;
+
+pub(crate) struct RequestHandler {
+    pub admission: Admission,
+    pub control: ControlRequests,
+    validator: BatchValidator,
+    /// The size of the batches accepted since the last flush.
+    pub unflushed_bytes: usize,
+}
+
+/// The parts of the node that requests reach.
+pub(crate) struct Roles<'a> {
+    pub replicas: &'a mut ReplicaSet,
+    pub sequencer: &'a mut Sequencer,
+    pub exchange: &'a crate::exchange::Exchange,
+}
+
+impl RequestHandler {
+    pub fn new(initial_admission_budget: usize) -> Self {
+        Self {
+            admission: Admission::new(initial_admission_budget),
+            control: ControlRequests::default(),
+            validator: BatchValidator::default(),
+            unflushed_bytes: 0,
+        }
+    }
+
+    pub fn handle_request(
+        &mut self,
+        address: ReplyAddress,
+        principal: &Principal,
+        request: Request,
+        roles: &mut Roles<'_>,
+        context: &mut Context,
+    ) -> Result<(), Rejection> {
+        let role = authenticate_principal(principal, context)?;
+        match request {
+            Request::GetStatus => {
+                let status =
+                    collect_status(roles.replicas, roles.sequencer, roles.exchange, context);
+                context.outgoing.send_response(address, Response::Status(Box::new(status)));
+            }
+            Request::Administer(_) if role < Role::Admin => {
+                return Err(Rejection::Forbidden { required_role: Role::Admin });
+            }
+            // Declaring a node lost is what ends a recovery, so it cannot wait for registration.
+            Request::Administer(command)
+                if context.feed.is_registered()
+                    || matches!(command, AdminCommand::DeclareNodeLost(_)) =>
+            {
+                roles
+                    .sequencer
+                    .submit_command(self.control.register_request(address, context.now)?, command);
+            }
+            Request::Administer(_) => return Err(Rejection::Unavailable),
+            // The genesis configuration lets an operator reach a cluster that is still recovering.
+            Request::GetConfig => {
+                let config = Box::new(context.feed.config.as_ref().clone());
+                context.outgoing.send_response(address, Response::Config(config));
+            }
+            _ if !context.feed.is_registered() => return Err(Rejection::Unavailable),
+            Request::GetCurrentBlock => {
+                roles
+                    .sequencer
+                    .request_current_block(self.control.register_request(address, context.now)?);
+            }
+            Request::Query { shard, block, query } => {
+                let query =
+                    PendingQuery { address, selector: block, query, arrival_time: context.now };
+                find_voter(roles.replicas, shard)?.queue_query(query, context)?;
+            }
+            Request::Submit { shard, batch } => {
+                self.accept_batch(address, role, shard, batch, roles.replicas, context)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn accept_batch(
+        &mut self,
+        address: ReplyAddress,
+        role: Role,
+        shard: ShardId,
+        bytes: Bytes,
+        replicas: &mut ReplicaSet,
+        context: &mut Context,
+    ) -> Result<(), Rejection> {
+        let replica_count = replicas.iter().len();
+        let replica = find_voter(replicas, shard)?;
+        if !replica.is_serving(context) {
+            return Err(Rejection::Unavailable);
+        }
+        // Each replica has an equal share of the node's limit.
+        if !self.admission.has_capacity(replica.get_outstanding_count() * replica_count, context) {
+            context.counters.overloaded_count += 1;
+            return Err(Rejection::Overloaded);
+        }
+        let shard_count = context.feed.config.get_shard_count();
+        let operation_count = self.validator.validate_batch(&bytes, shard, shard_count, role)?;
+        self.admission.record_admission(operation_count);
+        self.unflushed_bytes += bytes.len();
+        replica.queue_batch(AcceptedBatch {
+            address,
+            bytes,
+            operation_count,
+            arrival_time: context.now,
+        });
+        Ok(())
+    }
+}
+
+fn authenticate_principal(principal: &Principal, context: &Context) -> Result<Role, Rejection> {
+    let config = &context.feed.config;
+    match principal {
+        Principal::Node(node) if config.find_node(*node).is_some() => Ok(Role::Admin),
+        Principal::Node(_) if !context.feed.is_registered() => Err(Rejection::Unavailable),
+        Principal::Client { name, role } if !config.revoked_certificates.contains(name) => {
+            Ok(*role)
+        }
+        Principal::Node(_) | Principal::Client { .. } => Err(Rejection::Revoked),
+    }
+}
+
+fn find_voter(replicas: &mut ReplicaSet, shard: ShardId) -> Result<&mut Replica, Rejection> {
+    replicas.find_replica(shard).filter(|replica| replica.is_voter()).ok_or(Rejection::WrongNode)
+}

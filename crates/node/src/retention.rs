@@ -1,0 +1,102 @@
+//! Decides when shards are checkpointed and when log segments are recycled.
+//!
+//! Shards take turns, one checkpoint per equal share of log growth, so the cost is spread evenly
+//! and no block pays for more than one shard's checkpoint.
+
+use std::time::Duration;
+
+use mergeledger_types::MonotonicTime;
+
+use crate::context::Context;
+use crate::replica::Replica;
+use crate::replica_set::ReplicaSet;
+
+/// Keeps the bytes of checkpoints below this fraction of the log's bytes.
+const LOG_BYTES_PER_CHECKPOINT_BYTE: u64 = 3;
+/// Finding the oldest needed segment scans the log's index, so it is repeated only this often.
+const RECYCLING_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(crate) struct Retention {
+    /// The log's written bytes that earlier checkpoints have accounted for.
+    accounted_bytes: u64,
+    checkpoint_time: MonotonicTime,
+    recycling_time: MonotonicTime,
+    /// The count of checkpoints at the last search for recyclable segments.
+    seen_checkpoint_count: u64,
+    /// The active segment at the start of the last two periods of `max_checkpoint_interval`.
+    period_segments: [u64; 2],
+    period_start_time: MonotonicTime,
+}
+
+impl Retention {
+    pub fn new(now: MonotonicTime) -> Self {
+        Self { checkpoint_time: now, period_start_time: now, ..Self::default() }
+    }
+
+    pub fn schedule_checkpoint(&mut self, replicas: &mut ReplicaSet, context: &Context) {
+        let replica_count = replicas.iter().len().max(1) as u32;
+        let checkpoint_bytes: u64 = replicas.iter().map(Replica::get_checkpoint_bytes).sum();
+        let cycle_bytes = context
+            .limits
+            .checkpoint_log_bytes
+            .max(checkpoint_bytes * LOG_BYTES_PER_CHECKPOINT_BYTE);
+        let turn_bytes = cycle_bytes / u64::from(replica_count);
+        let written_bytes = context.log.get_written_bytes();
+        if written_bytes - self.accounted_bytes < turn_bytes
+            && !context.has_elapsed(
+                self.checkpoint_time,
+                context.limits.max_checkpoint_interval / replica_count,
+            )
+        {
+            return;
+        }
+        self.accounted_bytes = (self.accounted_bytes + turn_bytes)
+            .clamp(written_bytes.saturating_sub(cycle_bytes), written_bytes);
+        self.checkpoint_time = context.now;
+        let candidates = replicas
+            .iter_mut()
+            .filter_map(|replica| Some((replica.get_replaceable_checkpoint_block()?, replica)));
+        if let Some((_, replica)) = candidates.min_by_key(|(block, _)| *block) {
+            replica.request_checkpoint();
+        }
+    }
+
+    /// Removes the segments that checkpoints cover and that are not kept for siblings.
+    pub fn recycle_segments(&mut self, replicas: &mut ReplicaSet, context: &mut Context) {
+        let Some(&(oldest_segment, _)) = context.log.get_segments().first() else { return };
+        let first_kept_segment = self.find_first_kept_segment(context);
+        let checkpoint_count = context.counters.checkpoint_count;
+        if first_kept_segment <= oldest_segment
+            || (checkpoint_count == self.seen_checkpoint_count
+                && !context.has_elapsed(self.recycling_time, RECYCLING_RETRY_INTERVAL))
+        {
+            return;
+        }
+        (self.seen_checkpoint_count, self.recycling_time) = (checkpoint_count, context.now);
+        let needed_segments = replicas.iter().filter_map(Replica::find_oldest_needed_segment);
+        let segment = needed_segments.fold(first_kept_segment, u64::min);
+        if segment > oldest_segment {
+            replicas.iter_mut().for_each(|replica| replica.forget_segments_before(segment));
+            context.log.remove_segments_before(segment);
+        }
+    }
+
+    /// Returns the oldest segment that is recent enough to keep even if checkpoints cover it.
+    fn find_first_kept_segment(&mut self, context: &Context) -> u64 {
+        let limits = &context.limits;
+        let segments = context.log.get_segments();
+        let active_segment = segments.last().map_or(0, |&(segment, _)| segment);
+        if context.has_elapsed(self.period_start_time, limits.max_checkpoint_interval) {
+            self.period_segments = [self.period_segments[1], active_segment];
+            self.period_start_time = context.now;
+        }
+        let is_disk_low = context.log.get_disk_free_bytes() < 2 * limits.disk_reserve_bytes;
+        let mut remaining_bytes = if is_disk_low { 0 } else { limits.retained_log_bytes };
+        let kept_segments = segments.iter().rev().take_while(|&&(segment, byte_count)| {
+            remaining_bytes = remaining_bytes.saturating_sub(byte_count);
+            remaining_bytes > 0 && segment >= self.period_segments[0]
+        });
+        kept_segments.last().map_or(active_segment, |&(segment, _)| segment)
+    }
+}

@@ -1,0 +1,38 @@
+//! Assembles a node's status from its roles.
+
+use std::cmp::Reverse;
+
+use mergeledger_protocol::status::NodeStatus;
+use mergeledger_sequencer::Sequencer;
+
+use crate::context::Context;
+use crate::exchange::Exchange;
+use crate::replica_set::ReplicaSet;
+
+const HOT_ACCOUNT_COUNT: usize = 10;
+
+pub(crate) fn collect_status(
+    replicas: &ReplicaSet,
+    sequencer: &Sequencer,
+    exchange: &Exchange,
+    context: &Context,
+) -> NodeStatus {
+    let mut status = NodeStatus {
+        node: context.node,
+        last_cut_block: context.feed.last_block,
+        finished_block: context.feed.last_block,
+        watermark: context.feed.watermark,
+        log_bytes: context.log.get_total_bytes(),
+        disk_free_bytes: context.log.get_disk_free_bytes(),
+        bypassed_nodes: exchange.list_bypassed_nodes(context),
+        sequencer: sequencer.get_status(),
+        counters: context.counters.clone(),
+        ..NodeStatus::default()
+    };
+    replicas.iter().for_each(|replica| replica.add_to_status(&mut status, context));
+    status.is_serving =
+        context.feed.is_live(context.now) && status.serving_replica_count == status.replica_count;
+    status.hottest_accounts.sort_by_key(|hot| Reverse((hot.demand_count, hot.demanded_amount)));
+    status.hottest_accounts.truncate(HOT_ACCOUNT_COUNT);
+    status
+}
