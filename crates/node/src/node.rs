@@ -203,6 +203,11 @@ impl Node {
         collect_status(&self.replicas, &self.sequencer, &self.exchange, &self.context)
     }
 
+    /// Returns the genesis configuration until the sequencer has registered this process.
+    pub fn get_config(&self) -> &Arc<ClusterConfig> {
+        &self.context.feed.config
+    }
+
     pub fn get_known_nodes(&self) -> &[NodeRecord] {
         self.sequencer.get_known_nodes()
     }

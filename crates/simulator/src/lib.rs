@@ -1,1 +1,40 @@
 //! Deterministic simulation of a cluster and its clients.
+//!
+//! The real node and client cores run on one thread over a simulated network, disk and clock, and
+//! every frame passes through the real codec. [`run_seed`] draws topology, limits, workload and
+//! faults from one seed; scripted scenarios drive a [`Cluster`] themselves. Equal seeds give equal
+//! runs, and every failure is a panic.
+
+mod audit;
+mod client;
+mod cluster;
+mod connections;
+mod damage;
+mod environment;
+mod fault;
+mod history;
+mod machine;
+mod monitor;
+mod nemesis;
+mod network;
+mod operator;
+mod outage;
+mod parameters;
+mod probes;
+mod random;
+mod runner;
+mod scheduler;
+mod simulation;
+mod traffic;
+mod workload;
+
+pub use cluster::Cluster;
+pub use fault::{Action, NodeAction, list_partition_links};
+pub use history::{Call, CallRecord};
+pub use network::FrameFaults;
+pub use outage::MAX_OUTAGE_LATENCY;
+pub use parameters::ClusterParameters;
+pub use probes::{Probe, ProbeCounts};
+pub use runner::{Failure, SweepReport, sweep_seeds};
+pub use simulation::{RunReport, run_seed};
+pub use traffic::create_asset_command;

@@ -1,0 +1,186 @@
+//! Reads the whole state and history of every replica at one block, and compares them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use mergeledger_checker::HistoryEvent;
+use mergeledger_protocol::batch::decode_batches;
+use mergeledger_protocol::client::{
+    Answer, BlockSelector, ExportedBlock, Query, Request, Response,
+};
+use mergeledger_types::{
+    Account, AssetId, BlockNumber, DecidedBlock, NodeId, OperationTable, PaymentId, ShardId,
+    ShardSummary, StoredOperation,
+};
+
+use crate::Cluster;
+
+/// Reading everything can uncover latent corruption, whose repair takes a snapshot transfer.
+const AUDIT_TIMEOUT: Duration = Duration::from_secs(120);
+
+#[derive(Debug, Default, PartialEq)]
+struct ReplicaState {
+    summary: ShardSummary,
+    accounts: Vec<Account>,
+    blocks: Vec<DecidedBlock>,
+    lookups: Vec<Option<StoredOperation>>,
+}
+
+struct ReplicaReader {
+    shard: ShardId,
+    node: NodeId,
+    /// The submitted IDs of this shard.
+    ids: Vec<PaymentId>,
+    next_query: Option<Query>,
+    state: ReplicaState,
+}
+
+/// Panics unless all replicas agree, and returns their state as events for the checker.
+/// `ids` are all IDs that were ever submitted.
+pub(crate) fn audit_replicas(cluster: &mut Cluster, ids: &[PaymentId]) -> Vec<HistoryEvent> {
+    let deadline = cluster.get_time() + AUDIT_TIMEOUT;
+    let (block, readers) = loop {
+        let block = cluster.get_last_cut_block();
+        match read_replicas(cluster, block, ids) {
+            Ok(readers) => break (block, readers),
+            Err(error) => assert!(cluster.get_time() < deadline, "the audit timed out: {error}"),
+        }
+        cluster.wait_until_healthy();
+    };
+    let mut events = Vec::new();
+    let mut shard_states = Vec::new();
+    for replicas in readers.chunk_by(|left, right| left.shard == right.shard) {
+        let first = &replicas[0];
+        for other in replicas {
+            let (shard, nodes) = (first.shard, [first.node, other.node]);
+            assert_eq!(
+                first.state, other.state,
+                "replicas of shard {shard} differ on nodes {nodes:?}"
+            );
+        }
+        check_export(first);
+        let lookups = first.ids.iter().zip(first.state.lookups.clone());
+        events.extend(lookups.map(|(&id, stored)| HistoryEvent::Lookup {
+            min_block: block,
+            id,
+            stored,
+        }));
+        shard_states.push(&first.state);
+    }
+    check_supply(&shard_states);
+    let accounts = shard_states.iter().flat_map(|state| state.accounts.clone()).collect();
+    events.extend(HistoryEvent::create_scan_events(block, block, accounts));
+    events
+}
+
+fn read_replicas(
+    cluster: &mut Cluster,
+    block: BlockNumber,
+    ids: &[PaymentId],
+) -> Result<Vec<ReplicaReader>, String> {
+    let config = cluster.get_config();
+    let shard_count = config.get_shard_count();
+    let mut readers = Vec::new();
+    for shard in shard_count.iter_shards() {
+        let is_of_shard = |id: &PaymentId| shard_count.get_payment_shard(*id) == shard;
+        readers.extend(config.get_placement(shard).replicas.iter().map(|&node| ReplicaReader {
+            shard,
+            node,
+            ids: ids.iter().copied().filter(is_of_shard).collect(),
+            next_query: Some(Query::PinBlock),
+            state: ReplicaState::default(),
+        }));
+    }
+    loop {
+        let (active_readers, requests): (Vec<_>, Vec<_>) = (readers.iter_mut())
+            .filter_map(|reader| {
+                let (shard, query) = (reader.shard, reader.next_query.take()?);
+                let request = Request::Query { shard, block: BlockSelector::Exactly(block), query };
+                let node = reader.node;
+                Some((reader, (node, request)))
+            })
+            .unzip();
+        if requests.is_empty() {
+            return Ok(readers);
+        }
+        for (reader, response) in active_readers.into_iter().zip(cluster.send_requests(requests)) {
+            let Some(Response::Answer { answer, .. }) = response else {
+                return Err(format!(
+                    "node {} answered {response:?} for shard {}",
+                    reader.node, reader.shard
+                ));
+            };
+            reader.next_query = reader.record_answer(answer, block);
+        }
+    }
+}
+
+impl ReplicaReader {
+    /// Returns the next query.
+    fn record_answer(&mut self, answer: Answer, block: BlockNumber) -> Option<Query> {
+        let state = &mut self.state;
+        Some(match answer {
+            Answer::Pinned => Query::Summarize,
+            Answer::Summary(summary) => {
+                state.summary = summary;
+                Query::ScanAccounts { cursor: 0 }
+            }
+            Answer::AccountPage { accounts, next_cursor } => {
+                state.accounts.extend(accounts);
+                state.accounts.sort_by_key(|account| account.id);
+                let export = Query::ExportPayments { first_block: BlockNumber(1) };
+                next_cursor.map_or(export, |cursor| Query::ScanAccounts { cursor })
+            }
+            Answer::ExportedBlocks { blocks, last_block } => {
+                state.blocks.extend(blocks.into_iter().map(decode_block));
+                if last_block < block {
+                    Query::ExportPayments { first_block: last_block + 1 }
+                } else {
+                    Query::FindPayments(self.ids.clone())
+                }
+            }
+            Answer::Payments(lookups) => {
+                state.lookups = lookups;
+                return None;
+            }
+            Answer::Accounts(_) => panic!("node {} answered a query that was not sent", self.node),
+        })
+    }
+}
+
+fn decode_block(exported: ExportedBlock) -> DecidedBlock {
+    let ExportedBlock { block, timestamp_micros, batches, refusals } = exported;
+    let mut operations = OperationTable::default();
+    decode_batches(&batches, &mut operations).expect("an exported block decodes");
+    DecidedBlock { block, timestamp_micros, operations, refusals }
+}
+
+/// The export must be in time order, and hold exactly what the lookups return.
+fn check_export(ReplicaReader { shard, state, .. }: &ReplicaReader) {
+    let is_ordered = |earlier: &DecidedBlock, later: &DecidedBlock| {
+        earlier.block < later.block && earlier.timestamp_micros <= later.timestamp_micros
+    };
+    assert!(state.blocks.is_sorted_by(is_ordered), "the export of shard {shard} goes back in time");
+    let list_operations = |decided: &DecidedBlock| -> Vec<_> {
+        (0..decided.operations.len()).map(|index| decided.get_stored_operation(index)).collect()
+    };
+    let mut exported: Vec<_> = state.blocks.iter().flat_map(list_operations).collect();
+    let mut found: Vec<_> = state.lookups.iter().flatten().cloned().collect();
+    for list in [&mut exported, &mut found] {
+        list.sort_by_key(|stored| stored.operation.id);
+    }
+    assert_eq!(exported, found, "the export and the lookups of shard {shard} differ");
+}
+
+fn check_supply(shard_states: &[&ReplicaState]) {
+    let mut imbalances = BTreeMap::<AssetId, i128>::new();
+    for state in shard_states {
+        assert_eq!(state.summary.limit_violation_count, 0, "accounts outside their limits");
+        for totals in &state.summary.assets {
+            let supply = totals.minted as i128 - totals.burned as i128;
+            *imbalances.entry(totals.asset).or_default() += totals.balance_sum - supply;
+        }
+    }
+    imbalances.retain(|_, imbalance| *imbalance != 0);
+    assert!(imbalances.is_empty(), "balances differ from minted minus burned by {imbalances:?}");
+}

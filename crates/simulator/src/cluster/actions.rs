@@ -1,0 +1,133 @@
+//! Applies faults and repairs.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use mergeledger_protocol::config::{ClusterConfig, NodeRecord};
+use mergeledger_storage::MemoryDisk;
+use mergeledger_types::NodeId;
+
+use super::{Cluster, KEEPALIVE_TIMEOUT};
+use crate::parameters::create_node_record;
+use crate::{Action, FrameFaults, NodeAction, Probe};
+
+impl Cluster {
+    pub fn apply_action(&mut self, action: Action) {
+        let time = self.get_time();
+        let network = &mut self.environment.network;
+        match &action {
+            Action::Node(node, action) => return self.apply_to_node(*node, *action),
+            Action::SetFrameFaults(faults) => network.faults = *faults,
+            Action::BlockLinks(links) => {
+                links.iter().for_each(|&(from, to)| network.block_link(from, to))
+            }
+            Action::UnblockLinks(links) => {
+                links.iter().for_each(|&(from, to)| network.unblock_link(from, to))
+            }
+        }
+        tracing::info!(?time, ?action);
+    }
+
+    /// Does nothing if the node's machine has been destroyed.
+    pub fn apply_to_node(&mut self, node: NodeId, action: NodeAction) {
+        let _span = tracing::info_span!("node", time = ?self.get_time(), id = node.0).entered();
+        let Some(machine) = self.machines.get_mut(&node) else { return };
+        tracing::info!(?action);
+        let environment = &mut self.environment;
+        match action {
+            NodeAction::Start => {
+                if let Err(error) = machine.start_process(environment) {
+                    self.handle_exit(node, &error);
+                }
+            }
+            NodeAction::Kill => {
+                machine.kill_process(environment);
+                self.connections.break_node_connections(node, Duration::ZERO, environment);
+            }
+            NodeAction::CutPower => self.cut_power(node, None),
+            NodeAction::EmptyDisk => {
+                environment.probes.record_hit(Probe::EmptiedDisk);
+                let disk = MemoryDisk::new(self.random.draw_u64());
+                self.cut_power(node, Some(disk));
+            }
+            NodeAction::Destroy => {
+                self.cut_power(node, None);
+                self.machines.remove(&node);
+            }
+            NodeAction::SaveBackup => machine.backup = Some(machine.disk.create_deep_copy()),
+            NodeAction::RestoreBackup => {
+                let backup = machine.backup.as_ref().map(MemoryDisk::create_deep_copy);
+                backup.as_ref().inspect(|_| environment.probes.record_hit(Probe::RolledBackDisk));
+                self.cut_power(node, backup);
+            }
+            NodeAction::CorruptDisk => {
+                if let Some(file_name) = machine.disk.corrupt_random_range("") {
+                    tracing::info!(file_name, "corrupted");
+                    environment.probes.record_hit(Probe::CorruptedDisk);
+                }
+            }
+            NodeAction::LimitDisk { free_bytes } => machine.limit_disk(free_bytes, environment),
+            NodeAction::FailDisk { operation_count } if !machine.disk.has_failed() => {
+                machine.disk.fail_after_operations(operation_count);
+            }
+            NodeAction::FailDisk { .. } => {}
+            NodeAction::Pause => machine.pause_process(),
+            NodeAction::Resume => machine.resume_process(environment),
+            NodeAction::SetSlowdown(slowdown) => machine.slowdown = slowdown,
+            NodeAction::SetDiskDelay(delay) => machine.disk_delay = delay,
+            NodeAction::ShiftClock { micros } => machine.clock_offset_micros += micros,
+            NodeAction::SetReachableByClients(is_reachable) => {
+                machine.is_reachable_by_clients = is_reachable;
+                if !is_reachable {
+                    self.break_connections_silently(node);
+                }
+            }
+        }
+    }
+
+    /// Ends every fault except clock offsets, and starts every node that is down.
+    pub fn heal_faults(&mut self) {
+        use NodeAction::*;
+        self.apply_action(Action::SetFrameFaults(FrameFaults::default()));
+        self.environment.network.unblock_all_links();
+        for node in self.list_nodes() {
+            let machine = self.machines.get_mut(&node).expect("the node is listed");
+            machine.clear_faults(&mut self.environment);
+            let is_disk_failed = machine.disk.has_failed();
+            machine.disk.clear_failure();
+            if is_disk_failed {
+                self.apply_to_node(node, Kill);
+            }
+            self.apply_to_node(node, Start);
+        }
+    }
+
+    /// Starts a machine that waits to be added to the configuration, and returns its record.
+    pub fn provision_node(&mut self, row: u8) -> NodeRecord {
+        let last_id = self.records.keys().next_back().expect("a cluster has a node");
+        let record = create_node_record(NodeId(last_id.0 + 1), row);
+        let mut genesis: ClusterConfig = Arc::unwrap_or_clone(self.get_config());
+        genesis.version += 1;
+        genesis.nodes.push(record.clone());
+        self.add_machine(record.clone(), genesis);
+        record
+    }
+
+    /// Lets the sequencer stop the node, once an operator has asked for its removal.
+    pub fn decommission_node(&mut self, node: NodeId) {
+        if let Some(machine) = self.machines.get_mut(&node) {
+            machine.is_decommissioned = true;
+        }
+    }
+
+    fn cut_power(&mut self, node: NodeId, new_disk: Option<MemoryDisk>) {
+        let machine = self.machines.get_mut(&node).expect("the caller has found the machine");
+        machine.cut_power(new_disk, &mut self.environment);
+        self.break_connections_silently(node);
+    }
+
+    fn break_connections_silently(&mut self, node: NodeId) {
+        let delay = self.random.draw_duration(KEEPALIVE_TIMEOUT);
+        self.connections.break_node_connections(node, delay, &mut self.environment);
+    }
+}

@@ -1,0 +1,141 @@
+//! Client calls, and the final check of everything that they returned.
+
+use std::time::Duration;
+
+use mergeledger_checker::check_history;
+use mergeledger_client::core::ClientCore;
+use mergeledger_client::{ClientOptions, SubmitResult};
+use mergeledger_protocol::client::{Request, RequestFrame, Response};
+use mergeledger_protocol::config::AdminCommand;
+use mergeledger_protocol::encode;
+use mergeledger_types::{BlockNumber, Body, NodeId, Operation, Outcome, Role};
+
+use super::{Cluster, DIRECT_CONNECTION};
+use crate::audit::audit_replicas;
+use crate::client::SimulatedClient;
+use crate::machine::{Input, Machine};
+use crate::{Call, CallRecord, RunReport};
+
+/// Longer than the timeout of any client.
+const CALL_TIMEOUT: Duration = Duration::from_secs(61);
+const DIRECT_REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+
+impl Cluster {
+    /// Returns the index of a new client. Half of them start from the first configuration.
+    pub fn add_client(&mut self, options: ClientOptions) -> usize {
+        let has_first_nodes = self
+            .parameters
+            .genesis
+            .nodes
+            .iter()
+            .all(|record| self.machines.contains_key(&record.id));
+        let is_outdated = has_first_nodes && self.random.draw_bool(0.5);
+        let config =
+            if is_outdated { self.parameters.genesis.clone().into() } else { self.get_config() };
+        let core = ClientCore::new(config, Role::Admin, options, self.random.draw_u64());
+        self.clients.push(SimulatedClient::new(self.clients.len(), core));
+        self.clients.len() - 1
+    }
+
+    pub fn close_client(&mut self, client: usize) {
+        self.clients[client].close_core(&mut self.environment);
+    }
+
+    /// Returns the call's index in [`Cluster::get_calls`].
+    pub fn start_call(&mut self, client: usize, call: Call) -> usize {
+        let _span = tracing::info_span!("client", time = ?self.get_time()).entered();
+        self.clients[client].start_call(call, &mut self.history, &mut self.environment)
+    }
+
+    pub fn get_calls(&self) -> &[CallRecord] {
+        &self.history.calls
+    }
+
+    /// Returns the newest block that any client has seen.
+    pub fn get_newest_seen_block(&self) -> BlockNumber {
+        self.history.get_newest_block()
+    }
+
+    pub fn wait_for_call(&mut self, index: usize) -> &CallRecord {
+        self.wait_until("a call ends", CALL_TIMEOUT, |cluster| {
+            cluster.get_calls()[index].end_time.is_some()
+        });
+        &self.get_calls()[index]
+    }
+
+    pub fn wait_for_all_calls(&mut self) {
+        self.wait_until("all calls end", CALL_TIMEOUT, |cluster| {
+            !cluster.clients.iter().any(SimulatedClient::has_pending_calls)
+        });
+    }
+
+    pub fn run_call(&mut self, client: usize, call: Call) -> &CallRecord {
+        let index = self.start_call(client, call);
+        self.wait_for_call(index)
+    }
+
+    /// Panics unless every operation gets an outcome.
+    pub fn decide_operations(&mut self, client: usize, operations: Vec<Operation>) -> Vec<Outcome> {
+        let results = self.run_call(client, Call::Submit(operations)).results.values();
+        let outcomes: Option<_> = results.map(SubmitResult::get_outcome).collect();
+        outcomes.unwrap_or_else(|| panic!("an operation got no outcome\n{}", self.describe_nodes()))
+    }
+
+    /// Panics unless the command succeeds.
+    pub fn run_command(&mut self, client: usize, command: AdminCommand) {
+        let call = Call::SendRequest(Request::Administer(command.clone()));
+        let reply = self.run_call(client, call).reply.clone();
+        assert!(
+            matches!(reply, Some(Ok(_))),
+            "{command:?} ended with {reply:?}\n{}",
+            self.describe_nodes()
+        );
+    }
+
+    /// Sends each request straight to its node, bypassing the client library and the history.
+    pub fn send_requests(&mut self, requests: Vec<(NodeId, Request)>) -> Vec<Option<Response>> {
+        let ids = self.direct_request_count..self.direct_request_count + requests.len() as u64;
+        self.direct_request_count = ids.end;
+        for (id, (node, request)) in ids.clone().zip(requests) {
+            let input = Input::Request(
+                DIRECT_CONNECTION,
+                encode(&RequestFrame { requests: vec![(id, request)] }),
+            );
+            if let Some(machine) = self.machines.get_mut(&node) {
+                machine.push_input(input, &mut self.environment);
+            }
+        }
+        self.run_until(DIRECT_REQUEST_TIMEOUT, |cluster| {
+            ids.clone().all(|id| cluster.direct_responses.contains_key(&id))
+        });
+        ids.map(|id| self.direct_responses.remove(&id)).collect()
+    }
+
+    /// Heals all faults, requires an outcome for every operation, audits all replicas, and checks
+    /// the history against the promises.
+    pub fn verify_run(mut self) -> RunReport {
+        self.heal_faults();
+        self.wait_until_healthy();
+        self.wait_for_all_calls();
+        let mut operations = self.history.list_undecided_operations();
+        for operation in operations.iter_mut().step_by(3) {
+            operation.body = Body::Cancel;
+        }
+        if !operations.is_empty() {
+            let client = self.add_client(ClientOptions::default());
+            self.decide_operations(client, operations);
+        }
+        let ids = self.history.list_submitted_ids();
+        let audit_events = audit_replicas(&mut self, &ids);
+        let report = check_history(self.history.events.drain(..).chain(audit_events));
+        assert!(report.is_ok(), "the history breaks a promise: {}", report.violations[0]);
+        assert!(
+            report.unresolved_count == 0 && report.scan_count > 0,
+            "the check is incomplete:\n{report}"
+        );
+        for status in self.machines.values().filter_map(Machine::get_status) {
+            self.environment.probes.add_node_counters(&status.counters);
+        }
+        RunReport { trace_hash: self.environment.get_trace_hash(), probes: self.environment.probes }
+    }
+}

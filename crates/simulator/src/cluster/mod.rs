@@ -1,0 +1,247 @@
+//! A simulated cluster with its clients, and the event loop that runs them.
+//!
+//! The caller alternates between changing the cluster (faults, client calls) and letting time pass.
+//! Any broken promise or unexplained exit of a node panics.
+
+mod actions;
+mod calls;
+mod inspection;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use mergeledger_node::{ConnectionId, NodeError, Outputs};
+use mergeledger_protocol::client::{RequestId, Response};
+use mergeledger_protocol::config::{ClusterConfig, NodeRecord};
+use mergeledger_protocol::encode;
+use mergeledger_storage::StorageError;
+use mergeledger_types::NodeId;
+
+use crate::client::SimulatedClient;
+use crate::connections::{ConnectionEvent, Connections};
+use crate::environment::{Environment, Event};
+use crate::history::History;
+use crate::machine::{Input, Machine};
+use crate::monitor::{Monitor, describe_frame};
+use crate::network::Network;
+use crate::random::Random;
+use crate::{ClusterParameters, NodeAction};
+
+/// Carries the requests of [`Cluster::send_requests`], without delay or loss.
+const DIRECT_CONNECTION: ConnectionId = 0;
+const OBSERVATION_INTERVAL: Duration = Duration::from_millis(200);
+const CONDITION_CHECK_INTERVAL: Duration = Duration::from_millis(25);
+/// How long a client takes to notice that a machine has gone silent, at most.
+const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub struct Cluster {
+    parameters: ClusterParameters,
+    random: Random,
+    environment: Environment,
+    machines: BTreeMap<NodeId, Machine>,
+    /// Every node that has ever been part of the cluster.
+    records: BTreeMap<NodeId, NodeRecord>,
+    /// The newest that any node has had.
+    config: Arc<ClusterConfig>,
+    clients: Vec<SimulatedClient>,
+    connections: Connections,
+    history: History,
+    monitor: Monitor,
+    direct_responses: BTreeMap<RequestId, Response>,
+    direct_request_count: RequestId,
+}
+
+impl Cluster {
+    /// Starts every node on an empty disk.
+    pub fn new(parameters: ClusterParameters, seed: u64) -> Self {
+        let mut random = Random::new(seed);
+        let mut environment = Environment::new(Network::new(random.fork(), parameters.max_latency));
+        environment.scheduler.schedule_after(OBSERVATION_INTERVAL, Event::ObserveNodes);
+        let genesis = parameters.genesis.clone();
+        let mut cluster = Self {
+            parameters,
+            random,
+            environment,
+            machines: BTreeMap::new(),
+            records: BTreeMap::new(),
+            config: Arc::new(genesis.clone()),
+            clients: Vec::new(),
+            connections: Connections::default(),
+            history: History::default(),
+            monitor: Monitor::default(),
+            direct_responses: BTreeMap::new(),
+            direct_request_count: 0,
+        };
+        for record in &genesis.nodes {
+            cluster.add_machine(record.clone(), genesis.clone());
+        }
+        cluster
+    }
+
+    pub fn get_time(&self) -> Duration {
+        self.environment.get_time()
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let deadline = self.get_time() + duration;
+        while let Some(event) = self.environment.scheduler.pop_event(deadline) {
+            self.handle_event(event);
+        }
+    }
+
+    /// Runs until `condition` holds, and returns false if `timeout` comes first.
+    pub fn run_until(&mut self, timeout: Duration, condition: impl Fn(&Self) -> bool) -> bool {
+        let (deadline, mut interval) = (self.get_time() + timeout, Duration::from_millis(1));
+        while !condition(self) {
+            if self.get_time() >= deadline {
+                return false;
+            }
+            self.run_for(interval);
+            interval = (interval * 2).min(CONDITION_CHECK_INTERVAL);
+        }
+        true
+    }
+
+    /// Like [`Cluster::run_until`], but a timeout panics with the state of every node.
+    pub fn wait_until(
+        &mut self,
+        description: &str,
+        timeout: Duration,
+        condition: impl Fn(&Self) -> bool,
+    ) {
+        let is_reached = self.run_until(timeout, condition);
+        assert!(
+            is_reached,
+            "timeout of {timeout:?} waiting until {description}\n{}",
+            self.describe_nodes()
+        );
+    }
+
+    fn add_machine(&mut self, record: NodeRecord, genesis: ClusterConfig) {
+        let ClusterParameters { ref limits, max_job_micros, .. } = self.parameters;
+        let id = record.id;
+        let machine = Machine::new(id, genesis, limits.clone(), max_job_micros, self.random.fork());
+        self.machines.insert(id, machine);
+        self.records.insert(id, record);
+        self.apply_to_node(id, NodeAction::Start);
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        let time = self.get_time();
+        let environment = &mut self.environment;
+        match event {
+            Event::Process { node, boot_nonce, event } => {
+                let Some(machine) = self.machines.get_mut(&node) else { return };
+                let _span = tracing::info_span!("node", ?time, id = node.0).entered();
+                match machine.handle_event(boot_nonce, event, environment) {
+                    Ok(Some(outputs)) => self.send_outputs(node, outputs),
+                    Ok(None) => {}
+                    Err(error) => self.handle_exit(node, &error),
+                }
+            }
+            Event::PeerFrame { from, to, bytes } => {
+                if let Some(machine) = self.machines.get_mut(&to) {
+                    machine.push_input(Input::Peer(from, bytes), environment);
+                }
+            }
+            Event::Connection(id, event) => {
+                let _span = tracing::info_span!("connection", ?time).entered();
+                self.handle_connection_event(id, event);
+            }
+            Event::PollClient(index) => {
+                let _span = tracing::info_span!("client", ?time).entered();
+                self.clients[index].poll_core(
+                    &mut self.connections,
+                    &mut self.history,
+                    environment,
+                );
+            }
+            Event::ObserveNodes => {
+                environment.scheduler.schedule_after(OBSERVATION_INTERVAL, Event::ObserveNodes);
+                for status in self.machines.values().filter_map(Machine::get_status) {
+                    self.monitor.inspect_status(status, &mut environment.probes);
+                }
+            }
+        }
+    }
+
+    fn handle_connection_event(&mut self, id: ConnectionId, event: ConnectionEvent) {
+        let Some(connection) = self.connections.find_connection(id) else { return };
+        let (client, environment) = (&mut self.clients[connection.client], &mut self.environment);
+        match (event, self.machines.get_mut(&connection.node)) {
+            (ConnectionEvent::Response(bytes), _) => {
+                client.handle_response(connection.node, &bytes, environment)
+            }
+            (ConnectionEvent::Reset, _) => {
+                self.connections.remove_connection(id);
+                client.handle_reset(connection.node, environment);
+            }
+            (ConnectionEvent::Request(_), _) if connection.is_broken => {}
+            (ConnectionEvent::Request(bytes), Some(machine)) if machine.accepts_connections() => {
+                machine.push_input(Input::Request(id, bytes), environment);
+            }
+            (ConnectionEvent::Request(_), machine) => {
+                let is_refused = machine.is_some_and(|machine| machine.is_refusing_connections());
+                let delay = if is_refused {
+                    Duration::ZERO
+                } else {
+                    self.random.draw_duration(KEEPALIVE_TIMEOUT)
+                };
+                self.connections.break_connection(id, delay, environment);
+            }
+        }
+    }
+
+    fn send_outputs(&mut self, from: NodeId, outputs: Outputs) {
+        let environment = &mut self.environment;
+        let machine = &self.machines[&from];
+        let node = machine.get_node().expect("the node has just been polled");
+        if node.get_config().version > self.config.version {
+            self.config = Arc::clone(node.get_config());
+        }
+        for (to, frame) in outputs.peer_frames {
+            assert_ne!(from, to, "a node sends no frame to itself");
+            self.monitor.inspect_frame(from, &frame, &mut environment.probes);
+            let bytes = encode(&frame);
+            environment.hash_frame(&bytes);
+            let copy_count = if machine.can_reach_peer(to) {
+                environment.network.draw_copy_count(from, to)
+            } else {
+                0
+            };
+            tracing::trace!(%to, copy_count, "{}", describe_frame(&frame));
+            for bytes in std::iter::repeat_n(bytes, copy_count) {
+                let latency = environment.network.draw_latency();
+                environment.scheduler.schedule_after(latency, Event::PeerFrame { from, to, bytes });
+            }
+        }
+        for (id, frame) in outputs.response_frames {
+            if id == DIRECT_CONNECTION {
+                self.direct_responses.extend(frame.responses);
+            } else {
+                let bytes = encode(&frame);
+                environment.hash_frame(&bytes);
+                self.connections.send_frame(id, ConnectionEvent::Response(bytes), environment);
+            }
+        }
+    }
+
+    /// Panics unless an injected fault or the node's removal explains `error`.
+    fn handle_exit(&mut self, node: NodeId, error: &NodeError) {
+        let machine = &self.machines[&node];
+        let is_explained = match error {
+            NodeError::Storage(StorageError::Io(_)) => machine.disk.has_failed(),
+            NodeError::Storage(StorageError::NoSpace) => {
+                machine.is_disk_limited && machine.get_node().is_none()
+            }
+            NodeError::StoppedBySequencer(_) => {
+                machine.disk.has_failed() || machine.is_decommissioned
+            }
+            _ => false,
+        };
+        assert!(is_explained, "node {node} stopped: {error}");
+        tracing::info!(%node, %error, "the process exited");
+        self.apply_to_node(node, NodeAction::Kill);
+    }
+}

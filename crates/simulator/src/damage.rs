@@ -1,0 +1,82 @@
+//! Keeps faults that destroy data within the promise: a minority of every shard's replicas and of
+//! the sequencer's voters, where a node counts until it has recovered.
+
+use std::collections::BTreeSet;
+
+use mergeledger_types::NodeId;
+
+use crate::Cluster;
+use crate::fault::{Action, NodeAction};
+
+#[derive(Default)]
+pub(crate) struct DamageBudget {
+    /// Nodes with an emptied, rolled-back or destroyed disk that have not recovered.
+    recovering: BTreeSet<NodeId>,
+    /// Corruption stays latent until something reads it, so only a new disk ends it.
+    corrupted: BTreeSet<NodeId>,
+    corrupted_backups: BTreeSet<NodeId>,
+}
+
+impl DamageBudget {
+    /// Returns whether `action` may be applied now, and if so accounts for it.
+    pub fn admit_action(&mut self, action: &Action, cluster: &Cluster) -> bool {
+        self.recovering.retain(|&node| !cluster.has_recovered(node) && !cluster.is_removed(node));
+        self.corrupted.retain(|&node| !cluster.is_removed(node));
+        let &Action::Node(node, action) = action else { return true };
+        let is_corrupted = match action {
+            NodeAction::SaveBackup => {
+                set_membership(&mut self.corrupted_backups, node, self.corrupted.contains(&node));
+                return true;
+            }
+            NodeAction::EmptyDisk | NodeAction::Destroy => false,
+            NodeAction::RestoreBackup => self.corrupted_backups.contains(&node),
+            NodeAction::CorruptDisk => true,
+            _ => return true,
+        };
+        let mut damaged = &self.recovering | &self.corrupted;
+        damaged.insert(node);
+        let mut latent = self.corrupted.clone();
+        set_membership(&mut latent, node, is_corrupted);
+        if !is_minority(&damaged, &latent, cluster) {
+            return false;
+        }
+        self.corrupted = latent;
+        self.recovering.insert(node);
+        true
+    }
+}
+
+/// Returns whether every shard and the voters keep a majority without the nodes in `lost`. The
+/// nodes in `possible_voters` count as voters, because the sequencer may choose them later.
+pub(crate) fn is_minority(
+    lost: &BTreeSet<NodeId>,
+    possible_voters: &BTreeSet<NodeId>,
+    cluster: &Cluster,
+) -> bool {
+    let config = cluster.get_config();
+    let has_row_majority = |nodes: &mut dyn Iterator<Item = NodeId>| {
+        let lost_nodes = nodes.filter(|node| lost.contains(node));
+        let rows: BTreeSet<_> = lost_nodes.map(|node| cluster.get_record(node).row).collect();
+        rows.len() < config.get_quorum_size()
+    };
+    // A move can put any two nodes of different rows into one shard.
+    let has_shard_majorities = if cluster.may_move_replicas() {
+        has_row_majority(&mut lost.iter().copied())
+    } else {
+        config.shards.iter().all(|placement| has_row_majority(&mut placement.iter_holders()))
+    };
+    let voter_sets = cluster.list_voter_sets();
+    let has_voter_majority = |voters: &Vec<NodeId>| {
+        let is_voter = |node: &&NodeId| voters.contains(node) || possible_voters.contains(node);
+        2 * lost.iter().filter(is_voter).count() < voters.len()
+    };
+    has_shard_majorities && !voter_sets.is_empty() && voter_sets.iter().all(has_voter_majority)
+}
+
+fn set_membership(set: &mut BTreeSet<NodeId>, node: NodeId, is_member: bool) {
+    if is_member {
+        set.insert(node);
+    } else {
+        set.remove(&node);
+    }
+}

@@ -1,0 +1,56 @@
+//! What machines and clients share: time, the network, and the record of the run.
+
+use std::hash::{Hash, Hasher};
+use std::time::Duration;
+
+use mergeledger_node::ConnectionId;
+use mergeledger_types::NodeId;
+use xxhash_rust::xxh3::Xxh3Default;
+
+use crate::ProbeCounts;
+use crate::connections::ConnectionEvent;
+use crate::machine::ProcessEvent;
+use crate::network::Network;
+use crate::scheduler::Scheduler;
+
+/// The wall-clock time at which every run starts.
+const START_UNIX_MICROS: u64 = 1_800_000_000_000_000;
+
+pub(crate) enum Event {
+    Process { node: NodeId, boot_nonce: u64, event: ProcessEvent },
+    PeerFrame { from: NodeId, to: NodeId, bytes: Vec<u8> },
+    Connection(ConnectionId, ConnectionEvent),
+    PollClient(usize),
+    ObserveNodes,
+}
+
+pub(crate) struct Environment {
+    pub scheduler: Scheduler<Event>,
+    pub network: Network,
+    pub probes: ProbeCounts,
+    trace_hasher: Xxh3Default,
+}
+
+impl Environment {
+    pub fn new(network: Network) -> Self {
+        let (scheduler, probes) = (Scheduler::new(), ProbeCounts::default());
+        Self { scheduler, network, probes, trace_hasher: Xxh3Default::new() }
+    }
+
+    pub fn get_time(&self) -> Duration {
+        self.scheduler.get_time()
+    }
+
+    pub fn get_unix_micros(&self) -> u64 {
+        START_UNIX_MICROS + self.get_time().as_micros() as u64
+    }
+
+    /// Adds a frame and the time of its sending to the trace hash.
+    pub fn hash_frame(&mut self, bytes: &[u8]) {
+        (self.get_time(), bytes).hash(&mut self.trace_hasher);
+    }
+
+    pub fn get_trace_hash(&self) -> u64 {
+        self.trace_hasher.finish()
+    }
+}

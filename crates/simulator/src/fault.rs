@@ -1,0 +1,61 @@
+//! The primitive faults, and their repairs, that random runs and scripted scenarios share.
+
+use std::time::Duration;
+
+use mergeledger_types::NodeId;
+
+use crate::FrameFaults;
+
+#[derive(Clone, Debug)]
+pub enum Action {
+    SetFrameFaults(FrameFaults),
+    /// Drops the frames from each first node to each second one.
+    BlockLinks(Vec<(NodeId, NodeId)>),
+    UnblockLinks(Vec<(NodeId, NodeId)>),
+    Node(NodeId, NodeAction),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum NodeAction {
+    /// Does nothing if the process is running.
+    Start,
+    /// Ends the process. Its unsynced writes stay in the page cache.
+    Kill,
+    /// Ends the process without closing its connections, and drops or tears unsynced writes.
+    CutPower,
+    Pause,
+    Resume,
+    /// Multiplies the durations of the event loop and of all jobs.
+    SetSlowdown(u32),
+    SetDiskDelay(Duration),
+    SetReachableByClients(bool),
+    ShiftClock {
+        micros: i64,
+    },
+    /// Fails all disk operations after the next `operation_count`, until the process ends. To the
+    /// disk, that is a crash in the middle of a job.
+    FailDisk {
+        operation_count: u64,
+    },
+    /// Leaves `free_bytes` of space. `None` removes the limit.
+    LimitDisk {
+        free_bytes: Option<u64>,
+    },
+    /// Copies the disk, as a volume snapshot would.
+    SaveBackup,
+    /// Cuts the power, and replaces the disk with the saved backup.
+    RestoreBackup,
+    /// Cuts the power, and replaces the disk with an empty one.
+    EmptyDisk,
+    /// Removes the machine and its disk for good.
+    Destroy,
+    /// Overwrites a random range of a random file, also under a running process.
+    CorruptDisk,
+}
+
+/// Returns both directions of every link between one of `group` and another of `nodes`.
+pub fn list_partition_links(group: &[NodeId], nodes: &[NodeId]) -> Vec<(NodeId, NodeId)> {
+    let others = nodes.iter().filter(|node| !group.contains(node));
+    let links = others.flat_map(|&other| group.iter().map(move |&member| (member, other)));
+    links.flat_map(|(from, to)| [(from, to), (to, from)]).collect()
+}

@@ -1,0 +1,213 @@
+//! Records every client call with its result, and converts them to the checker's events.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use mergeledger_checker::{HistoryEvent, SubmissionResult};
+use mergeledger_client::core::Reply;
+use mergeledger_client::{ClientError, Consistency, SubmitResult};
+use mergeledger_protocol::client::Request;
+use mergeledger_types::{AccountId, BlockNumber, Operation, PaymentId, RefusalReason};
+
+use crate::{Probe, ProbeCounts};
+
+#[derive(Clone, Debug)]
+pub enum Call {
+    Submit(Vec<Operation>),
+    /// Reads all accounts at one block.
+    ReadSnapshot(Vec<AccountId>, Consistency),
+    /// Reads each account at its own block.
+    ReadAccounts(Vec<AccountId>, Consistency),
+    FindPayments(Vec<PaymentId>, Consistency),
+    SendRequest(Request),
+}
+
+#[derive(Clone, Debug)]
+pub struct CallRecord {
+    pub client: usize,
+    pub call: Call,
+    pub start_time: Duration,
+    /// `None` until the call has ended.
+    pub end_time: Option<Duration>,
+    /// The results of a submission so far, by index.
+    pub results: BTreeMap<u32, SubmitResult>,
+    /// The result of any other call.
+    pub reply: Option<Result<Reply, ClientError>>,
+    /// The oldest block that a read may reflect.
+    min_block: BlockNumber,
+}
+
+#[derive(Default)]
+pub(crate) struct History {
+    pub calls: Vec<CallRecord>,
+    pub events: Vec<HistoryEvent>,
+    /// Tracked here, so that the check does not depend on the client's own bookkeeping.
+    newest_blocks: BTreeMap<usize, BlockNumber>,
+}
+
+impl History {
+    /// Returns the call's index. `has_session` says whether the client has seen any block.
+    pub fn begin_call(
+        &mut self,
+        client: usize,
+        call: Call,
+        has_session: bool,
+        now: Duration,
+    ) -> usize {
+        let session_block = self.newest_blocks.get(&client).copied().unwrap_or_default();
+        let min_block = match call {
+            Call::ReadSnapshot(_, consistency)
+            | Call::ReadAccounts(_, consistency)
+            | Call::FindPayments(_, consistency) => match consistency {
+                Consistency::Session if has_session => session_block,
+                Consistency::Session | Consistency::Current => self.get_newest_block(),
+                Consistency::AtLeast(block) => block.max(session_block),
+            },
+            Call::Submit(_) | Call::SendRequest(_) => session_block,
+        };
+        tracing::debug!(index = self.calls.len(), client, ?call, %min_block, "call");
+        let (end_time, results, reply) = Default::default();
+        self.calls.push(CallRecord {
+            client,
+            call,
+            start_time: now,
+            end_time,
+            results,
+            reply,
+            min_block,
+        });
+        self.calls.len() - 1
+    }
+
+    /// Returns the newest block that any client has seen.
+    pub fn get_newest_block(&self) -> BlockNumber {
+        self.newest_blocks.values().copied().max().unwrap_or_default()
+    }
+
+    pub fn record_results(
+        &mut self,
+        index: usize,
+        results: Vec<(u32, SubmitResult)>,
+        probes: &mut ProbeCounts,
+    ) {
+        tracing::debug!(index, ?results, "results");
+        let record = &mut self.calls[index];
+        let Call::Submit(operations) = &record.call else {
+            panic!("call {index} is no submission")
+        };
+        let newest_block = self.newest_blocks.entry(record.client).or_default();
+        for (position, submit_result) in results {
+            let operation = operations[position as usize].clone();
+            let result = match submit_result {
+                SubmitResult::Decided { outcome, .. } => {
+                    *newest_block = outcome.get_block().max(*newest_block);
+                    probes.record_hit(match outcome.get_refusal().map(|refusal| refusal.reason) {
+                        None => Probe::Commit,
+                        Some(RefusalReason::IdConflict) => Probe::IdConflict,
+                        Some(RefusalReason::Cancelled) => Probe::Cancellation,
+                        Some(_) => Probe::Refusal,
+                    });
+                    SubmissionResult::Decided(outcome)
+                }
+                SubmitResult::Invalid(_) | SubmitResult::Forbidden { .. } => {
+                    assert!(operation.body.validate().is_err(), "valid {operation:?} was rejected");
+                    SubmissionResult::Rejected
+                }
+                SubmitResult::Unknown => {
+                    probes.record_hit(Probe::UnknownOutcome);
+                    SubmissionResult::Unknown
+                }
+            };
+            let previous = record.results.insert(position, submit_result);
+            assert!(previous.is_none(), "call {index} has two results at index {position}");
+            self.events.push(HistoryEvent::Submission { operation, result });
+        }
+    }
+
+    pub fn record_reply(
+        &mut self,
+        index: usize,
+        reply: Result<Reply, ClientError>,
+        probes: &mut ProbeCounts,
+    ) {
+        tracing::debug!(index, ?reply, "reply");
+        let record = &mut self.calls[index];
+        let min_block = record.min_block;
+        let events = match (&record.call, reply.clone()) {
+            (Call::ReadSnapshot(ids, _), Ok(Reply::Snapshot(snapshot))) => {
+                let (block, ids, accounts) = (snapshot.block, ids.clone(), snapshot.accounts);
+                vec![HistoryEvent::Read { min_block, block, ids, accounts }]
+            }
+            (Call::ReadAccounts(ids, _), Ok(Reply::Accounts(reads)))
+                if ids.len() == reads.len() =>
+            {
+                let reads = ids.iter().zip(reads).map(|(&id, read)| HistoryEvent::Read {
+                    min_block,
+                    block: read.block,
+                    ids: vec![id],
+                    accounts: vec![read.account],
+                });
+                reads.collect()
+            }
+            (Call::FindPayments(ids, _), Ok(Reply::Payments(found)))
+                if ids.len() == found.len() =>
+            {
+                let lookups = ids.iter().zip(found);
+                lookups
+                    .map(|(&id, stored)| HistoryEvent::Lookup { min_block, id, stored })
+                    .collect()
+            }
+            (Call::SendRequest(_), _) | (_, Err(ClientError::Timeout | ClientError::Closed)) => {
+                Vec::new()
+            }
+            (call, reply) => panic!("{call:?} ended with {reply:?}"),
+        };
+        let newest_block = self.newest_blocks.entry(record.client).or_default();
+        for event in &events {
+            if let HistoryEvent::Read { block, .. } = event {
+                *newest_block = (*block).max(*newest_block);
+                probes.record_hit(Probe::Read);
+            } else {
+                probes.record_hit(Probe::Lookup);
+            }
+        }
+        record.reply = Some(reply);
+        self.events.extend(events);
+    }
+
+    pub fn end_call(&mut self, index: usize, now: Duration) {
+        let record = &mut self.calls[index];
+        if let Call::Submit(operations) = &record.call {
+            assert_eq!(record.results.len(), operations.len(), "result count of call {index}");
+        }
+        record.end_time = Some(now);
+    }
+
+    pub fn list_submitted_ids(&self) -> Vec<PaymentId> {
+        let ids: BTreeSet<_> = self.iter_submissions().map(|(operation, _)| operation.id).collect();
+        ids.into_iter().collect()
+    }
+
+    /// Returns the operations with an unknown outcome whose ID no other submission has decided.
+    pub fn list_undecided_operations(&self) -> Vec<Operation> {
+        let mut undecided = BTreeMap::new();
+        for (operation, result) in self.iter_submissions() {
+            if result == SubmissionResult::Unknown && operation.body.validate().is_ok() {
+                undecided.insert(operation.id, operation);
+            }
+        }
+        for (operation, result) in self.iter_submissions() {
+            if matches!(result, SubmissionResult::Decided(_)) {
+                undecided.remove(&operation.id);
+            }
+        }
+        undecided.into_values().cloned().collect()
+    }
+
+    fn iter_submissions(&self) -> impl Iterator<Item = (&Operation, SubmissionResult)> {
+        self.events.iter().filter_map(|event| match event {
+            HistoryEvent::Submission { operation, result } => Some((operation, *result)),
+            _ => None,
+        })
+    }
+}

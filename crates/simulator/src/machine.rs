@@ -1,0 +1,345 @@
+//! One machine: a disk, a clock, and the node process that runs on them.
+//!
+//! The process follows the server's loop: it drains its inputs, polls the node once, and runs each
+//! job's tasks at arbitrary moments between the job's start and its result.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use mergeledger_node::{
+    ConnectionId, Job, JobResult, Lane, Node, NodeError, NodeLimits, NodeOptions, Outputs, Task,
+    TaskResult,
+};
+use mergeledger_protocol::config::ClusterConfig;
+use mergeledger_protocol::decode;
+use mergeledger_protocol::status::NodeStatus;
+use mergeledger_storage::MemoryDisk;
+use mergeledger_types::{MonotonicTime, NodeId, Principal, Role};
+
+use crate::Probe;
+use crate::environment::{Environment, Event};
+use crate::random::Random;
+
+/// A node that asks for this many immediate polls in a row would occupy a core forever.
+const MAX_IDLE_POLL_COUNT: u32 = 2000;
+/// Healing does not speed up a job that is in flight, so a slow one must end by itself.
+const MAX_JOB_DELAY: Duration = Duration::from_secs(5);
+const PAGE_BYTES: u64 = 4096;
+
+pub(crate) enum Input {
+    Peer(NodeId, Vec<u8>),
+    Request(ConnectionId, Vec<u8>),
+    JobResult(JobResult),
+}
+
+pub(crate) enum ProcessEvent {
+    Poll,
+    RunTasks(RunningJob),
+    FinishJob(JobResult),
+}
+
+pub(crate) struct RunningJob {
+    lane: Lane,
+    /// With their indices, in a random order.
+    tasks: Vec<(usize, Task)>,
+    results: Vec<(usize, TaskResult)>,
+}
+
+pub(crate) struct Machine {
+    id: NodeId,
+    genesis: ClusterConfig,
+    limits: NodeLimits,
+    random: Random,
+    max_job_micros: u64,
+    pub disk: MemoryDisk,
+    pub backup: Option<MemoryDisk>,
+    pub is_disk_limited: bool,
+    disk_capacity_bytes: u64,
+    is_powered: bool,
+    /// An operator has asked for the node's removal.
+    pub is_decommissioned: bool,
+    pub is_reachable_by_clients: bool,
+    /// Multiplies the durations of polls and jobs.
+    pub slowdown: u32,
+    /// Added to the duration of every job that writes.
+    pub disk_delay: Duration,
+    pub clock_offset_micros: i64,
+    process: Option<Process>,
+}
+
+struct Process {
+    node: Node,
+    boot_nonce: u64,
+    start_time: Duration,
+    inputs: Vec<Input>,
+    /// Nodes that have opened a connection to this process.
+    connected_peers: BTreeSet<NodeId>,
+    poll_time: Option<Duration>,
+    idle_poll_count: u32,
+    /// The events that came due since the process was paused; `None` while it runs.
+    suspended_events: Option<Vec<ProcessEvent>>,
+}
+
+impl Machine {
+    pub fn new(
+        id: NodeId,
+        genesis: ClusterConfig,
+        limits: NodeLimits,
+        max_job_micros: u64,
+        mut random: Random,
+    ) -> Self {
+        Self {
+            disk: MemoryDisk::new(random.draw_u64()),
+            clock_offset_micros: random.draw_integer(0..=50_000) as i64,
+            backup: None,
+            is_disk_limited: false,
+            disk_capacity_bytes: 0,
+            is_powered: true,
+            is_decommissioned: false,
+            is_reachable_by_clients: true,
+            slowdown: 1,
+            disk_delay: Duration::ZERO,
+            process: None,
+            id,
+            genesis,
+            limits,
+            random,
+            max_job_micros,
+        }
+    }
+
+    pub fn get_node(&self) -> Option<&Node> {
+        self.process.as_ref().map(|process| &process.node)
+    }
+
+    pub fn get_status(&self) -> Option<NodeStatus> {
+        self.get_node().map(Node::get_status)
+    }
+
+    /// Does nothing if a process is running.
+    pub fn start_process(&mut self, environment: &mut Environment) -> Result<(), NodeError> {
+        if self.process.is_some() {
+            return Ok(());
+        }
+        self.is_powered = true;
+        let boot_nonce = self.random.draw_u64();
+        let (genesis, limits) = (self.genesis.clone(), self.limits.clone());
+        let options = NodeOptions { node: self.id, boot_nonce, genesis, limits };
+        self.process = Some(Process {
+            node: Node::open(options, Arc::new(self.disk.clone()), MonotonicTime::default())?,
+            boot_nonce,
+            start_time: environment.get_time(),
+            inputs: Vec::new(),
+            connected_peers: BTreeSet::new(),
+            poll_time: None,
+            idle_poll_count: 0,
+            suspended_events: None,
+        });
+        self.schedule_poll(Duration::ZERO, environment);
+        Ok(())
+    }
+
+    /// Ends the process and its jobs, and keeps the page cache.
+    pub fn kill_process(&mut self, environment: &mut Environment) {
+        self.drop_process(Probe::Kill, environment);
+        self.disk.clear_failure();
+    }
+
+    /// Ends the process, drops unsynced writes, and installs `new_disk` if there is one.
+    pub fn cut_power(&mut self, new_disk: Option<MemoryDisk>, environment: &mut Environment) {
+        self.drop_process(Probe::PowerLoss, environment);
+        self.is_powered = false;
+        self.disk.crash();
+        if let Some(disk) = new_disk {
+            (self.disk, self.is_disk_limited) = (disk, false);
+        }
+    }
+
+    pub fn limit_disk(&mut self, free_bytes: Option<u64>, environment: &mut Environment) {
+        if self.is_disk_limited
+            && self.disk.get_used_bytes() + PAGE_BYTES > self.disk_capacity_bytes
+        {
+            environment.probes.record_hit(Probe::FullDisk);
+        }
+        self.is_disk_limited = free_bytes.is_some();
+        self.disk_capacity_bytes = self.disk.get_used_bytes() + free_bytes.unwrap_or(1 << 40);
+        self.disk.set_capacity_bytes(self.disk_capacity_bytes);
+    }
+
+    pub fn clear_faults(&mut self, environment: &mut Environment) {
+        (self.slowdown, self.disk_delay, self.is_reachable_by_clients) = (1, Duration::ZERO, true);
+        self.limit_disk(None, environment);
+        self.resume_process(environment);
+    }
+
+    /// Like the server, a process can dial the nodes that it knows, and answer those that dialled it.
+    pub fn can_reach_peer(&self, peer: NodeId) -> bool {
+        self.process.as_ref().is_some_and(|process| {
+            process.connected_peers.contains(&peer)
+                || process.node.get_known_nodes().iter().any(|record| record.id == peer)
+        })
+    }
+
+    pub fn accepts_connections(&self) -> bool {
+        self.is_reachable_by_clients && self.process.is_some()
+    }
+
+    /// Returns whether a connection attempt fails at once, rather than by a timeout.
+    pub fn is_refusing_connections(&self) -> bool {
+        self.is_reachable_by_clients && self.is_powered && self.process.is_none()
+    }
+
+    pub fn pause_process(&mut self) {
+        if let Some(process) = &mut self.process {
+            process.suspended_events.get_or_insert_default();
+        }
+    }
+
+    pub fn resume_process(&mut self, environment: &mut Environment) {
+        let events = self.process.as_mut().and_then(|process| process.suspended_events.take());
+        for event in events.into_iter().flatten() {
+            self.schedule_event(Duration::ZERO, event, environment);
+        }
+    }
+
+    pub fn push_input(&mut self, input: Input, environment: &mut Environment) {
+        if let Some(process) = &mut self.process {
+            if let Input::Peer(from, _) = input {
+                process.connected_peers.insert(from);
+            }
+            process.inputs.push(input);
+            self.schedule_poll(Duration::ZERO, environment);
+        }
+    }
+
+    /// Returns the node's outputs, without its jobs, if `event` led to a poll.
+    pub fn handle_event(
+        &mut self,
+        boot_nonce: u64,
+        event: ProcessEvent,
+        environment: &mut Environment,
+    ) -> Result<Option<Outputs>, NodeError> {
+        let process = self.process.as_mut().filter(|process| process.boot_nonce == boot_nonce);
+        let Some(process) = process else { return Ok(None) };
+        if let Some(events) = &mut process.suspended_events {
+            events.push(event);
+            return Ok(None);
+        }
+        match event {
+            ProcessEvent::Poll
+                if process.poll_time.is_some_and(|time| time <= environment.get_time()) =>
+            {
+                return self.poll_node(environment).map(Some);
+            }
+            ProcessEvent::Poll => {}
+            ProcessEvent::RunTasks(job) => self.run_tasks(job, environment),
+            ProcessEvent::FinishJob(result) => {
+                self.push_input(Input::JobResult(result), environment)
+            }
+        }
+        Ok(None)
+    }
+
+    fn drop_process(&mut self, probe: Probe, environment: &mut Environment) {
+        let Some(process) = self.process.take() else { return };
+        environment.probes.add_node_counters(&process.node.get_status().counters);
+        environment.probes.record_hit(probe);
+        if self.disk.has_failed() {
+            environment.probes.record_hit(Probe::FailedDiskWrite);
+        }
+    }
+
+    fn poll_node(&mut self, environment: &mut Environment) -> Result<Outputs, NodeError> {
+        let process = self.process.as_mut().expect("only a running process is polled");
+        let now = MonotonicTime(environment.get_time() - process.start_time);
+        let had_inputs = !process.inputs.is_empty();
+        process.poll_time = None;
+        for input in process.inputs.drain(..) {
+            deliver_input(&mut process.node, now, input);
+        }
+        let unix_micros =
+            environment.get_unix_micros().saturating_add_signed(self.clock_offset_micros);
+        let mut outputs = process.node.poll(now, unix_micros)?;
+        let is_idle = !had_inputs && outputs.next_deadline <= now;
+        process.idle_poll_count = if is_idle { process.idle_poll_count + 1 } else { 0 };
+        assert!(
+            process.idle_poll_count < MAX_IDLE_POLL_COUNT,
+            "node {} polls in a busy loop",
+            self.id
+        );
+        self.schedule_poll(outputs.next_deadline - now, environment);
+        for job in outputs.jobs.drain(..) {
+            self.start_job(job, environment);
+        }
+        Ok(outputs)
+    }
+
+    /// Adds the time that the event loop takes, during which further inputs accumulate.
+    fn schedule_poll(&mut self, delay: Duration, environment: &mut Environment) {
+        let Some(process) = &mut self.process else { return };
+        let delay = delay + Duration::from_micros(self.max_job_micros / 8) * self.slowdown;
+        let poll_time = environment.get_time() + delay;
+        if process.poll_time.is_none_or(|scheduled_time| poll_time < scheduled_time) {
+            process.poll_time = Some(poll_time);
+            self.schedule_event(delay, ProcessEvent::Poll, environment);
+        }
+    }
+
+    fn start_job(&mut self, Job { lane, tasks }: Job, environment: &mut Environment) {
+        let mut tasks: Vec<_> = tasks.into_iter().enumerate().collect();
+        self.random.shuffle_items(&mut tasks);
+        let job = RunningJob { lane, tasks, results: Vec::new() };
+        let delay = self.draw_job_delay(lane);
+        self.schedule_event(delay, ProcessEvent::RunTasks(job), environment);
+    }
+
+    fn run_tasks(&mut self, mut job: RunningJob, environment: &mut Environment) {
+        while let Some((index, task)) = job.tasks.pop() {
+            job.results.push((index, task.run()));
+            if self.random.draw_bool(0.05) {
+                break;
+            }
+        }
+        let delay = self.draw_job_delay(job.lane);
+        let event = if job.tasks.is_empty() {
+            job.results.sort_by_key(|(index, _)| *index);
+            let results = job.results.into_iter().map(|(_, result)| result).collect();
+            ProcessEvent::FinishJob(JobResult { lane: job.lane, results })
+        } else {
+            ProcessEvent::RunTasks(job)
+        };
+        self.schedule_event(delay, event, environment);
+    }
+
+    fn draw_job_delay(&mut self, lane: Lane) -> Duration {
+        let delay = self.random.draw_micros(10..=self.max_job_micros) * self.slowdown;
+        let delay = match lane {
+            Lane::Compute | Lane::Query => delay,
+            Lane::Background => delay * 10 + self.random.draw_duration(self.disk_delay),
+            _ => delay + self.random.draw_duration(self.disk_delay),
+        };
+        delay.min(MAX_JOB_DELAY)
+    }
+
+    fn schedule_event(&self, delay: Duration, event: ProcessEvent, environment: &mut Environment) {
+        let boot_nonce = self.process.as_ref().expect("events belong to a process").boot_nonce;
+        environment
+            .scheduler
+            .schedule_after(delay, Event::Process { node: self.id, boot_nonce, event });
+    }
+}
+
+fn deliver_input(node: &mut Node, now: MonotonicTime, input: Input) {
+    match input {
+        Input::Peer(from, bytes) => {
+            node.handle_peer_frame(now, from, decode(&bytes).expect("a peer frame decodes"));
+        }
+        Input::Request(connection, bytes) => {
+            let frame = decode(&bytes).expect("a request frame decodes");
+            let principal = Principal::Client { name: String::new(), role: Role::Admin };
+            node.handle_request_frame(now, connection, &principal, frame);
+        }
+        Input::JobResult(result) => node.handle_job_result(now, result),
+    }
+}

@@ -1,0 +1,57 @@
+//! Runs a range of seeds, or prints the trace of one.
+
+use std::num::NonZeroUsize;
+use std::process::ExitCode;
+use std::time::Instant;
+
+use clap::Parser;
+use mergeledger_simulator::{run_seed, sweep_seeds};
+use tracing_subscriber::EnvFilter;
+
+/// Simulates a cluster under faults. One seed fixes topology, limits, workload and faults.
+#[derive(Parser)]
+struct Arguments {
+    #[arg(long, default_value_t = 0)]
+    first_seed: u64,
+    #[arg(long, default_value_t = 1000)]
+    seed_count: u64,
+    /// Defaults to the number of cores.
+    #[arg(long)]
+    thread_count: Option<NonZeroUsize>,
+    /// Starts no further seed after this many failures.
+    #[arg(long, default_value_t = 20)]
+    max_failure_count: usize,
+    /// Runs only this seed, and prints its trace.
+    #[arg(long, value_name = "SEED", conflicts_with_all = ["first_seed", "seed_count"])]
+    trace: Option<u64>,
+    /// `info` traces faults and the nodes' logs, `debug` adds client calls, `trace` every frame.
+    #[arg(long, default_value = "info", requires = "trace")]
+    filter: String,
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    if let Some(seed) = arguments.trace {
+        let subscriber =
+            tracing_subscriber::fmt().with_env_filter(EnvFilter::new(arguments.filter));
+        subscriber.without_time().with_ansi(false).with_target(false).init();
+        let report = run_seed(seed);
+        println!("{}seed {seed} passed with trace hash {:016x}", report.probes, report.trace_hash);
+        return ExitCode::SUCCESS;
+    }
+    let thread_count = arguments.thread_count.or(std::thread::available_parallelism().ok());
+    let seeds = arguments.first_seed..arguments.first_seed.saturating_add(arguments.seed_count);
+    let start_time = Instant::now();
+    let thread_count = thread_count.map_or(1, NonZeroUsize::get);
+    let report = sweep_seeds(seeds, thread_count, arguments.max_failure_count, run_seed);
+    print!("{}", report.probes);
+    for failure in &report.failures {
+        println!("seed {} failed: {}", failure.seed, failure.message);
+    }
+    let (passed_count, failed_count) = (report.passed_count, report.failures.len());
+    println!(
+        "{passed_count} seeds passed and {failed_count} failed in {:.1?}",
+        start_time.elapsed()
+    );
+    if failed_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

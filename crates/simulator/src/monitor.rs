@@ -1,0 +1,100 @@
+//! Watches frames and statuses for forks that no client has seen yet, and for rare paths.
+
+use std::collections::BTreeMap;
+
+use mergeledger_protocol::peer::{PeerFrame, PeerMessage, ReplicaMessage};
+use mergeledger_protocol::status::NodeStatus;
+use mergeledger_types::{BlockNumber, NodeId, ShardId};
+
+use crate::{Probe, ProbeCounts};
+
+#[derive(Default)]
+pub(crate) struct Monitor {
+    digests: BTreeMap<(ShardId, BlockNumber), (NodeId, u128)>,
+    /// The last status in which each node was serving.
+    statuses: BTreeMap<NodeId, NodeStatus>,
+}
+
+impl Monitor {
+    pub fn inspect_frame(&mut self, from: NodeId, frame: &PeerFrame, probes: &mut ProbeCounts) {
+        for message in &frame.messages {
+            match *message {
+                PeerMessage::Exchange(ref bundle) if bundle.round.step == 4 => {
+                    probes.record_hit(Probe::SecondPass);
+                }
+                PeerMessage::Replica { message: ReplicaMessage::FetchEntries(_), .. } => {
+                    probes.record_hit(Probe::FetchedEntry);
+                }
+                PeerMessage::Replica {
+                    shard,
+                    message: ReplicaMessage::Digest { block, digest },
+                } => {
+                    let (other, expected) =
+                        *self.digests.entry((shard, block)).or_insert((from, digest));
+                    assert!(
+                        digest == expected,
+                        "fork: nodes {other} and {from} differ on shard {shard} at block {block}"
+                    );
+                }
+                _ => {}
+            }
+        }
+    }
+
+    pub fn inspect_status(&mut self, status: NodeStatus, probes: &mut ProbeCounts) {
+        if let Some(previous) = self.statuses.get(&status.node)
+            && status.is_serving
+        {
+            let (old, new) = (&previous.sequencer, &status.sequencer);
+            for (probe, is_hit) in [
+                (Probe::RecycledLog, status.log_bytes < previous.log_bytes),
+                (Probe::LeaderChange, new.leader != old.leader && new.leader == Some(status.node)),
+                (Probe::VoterChange, new.voters != old.voters),
+                (Probe::ReplicaMove, status.replica_count > previous.replica_count),
+            ] {
+                if is_hit {
+                    probes.record_hit(probe);
+                }
+            }
+        }
+        if status.is_serving {
+            self.statuses.insert(status.node, status);
+        }
+    }
+
+    pub fn find_newest_status(&self) -> Option<&NodeStatus> {
+        self.statuses.values().max_by_key(|status| status.last_cut_block)
+    }
+}
+
+/// Describes a frame without its bulk data.
+pub(crate) fn describe_frame(frame: &PeerFrame) -> String {
+    let describe_message = |message: &PeerMessage| match message {
+        PeerMessage::Sequencer(bytes) => format!("Sequencer({} bytes)", bytes.len()),
+        PeerMessage::Exchange(bundle) => {
+            format!(
+                "Exchange({:?} {:?} to {:?})",
+                bundle.round, bundle.sources, bundle.destinations
+            )
+        }
+        PeerMessage::Subscribe(subscription) => format!("{subscription:?}"),
+        PeerMessage::Replica { shard, message } => {
+            format!("shard {shard} {}", describe_replica_message(message))
+        }
+    };
+    frame.messages.iter().map(describe_message).collect::<Vec<_>>().join("; ")
+}
+
+fn describe_replica_message(message: &ReplicaMessage) -> String {
+    match message {
+        ReplicaMessage::Entries(entries) => {
+            format!("Entries({:?})", entries.iter().map(|entry| entry.id).collect::<Vec<_>>())
+        }
+        ReplicaMessage::Blocks(blocks) => {
+            format!("Blocks({:?})", blocks.iter().map(|copied| copied.block).collect::<Vec<_>>())
+        }
+        ReplicaMessage::FetchSnapshot(bytes) => format!("FetchSnapshot({} bytes)", bytes.len()),
+        ReplicaMessage::SnapshotChunk(bytes) => format!("SnapshotChunk({} bytes)", bytes.len()),
+        _ => format!("{message:?}"),
+    }
+}

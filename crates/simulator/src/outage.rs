@@ -1,0 +1,76 @@
+//! Lasting failures that leave every majority intact, during which the ledger must keep its pace.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use mergeledger_client::SubmitResult;
+use mergeledger_types::NodeId;
+
+use crate::damage::is_minority;
+use crate::nemesis::choose_target;
+use crate::random::Random;
+use crate::{Action, CallRecord, Cluster, NodeAction, Probe, list_partition_links};
+
+/// The longest that a call may take although a minority has failed.
+pub const MAX_OUTAGE_LATENCY: Duration = Duration::from_secs(2);
+
+/// Takes out one node, a whole row, or one node per row. Returns false if no node can be spared.
+pub(crate) fn begin_outage(cluster: &mut Cluster, random: &mut Random) -> bool {
+    let victims = choose_victims(cluster, random);
+    for &node in &victims {
+        match random.draw_integer(0..=5) {
+            0 => cluster.apply_to_node(node, NodeAction::Pause),
+            1 => cluster.apply_to_node(node, NodeAction::Kill),
+            2 => cluster.apply_to_node(node, NodeAction::CutPower),
+            3 => cluster.apply_to_node(node, NodeAction::SetSlowdown(5000)),
+            4 => cluster.apply_to_node(node, NodeAction::SetDiskDelay(Duration::from_secs(20))),
+            _ => cluster.apply_action(Action::BlockLinks(list_partition_links(
+                &[node],
+                &cluster.list_nodes(),
+            ))),
+        }
+        cluster.record_probe(Probe::Outage);
+    }
+    !victims.is_empty()
+}
+
+fn choose_victims(cluster: &Cluster, random: &mut Random) -> BTreeSet<NodeId> {
+    let first = choose_target(cluster, random);
+    let mut others = cluster.list_nodes();
+    random.shuffle_items(&mut others);
+    match random.draw_integer(0..=2) {
+        0 => others.clear(),
+        1 => others.retain(|&node| cluster.get_record(node).row == cluster.get_record(first).row),
+        _ => {}
+    }
+    let mut victims = BTreeSet::new();
+    for node in [first].into_iter().chain(others) {
+        if victims.insert(node) && !is_minority(&victims, &BTreeSet::new(), cluster) {
+            victims.remove(&node);
+        }
+    }
+    victims
+}
+
+/// Panics unless every call from `first_call` on succeeds within [`MAX_OUTAGE_LATENCY`], plus the
+/// blocks for which the ledger may have deferred it.
+pub(crate) fn check_call_latencies(cluster: &mut Cluster, first_call: usize) {
+    let max_latency = MAX_OUTAGE_LATENCY + cluster.get_config().block_interval * 4;
+    cluster.run_until(max_latency, |cluster| {
+        cluster.get_calls()[first_call..].iter().all(|record| record.end_time.is_some())
+    });
+    let is_timely = |record: &CallRecord| {
+        record.end_time.is_some_and(|end_time| end_time - record.start_time <= max_latency)
+            && !matches!(record.reply, Some(Err(_)))
+            && record.results.values().all(|result| *result != SubmitResult::Unknown)
+    };
+    for (index, record) in cluster.get_calls().iter().enumerate().skip(first_call) {
+        let CallRecord { start_time, end_time, .. } = record;
+        assert!(
+            is_timely(record),
+            "during an outage of a minority, call {index} failed or exceeded {max_latency:?}: \
+             start {start_time:?}, end {end_time:?}\n{}",
+            cluster.describe_nodes()
+        );
+    }
+}

@@ -1,0 +1,118 @@
+//! The topology, limits and hardware speeds of a simulated cluster.
+
+use std::time::Duration;
+
+use mergeledger_node::NodeLimits;
+use mergeledger_protocol::config::{ClusterConfig, NodeRecord};
+use mergeledger_storage::HistoryOptions;
+use mergeledger_types::{ClusterId, NodeId, ShardCount};
+
+use crate::random::Random;
+
+#[derive(Clone, Debug)]
+pub struct ClusterParameters {
+    pub genesis: ClusterConfig,
+    pub limits: NodeLimits,
+    /// One way, for a frame that no fault delays.
+    pub max_latency: Duration,
+    /// The scale of a healthy machine's job durations.
+    pub max_job_micros: u64,
+    /// Whether nodes are added and removed during the run.
+    pub may_move_replicas: bool,
+}
+
+impl ClusterParameters {
+    /// Deals the nodes, numbered from 1, to the rows in turn. The size limits are drawn from `seed`.
+    pub fn new(node_count: u32, row_count: u8, shard_count: u16, seed: u64) -> Self {
+        let nodes = deal_nodes(node_count, row_count);
+        let block_interval = Duration::from_millis(200);
+        Self {
+            genesis: ClusterConfig::new(
+                ClusterId(1),
+                nodes,
+                row_count,
+                ShardCount(shard_count),
+                block_interval,
+            ),
+            limits: draw_limits(&mut Random::new(seed)),
+            max_latency: Duration::from_millis(1),
+            max_job_micros: 1000,
+            may_move_replicas: false,
+        }
+    }
+
+    /// Small clusters are the most frequent, because they run faster and make faults collide.
+    pub(crate) fn draw(random: &mut Random) -> Self {
+        let row_count = random.choose_weighted(&[(1, 2), (3, 15), (5, 3)]);
+        let max_node_count = random.choose_weighted(&[(0, 8), (6, 8), (9, 3), (16, 1)]);
+        let node_count =
+            random.draw_integer(row_count.into()..=max_node_count.max(row_count.into()));
+        let mut nodes = deal_nodes(node_count as u32, row_count);
+        for node in nodes.iter_mut().skip(row_count.into()) {
+            node.accepts_replicas = random.draw_bool(0.93);
+        }
+        let shard_count = ShardCount(random.draw_log_uniform(1..=12) as u16);
+        let block_interval =
+            Duration::from_millis(random.choose_weighted(&[(200, 16), (100, 3), (50, 1)]));
+        let (mut limits, may_move_replicas) = (draw_limits(random), random.draw_bool(0.3));
+        if random.draw_bool(0.5) {
+            limits.sequencer.voter_replacement_timeout = random.draw_millis(1000..=5000);
+        }
+        if may_move_replicas && random.draw_bool(0.5) {
+            limits.sequencer.rereplication_timeout = random.draw_millis(1000..=5000);
+        }
+        Self {
+            genesis: ClusterConfig::new(
+                ClusterId(1),
+                nodes,
+                row_count,
+                shard_count,
+                block_interval,
+            ),
+            limits,
+            max_latency: random.draw_micros(200..=8000),
+            max_job_micros: random.draw_log_uniform(100..=5000),
+            may_move_replicas,
+        }
+    }
+}
+
+pub(crate) fn create_node_record(id: NodeId, row: u8) -> NodeRecord {
+    NodeRecord { id, row, address: format!("node-{id}.invalid:1"), accepts_replicas: true }
+}
+
+fn deal_nodes(node_count: u32, row_count: u8) -> Vec<NodeRecord> {
+    let rows = (0..row_count).cycle();
+    (1..=node_count).zip(rows).map(|(id, row)| create_node_record(NodeId(id), row)).collect()
+}
+
+/// Shrinks sizes, so that checkpoints, log recycling, history flushes and snapshot transfers happen
+/// constantly. Timeouts stay the product's, so that latency under faults is the product's too.
+fn draw_limits(random: &mut Random) -> NodeLimits {
+    let mut limits = NodeLimits {
+        history: HistoryOptions {
+            flush_operation_count: random.draw_log_uniform(2..=256) as usize,
+            cache_bytes: random.choose_item(&[0, 2048, 1 << 20]),
+            recent_block_count: random.choose_item(&[0, 1, 8]),
+            index_partition_entry_count: random.draw_log_uniform(2..=256) as usize,
+            snapshot_chunk_bytes: random.draw_log_uniform(512..=1 << 16) as usize,
+        },
+        early_flush_bytes: random.draw_log_uniform(16..=4096) as usize,
+        disk_reserve_bytes: random.choose_item(&[0, 16 << 10, 128 << 10]),
+        catch_up_bytes: random.draw_log_uniform(2048..=1 << 17) as usize,
+        max_snapshot_transfer_count: random.draw_count(1..=4),
+        log_segment_bytes: 4096 * random.draw_log_uniform(1..=32),
+        checkpoint_log_bytes: random.draw_log_uniform(256..=1 << 16),
+        max_checkpoint_interval: random.draw_millis(500..=30_000),
+        retained_log_bytes: random.choose_item(&[0, 0, 16 << 10, 128 << 10, 1 << 30]),
+        page_size: random.draw_log_uniform(2..=256) as usize,
+        ..NodeLimits::default()
+    };
+    let sequencer = &mut limits.sequencer;
+    sequencer.retained_entry_count = random.draw_log_uniform(2..=64) as usize;
+    sequencer.snapshot_entry_count = random.draw_log_uniform(4..=512) as usize;
+    sequencer.log_segment_bytes = 4096 * random.draw_log_uniform(1..=16);
+    sequencer.max_direct_node_count = random.choose_item(&[3, 24, 24, 24]);
+    sequencer.max_move_count_per_node = random.draw_count(1..=4);
+    limits
+}

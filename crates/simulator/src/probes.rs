@@ -1,0 +1,73 @@
+//! Counts how often rare paths ran, so that a passing run proves that it tested them.
+
+use std::{fmt, ops};
+
+use mergeledger_protocol::status::NodeCounters;
+
+macro_rules! define_probes {
+    ($($name:ident),* $(,)?) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Probe { $($name),* }
+
+        impl Probe {
+            pub const ALL: &[Self] = &[$(Self::$name),*];
+        }
+    };
+}
+
+define_probes! {
+    ExecutedBlock, CopiedBlock, InstalledSnapshot, Checkpoint, RecycledLog, Bypass, SecondPass,
+    FetchedEntry, Deferral, Replay, Overloaded, LeaderChange, VoterChange, ReplicaMove,
+    Commit, Refusal, IdConflict, Cancellation, UnknownOutcome, Read, Lookup,
+    Kill, PowerLoss, FailedDiskWrite, EmptiedDisk, RolledBackDisk, CorruptedDisk, FullDisk,
+    Outage, AddedNode, RemovedNode,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ProbeCounts([u64; Probe::ALL.len()]);
+
+impl Default for ProbeCounts {
+    fn default() -> Self {
+        Self([0; Probe::ALL.len()])
+    }
+}
+
+impl ProbeCounts {
+    pub fn get_count(&self, probe: Probe) -> u64 {
+        self.0[probe as usize]
+    }
+
+    pub(crate) fn record_hit(&mut self, probe: Probe) {
+        self.0[probe as usize] += 1;
+    }
+
+    /// Adds the totals of a process that ends.
+    pub(crate) fn add_node_counters(&mut self, counters: &NodeCounters) {
+        for (probe, count) in [
+            (Probe::ExecutedBlock, counters.executed_block_count),
+            (Probe::CopiedBlock, counters.copied_block_count),
+            (Probe::InstalledSnapshot, counters.installed_snapshot_count),
+            (Probe::Checkpoint, counters.checkpoint_count),
+            (Probe::Bypass, counters.bypass_count),
+            (Probe::Deferral, counters.deferred_count),
+            (Probe::Replay, counters.replayed_count),
+            (Probe::Overloaded, counters.overloaded_count),
+        ] {
+            self.0[probe as usize] += count;
+        }
+    }
+}
+
+impl ops::AddAssign<&Self> for ProbeCounts {
+    fn add_assign(&mut self, other: &Self) {
+        self.0.iter_mut().zip(other.0).for_each(|(total, count)| *total += count);
+    }
+}
+
+impl fmt::Display for ProbeCounts {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        Probe::ALL.iter().try_for_each(|&probe| {
+            writeln!(formatter, "{:<18} {}", format!("{probe:?}"), self.get_count(probe))
+        })
+    }
+}

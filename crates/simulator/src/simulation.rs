@@ -1,0 +1,108 @@
+//! The phases of one random run.
+
+use std::time::Duration;
+
+use crate::nemesis::Nemesis;
+use crate::operator::Operator;
+use crate::outage::{begin_outage, check_call_latencies};
+use crate::random::Random;
+use crate::traffic::Traffic;
+use crate::{Cluster, ClusterParameters, ProbeCounts};
+
+const MEMBERSHIP_CHANGE_TIMEOUT: Duration = Duration::from_secs(120);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RunReport {
+    /// Covers every frame and the time of its sending.
+    pub trace_hash: u64,
+    pub probes: ProbeCounts,
+}
+
+/// Runs traffic under random faults, heals them, sometimes runs traffic during an outage of a
+/// minority, and verifies the result.
+///
+/// # Panics
+///
+/// If the cluster breaks a promise or an invariant, or fails to make progress.
+pub fn run_seed(seed: u64) -> RunReport {
+    let mut random = Random::new(seed);
+    let parameters = ClusterParameters::draw(&mut random.fork());
+    tracing::info!(seed, ?parameters);
+    let mut cluster = Cluster::new(parameters, random.draw_u64());
+    let mut traffic = Traffic::new(random.fork(), &mut cluster);
+    let mut nemesis = Nemesis::new(random.fork(), cluster.may_move_replicas());
+
+    if random.draw_bool(0.1) {
+        // The faults meet a cluster that has not formed yet.
+        run_faults(
+            &mut cluster,
+            None,
+            &mut Nemesis::new(random.fork(), false),
+            random.draw_millis(100..=2000),
+        );
+    }
+    cluster.wait_until_healthy();
+    traffic.create_accounts(&mut cluster);
+    run_faults(&mut cluster, Some(&mut traffic), &mut nemesis, random.draw_millis(3000..=12_000));
+
+    // Recovery must also succeed under load.
+    run_traffic(&mut cluster, &mut traffic, random.draw_millis(100..=1500));
+    finish_membership_changes(&mut cluster, &mut nemesis.operator);
+    cluster.wait_until_healthy();
+    if random.draw_bool(0.3) {
+        run_outage(&mut cluster, &mut traffic, &mut random);
+    }
+    cluster.verify_run()
+}
+
+/// Ends by healing the faults.
+fn run_faults(
+    cluster: &mut Cluster,
+    mut traffic: Option<&mut Traffic>,
+    nemesis: &mut Nemesis,
+    duration: Duration,
+) {
+    let start_time = cluster.get_time();
+    let end_time = start_time + duration;
+    while cluster.get_time() < end_time {
+        let fault_time =
+            start_time + nemesis.inject_faults(cluster.get_time() - start_time, cluster);
+        let call_time =
+            traffic.as_mut().map_or(end_time, |traffic| traffic.start_due_call(cluster));
+        cluster.run_for(fault_time.min(call_time).min(end_time) - cluster.get_time());
+    }
+    cluster.heal_faults();
+}
+
+fn run_traffic(cluster: &mut Cluster, traffic: &mut Traffic, duration: Duration) {
+    let end_time = cluster.get_time() + duration;
+    while cluster.get_time() < end_time {
+        let call_time = traffic.start_due_call(cluster);
+        cluster.run_for(call_time.min(end_time) - cluster.get_time());
+    }
+}
+
+fn finish_membership_changes(cluster: &mut Cluster, operator: &mut Operator) {
+    let deadline = cluster.get_time() + MEMBERSHIP_CHANGE_TIMEOUT;
+    while !operator.is_idle() {
+        assert!(
+            cluster.get_time() < deadline,
+            "nodes are still being added or removed\n{}",
+            cluster.describe_nodes()
+        );
+        operator.poll(cluster);
+        cluster.run_for(Duration::from_millis(100));
+    }
+}
+
+fn run_outage(cluster: &mut Cluster, traffic: &mut Traffic, random: &mut Random) {
+    traffic.end_disruptions(cluster);
+    run_traffic(cluster, traffic, random.draw_millis(200..=1000));
+    cluster.wait_until_healthy();
+    let first_call = cluster.get_calls().len();
+    run_traffic(cluster, traffic, Duration::from_millis(200));
+    if begin_outage(cluster, random) {
+        run_traffic(cluster, traffic, random.draw_millis(1000..=6000));
+        check_call_latencies(cluster, first_call);
+    }
+}

@@ -1,0 +1,108 @@
+//! Open-loop client calls: submissions, reads and lookups, by clients that come and go.
+
+use std::time::Duration;
+
+use mergeledger_client::{ClientOptions, Consistency};
+use mergeledger_protocol::client::Request;
+use mergeledger_protocol::config::AdminCommand;
+use mergeledger_types::AssetId;
+
+use crate::random::Random;
+use crate::workload::{LATE_ASSET, MAIN_ASSET, Workload};
+use crate::{Call, Cluster};
+
+pub(crate) struct Traffic {
+    random: Random,
+    workload: Workload,
+    clients: Vec<usize>,
+    mean_gap: Duration,
+    max_batch_size: u64,
+    read_probability: f64,
+    /// While this holds, clients may have short timeouts and be closed with pending calls.
+    is_disruptive: bool,
+    next_call_time: Duration,
+}
+
+impl Traffic {
+    pub fn new(mut random: Random, cluster: &mut Cluster) -> Self {
+        let mut traffic = Self {
+            workload: Workload::new(random.fork()),
+            clients: Vec::new(),
+            mean_gap: random.draw_millis(20..=200),
+            max_batch_size: random.choose_item(&[1, 4, 12, 30]),
+            read_probability: random.choose_item(&[0.1, 0.3, 0.6]),
+            is_disruptive: true,
+            next_call_time: Duration::ZERO,
+            random,
+        };
+        let client_count = traffic.random.draw_count(1..=4);
+        traffic.clients = (0..client_count).map(|_| traffic.add_client(cluster)).collect();
+        traffic
+    }
+
+    /// Registers the main asset, and creates and funds accounts.
+    pub fn create_accounts(&mut self, cluster: &mut Cluster) {
+        let client = cluster.add_client(ClientOptions::default());
+        cluster.run_command(client, create_asset_command(MAIN_ASSET));
+        for operations in self.workload.create_setup_operations(cluster.get_unix_micros() / 1000) {
+            cluster.decide_operations(client, operations);
+        }
+        cluster.close_client(client);
+    }
+
+    /// Replaces the clients with ones that wait for their results.
+    pub fn end_disruptions(&mut self, cluster: &mut Cluster) {
+        self.is_disruptive = false;
+        self.clients = (0..self.clients.len()).map(|_| self.add_client(cluster)).collect();
+    }
+
+    /// Starts a call if one is due, and returns the time of the next.
+    pub fn start_due_call(&mut self, cluster: &mut Cluster) -> Duration {
+        if cluster.get_time() >= self.next_call_time {
+            self.next_call_time = cluster.get_time() + self.random.draw_duration(self.mean_gap * 2);
+            let slot = self.random.draw_count(0..=self.clients.len() - 1);
+            if self.random.draw_bool(0.03) {
+                if self.is_disruptive && self.random.draw_bool(0.5) {
+                    cluster.close_client(self.clients[slot]);
+                }
+                self.clients[slot] = self.add_client(cluster);
+            }
+            let call = self.draw_call(cluster);
+            cluster.start_call(self.clients[slot], call);
+        }
+        self.next_call_time
+    }
+
+    fn draw_call(&mut self, cluster: &Cluster) -> Call {
+        if self.random.draw_bool(0.01) {
+            return Call::SendRequest(Request::Administer(create_asset_command(LATE_ASSET)));
+        }
+        if !self.random.draw_bool(self.read_probability) {
+            let unix_millis = cluster.get_unix_micros() / 1000;
+            let size = self.random.draw_log_uniform(1..=self.max_batch_size);
+            return Call::Submit(
+                (0..size).map(|_| self.workload.draw_operation(unix_millis)).collect(),
+            );
+        }
+        let at_least = Consistency::AtLeast(cluster.get_newest_seen_block());
+        let consistency =
+            self.random.choose_item(&[Consistency::Session, Consistency::Current, at_least]);
+        match self.random.draw_integer(0..=3) {
+            0 => Call::FindPayments(self.workload.draw_payment_ids(), consistency),
+            1 => Call::ReadAccounts(self.workload.draw_accounts(), consistency),
+            _ => Call::ReadSnapshot(self.workload.draw_accounts(), consistency),
+        }
+    }
+
+    fn add_client(&mut self, cluster: &mut Cluster) -> usize {
+        let mut options = ClientOptions::default();
+        if self.is_disruptive {
+            options.timeout = self.random.draw_millis(300..=10_000);
+        }
+        cluster.add_client(options)
+    }
+}
+
+pub fn create_asset_command(id: AssetId) -> AdminCommand {
+    AdminCommand::CreateAsset { id, code: format!("A{id}"), scale: 2 }
+}

@@ -1,0 +1,229 @@
+//! Generates operations on a few contended accounts, with repeated, conflicting and cancelled IDs.
+
+use mergeledger_types::{
+    AccountId, AssetId, Body, Leg, Limits, LimitsPatch, MAX_AMOUNT, MAX_LEG_COUNT, Operation,
+    PaymentId, SupplyChange,
+};
+
+use crate::random::Random;
+
+/// Registered before the first operation.
+pub const MAIN_ASSET: AssetId = AssetId(1);
+/// Registered while operations run.
+pub const LATE_ASSET: AssetId = AssetId(2);
+
+#[derive(Clone, Copy, Debug)]
+enum OperationKind {
+    Transfer,
+    MultiLegTransfer,
+    Mint,
+    Burn,
+    CreateAccount,
+    UpdateAccount,
+    /// An earlier operation, unchanged.
+    Resend,
+    /// An earlier ID with other content.
+    Conflict,
+    CancelKnown,
+    /// An ID that no operation has used yet; a later conflict may.
+    CancelUnknown,
+    Invalid,
+}
+
+pub(crate) struct Workload {
+    random: Random,
+    accounts: Vec<AccountId>,
+    weights: Vec<(OperationKind, u64)>,
+    max_amount: u64,
+    limit_probability: f64,
+    random_id_probability: f64,
+    /// Every valid operation so far.
+    issued: Vec<Operation>,
+}
+
+impl Workload {
+    pub fn new(mut random: Random) -> Self {
+        use OperationKind::*;
+        let mut accounts: Vec<_> =
+            (0..random.draw_count(2..=14)).map(|_| AccountId(random.draw_u64())).collect();
+        if random.draw_bool(0.1) {
+            accounts.extend([AccountId(0), AccountId(u64::MAX)]);
+        }
+        let max_weights = [
+            (MultiLegTransfer, 60),
+            (Mint, 15),
+            (Burn, 8),
+            (CreateAccount, 4),
+            (UpdateAccount, 4),
+            (Resend, 25),
+            (Conflict, 6),
+            (CancelKnown, 6),
+            (CancelUnknown, 2),
+            (Invalid, 1),
+        ];
+        let mut weights = vec![(Transfer, 40)];
+        weights.extend(max_weights.map(|(kind, max)| (kind, random.draw_integer(0..=max))));
+        Self {
+            accounts,
+            weights,
+            max_amount: random.choose_item(&[1, 10, 50, 200]),
+            limit_probability: random.choose_item(&[0.0, 0.3, 0.8]),
+            random_id_probability: random.choose_item(&[0.0, 0.05, 0.5, 1.0]),
+            issued: Vec::new(),
+            random,
+        }
+    }
+
+    /// Returns the creations of most accounts, and the mints that fund them.
+    pub fn create_setup_operations(&mut self, unix_millis: u64) -> [Vec<Operation>; 2] {
+        let accounts = self.accounts[..(self.accounts.len() * 3 / 4).max(2)].to_vec();
+        let mut operations = [Vec::new(), Vec::new()];
+        for account in accounts {
+            let (asset, amount) = (MAIN_ASSET, self.random.draw_integer(1..=self.max_amount * 10));
+            let limits = self.draw_limits();
+            let creation = Body::CreateAccount { account, asset, limits, reference: 0 };
+            let mint = Body::Mint(SupplyChange { account, amount, asset, code: 0, reference: 0 });
+            for (list, body) in operations.iter_mut().zip([creation, mint]) {
+                list.push(Operation { id: self.draw_new_id(unix_millis), body });
+            }
+        }
+        self.issued.extend(operations.iter().flatten().cloned());
+        operations
+    }
+
+    pub fn draw_operation(&mut self, unix_millis: u64) -> Operation {
+        let kind = self.random.choose_weighted(&self.weights);
+        let new_id = self.draw_new_id(unix_millis);
+        let operation = match (kind, self.draw_issued_operation()) {
+            (OperationKind::Resend, Some(operation)) => return operation,
+            (OperationKind::Conflict, Some(Operation { id, .. })) => {
+                Operation { id, body: self.draw_body(OperationKind::Transfer) }
+            }
+            (OperationKind::CancelKnown, Some(Operation { id, .. })) => {
+                Operation { id, body: Body::Cancel }
+            }
+            _ => Operation { id: new_id, body: self.draw_body(kind) },
+        };
+        if operation.body.validate().is_ok() {
+            self.issued.push(operation.clone());
+        }
+        operation
+    }
+
+    /// Returns distinct accounts, often all of them.
+    pub fn draw_accounts(&mut self) -> Vec<AccountId> {
+        let mut accounts = self.accounts.clone();
+        if self.random.draw_bool(0.7) {
+            self.random.shuffle_items(&mut accounts);
+            accounts.truncate(self.random.draw_count(1..=3));
+        }
+        accounts
+    }
+
+    /// Returns IDs to look up, most of which have been submitted.
+    pub fn draw_payment_ids(&mut self) -> Vec<PaymentId> {
+        let id_count = self.random.draw_count(1..=4);
+        let draw_id = |_| match self.draw_issued_operation() {
+            Some(operation) if self.random.draw_bool(0.9) => operation.id,
+            _ => PaymentId(self.random.draw_u128()),
+        };
+        (0..id_count).map(draw_id).collect()
+    }
+
+    /// Draws from the last few operations, which may be in flight, or from all.
+    fn draw_issued_operation(&mut self) -> Option<Operation> {
+        let last_index = self.issued.len().checked_sub(1)?;
+        let first_index = if self.random.draw_bool(0.5) { last_index.saturating_sub(8) } else { 0 };
+        Some(self.issued[self.random.draw_count(first_index..=last_index)].clone())
+    }
+
+    fn draw_new_id(&mut self, unix_millis: u64) -> PaymentId {
+        let bits = self.random.draw_u128();
+        if self.random.draw_bool(self.random_id_probability) {
+            PaymentId(bits)
+        } else {
+            PaymentId(u128::from(unix_millis) << 80 | bits >> 48)
+        }
+    }
+
+    fn draw_body(&mut self, kind: OperationKind) -> Body {
+        match kind {
+            OperationKind::MultiLegTransfer => {
+                let leg_count = self
+                    .random
+                    .draw_log_uniform(1..=MAX_LEG_COUNT as u64)
+                    .min(self.random.draw_integer(2..=MAX_LEG_COUNT as u64));
+                let legs = (0..leg_count).map(|_| self.draw_leg()).collect();
+                Body::Transfer { legs, code: 7, reference: self.random.draw_u128() }
+            }
+            OperationKind::Mint => Body::Mint(self.draw_supply_change()),
+            OperationKind::Burn => Body::Burn(self.draw_supply_change()),
+            OperationKind::CreateAccount => Body::CreateAccount {
+                account: self.random.choose_item(&self.accounts),
+                asset: if self.random.draw_bool(0.3) { LATE_ASSET } else { MAIN_ASSET },
+                limits: self.draw_limits(),
+                reference: self.random.draw_u128(),
+            },
+            OperationKind::UpdateAccount => Body::UpdateAccount {
+                account: self.random.choose_item(&self.accounts),
+                patch: self.draw_patch(),
+            },
+            OperationKind::CancelUnknown => Body::Cancel,
+            OperationKind::Invalid => Leg { amount: 0, ..self.draw_leg() }.into(),
+            _ => self.draw_leg().into(),
+        }
+    }
+
+    fn draw_leg(&mut self) -> Leg {
+        let account_count = self.accounts.len();
+        // The minimum of two draws makes the first accounts hot.
+        let [first, second] = [(); 2].map(|()| self.random.draw_count(0..=account_count - 1));
+        let hot_index = first.min(second);
+        let other_index =
+            (hot_index + self.random.draw_count(1..=account_count - 1)) % account_count;
+        let mut pair = [self.accounts[hot_index], self.accounts[other_index]];
+        self.random.shuffle_items(&mut pair);
+        Leg { from: pair[0], to: pair[1], amount: self.draw_amount(), asset: self.draw_asset() }
+    }
+
+    fn draw_supply_change(&mut self) -> SupplyChange {
+        let Leg { to: account, amount, asset, .. } = self.draw_leg();
+        SupplyChange { account, amount, asset, code: 0, reference: 0 }
+    }
+
+    fn draw_amount(&mut self) -> u64 {
+        let max_amount = if self.random.draw_bool(0.002) { MAX_AMOUNT } else { self.max_amount };
+        self.random.draw_integer(1..=max_amount)
+    }
+
+    fn draw_asset(&mut self) -> AssetId {
+        if self.random.draw_bool(0.02) { LATE_ASSET } else { MAIN_ASSET }
+    }
+
+    fn draw_limits(&mut self) -> Limits {
+        let patch = self.draw_patch();
+        Limits::default().apply_patch(&LimitsPatch {
+            debits_frozen: None,
+            credits_frozen: None,
+            ..patch
+        })
+    }
+
+    fn draw_patch(&mut self) -> LimitsPatch {
+        let mut draw_bound = |scale: u64| {
+            let bound = self.random.draw_integer(0..=self.max_amount * scale);
+            self.random.draw_bool(self.limit_probability).then_some(bound)
+        };
+        let (floor, ceiling) = (draw_bound(4), draw_bound(30));
+        let (debit_cap, credit_cap) = (draw_bound(5), draw_bound(5));
+        let mut draw_freeze = || self.random.draw_bool(0.5).then(|| self.random.draw_bool(0.25));
+        LimitsPatch {
+            floor: floor.map(|bound| -(bound as i64)),
+            ceiling: ceiling.map(|bound| bound as i64),
+            debit_cap_per_block: Some(debit_cap),
+            credit_cap_per_block: Some(credit_cap),
+            debits_frozen: draw_freeze(),
+            credits_frozen: draw_freeze(),
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! An ID is applied once, however and whenever it is repeated.
+
+use std::time::Duration;
+
+use mergeledger_client::SubmitResult;
+use mergeledger_simulator::{Call, NodeAction};
+
+use crate::ledger::{OPENING_BALANCE, run_scenario};
+
+#[test]
+fn id_repeated_in_a_batch_and_on_three_nodes_is_applied_once() {
+    run_scenario(6, |ledger| {
+        let payment = ledger.create_payment();
+        let calls = [0, 1, 2].map(|row| {
+            let client = ledger.add_client(row, Duration::from_secs(5));
+            ledger.cluster.start_call(client, Call::Submit(vec![payment.clone(); 2]))
+        });
+        ledger.cluster.wait_for_all_calls();
+        let expected = ledger.commit_operation(&payment);
+        for result in
+            calls.iter().flat_map(|&call| ledger.cluster.get_calls()[call].results.values())
+        {
+            assert_eq!(result.get_outcome(), Some(expected));
+        }
+        assert_eq!(ledger.read_balance(0), OPENING_BALANCE - 1);
+    });
+}
+
+#[test]
+fn id_resent_after_power_loss_and_replacement_of_every_disk_returns_its_first_outcome() {
+    run_scenario(3, |ledger| {
+        let payment = ledger.create_payment();
+        let expected = ledger.commit_operation(&payment);
+        ledger.apply_to_all_nodes(NodeAction::CutPower);
+        ledger.apply_to_all_nodes(NodeAction::Start);
+        for node in ledger.cluster.list_nodes() {
+            ledger.cluster.wait_until_healthy();
+            ledger.run_load(Duration::from_secs(2));
+            ledger.cluster.apply_to_node(node, NodeAction::EmptyDisk);
+            ledger.cluster.apply_to_node(node, NodeAction::Start);
+        }
+        assert_eq!(ledger.commit_operation(&payment), expected);
+        assert_eq!(ledger.read_balance(0), OPENING_BALANCE - 1);
+    });
+}
+
+#[test]
+fn dropped_reply_gives_unknown_and_a_resend_returns_the_commit() {
+    run_scenario(3, |ledger| {
+        let payment = ledger.create_payment();
+        let client = ledger.add_client(0, Duration::from_secs(2));
+        // The first call opens the connections, so that the second is sent without delay.
+        let first_payment = ledger.create_payment();
+        ledger.cluster.decide_operations(client, vec![first_payment]);
+        let call = ledger.cluster.start_call(client, Call::Submit(vec![payment.clone()]));
+        ledger.cluster.run_for(Duration::from_millis(100));
+        ledger.apply_to_all_nodes(NodeAction::SetReachableByClients(false));
+        assert_eq!(ledger.cluster.wait_for_call(call).results[&0], SubmitResult::Unknown);
+
+        let block_before_resend = ledger.cluster.get_last_cut_block();
+        ledger.cluster.heal_faults();
+        assert!(ledger.commit_operation(&payment).get_block() < block_before_resend);
+        assert_eq!(ledger.read_balance(0), OPENING_BALANCE - 2);
+    });
+}

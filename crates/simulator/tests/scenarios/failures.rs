@@ -1,0 +1,145 @@
+//! Failures of machines, disks and clocks.
+
+use std::time::Duration;
+
+use mergeledger_client::core::Reply;
+use mergeledger_client::{ClientError, Consistency, SubmitResult};
+use mergeledger_simulator::{Action, Call, MAX_OUTAGE_LATENCY, NodeAction, list_partition_links};
+use mergeledger_types::{NodeId, PaymentId};
+
+use crate::ledger::{ACCOUNTS, Ledger, OPENING_BALANCE, run_scenario};
+
+/// The p99 target of a healthy cluster.
+const NORMAL_LATENCY: Duration = Duration::from_millis(500);
+
+/// Runs load for `duration`, and requires every call to end within `max_latency`.
+fn check_load_latency(ledger: &mut Ledger, duration: Duration, max_latency: Duration) {
+    let first_call = ledger.cluster.get_calls().len();
+    ledger.run_load(duration);
+    let latency = ledger.measure_max_latency(first_call);
+    assert!(latency <= max_latency, "latency {latency:?} exceeds {max_latency:?}");
+}
+
+#[test]
+fn node_with_an_old_disk_and_a_stale_node_form_no_majority() {
+    run_scenario(3, |ledger| {
+        let mut nodes = ledger.cluster.list_nodes();
+        nodes.rotate_left(ledger.seed as usize % 3);
+        let [intact, damaged, stale] = nodes[..] else { unreachable!() };
+        ledger.cluster.apply_to_node(damaged, NodeAction::SaveBackup);
+        ledger.isolate_node(stale);
+        let payment = ledger.create_payment();
+        let expected = ledger.commit_operation(&payment);
+
+        let damage = [NodeAction::EmptyDisk, NodeAction::RestoreBackup][ledger.seed as usize % 2];
+        ledger.cluster.apply_to_node(damaged, damage);
+        ledger.cluster.apply_action(Action::UnblockLinks(list_partition_links(&[stale], &nodes)));
+        ledger.isolate_node(intact);
+        ledger.cluster.apply_to_node(intact, NodeAction::SetReachableByClients(false));
+        ledger.cluster.apply_to_node(damaged, NodeAction::Start);
+
+        let client = ledger.add_client(0, Duration::from_secs(10));
+        let submission = Call::Submit(vec![ledger.create_payment()]);
+        let read = Call::ReadSnapshot(ACCOUNTS.to_vec(), Consistency::Session);
+        let [submission, read] =
+            [submission, read].map(|call| ledger.cluster.start_call(client, call));
+        assert_eq!(ledger.cluster.wait_for_call(submission).results[&0], SubmitResult::Unknown);
+        assert_eq!(ledger.cluster.wait_for_call(read).reply, Some(Err(ClientError::Timeout)));
+
+        ledger.cluster.heal_faults();
+        let lookup = Call::FindPayments(vec![payment.id], Consistency::Current);
+        let Some(Ok(Reply::Payments(found))) =
+            &ledger.cluster.run_call(ledger.client, lookup).reply
+        else {
+            panic!("the lookup failed after healing");
+        };
+        assert_eq!(found[0].as_ref().map(|stored| stored.outcome), Some(expected));
+    });
+}
+
+#[test]
+fn latency_returns_to_normal_without_a_dead_node() {
+    run_scenario(16, |ledger| {
+        let leader = ledger.cluster.find_leader().unwrap();
+        let victim = if ledger.seed % 2 == 0 { leader } else { NodeId(ledger.seed as u32 * 2) };
+        let fault =
+            [NodeAction::CutPower, NodeAction::Pause, NodeAction::Kill][ledger.seed as usize % 3];
+        ledger.run_load(Duration::from_secs(1));
+        ledger.cluster.apply_to_node(victim, fault);
+        check_load_latency(ledger, Duration::from_millis(2500), MAX_OUTAGE_LATENCY);
+        check_load_latency(ledger, Duration::from_secs(10), NORMAL_LATENCY);
+        // Catching up must not delay the others either.
+        ledger.cluster.heal_faults();
+        check_load_latency(ledger, Duration::from_secs(4), MAX_OUTAGE_LATENCY);
+    });
+}
+
+#[test]
+fn payments_continue_without_a_whole_row() {
+    run_scenario(9, |ledger| {
+        for node in ledger.cluster.list_nodes() {
+            if u64::from(ledger.cluster.get_record(node).row) == ledger.seed % 3 {
+                ledger.cluster.apply_to_node(node, NodeAction::EmptyDisk);
+            }
+        }
+        check_load_latency(ledger, Duration::from_secs(3), MAX_OUTAGE_LATENCY);
+        check_load_latency(ledger, Duration::from_secs(5), NORMAL_LATENCY);
+    });
+}
+
+#[test]
+fn power_loss_of_all_machines_with_one_old_disk_loses_nothing() {
+    run_scenario(6, |ledger| {
+        let victim = ledger.cluster.find_leader().unwrap();
+        ledger.cluster.apply_to_node(victim, NodeAction::SaveBackup);
+        ledger.run_load(Duration::from_secs(2));
+        let payment = ledger.create_payment();
+        ledger.commit_operation(&payment);
+        ledger.apply_to_all_nodes(NodeAction::CutPower);
+        let damage = [NodeAction::EmptyDisk, NodeAction::RestoreBackup][ledger.seed as usize % 2];
+        ledger.cluster.apply_to_node(victim, damage);
+        ledger.apply_to_all_nodes(NodeAction::Start);
+        assert_eq!(ledger.read_balance(0), OPENING_BALANCE - 1);
+    });
+}
+
+/// The final audit requires that block time never decreases.
+#[test]
+fn payments_continue_while_the_clock_of_the_leader_jumps_eight_hours_and_back() {
+    run_scenario(3, |ledger| {
+        let leader = ledger.cluster.find_leader().unwrap();
+        for hours in [8, -8] {
+            ledger
+                .cluster
+                .apply_to_node(leader, NodeAction::ShiftClock { micros: hours * 3_600_000_000 });
+            check_load_latency(ledger, Duration::from_secs(2), NORMAL_LATENCY);
+        }
+    });
+}
+
+#[test]
+fn full_disks_lose_nothing_and_payments_resume_when_space_returns() {
+    run_scenario(3, |ledger| {
+        ledger.apply_to_all_nodes(NodeAction::LimitDisk { free_bytes: Some(20_000 * ledger.seed) });
+        ledger.run_load(Duration::from_secs(5));
+        ledger.apply_to_all_nodes(NodeAction::LimitDisk { free_bytes: None });
+        ledger.cluster.wait_for_all_calls();
+        assert_eq!(ledger.read_balance(2), OPENING_BALANCE - 100);
+    });
+}
+
+#[test]
+fn flood_of_lookups_during_an_outage_does_not_delay_payments() {
+    run_scenario(3, |ledger| {
+        ledger.cluster.apply_to_node(NodeId(1), NodeAction::Kill);
+        ledger.run_load(Duration::from_secs(3));
+        let flooder = ledger.add_client(1, Duration::from_secs(2));
+        for round in 1..=5 {
+            let ids = (0..20_000).map(|index| PaymentId(round << 64 | index)).collect();
+            ledger.cluster.start_call(flooder, Call::FindPayments(ids, Consistency::Session));
+            let (payment, start_time) = (ledger.create_payment(), ledger.cluster.get_time());
+            ledger.commit_operation(&payment);
+            assert!(ledger.cluster.get_time() - start_time <= NORMAL_LATENCY);
+        }
+    });
+}

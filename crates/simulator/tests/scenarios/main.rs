@@ -1,0 +1,9 @@
+//! Scripted faults that other ledgers have shipped with. Each scenario runs under several seeds, and
+//! ends with the same audit and history check as a random run.
+
+mod ledger;
+
+mod clients;
+mod contention;
+mod duplicates;
+mod failures;
