@@ -71,7 +71,8 @@ impl ReplicaSet {
     pub fn count_backlog_blocks(&self, context: &Context) -> u64 {
         let serving_replicas = self.iter().filter(|replica| replica.is_serving(context));
         let finished_block = serving_replicas.map(Replica::get_finished_block).min();
-        finished_block.map_or(0, |block| context.feed.last_block.0 - block.0)
+        // A sibling's snapshot can be ahead of this node's feed.
+        finished_block.map_or(0, |block| context.feed.last_block.0.saturating_sub(block.0))
     }
 
     pub fn request_missing_data(&mut self, context: &mut Context) {
