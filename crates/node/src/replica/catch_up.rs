@@ -15,6 +15,9 @@ pub(super) struct CatchUp {
     shard: ShardId,
     /// Selects the sibling to ask. It advances only when one fails to help.
     sibling_index: usize,
+    /// Copying goes on up to the watermark. A replica that stopped as soon as it was within the
+    /// execution slack would lose that block's messages with the next cut, and never catch up.
+    is_copying: bool,
     progress: BlockProgress,
 }
 
@@ -36,7 +39,12 @@ struct BlockProgress {
 
 impl CatchUp {
     pub fn new(shard: ShardId) -> Self {
-        Self { shard, sibling_index: shard.to_index(), progress: BlockProgress::default() }
+        Self {
+            shard,
+            sibling_index: shard.to_index(),
+            is_copying: false,
+            progress: BlockProgress::default(),
+        }
     }
 
     /// Sends the requests that are due. Returns a sibling if only its snapshot can help.
@@ -48,6 +56,7 @@ impl CatchUp {
         context: &mut Context,
     ) -> Option<NodeId> {
         let block = execution.get_next_block();
+        self.is_copying &= block <= context.feed.watermark;
         if block > context.feed.last_block || context.log.is_blocked() {
             return None;
         }
@@ -66,8 +75,9 @@ impl CatchUp {
         }
         // A replica that lags slightly keeps executing, unless that makes no progress.
         let overtaken_time = *self.progress.overtaken_time.get_or_insert(context.now);
-        if !is_far_behind && !context.has_elapsed(overtaken_time, context.limits.max_execution_lag)
-        {
+        self.is_copying |=
+            is_far_behind || context.has_elapsed(overtaken_time, context.limits.max_execution_lag);
+        if !self.is_copying {
             return None;
         }
         self.request_blocks(log, byte_limit, context)
