@@ -16,6 +16,8 @@ mod limits;
 mod log;
 mod node;
 mod outgoing;
+#[cfg(feature = "planted-bugs")]
+pub mod planted_bugs;
 mod replica;
 mod replica_set;
 mod requests;

@@ -341,6 +341,8 @@ impl Node {
         self.replicas.iter_mut().for_each(|replica| replica.handle_tick(context));
         let waiters: Vec<_> =
             self.replicas.iter().filter_map(|replica| replica.get_waiter(context)).collect();
+        #[cfg(feature = "planted-bugs")]
+        crate::planted_bugs::forge_late_grants(&waiters, &mut self.exchange, context);
         self.exchange.bypass_late_sources(waiters.into_iter(), context);
         // Before that, the replicas that need the log do not exist yet.
         if context.feed.is_registered() {

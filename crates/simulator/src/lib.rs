@@ -36,5 +36,5 @@ pub use outage::MAX_OUTAGE_LATENCY;
 pub use parameters::ClusterParameters;
 pub use probes::{Probe, ProbeCounts};
 pub use runner::{Failure, SweepReport, sweep_seeds};
-pub use simulation::{RunReport, run_seed};
+pub use simulation::{RunReport, run_modified_seed, run_seed};
 pub use traffic::create_asset_command;

@@ -25,8 +25,14 @@ pub struct RunReport {
 ///
 /// If the cluster breaks a promise or an invariant, or fails to make progress.
 pub fn run_seed(seed: u64) -> RunReport {
+    run_modified_seed(seed, |_| {})
+}
+
+/// Like [`run_seed`], with the parameters that `modify` leaves.
+pub fn run_modified_seed(seed: u64, modify: impl FnOnce(&mut ClusterParameters)) -> RunReport {
     let mut random = Random::new(seed);
-    let parameters = ClusterParameters::draw(&mut random.fork());
+    let mut parameters = ClusterParameters::draw(&mut random.fork());
+    modify(&mut parameters);
     tracing::info!(seed, ?parameters);
     let mut cluster = Cluster::new(parameters, random.draw_u64());
     let mut traffic = Traffic::new(random.fork(), &mut cluster);

@@ -16,6 +16,8 @@ use super::{Phase, Replica};
 use crate::NodeError;
 use crate::context::Context;
 use crate::outgoing::ReplyAddress;
+#[cfg(feature = "planted-bugs")]
+use crate::planted_bugs::{PlantedBug, is_planted};
 
 const FULL_DISK_REOPEN_DELAY: Duration = Duration::from_secs(1);
 
@@ -98,6 +100,12 @@ impl Replica {
             (ReplicaEvent::CheckpointWritten(result), Phase::Open(open)) => {
                 open.maintenance.handle_checkpoint_ended();
                 self.checkpoint = result?;
+                #[cfg(feature = "planted-bugs")]
+                if is_planted(PlantedBug::RecycleLogAtCheckpoint) {
+                    self.checkpoint
+                        .frontier
+                        .close_epochs_before(mergeledger_protocol::config::ShardEpoch(u64::MAX));
+                }
                 context.counters.checkpoint_count += 1;
             }
             (ReplicaEvent::Maintained(result), Phase::Open(_)) => result?,

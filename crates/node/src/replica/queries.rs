@@ -14,6 +14,8 @@ use super::shard::Shard;
 use super::{ReplicaEvent, Work};
 use crate::context::Context;
 use crate::outgoing::ReplyAddress;
+#[cfg(feature = "planted-bugs")]
+use crate::planted_bugs::{PlantedBug, is_planted};
 
 #[derive(Default)]
 pub(super) struct QueryQueue {
@@ -31,6 +33,12 @@ pub(crate) struct PendingQuery {
 
 impl PendingQuery {
     pub fn get_required_block(&self) -> BlockNumber {
+        #[cfg(feature = "planted-bugs")]
+        if is_planted(PlantedBug::ReadIgnoresMinimumBlock)
+            && matches!(self.selector, BlockSelector::AtLeast(_))
+        {
+            return BlockNumber(0);
+        }
         let (BlockSelector::AtLeast(block) | BlockSelector::Exactly(block)) = self.selector;
         block
     }

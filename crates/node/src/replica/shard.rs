@@ -21,6 +21,8 @@ use mergeledger_types::{
 };
 
 use crate::log::{BlockSource, EntrySource, Frontier, PayloadError};
+#[cfg(feature = "planted-bugs")]
+use crate::planted_bugs::{PlantedBug, is_planted};
 
 pub(crate) struct Shard {
     id: ShardId,
@@ -148,6 +150,9 @@ impl Shard {
         let ids: Vec<_> = operations.get_rows().iter().map(|row| row.id).collect();
         // After a restart, history can be ahead of the ledger; the check sees only earlier blocks.
         let stored = self.store.find_operations(&ids, cut.block.saturating_sub(1))?;
+        #[cfg(feature = "planted-bugs")]
+        let stored =
+            if is_planted(PlantedBug::DuplicateCheckSkipsHistory) { Vec::new() } else { stored };
         let (block, timestamp_micros) = (cut.block, cut.timestamp_micros);
         let mut state = self.lock_state();
         state.staged_layout = layout;

@@ -10,6 +10,8 @@ use mergeledger_types::ShardId;
 use crate::context::Context;
 use crate::ingest::{Replies, StreamWriter};
 use crate::log::ShardLog;
+#[cfg(feature = "planted-bugs")]
+use crate::planted_bugs::{PlantedBug, is_planted};
 
 pub(super) struct Streams {
     shard: ShardId,
@@ -55,9 +57,11 @@ impl Streams {
     /// An entry of a later epoch waits, because that epoch may have superseded this process.
     pub fn acknowledge_entries(&mut self, log: &ShardLog, context: &mut Context) {
         let epoch = self.writer.get_epoch();
-        for id in self
-            .unacknowledged
-            .extract_if(.., |&id| id.stream.epoch == epoch && log.is_entry_durable(id))
+        let is_durable = |id| log.is_entry_durable(id);
+        #[cfg(feature = "planted-bugs")]
+        let is_durable = |id| is_durable(id) || is_planted(PlantedBug::AcknowledgeBeforeFsync);
+        for id in
+            self.unacknowledged.extract_if(.., |&id| id.stream.epoch == epoch && is_durable(id))
         {
             let message = ReplicaMessage::Acknowledge { epoch, position: id.position };
             context.outgoing.send_to_sibling(id.stream.writer, self.shard, message);

@@ -1,0 +1,49 @@
+//! Deliberate safety bugs, which show that the simulator detects such bugs.
+//!
+//! Only the simulator's tests compile this module. Each bug is inert until [`plant_bug`] turns it
+//! on, and only on the calling thread. See `journal/simulator.md`.
+
+use std::cell::Cell;
+
+use mergeledger_protocol::peer::ExchangeBundle;
+
+use crate::context::Context;
+use crate::exchange::{Exchange, Waiter};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PlantedBug {
+    AcknowledgeBeforeFsync,
+    /// A late grant message counts as empty, which grants every demand in full.
+    MissingGrantIsFull,
+    /// A checkpoint counts as covering every logged entry, also one that is cut after it.
+    RecycleLogAtCheckpoint,
+    DuplicateCheckSkipsHistory,
+    ReadIgnoresMinimumBlock,
+}
+
+thread_local! {
+    static PLANTED_BUG: Cell<Option<PlantedBug>> = const { Cell::new(None) };
+}
+
+pub fn plant_bug(bug: PlantedBug) {
+    PLANTED_BUG.set(Some(bug));
+}
+
+pub(crate) fn is_planted(bug: PlantedBug) -> bool {
+    PLANTED_BUG.get() == Some(bug)
+}
+
+/// Implements [`PlantedBug::MissingGrantIsFull`].
+pub(crate) fn forge_late_grants(waiters: &[Waiter], exchange: &mut Exchange, context: &Context) {
+    let is_late_grant = |waiter: &&Waiter| {
+        is_planted(PlantedBug::MissingGrantIsFull)
+            && waiter.round.step % 4 == 1
+            && context.has_elapsed(waiter.since, context.limits.bypass_timeout)
+    };
+    for &Waiter { shard, round, .. } in waiters.iter().filter(is_late_grant) {
+        let sources = context.feed.config.get_shard_count().iter_shards().collect();
+        let (layout, payload) = Default::default();
+        let bundle = ExchangeBundle { round, sources, destinations: vec![shard], layout, payload };
+        exchange.handle_bundle(context.node, &bundle, |_, _| true, context);
+    }
+}
