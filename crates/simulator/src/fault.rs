@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use mergeledger_node::Lane;
 use mergeledger_types::NodeId;
 
 use crate::FrameFaults;
@@ -27,7 +28,10 @@ pub enum NodeAction {
     Resume,
     /// Multiplies the durations of the event loop and of all jobs.
     SetSlowdown(u32),
+    /// Adds up to this much to each stage of every job that writes.
     SetDiskDelay(Duration),
+    /// Like `SetDiskDelay`, for the jobs of any one lane.
+    SetLaneDelay(Lane, Duration),
     SetReachableByClients(bool),
     ShiftClock {
         micros: i64,

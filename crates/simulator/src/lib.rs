@@ -32,7 +32,7 @@ pub use cluster::Cluster;
 pub use fault::{Action, NodeAction, list_partition_links};
 pub use history::{Call, CallRecord};
 pub use network::FrameFaults;
-pub use outage::MAX_OUTAGE_LATENCY;
+pub use outage::{MAX_OUTAGE_LATENCY, NORMAL_LATENCY};
 pub use parameters::ClusterParameters;
 pub use probes::{Probe, ProbeCounts};
 pub use runner::{Failure, SweepReport, sweep_seeds};

@@ -3,7 +3,7 @@
 //! The process follows the server's loop: it drains its inputs, polls the node once, and runs each
 //! job's tasks at arbitrary moments between the job's start and its result.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -62,8 +62,8 @@ pub(crate) struct Machine {
     pub is_reachable_by_clients: bool,
     /// Multiplies the durations of polls and jobs.
     pub slowdown: u32,
-    /// Added to the duration of every job that writes.
-    pub disk_delay: Duration,
+    /// The most that is added to each stage of a lane's jobs.
+    pub lane_delays: BTreeMap<Lane, Duration>,
     pub clock_offset_micros: i64,
     process: Option<Process>,
 }
@@ -99,7 +99,7 @@ impl Machine {
             is_decommissioned: false,
             is_reachable_by_clients: true,
             slowdown: 1,
-            disk_delay: Duration::ZERO,
+            lane_delays: BTreeMap::new(),
             process: None,
             id,
             genesis,
@@ -168,7 +168,8 @@ impl Machine {
     }
 
     pub fn clear_faults(&mut self, environment: &mut Environment) {
-        (self.slowdown, self.disk_delay, self.is_reachable_by_clients) = (1, Duration::ZERO, true);
+        (self.slowdown, self.is_reachable_by_clients) = (1, true);
+        self.lane_delays.clear();
         self.limit_disk(None, environment);
         self.resume_process(environment);
     }
@@ -313,13 +314,10 @@ impl Machine {
     }
 
     fn draw_job_delay(&mut self, lane: Lane) -> Duration {
-        let delay = self.random.draw_micros(10..=self.max_job_micros) * self.slowdown;
-        let delay = match lane {
-            Lane::Compute | Lane::Query => delay,
-            Lane::Background => delay * 10 + self.random.draw_duration(self.disk_delay),
-            _ => delay + self.random.draw_duration(self.disk_delay),
-        };
-        delay.min(MAX_JOB_DELAY)
+        let scale = self.slowdown * if lane == Lane::Background { 10 } else { 1 };
+        let extra_delay = self.lane_delays.get(&lane).map(|&max| self.random.draw_duration(max));
+        let delay = self.random.draw_micros(10..=self.max_job_micros) * scale;
+        (delay + extra_delay.unwrap_or_default()).min(MAX_JOB_DELAY)
     }
 
     fn schedule_event(&self, delay: Duration, event: ProcessEvent, environment: &mut Environment) {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use mergeledger_node::Lane;
 use mergeledger_types::NodeId;
 
 use crate::damage::DamageBudget;
@@ -19,6 +20,7 @@ enum FaultKind {
     Pause,
     SlowNode,
     SlowDisk,
+    SlowLane,
     Crash,
     ClusterPowerLoss,
     EmptyDisk,
@@ -31,15 +33,16 @@ enum FaultKind {
     DestroyNode,
 }
 
-const MAX_WEIGHTS: [(FaultKind, u64); 13] = [
+const MAX_WEIGHTS: [(FaultKind, u64); 14] = [
     (FaultKind::FrameFaults, 4),
     (FaultKind::Partition, 10),
     (FaultKind::ClientPartition, 2),
     (FaultKind::Pause, 6),
     (FaultKind::SlowNode, 3),
-    (FaultKind::SlowDisk, 5),
+    (FaultKind::SlowDisk, 4),
+    (FaultKind::SlowLane, 6),
     (FaultKind::Crash, 12),
-    (FaultKind::ClusterPowerLoss, 2),
+    (FaultKind::ClusterPowerLoss, 3),
     (FaultKind::EmptyDisk, 4),
     (FaultKind::RollBackDisk, 4),
     (FaultKind::CorruptDisk, 2),
@@ -152,6 +155,11 @@ impl Nemesis {
             FaultKind::SlowDisk => {
                 (SetDiskDelay(self.random.draw_millis(30..=2000)), SetDiskDelay(Duration::ZERO))
             }
+            FaultKind::SlowLane => {
+                let (lane, delay) =
+                    (self.random.choose_item(&Lane::ALL), self.random.draw_millis(30..=2000));
+                (SetLaneDelay(lane, delay), SetLaneDelay(lane, Duration::ZERO))
+            }
             FaultKind::EmptyDisk => (EmptyDisk, Start),
             FaultKind::FullDisk => {
                 let free_bytes = Some(self.random.draw_log_uniform(0..=200_000));
@@ -214,12 +222,29 @@ impl Nemesis {
 
     fn plan_cluster_power_loss(&mut self, downtime: Duration, cluster: &Cluster) {
         let is_simultaneous = self.random.draw_bool(0.7);
+        // Slow writes beforehand widen the window in which a premature vote loses data.
+        let lane =
+            self.random.choose_item(&[Lane::Log, Lane::Log, Lane::Sequencer, Lane::Background]);
+        let write_delay = self.random.choose_item(&[0, 1]) * self.random.draw_millis(300..=2000);
+        let lead_time = self.random.draw_millis(200..=1000);
         for node in cluster.list_nodes() {
+            if self.random.draw_bool(0.8) {
+                self.plan_node_action(
+                    Duration::ZERO,
+                    node,
+                    NodeAction::SetLaneDelay(lane, write_delay),
+                );
+                self.plan_node_action(
+                    lead_time,
+                    node,
+                    NodeAction::SetLaneDelay(lane, Duration::ZERO),
+                );
+            }
             let delay = if is_simultaneous {
-                self.plan_node_action(Duration::ZERO, node, NodeAction::CutPower);
-                Duration::ZERO
+                self.plan_node_action(lead_time, node, NodeAction::CutPower);
+                lead_time
             } else {
-                self.plan_process_end(Duration::ZERO, node, NodeAction::CutPower)
+                self.plan_process_end(lead_time, node, NodeAction::CutPower)
             };
             if self.random.draw_bool(0.15) {
                 let damage =

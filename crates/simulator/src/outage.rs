@@ -13,6 +13,10 @@ use crate::{Action, CallRecord, Cluster, NodeAction, Probe, list_partition_links
 
 /// The longest that a call may take although a minority has failed.
 pub const MAX_OUTAGE_LATENCY: Duration = Duration::from_secs(2);
+/// The p99 target of a healthy cluster.
+pub const NORMAL_LATENCY: Duration = Duration::from_millis(500);
+/// After this much of an outage, latency must be normal again.
+pub(crate) const SETTLING_TIME: Duration = Duration::from_secs(3);
 
 /// Takes out one node, a whole row, or one node per row. Returns false if no node can be spared.
 pub(crate) fn begin_outage(cluster: &mut Cluster, random: &mut Random) -> bool {
@@ -22,8 +26,12 @@ pub(crate) fn begin_outage(cluster: &mut Cluster, random: &mut Random) -> bool {
             0 => cluster.apply_to_node(node, NodeAction::Pause),
             1 => cluster.apply_to_node(node, NodeAction::Kill),
             2 => cluster.apply_to_node(node, NodeAction::CutPower),
-            3 => cluster.apply_to_node(node, NodeAction::SetSlowdown(5000)),
-            4 => cluster.apply_to_node(node, NodeAction::SetDiskDelay(Duration::from_secs(20))),
+            3 => cluster.apply_to_node(
+                node,
+                NodeAction::SetSlowdown(random.draw_log_uniform(20..=5000) as u32),
+            ),
+            4 => cluster
+                .apply_to_node(node, NodeAction::SetDiskDelay(random.draw_millis(100..=10_000))),
             _ => cluster.apply_action(Action::BlockLinks(list_partition_links(
                 &[node],
                 &cluster.list_nodes(),
@@ -73,4 +81,18 @@ pub(crate) fn check_call_latencies(cluster: &mut Cluster, first_call: usize) {
             cluster.describe_nodes()
         );
     }
+}
+
+/// Panics if many of the calls from `first_call` on, which have all ended, exceed
+/// [`NORMAL_LATENCY`]. A few may, because the workload is contended enough for deferrals.
+pub(crate) fn check_settled_latency(cluster: &Cluster, first_call: usize) {
+    let calls = &cluster.get_calls()[first_call..];
+    let is_late = |record: &&CallRecord| record.end_time > Some(record.start_time + NORMAL_LATENCY);
+    let late_count = calls.iter().filter(is_late).count();
+    assert!(
+        late_count <= 3 + calls.len() / 4,
+        "{SETTLING_TIME:?} into an outage of a minority, {late_count} of {} calls still exceed {NORMAL_LATENCY:?}\n{}",
+        calls.len(),
+        cluster.describe_nodes()
+    );
 }

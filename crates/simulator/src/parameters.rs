@@ -19,6 +19,8 @@ pub struct ClusterParameters {
     pub max_job_micros: u64,
     /// Whether nodes are added and removed during the run.
     pub may_move_replicas: bool,
+    /// Whether timeouts and admission limits are the product's, so that latency targets apply.
+    pub has_product_timing: bool,
 }
 
 impl ClusterParameters {
@@ -38,6 +40,7 @@ impl ClusterParameters {
             max_latency: Duration::from_millis(1),
             max_job_micros: 1000,
             may_move_replicas: false,
+            has_product_timing: true,
         }
     }
 
@@ -58,6 +61,10 @@ impl ClusterParameters {
         if random.draw_bool(0.5) {
             limits.sequencer.voter_replacement_timeout = random.draw_millis(1000..=5000);
         }
+        let has_product_timing = random.draw_bool(0.6);
+        if !has_product_timing {
+            distort_timing(&mut limits, random);
+        }
         if may_move_replicas && random.draw_bool(0.5) {
             limits.sequencer.rereplication_timeout = random.draw_millis(1000..=5000);
         }
@@ -73,6 +80,7 @@ impl ClusterParameters {
             max_latency: random.draw_micros(200..=8000),
             max_job_micros: random.draw_log_uniform(100..=5000),
             may_move_replicas,
+            has_product_timing,
         }
     }
 }
@@ -115,4 +123,18 @@ fn draw_limits(random: &mut Random) -> NodeLimits {
     sequencer.max_direct_node_count = random.choose_item(&[3, 24, 24, 24]);
     sequencer.max_move_count_per_node = random.draw_count(1..=4);
     limits
+}
+
+/// Makes queues overflow and timeouts fire on a healthy cluster. That may cost time, but nothing else.
+fn distort_timing(limits: &mut NodeLimits, random: &mut Random) {
+    limits.initial_admission_budget = random.draw_log_uniform(16..=4096) as usize;
+    limits.max_outstanding_operation_count = random.draw_log_uniform(16..=4096) as usize;
+    limits.max_log_queue_bytes = random.draw_log_uniform(2048..=1 << 18) as usize;
+    limits.max_query_key_count = random.draw_log_uniform(8..=1 << 15) as usize;
+    limits.retransmit_timeout = random.draw_millis(20..=300);
+    limits.bypass_timeout = random.draw_millis(5..=300);
+    limits.fetch_timeout = random.draw_millis(100..=1000);
+    limits.max_execution_lag = random.draw_millis(50..=2000);
+    limits.sequencer.min_cut_window_block_count = random.draw_integer(4..=8);
+    limits.sequencer.cut_window_duration = random.draw_millis(400..=1600);
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::nemesis::Nemesis;
 use crate::operator::Operator;
-use crate::outage::{begin_outage, check_call_latencies};
+use crate::outage::{SETTLING_TIME, begin_outage, check_call_latencies, check_settled_latency};
 use crate::random::Random;
 use crate::traffic::Traffic;
 use crate::{Cluster, ClusterParameters, ProbeCounts};
@@ -34,6 +34,7 @@ pub fn run_modified_seed(seed: u64, modify: impl FnOnce(&mut ClusterParameters))
     let mut parameters = ClusterParameters::draw(&mut random.fork());
     modify(&mut parameters);
     tracing::info!(seed, ?parameters);
+    let has_outage = parameters.has_product_timing && random.draw_bool(0.5);
     let mut cluster = Cluster::new(parameters, random.draw_u64());
     let mut traffic = Traffic::new(random.fork(), &mut cluster);
     let mut nemesis = Nemesis::new(random.fork(), cluster.may_move_replicas());
@@ -55,7 +56,7 @@ pub fn run_modified_seed(seed: u64, modify: impl FnOnce(&mut ClusterParameters))
     run_traffic(&mut cluster, &mut traffic, random.draw_millis(100..=1500));
     finish_membership_changes(&mut cluster, &mut nemesis.operator);
     cluster.wait_until_healthy();
-    if random.draw_bool(0.3) {
+    if has_outage {
         run_outage(&mut cluster, &mut traffic, &mut random);
     }
     cluster.verify_run()
@@ -108,7 +109,10 @@ fn run_outage(cluster: &mut Cluster, traffic: &mut Traffic, random: &mut Random)
     let first_call = cluster.get_calls().len();
     run_traffic(cluster, traffic, Duration::from_millis(200));
     if begin_outage(cluster, random) {
-        run_traffic(cluster, traffic, random.draw_millis(1000..=6000));
+        run_traffic(cluster, traffic, SETTLING_TIME);
+        let first_settled_call = cluster.get_calls().len();
+        run_traffic(cluster, traffic, random.draw_millis(500..=3000));
         check_call_latencies(cluster, first_call);
+        check_settled_latency(cluster, first_settled_call);
     }
 }

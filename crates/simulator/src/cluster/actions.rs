@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use mergeledger_node::Lane;
 use mergeledger_protocol::config::{ClusterConfig, NodeRecord};
 use mergeledger_storage::MemoryDisk;
 use mergeledger_types::NodeId;
@@ -74,7 +75,11 @@ impl Cluster {
             NodeAction::Pause => machine.pause_process(),
             NodeAction::Resume => machine.resume_process(environment),
             NodeAction::SetSlowdown(slowdown) => machine.slowdown = slowdown,
-            NodeAction::SetDiskDelay(delay) => machine.disk_delay = delay,
+            NodeAction::SetDiskDelay(delay) => {
+                let lanes = [Lane::Recovery, Lane::Log, Lane::Sequencer, Lane::Background];
+                machine.lane_delays.extend(lanes.map(|lane| (lane, delay)));
+            }
+            NodeAction::SetLaneDelay(lane, delay) => drop(machine.lane_delays.insert(lane, delay)),
             NodeAction::ShiftClock { micros } => machine.clock_offset_micros += micros,
             NodeAction::SetReachableByClients(is_reachable) => {
                 machine.is_reachable_by_clients = is_reachable;

@@ -4,13 +4,12 @@ use std::time::Duration;
 
 use mergeledger_client::core::Reply;
 use mergeledger_client::{ClientError, Consistency, SubmitResult};
-use mergeledger_simulator::{Action, Call, MAX_OUTAGE_LATENCY, NodeAction, list_partition_links};
+use mergeledger_simulator::{
+    Action, Call, MAX_OUTAGE_LATENCY, NORMAL_LATENCY, NodeAction, list_partition_links,
+};
 use mergeledger_types::{NodeId, PaymentId};
 
 use crate::ledger::{ACCOUNTS, Ledger, OPENING_BALANCE, run_scenario};
-
-/// The p99 target of a healthy cluster.
-const NORMAL_LATENCY: Duration = Duration::from_millis(500);
 
 /// Runs load for `duration`, and requires every call to end within `max_latency`.
 fn check_load_latency(ledger: &mut Ledger, duration: Duration, max_latency: Duration) {
