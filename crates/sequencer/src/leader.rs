@@ -11,6 +11,7 @@ use mergeledger_protocol::config::AdminCommand;
 use mergeledger_types::{MonotonicTime, NodeId};
 
 use crate::commands::validate_command;
+use crate::commit_timer::CommitTimer;
 use crate::consensus::RaftMember;
 use crate::context::Context;
 use crate::cuts::CutScheduler;
@@ -32,6 +33,7 @@ pub(crate) struct Leader {
     proposals: Vec<Entry>,
     reports: ReportTable,
     cuts: CutScheduler,
+    commit_timer: CommitTimer,
     barriers: Barriers,
     distributor: FeedDistributor,
     pushed_position: LogPosition,
@@ -66,6 +68,7 @@ impl Leader {
             proposals: Vec::new(),
             reports,
             cuts: CutScheduler::new(context.now),
+            commit_timer: CommitTimer::default(),
             barriers: Barriers::default(),
             distributor: FeedDistributor::new(leadership),
             pushed_position: LogPosition { index, ..state.position },
@@ -163,8 +166,15 @@ impl Leader {
 
     /// Makes the decisions that are due, and hands all proposals to `member` as one batch.
     pub fn poll_decisions(&mut self, context: &mut Context, member: &mut RaftMember) {
+        if self.commit_timer.is_leader_slow() {
+            member.transfer_leadership(context);
+            if member.get_leading_term().is_none() {
+                return tracing::warn!("the sequencer's leader is slow, and hands over");
+            }
+        }
         if let Some(entry) = self.cuts.poll_cut(context, &self.state, &self.reports) {
             self.propose_entry(entry);
+            self.commit_timer.record_proposal(context.now, self.state.position.index);
         }
         let mut should_transfer = false;
         if (context.now >= self.maintenance_time || self.is_membership_changing())
@@ -228,6 +238,7 @@ impl Leader {
     pub fn publish_commits(&mut self, context: &mut Context, follower: &Follower) -> bool {
         let committed = follower.get_state().expect("the leader follows its own log");
         let committed_index = committed.position.index;
+        self.commit_timer.record_commit(context.now, committed_index);
         if self.barriers.proposed_index <= committed_index {
             for ((node, _), id) in std::mem::take(&mut self.barriers.proposed) {
                 context.send(node, Message::CurrentBlock { id, block: committed.last_block });

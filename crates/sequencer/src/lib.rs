@@ -16,6 +16,7 @@
 //! lost its quorum. A disk that is empty, rolled back or corrupt therefore never casts a vote.
 
 mod commands;
+mod commit_timer;
 mod consensus;
 mod context;
 mod cuts;
