@@ -102,7 +102,12 @@ impl Bypass {
         let timeout = self.get_timeout(context);
         let shard_count = context.feed.config.get_shard_count();
         let mut late_sources = BTreeMap::<ShardId, (RoundId, BTreeSet<ShardId>)>::new();
-        for waiter in waiters.filter(|waiter| context.has_elapsed(waiter.since, timeout)) {
+        // A source that stays just within the timeout in every round delays a block far beyond it.
+        let is_overdue = |waiter: &Waiter| {
+            let remaining_wait = (timeout * 3 / 2).saturating_sub(waiter.earlier_wait);
+            context.has_elapsed(waiter.since, remaining_wait.clamp(timeout / 4, timeout))
+        };
+        for waiter in waiters.filter(is_overdue) {
             for source in inboxes.iter_missing_sources(waiter.shard, waiter.round, shard_count) {
                 let redirect = self.redirects.get(&source);
                 if redirect

@@ -33,6 +33,8 @@ pub(crate) struct Waiter {
     pub shard: ShardId,
     pub round: RoundId,
     pub since: MonotonicTime,
+    /// The total wait in the block's earlier rounds.
+    pub earlier_wait: Duration,
 }
 
 impl Exchange {

@@ -5,6 +5,7 @@
 //! shards may still need this shard's messages for them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use mergeledger_protocol::peer::RoundId;
 use mergeledger_types::{BlockNumber, MonotonicTime, ShardId};
@@ -19,6 +20,8 @@ pub(super) struct Execution {
     id: ShardId,
     finished_block: BlockNumber,
     stage: Stage,
+    /// The total wait for messages in the finished rounds of the staged block.
+    block_wait: Duration,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,7 +38,7 @@ enum Stage {
 
 impl Execution {
     pub fn new(id: ShardId, finished_block: BlockNumber) -> Self {
-        Self { id, finished_block, stage: Stage::Idle }
+        Self { id, finished_block, stage: Stage::Idle, block_wait: Duration::ZERO }
     }
 
     pub fn get_finished_block(&self) -> BlockNumber {
@@ -65,7 +68,12 @@ impl Execution {
     pub fn get_waiter(&self, context: &Context) -> Option<Waiter> {
         let Stage::Waiting { step, since } = self.stage else { return None };
         let round = RoundId { block: self.get_next_block(), step };
-        (!self.is_far_behind(context)).then_some(Waiter { shard: self.id, round, since })
+        (!self.is_far_behind(context)).then_some(Waiter {
+            shard: self.id,
+            round,
+            since,
+            earlier_wait: self.block_wait,
+        })
     }
 
     /// Returns the next round's work, if its input is complete.
@@ -84,6 +92,7 @@ impl Execution {
             Stage::Idle if !self.is_far_behind(context) => {
                 let cut = Arc::clone(context.feed.find_cut(block)?);
                 let entries = log.find_entries(cut.get_shard_ranges(self.id))?;
+                self.block_wait = Duration::ZERO;
                 let (shard, assets) = (Arc::clone(shard), context.feed.get_assets(block));
                 Box::new(move || {
                     let result = shard.begin_block(&cut, entries, assets).map(StepResult::Sent);
@@ -92,6 +101,7 @@ impl Execution {
             }
             Stage::Waiting { step, since } => {
                 let inbox = exchange.take_inbox(self.id, RoundId { block, step })?;
+                self.block_wait += now - since;
                 context.counters.round_micros[usize::from(step % 4)] +=
                     (now - since).as_micros() as u64;
                 let shard = Arc::clone(shard);
