@@ -179,7 +179,7 @@ impl Sequencer {
         self.directory.get_nodes()
     }
 
-    /// Returns whether a former process of this node is still a voter.
+    /// Returns whether this node is a voter in a former process, or one whose disk has no log yet.
     fn is_rejoining(&self) -> bool {
         let Context { node, boot_nonce, .. } = self.context;
         let voters = self
@@ -187,7 +187,9 @@ impl Sequencer {
             .get_state()
             .into_iter()
             .flat_map(|state| state.membership.iter_voter_sets());
-        voters.flatten().any(|voter| voter.node == node && voter.boot_nonce != Some(boot_nonce))
+        let has_log = self.voter.get_member().is_some_and(RaftMember::has_durable_log);
+        let mut own_voters = voters.flatten().filter(|voter| voter.node == node);
+        own_voters.any(|voter| voter.boot_nonce != Some(boot_nonce) || !has_log)
     }
 
     fn schedule_poll(&mut self) {

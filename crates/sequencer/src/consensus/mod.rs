@@ -124,6 +124,10 @@ impl RaftMember {
         self.node.store().export_log()
     }
 
+    pub fn has_durable_log(&self) -> bool {
+        self.node.raft.raft_log.persisted > 0
+    }
+
     pub fn is_voter(&self) -> bool {
         self.node.raft.promotable()
     }
