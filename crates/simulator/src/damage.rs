@@ -18,6 +18,10 @@ pub(crate) struct DamageBudget {
 }
 
 impl DamageBudget {
+    pub fn get_corrupted_nodes(&self) -> &BTreeSet<NodeId> {
+        &self.corrupted
+    }
+
     /// Returns whether `action` may be applied now, and if so accounts for it.
     pub fn admit_action(&mut self, action: &Action, cluster: &Cluster) -> bool {
         self.recovering.retain(|&node| !cluster.has_recovered(node) && !cluster.is_removed(node));

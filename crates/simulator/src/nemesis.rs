@@ -66,7 +66,7 @@ pub(crate) struct Nemesis {
     mean_gap: Duration,
     max_fault_millis: u64,
     steps: Scheduler<Step>,
-    damage: DamageBudget,
+    pub damage: DamageBudget,
     pub operator: Operator,
 }
 

@@ -19,8 +19,14 @@ pub const NORMAL_LATENCY: Duration = Duration::from_millis(500);
 pub(crate) const SETTLING_TIME: Duration = Duration::from_secs(3);
 
 /// Takes out one node, a whole row, or one node per row. Returns false if no node can be spared.
-pub(crate) fn begin_outage(cluster: &mut Cluster, random: &mut Random) -> bool {
-    let victims = choose_victims(cluster, random);
+///
+/// The `corrupted` nodes may find their damage at any time, so they count as out too.
+pub(crate) fn begin_outage(
+    cluster: &mut Cluster,
+    corrupted: &BTreeSet<NodeId>,
+    random: &mut Random,
+) -> bool {
+    let victims = choose_victims(cluster, corrupted, random);
     for &node in &victims {
         match random.draw_integer(0..=5) {
             0 => cluster.apply_to_node(node, NodeAction::Pause),
@@ -42,7 +48,11 @@ pub(crate) fn begin_outage(cluster: &mut Cluster, random: &mut Random) -> bool {
     !victims.is_empty()
 }
 
-fn choose_victims(cluster: &Cluster, random: &mut Random) -> BTreeSet<NodeId> {
+fn choose_victims(
+    cluster: &Cluster,
+    corrupted: &BTreeSet<NodeId>,
+    random: &mut Random,
+) -> BTreeSet<NodeId> {
     let first = choose_target(cluster, random);
     let mut others = cluster.list_nodes();
     random.shuffle_items(&mut others);
@@ -53,7 +63,8 @@ fn choose_victims(cluster: &Cluster, random: &mut Random) -> BTreeSet<NodeId> {
     }
     let mut victims = BTreeSet::new();
     for node in [first].into_iter().chain(others) {
-        if victims.insert(node) && !is_minority(&victims, &BTreeSet::new(), cluster) {
+        if victims.insert(node) && !is_minority(&(&victims | corrupted), &BTreeSet::new(), cluster)
+        {
             victims.remove(&node);
         }
     }

@@ -1,6 +1,9 @@
 //! The phases of one random run.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
+
+use mergeledger_types::NodeId;
 
 use crate::nemesis::Nemesis;
 use crate::operator::Operator;
@@ -57,7 +60,7 @@ pub fn run_modified_seed(seed: u64, modify: impl FnOnce(&mut ClusterParameters))
     finish_membership_changes(&mut cluster, &mut nemesis.operator);
     cluster.wait_until_healthy();
     if has_outage {
-        run_outage(&mut cluster, &mut traffic, &mut random);
+        run_outage(&mut cluster, &mut traffic, nemesis.damage.get_corrupted_nodes(), &mut random);
     }
     cluster.verify_run()
 }
@@ -102,13 +105,18 @@ fn finish_membership_changes(cluster: &mut Cluster, operator: &mut Operator) {
     }
 }
 
-fn run_outage(cluster: &mut Cluster, traffic: &mut Traffic, random: &mut Random) {
+fn run_outage(
+    cluster: &mut Cluster,
+    traffic: &mut Traffic,
+    corrupted: &BTreeSet<NodeId>,
+    random: &mut Random,
+) {
     traffic.end_disruptions(cluster);
     run_traffic(cluster, traffic, random.draw_millis(200..=1000));
     cluster.wait_until_healthy();
     let first_call = cluster.get_calls().len();
     run_traffic(cluster, traffic, Duration::from_millis(200));
-    if begin_outage(cluster, random) {
+    if begin_outage(cluster, corrupted, random) {
         run_traffic(cluster, traffic, SETTLING_TIME);
         let first_settled_call = cluster.get_calls().len();
         run_traffic(cluster, traffic, random.draw_millis(500..=3000));
