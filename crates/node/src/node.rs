@@ -73,7 +73,7 @@ impl Node {
         Identity { cluster_id: genesis.cluster_id, node, divergence: None }
             .claim_disk(disk.as_ref())?;
         let (log, mut shard_logs) = LogWriter::open(Arc::clone(&disk), &limits)?;
-        let store = Store::new(Arc::clone(&disk), limits.history.clone());
+        let store = Store::new(Arc::clone(&disk), limits.history);
         for shard in store.list_shards()? {
             shard_logs.entry(shard).or_default();
         }

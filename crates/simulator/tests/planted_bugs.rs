@@ -8,10 +8,7 @@ const SEED_COUNT: u64 = 1000;
 
 /// `plant` runs at the start of each seed, on that seed's thread.
 fn assert_bug_is_caught(plant: impl Fn(&mut ClusterParameters) + Sync) {
-    let report = sweep_seeds(0..SEED_COUNT, 2, 1000, |seed| run_modified_seed(seed, &plant));
-    for failure in &report.failures {
-        println!("SEED {} {}", failure.seed, failure.message.lines().next().unwrap());
-    }
+    let report = sweep_seeds(0..SEED_COUNT, 2, 1, |seed| run_modified_seed(seed, &plant));
     assert!(!report.failures.is_empty(), "{SEED_COUNT} seeds passed despite the bug");
 }
 
