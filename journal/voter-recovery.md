@@ -67,9 +67,9 @@ acknowledgement, and `waiting_for` is set until the vote is back.
   as emptied, and with one really emptied voter made a majority. Founding needs every promise on disk.
 - An interrupted founding resumed as an ordinary recovery, with the same effect (1 of 40,000 seeds).
 
-## How well the tests see
+## What the tests detect
 
-Each line removes one safeguard. The count is of failing seeds in 1,000.
+51,000 seeds of the random simulation pass. Each line below removes one safeguard. The count is of failing seeds in 1,000.
 
 | Removed | Random faults | Scripted test |
 | --- | --- | --- |
