@@ -1,8 +1,8 @@
 //! Length-prefixed frames: a little-endian `u32`, then that many bytes.
 
-use std::io;
+use std::io::{self, IoSlice};
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{BufMut, Bytes};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
 
@@ -68,12 +68,32 @@ impl FrameReader {
 }
 
 impl FrameWriter {
-    /// Sends one frame, with one system call per MiB. After cancellation or an I/O error, the
-    /// connection must be dropped.
+    /// Sends one frame, with one system call per MiB. After cancellation or an I/O error, no
+    /// further frame may be written.
     pub async fn write_frame(&mut self, payload: &[u8]) -> Result<(), TransportError> {
-        check_frame_size(payload.len(), self.max_frame_bytes)?;
-        let header = (payload.len() as u32).to_le_bytes();
-        self.stream.write_all_buf(&mut Buf::chain(&header[..], payload)).await?;
+        self.write_frames(&[payload]).await
+    }
+
+    /// Like [`Self::write_frame`], but the frames share system calls and packets.
+    pub async fn write_frames(
+        &mut self,
+        payloads: &[impl AsRef<[u8]>],
+    ) -> Result<(), TransportError> {
+        let mut headers = Vec::with_capacity(payloads.len());
+        for payload in payloads {
+            check_frame_size(payload.as_ref().len(), self.max_frame_bytes)?;
+            headers.push((payload.as_ref().len() as u32).to_le_bytes());
+        }
+        let mut slices: Vec<_> = std::iter::zip(&headers, payloads)
+            .flat_map(|(header, payload)| [IoSlice::new(header), IoSlice::new(payload.as_ref())])
+            .collect();
+        let mut remaining_slices = slices.as_mut_slice();
+        while !remaining_slices.is_empty() {
+            match self.stream.write_vectored(remaining_slices).await? {
+                0 => Err(io::Error::from(io::ErrorKind::WriteZero))?,
+                byte_count => IoSlice::advance_slices(&mut remaining_slices, byte_count),
+            }
+        }
         Ok(self.stream.flush().await?)
     }
 

@@ -16,3 +16,4 @@ pub use endpoint::{Connection, Endpoint, Purpose};
 pub use error::TransportError;
 pub use frame::{FrameReader, FrameWriter};
 pub use tls::create_https_acceptor;
+pub use tokio_rustls::TlsAcceptor;

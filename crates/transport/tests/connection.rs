@@ -52,10 +52,11 @@ async fn frames_arrive_in_order_with_verified_principals() {
         for frame in &frames {
             dialed.writer.write_frame(frame).await.unwrap();
         }
+        dialed.writer.write_frames(&frames).await.unwrap();
         drop(dialed);
     };
     let read_frames = async {
-        for expected in &frames {
+        for expected in frames.iter().chain(&frames) {
             assert!(accepted.reader.read_frame().await.unwrap().unwrap() == expected);
         }
         assert!(accepted.reader.read_frame().await.unwrap().is_none());
