@@ -1,1 +1,23 @@
-//! Runs a node on real sockets, disks and threads.
+//! Runs a node on real sockets, disks and threads. Knows no ledger rule.
+//!
+//! One thread owns the [`Node`](mergeledger_node::Node) and never blocks. Connections and worker
+//! threads reach it only through its input queue, and it reaches them only through their queues.
+
+mod clients;
+mod driver;
+mod error;
+mod http;
+mod input;
+mod listener;
+mod metrics;
+mod node_file;
+mod peers;
+mod process;
+mod send_queue;
+mod startup;
+mod workers;
+
+pub use error::ServerError;
+pub use node_file::NodeFile;
+pub use process::{count_available_cores, raise_open_file_limit};
+pub use startup::run_node;

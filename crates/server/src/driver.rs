@@ -1,0 +1,147 @@
+//! The event loop: hands every queued input to the node, polls it once, and dispatches its outputs.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant, SystemTime};
+
+use mergeledger_node::{ConnectionId, Node, NodeError, Outputs};
+use mergeledger_types::MonotonicTime;
+use tokio::sync::mpsc;
+
+use crate::clients::ClientHandle;
+use crate::input::Input;
+use crate::metrics::ServerStatus;
+use crate::peers::PeerLinks;
+use crate::workers::WorkerPool;
+
+/// How long a shutdown waits for running jobs. Storage is crash-safe, so giving up loses nothing.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub(crate) struct Driver {
+    node: Node,
+    /// The instant of `MonotonicTime` zero.
+    clock_origin: Instant,
+    peers: PeerLinks,
+    workers: WorkerPool,
+    clients: HashMap<ConnectionId, ClientHandle>,
+    running_job_count: usize,
+    is_stopping: bool,
+}
+
+impl Driver {
+    pub fn new(node: Node, clock_origin: Instant, peers: PeerLinks, workers: WorkerPool) -> Self {
+        let clients = HashMap::new();
+        Self {
+            node,
+            clock_origin,
+            peers,
+            workers,
+            clients,
+            running_job_count: 0,
+            is_stopping: false,
+        }
+    }
+
+    /// Returns after [`Input::Shutdown`], or when the node fails.
+    pub async fn run_event_loop(
+        mut self,
+        mut receiver: mpsc::UnboundedReceiver<Input>,
+    ) -> Result<(), NodeError> {
+        let mut inputs = Vec::new();
+        let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
+        while !self.is_stopping {
+            let outputs = self.node.poll(self.read_clock(), read_unix_micros())?;
+            let deadline = (self.clock_origin + outputs.next_deadline.0).into();
+            self.dispatch_outputs(outputs);
+            if timer.deadline() != deadline || timer.is_elapsed() {
+                timer.as_mut().reset(deadline);
+            }
+            tokio::select! {
+                biased;
+                _ = receiver.recv_many(&mut inputs, usize::MAX) => {}
+                () = &mut timer => {}
+            }
+            inputs.drain(..).for_each(|input| self.handle_input(input));
+        }
+        self.wait_for_jobs(receiver).await;
+        Ok(())
+    }
+
+    fn handle_input(&mut self, input: Input) {
+        let now = self.read_clock();
+        match input {
+            Input::PeerConnected(peer, connection) => self.peers.add_connection(peer, *connection),
+            Input::PeerFrame(peer, frame, _permit) => self.node.handle_peer_frame(now, peer, frame),
+            Input::ClientConnected(id, client) => {
+                self.clients.insert(id, client);
+            }
+            Input::RequestFrame(id, frame, _permit) => {
+                if let Some(client) = self.clients.get(&id) {
+                    self.node.handle_request_frame(now, id, &client.principal, frame);
+                }
+            }
+            Input::ClientDisconnected(id) => {
+                self.clients.remove(&id);
+            }
+            Input::JobResult(result) => {
+                self.running_job_count -= 1;
+                self.node.handle_job_result(now, result);
+            }
+            Input::StatusRequest(reply) => {
+                reply.send(self.collect_status()).ok();
+            }
+            Input::Shutdown => self.is_stopping = true,
+        }
+    }
+
+    fn dispatch_outputs(&mut self, outputs: Outputs) {
+        for job in outputs.jobs {
+            self.running_job_count += 1;
+            self.workers.submit_job(job);
+        }
+        if !outputs.peer_frames.is_empty() {
+            self.peers.update_known_nodes(self.node.get_known_nodes());
+        }
+        for (peer, frame) in outputs.peer_frames {
+            self.peers.send_frame(peer, frame);
+        }
+        for (id, frame) in outputs.response_frames {
+            if let Some(client) = self.clients.get(&id)
+                && let Err(error) = client.responses.push_frame(frame)
+            {
+                tracing::warn!(principal = ?client.principal, %error, "closing a client connection");
+                self.clients.remove(&id);
+            }
+        }
+    }
+
+    fn collect_status(&self) -> ServerStatus {
+        ServerStatus {
+            node: self.node.get_status(),
+            client_count: self.clients.len(),
+            dropped_frame_count: self.peers.dropped_frame_count,
+        }
+    }
+
+    async fn wait_for_jobs(mut self, mut receiver: mpsc::UnboundedReceiver<Input>) {
+        // Closing the connections first makes clients and peers fail over at once.
+        drop((self.clients, self.peers));
+        let receive_results = async {
+            while self.running_job_count > 0
+                && let Some(input) = receiver.recv().await
+            {
+                self.running_job_count -= usize::from(matches!(input, Input::JobResult(_)));
+            }
+        };
+        if tokio::time::timeout(SHUTDOWN_TIMEOUT, receive_results).await.is_err() {
+            tracing::warn!(job_count = self.running_job_count, "stopping with unfinished jobs");
+        }
+    }
+
+    fn read_clock(&self) -> MonotonicTime {
+        MonotonicTime(self.clock_origin.elapsed())
+    }
+}
+
+fn read_unix_micros() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |duration| duration.as_micros() as u64)
+}

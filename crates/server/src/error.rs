@@ -1,0 +1,22 @@
+//! Why a node cannot start, or has stopped.
+
+use std::{io, net::SocketAddr, path::PathBuf};
+
+use mergeledger_node::NodeError;
+use mergeledger_transport::TransportError;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ServerError {
+    #[error("node file {}: {message}", path.display())]
+    NodeFile { path: PathBuf, message: String },
+    #[error("cannot open data directory {}", path.display())]
+    DataDirectory { path: PathBuf, source: io::Error },
+    #[error("cannot listen on {address}")]
+    Listen { address: SocketAddr, source: io::Error },
+    #[error(transparent)]
+    Transport(#[from] TransportError),
+    #[error(transparent)]
+    Node(#[from] NodeError),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}

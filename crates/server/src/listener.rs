@@ -1,0 +1,63 @@
+//! Accepts connections, and passes each to the peer or the client side.
+
+use std::{io, net::SocketAddr, time::Duration};
+
+use mergeledger_node::ConnectionId;
+use mergeledger_transport::{Endpoint, Purpose, TransportError};
+use mergeledger_types::Principal;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+use crate::ServerError;
+use crate::clients::serve_client;
+use crate::input::{Input, InputSender};
+
+/// Every node and client of a large cluster may connect at once.
+const ACCEPT_BACKLOG: u32 = 4096;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Must be called inside the runtime that will accept.
+pub(crate) fn bind_listener(address: SocketAddr) -> Result<TcpListener, ServerError> {
+    let bind_socket = || -> io::Result<TcpListener> {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(ACCEPT_BACKLOG)
+    };
+    bind_socket().map_err(|source| ServerError::Listen { address, source })
+}
+
+/// Retries after errors, such as reaching the open-file limit.
+pub(crate) async fn accept_stream(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+    loop {
+        match listener.accept().await {
+            Ok(accepted) => return accepted,
+            Err(error) => tracing::warn!(%error, "cannot accept a connection"),
+        }
+        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+    }
+}
+
+pub(crate) async fn accept_connections(
+    listener: TcpListener,
+    endpoint: Endpoint,
+    inputs: InputSender,
+) {
+    for id in 0..=ConnectionId::MAX {
+        let (stream, address) = accept_stream(&listener).await;
+        let (endpoint, inputs) = (endpoint.clone(), inputs.clone());
+        tokio::spawn(async move {
+            match endpoint.accept(stream).await {
+                Ok(connection) => match (connection.purpose, &connection.principal) {
+                    (Purpose::Peer, &Principal::Node(peer)) => {
+                        inputs.send_input(Input::PeerConnected(peer, Box::new(connection)));
+                    }
+                    _ => serve_client(id, connection, &inputs).await,
+                },
+                Err(error @ (TransportError::Io(_) | TransportError::HandshakeTimeout)) => {
+                    tracing::debug!(%address, %error, "handshake failed");
+                }
+                Err(error) => tracing::warn!(%address, %error, "rejected a connection"),
+            }
+        });
+    }
+}

@@ -1,0 +1,137 @@
+//! The one TOML file that a node needs. It contains the node's private key.
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+
+use mergeledger_protocol::config::ClusterConfig;
+use mergeledger_transport::Credentials;
+use mergeledger_types::{NodeId, Principal};
+use serde::{Deserialize, Serialize};
+
+use crate::ServerError;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeFile {
+    pub id: NodeId,
+    /// Serves the binary protocol to nodes and clients.
+    pub listen_address: SocketAddr,
+    /// Serves HTTPS, or HTTP if it is a loopback address.
+    pub http_address: SocketAddr,
+    /// In the file, a relative path is relative to the file.
+    pub data_directory: PathBuf,
+    /// The number of cores to use. The default is all that are available.
+    pub worker_count: Option<NonZeroUsize>,
+    /// Must be identical on all nodes that found a cluster.
+    #[serde(with = "embedded_json")]
+    pub genesis: ClusterConfig,
+    pub credentials: Credentials,
+}
+
+impl NodeFile {
+    pub fn load(path: &Path) -> Result<Self, ServerError> {
+        let create_error = |message| ServerError::NodeFile { path: path.to_owned(), message };
+        let text =
+            std::fs::read_to_string(path).map_err(|error| create_error(error.to_string()))?;
+        let mut file = Self::parse_text(&text).map_err(create_error)?;
+        file.data_directory = path.parent().unwrap_or(path).join(&file.data_directory);
+        Ok(file)
+    }
+
+    pub fn is_https_enabled(&self) -> bool {
+        !self.http_address.ip().is_loopback()
+    }
+
+    fn parse_text(text: &str) -> Result<Self, String> {
+        // The error's `Display` quotes the input, which could put the private key in a log.
+        let file: Self = toml::from_str(text).map_err(|error| {
+            let offset = error.span().map_or(0, |span| span.start);
+            let line_number = text.bytes().take(offset).filter(|byte| *byte == b'\n').count() + 1;
+            format!("line {line_number}: {}", error.message())
+        })?;
+        let principal = file.credentials.get_principal().map_err(|error| error.to_string())?;
+        if principal != Principal::Node(file.id) {
+            return Err(format!("id is {}, but the certificate names {principal:?}", file.id));
+        }
+        if file.credentials.cluster_id != file.genesis.cluster_id {
+            return Err("credentials and genesis belong to different clusters".to_owned());
+        }
+        Ok(file)
+    }
+}
+
+/// Serializes a value as a JSON string, because TOML has neither 128-bit integers nor null.
+mod embedded_json {
+    use serde::de::{self, DeserializeOwned};
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, ser};
+
+    pub fn serialize<T: Serialize, S: Serializer>(
+        value: &T,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&serde_json::to_string(value).map_err(ser::Error::custom)?)
+    }
+
+    pub fn deserialize<'de, T: DeserializeOwned, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<T, D::Error> {
+        serde_json::from_str(&String::deserialize(deserializer)?).map_err(de::Error::custom)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use mergeledger_protocol::config::NodeRecord;
+    use mergeledger_transport::CertificateAuthority;
+    use mergeledger_types::{ClusterId, ShardCount};
+
+    use super::*;
+
+    fn create_node_file() -> NodeFile {
+        let (id, cluster_id) = (NodeId(1), ClusterId(u128::MAX));
+        let address = "127.0.0.1:7400";
+        let nodes =
+            vec![NodeRecord { id, row: 0, address: address.into(), accepts_replicas: true }];
+        let authority = CertificateAuthority::generate(cluster_id).unwrap();
+        NodeFile {
+            id,
+            listen_address: address.parse().unwrap(),
+            http_address: "0.0.0.0:7401".parse().unwrap(),
+            data_directory: "data".into(),
+            worker_count: None,
+            genesis: ClusterConfig::new(
+                cluster_id,
+                nodes,
+                1,
+                ShardCount(4),
+                Duration::from_secs(1),
+            ),
+            credentials: authority.issue_credentials(&Principal::Node(id)).unwrap(),
+        }
+    }
+
+    #[test]
+    fn load_resolves_data_directory_against_file() {
+        let (directory, file) = (tempfile::tempdir().unwrap(), create_node_file());
+        let path = directory.path().join("node.toml");
+        std::fs::write(&path, toml::to_string(&file).unwrap()).unwrap();
+        let expected = NodeFile { data_directory: directory.path().join("data"), ..file };
+        assert_eq!(NodeFile::load(&path).unwrap(), expected);
+    }
+
+    #[test]
+    fn id_must_match_certificate() {
+        let text = toml::to_string(&NodeFile { id: NodeId(2), ..create_node_file() }).unwrap();
+        let message = NodeFile::parse_text(&text).unwrap_err();
+        assert_eq!(message, "id is 2, but the certificate names Node(1)");
+    }
+
+    #[test]
+    fn syntax_error_does_not_quote_input() {
+        let message = NodeFile::parse_text("id = 1\nprivate_key_pem = \"SECRET").unwrap_err();
+        assert!(message.starts_with("line 2: ") && !message.contains("SECRET"), "{message}");
+    }
+}

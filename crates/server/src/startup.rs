@@ -1,0 +1,107 @@
+//! Opens the node, and creates its threads, listeners and signal handlers.
+
+use std::{io, sync::Arc, time::Instant};
+
+use axum::Router;
+use mergeledger_node::{Node, NodeLimits, NodeOptions};
+use mergeledger_protocol::{MAX_FRAME_BYTES, WIRE_VERSION};
+use mergeledger_storage::FileDisk;
+use mergeledger_transport::{Endpoint, create_https_acceptor};
+use mergeledger_types::MonotonicTime;
+use tokio::runtime::{Builder, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::driver::Driver;
+use crate::http::{Monitor, serve_http};
+use crate::input::{Input, InputSender, create_input_queue};
+use crate::listener::{accept_connections, bind_listener};
+use crate::peers::PeerLinks;
+use crate::process::{count_available_cores, raise_open_file_limit};
+use crate::workers::WorkerPool;
+use crate::{NodeFile, ServerError};
+
+/// With fewer cores, sockets share the event loop's thread, which saves a context switch per frame.
+const MIN_NETWORK_POOL_CORE_COUNT: usize = 3;
+
+/// Runs a node on the calling thread until SIGTERM, SIGINT or a fatal error. The HTTP listener
+/// serves `api_router` beside the monitoring routes.
+pub fn run_node(file: &NodeFile, api_router: Router) -> Result<(), ServerError> {
+    raise_open_file_limit();
+    let core_count = file.worker_count.unwrap_or_else(count_available_cores).get();
+    tracing::info!(node = %file.id, data_directory = %file.data_directory.display(), core_count, "starting");
+    let endpoint = Endpoint::new(&file.credentials, WIRE_VERSION, MAX_FRAME_BYTES)?;
+    let disk = FileDisk::open(&file.data_directory).map_err(|source| {
+        ServerError::DataDirectory { path: file.data_directory.clone(), source }
+    })?;
+    let (inputs, receiver) = create_input_queue();
+
+    // HTTP has its own threads, so that parsing a large body never delays the event loop.
+    let http_runtime = create_thread_pool("http", core_count)?;
+    start_http(file, &http_runtime, api_router, inputs.clone())?;
+    let clock_origin = Instant::now();
+    let node = Node::open(create_node_options(file), Arc::new(disk), MonotonicTime::default())?;
+
+    let event_runtime = Builder::new_current_thread().enable_all().build()?;
+    let network_pool = (core_count >= MIN_NETWORK_POOL_CORE_COUNT)
+        .then(|| create_thread_pool("network", core_count.div_ceil(2)))
+        .transpose()?;
+    let network = network_pool.as_ref().unwrap_or(&event_runtime).handle();
+    {
+        // Binding only now makes clients fail over at once while the log is being scanned.
+        let _context = network.enter();
+        let listener = bind_listener(file.listen_address)?;
+        tokio::spawn(accept_connections(listener, endpoint.clone(), inputs.clone()));
+        forward_signals(&inputs)?;
+    }
+    tracing::info!(address = %file.listen_address, http_address = %file.http_address, "listening");
+
+    let workers = WorkerPool::start(core_count, &inputs)?;
+    let peers = PeerLinks::new(file.id, endpoint, inputs, network.clone());
+    // As a task, the loop runs after the readers that the same wake-up made ready.
+    let event_loop = Driver::new(node, clock_origin, peers, workers).run_event_loop(receiver);
+    let result = event_runtime.block_on(event_runtime.spawn(event_loop));
+    // Dropping a runtime would wait for its blocking tasks, such as a DNS lookup.
+    let runtimes = [event_runtime, http_runtime].into_iter().chain(network_pool);
+    runtimes.for_each(Runtime::shutdown_background);
+    result.expect("the event loop does not panic")?;
+    tracing::info!("stopped");
+    Ok(())
+}
+
+fn create_node_options(file: &NodeFile) -> NodeOptions {
+    NodeOptions {
+        node: file.id,
+        boot_nonce: rand::random(),
+        genesis: file.genesis.clone(),
+        limits: NodeLimits::default(),
+    }
+}
+
+fn create_thread_pool(name: &str, thread_count: usize) -> io::Result<Runtime> {
+    Builder::new_multi_thread().thread_name(name).worker_threads(thread_count).enable_all().build()
+}
+
+fn start_http(
+    file: &NodeFile,
+    runtime: &Runtime,
+    api_router: Router,
+    inputs: InputSender,
+) -> Result<(), ServerError> {
+    let _context = runtime.enter();
+    let row = file.genesis.find_node(file.id).map_or(0, |record| record.row);
+    let router = Monitor { inputs, row }.create_router().merge(api_router);
+    let tls = file.is_https_enabled().then(|| create_https_acceptor(&file.credentials));
+    tokio::spawn(serve_http(bind_listener(file.http_address)?, tls.transpose()?, router));
+    Ok(())
+}
+
+fn forward_signals(inputs: &InputSender) -> io::Result<()> {
+    for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
+        let (mut signals, inputs) = (signal(kind)?, inputs.clone());
+        tokio::spawn(async move {
+            signals.recv().await;
+            inputs.send_input(Input::Shutdown);
+        });
+    }
+    Ok(())
+}
