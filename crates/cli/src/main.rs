@@ -1,9 +1,10 @@
 //! The `mergeledger` binary: argument parsing, logging, and dispatch to one module per command.
 
-#![allow(dead_code, reason = "the shared helpers precede the commands that use them")]
-
 mod commands;
+mod deployment;
 mod exit;
+mod health;
+mod local_cluster;
 mod options;
 mod output;
 mod submission;

@@ -48,6 +48,10 @@ impl<const COLUMN_COUNT: usize> Display for Table<COLUMN_COUNT> {
     }
 }
 
+pub fn join_items(items: &[impl Display]) -> String {
+    items.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ")
+}
+
 /// Creates a bar, or a spinner if `total_count` is `None`. Hidden unless stderr is a terminal.
 pub fn create_progress_bar(message: &str, total_count: Option<u64>) -> ProgressBar {
     let (bar, template) = match total_count {

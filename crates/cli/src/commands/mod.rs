@@ -1,11 +1,20 @@
 //! The list of commands. Each module has an `Arguments` type and a `run_command` function.
 
 mod account;
+mod asset;
+mod audit;
+mod certificate;
+mod check;
 mod completions;
 mod export;
 mod import;
+mod init;
+mod local;
+mod node;
 mod pay;
 mod payment;
+mod start;
+mod status;
 mod token;
 
 use crate::exit::CommandResult;
@@ -13,6 +22,21 @@ use crate::options::GlobalOptions;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Run a cluster of node processes on this machine
+    #[command(subcommand)]
+    Local(local::Arguments),
+    /// Create the certificates, node files and profiles of a new cluster
+    Init(init::Arguments),
+    /// Run one node
+    Start(start::Arguments),
+    /// Show the cluster's health; fails if the cluster is unavailable
+    Status(status::Arguments),
+    /// List, add and remove nodes
+    #[command(subcommand)]
+    Node(node::Arguments),
+    /// Register and list assets
+    #[command(subcommand)]
+    Asset(asset::Arguments),
     /// Create, show, limit and freeze accounts
     #[command(subcommand)]
     Account(account::Arguments),
@@ -33,16 +57,28 @@ pub enum Command {
     /// Manage the bearer tokens of the HTTP API
     #[command(subcommand)]
     Token(token::Arguments),
+    /// Issue and revoke client certificates
+    #[command(subcommand)]
+    Certificate(certificate::Arguments),
+    /// Check at one block that limits hold, supply is conserved and replicas agree
+    Audit,
+    /// Check recorded client histories against the ledger's promises
+    Check(check::Arguments),
     /// Print a shell completion script
     Completions(completions::Arguments),
 }
 
 impl Command {
     pub fn get_default_log_filter(&self) -> &'static str {
-        "warn"
+        if matches!(self, Self::Start(_)) { "info" } else { "warn" }
     }
 
     pub fn execute(self, options: &GlobalOptions) -> CommandResult {
+        // A node creates its own runtimes, sized by its worker count.
+        if let Self::Start(arguments) = self {
+            return start::run_command(arguments);
+        }
+        mergeledger_server::raise_open_file_limit();
         let runtime = tokio::runtime::Runtime::new()?;
         let result = runtime.block_on(self.dispatch(options));
         // Dropping the runtime would wait for blocking tasks, such as a DNS lookup.
@@ -52,6 +88,12 @@ impl Command {
 
     async fn dispatch(self, options: &GlobalOptions) -> CommandResult {
         match self {
+            Self::Local(arguments) => local::run_command(options, arguments).await,
+            Self::Init(arguments) => init::run_command(options, arguments),
+            Self::Start(_) => unreachable!("`execute` runs a node outside the runtime"),
+            Self::Status(arguments) => status::run_command(options, arguments).await,
+            Self::Node(arguments) => node::run_command(options, arguments).await,
+            Self::Asset(arguments) => asset::run_command(options, arguments).await,
             Self::Account(arguments) => account::run_command(options, arguments).await,
             Self::Pay(arguments) => pay::run_pay(options, arguments).await,
             Self::Mint(arguments) => pay::run_mint(options, arguments).await,
@@ -60,6 +102,9 @@ impl Command {
             Self::Import(arguments) => import::run_command(options, arguments).await,
             Self::Export(arguments) => export::run_command(options, arguments).await,
             Self::Token(arguments) => token::run_command(options, arguments).await,
+            Self::Certificate(arguments) => certificate::run_command(options, arguments).await,
+            Self::Audit => audit::run_command(options).await,
+            Self::Check(arguments) => check::run_command(options, &arguments),
             Self::Completions(arguments) => completions::run_command(&arguments),
         }
     }

@@ -1,0 +1,156 @@
+//! `mergeledger node`.
+
+use std::time::Duration;
+
+use anyhow::ensure;
+use mergeledger_client::{AdminCommand, Client, ClusterConfig, NodeRecord};
+use mergeledger_types::NodeId;
+use serde_json::json;
+
+use crate::deployment::{Deployment, DeploymentOption, NodeSpecification};
+use crate::exit::{CommandResult, ExitStatus};
+use crate::health::{ClusterHealth, count_pending_moves};
+use crate::options::GlobalOptions;
+use crate::output::{create_progress_bar, print_result};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(clap::Subcommand)]
+pub enum Arguments {
+    /// List the nodes and their state
+    List,
+    /// Admit a node and write its node file; replicas move to it once it is started
+    Add(AddArguments),
+    /// Move a node's replicas away, then drop it from the cluster; its ID is never reused
+    Remove {
+        id: NodeId,
+        /// Return at once; the cluster finishes the removal by itself
+        #[arg(long)]
+        no_wait: bool,
+    },
+    /// Show progress until no replica has to move
+    Wait,
+    /// Let a sequencer recovery proceed without a node that will never return with its data
+    DeclareLost { id: NodeId },
+}
+
+#[derive(clap::Args)]
+pub struct AddArguments {
+    #[command(flatten)]
+    node: NodeSpecification,
+    /// The row, which should match the node's zone [default: the row with the fewest nodes]
+    #[arg(long)]
+    row: Option<u8>,
+    /// An ID that no node has ever had [default: the next one]
+    #[arg(long)]
+    id: Option<NodeId>,
+    #[command(flatten)]
+    deployment: DeploymentOption,
+}
+
+pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> CommandResult {
+    let client = options.connect_client().await?;
+    match arguments {
+        Arguments::List => {
+            let health = ClusterHealth::fetch(&client).await;
+            print_result(options, &json!({"nodes": health.nodes}), health.create_node_table())?;
+        }
+        Arguments::Add(arguments) => add_node(options, &client, arguments).await?,
+        Arguments::Remove { id, no_wait } => {
+            ensure_member(&client, id).await?;
+            client.administer(AdminCommand::RemoveNode(id)).await?;
+            if !no_wait {
+                wait_for_moves(&client, |config| config.find_node(id).is_none()).await?;
+            }
+            let text = format!("node {id} {}", if no_wait { "is leaving" } else { "is removed" });
+            print_result(options, &json!({"id": id, "removed": !no_wait}), text)?;
+        }
+        Arguments::Wait => {
+            wait_for_moves(&client, |config| count_pending_moves(config) == 0).await?;
+            print_result(options, &json!({"pending_move_count": 0}), "no replica has to move")?;
+        }
+        Arguments::DeclareLost { id } => {
+            client.administer(AdminCommand::DeclareNodeLost(id)).await?;
+            let text = format!("declared node {id} lost; never start it with its old data");
+            print_result(options, &json!({"id": id, "lost": true}), text)?;
+        }
+    }
+    Ok(ExitStatus::Success)
+}
+
+async fn ensure_member(client: &Client, id: NodeId) -> anyhow::Result<()> {
+    let is_member = client.get_config().await?.find_node(id).is_some();
+    ensure!(is_member, "the cluster has no node {id}; see `mergeledger node list`");
+    Ok(())
+}
+
+/// Can be repeated after a failure: an address that was already admitted keeps its ID.
+async fn add_node(
+    options: &GlobalOptions,
+    client: &Client,
+    arguments: AddArguments,
+) -> anyhow::Result<()> {
+    arguments.node.validate_address()?;
+    let (config, deployment) = (client.get_config().await?, arguments.deployment.resolve(options));
+    let authority = deployment.load_authority(config.cluster_id)?;
+    let record = create_record(&config, &deployment, &arguments);
+    let (id, row, path) = (record.id, record.row, deployment.get_node_file_path(record.id));
+    ensure!(!path.exists(), "node {id} already has the node file {}", path.display());
+    client.administer(AdminCommand::AddNode(record)).await?;
+
+    let genesis = client.get_config().await?;
+    ensure!(genesis.find_node(id).is_some(), "node {id} is not visible yet; repeat this command");
+    deployment.write_node_file(&authority, &genesis, id, &arguments.node)?;
+    let text = format!(
+        "Added node {id} to row {row}. Copy {} to {}, and run there: mergeledger start NODE_FILE\n\
+         Then follow the replica moves: mergeledger node wait",
+        path.display(),
+        arguments.node.host,
+    );
+    print_result(options, &json!({"id": id, "row": row, "node_file": path}), text)
+}
+
+fn create_record(
+    config: &ClusterConfig,
+    deployment: &Deployment,
+    arguments: &AddArguments,
+) -> NodeRecord {
+    let address = arguments.node.format_address();
+    let admitted = config.nodes.iter().find(|node| node.address == address);
+    let id = arguments.id.or(admitted.map(|node| node.id)).unwrap_or_else(|| {
+        // A removed node is not in the configuration, but its node file remains.
+        let mut id = NodeId(config.nodes.last().map_or(0, |node| node.id.0) + 1);
+        while deployment.get_node_file_path(id).exists() {
+            id.0 += 1;
+        }
+        id
+    });
+    let count_row_nodes = |row: &u8| {
+        let is_same_kind =
+            |node: &&NodeRecord| node.accepts_replicas != arguments.node.sequencer_only;
+        config.nodes.iter().filter(is_same_kind).filter(|node| node.row == *row).count()
+    };
+    let smallest_row = (0..config.row_count).min_by_key(count_row_nodes).unwrap_or(0);
+    let row = arguments.row.or(admitted.map(|node| node.row)).unwrap_or(smallest_row);
+    arguments.node.create_record(id, row)
+}
+
+async fn wait_for_moves(
+    client: &Client,
+    is_finished: impl Fn(&ClusterConfig) -> bool,
+) -> anyhow::Result<()> {
+    let bar = create_progress_bar("moving replicas", Some(0));
+    let mut total_count = 0;
+    loop {
+        let config = client.get_config().await?;
+        if is_finished(&config) {
+            bar.finish_and_clear();
+            return Ok(());
+        }
+        let pending_count = count_pending_moves(&config) as u64;
+        total_count = pending_count.max(total_count);
+        bar.set_length(total_count);
+        bar.set_position(total_count - pending_count);
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}

@@ -1,0 +1,151 @@
+//! The files of a deployment: the certificate authority, node files, profiles and the first token.
+//!
+//! All of them hold secrets, so they get mode 0600, and none is ever overwritten.
+
+mod topology;
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, anyhow, ensure};
+use mergeledger_client::{ClusterConfig, Profile};
+use mergeledger_schema::response::get_role_name;
+use mergeledger_server::NodeFile;
+use mergeledger_transport::CertificateAuthority;
+use mergeledger_types::{ClusterId, NodeId, Principal, Role};
+use serde::Serialize;
+
+pub use self::topology::{NodeSpecification, Topology};
+use crate::options::GlobalOptions;
+
+const SEEDS_PER_ROW: usize = 5;
+
+/// The directory that `init` and `local start` fill.
+pub struct Deployment {
+    pub directory: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct DeploymentOption {
+    /// The output directory of `init`, with authority.toml [default: the profile's directory]
+    #[arg(long, value_name = "DIR")]
+    deployment: Option<PathBuf>,
+}
+
+impl DeploymentOption {
+    pub fn resolve(&self, options: &GlobalOptions) -> Deployment {
+        let profile_directory = options.profile.as_deref().and_then(Path::parent);
+        let directory = self.deployment.as_deref().or(profile_directory);
+        Deployment { directory: directory.map(Path::to_owned).unwrap_or_default() }
+    }
+}
+
+impl Deployment {
+    pub fn get_authority_path(&self) -> PathBuf {
+        self.directory.join("authority.toml")
+    }
+
+    pub fn get_node_file_path(&self, node: NodeId) -> PathBuf {
+        self.directory.join(format!("node-{node}.toml"))
+    }
+
+    pub fn get_profile_path(&self, name: &str) -> PathBuf {
+        self.directory.join(format!("{name}.toml"))
+    }
+
+    pub fn get_token_path(&self) -> PathBuf {
+        self.directory.join("admin.token")
+    }
+
+    /// The authority's certificate alone, which HTTPS clients must trust. Not a secret.
+    pub fn get_root_certificate_path(&self) -> PathBuf {
+        self.directory.join("authority.pem")
+    }
+
+    /// Writes all files of a new cluster, and returns its first configuration.
+    pub fn create_cluster(&self, topology: &Topology) -> anyhow::Result<ClusterConfig> {
+        let mut genesis = topology.create_genesis(ClusterId(rand::random()))?;
+        let (token, token_record) = mergeledger_gateway::generate_token("admin", Role::Admin);
+        genesis.tokens.push(token_record);
+        let authority = CertificateAuthority::generate(genesis.cluster_id)?;
+
+        std::fs::create_dir_all(&self.directory)
+            .with_context(|| format!("cannot create {}", self.directory.display()))?;
+        write_secret_toml(&self.get_authority_path(), &authority)?;
+        std::fs::write(self.get_root_certificate_path(), &authority.certificate_pem)?;
+        write_secret_file(&self.get_token_path(), &format!("{token}\n"))?;
+        for role in [Role::Read, Role::Pay, Role::Mint, Role::Admin] {
+            let name = get_role_name(role);
+            let profile = create_profile(&authority, &genesis, name, role)?;
+            write_secret_toml(&self.get_profile_path(name), &profile)?;
+        }
+        for (record, specification) in std::iter::zip(&genesis.nodes, &topology.nodes) {
+            self.write_node_file(&authority, &genesis, record.id, specification)?;
+        }
+        Ok(genesis)
+    }
+
+    pub fn write_node_file(
+        &self,
+        authority: &CertificateAuthority,
+        genesis: &ClusterConfig,
+        id: NodeId,
+        node: &NodeSpecification,
+    ) -> anyhow::Result<()> {
+        let hosts = [node.host.clone()];
+        let file = NodeFile {
+            id,
+            listen_address: (node.get_listen_ip(), node.port).into(),
+            http_address: (node.get_listen_ip(), node.http_port).into(),
+            data_directory: (node.data_directory.clone())
+                .unwrap_or_else(|| format!("node-{id}/data").into()),
+            worker_count: node.worker_count,
+            genesis: genesis.clone(),
+            credentials: authority.issue_credentials_for_hosts(&Principal::Node(id), &hosts)?,
+        };
+        write_secret_toml(&self.get_node_file_path(id), &file)
+    }
+
+    pub fn load_authority(&self, cluster_id: ClusterId) -> anyhow::Result<CertificateAuthority> {
+        let path = self.get_authority_path();
+        let text = std::fs::read_to_string(&path).with_context(|| {
+            format!("cannot read {}; pass --deployment with the output of `init`", path.display())
+        })?;
+        // The error's `Display` would quote the private key.
+        let authority: CertificateAuthority = toml::from_str(&text)
+            .map_err(|error| anyhow!("{}: {}", path.display(), error.message()))?;
+        ensure!(authority.cluster_id == cluster_id, "{} is of another cluster", path.display());
+        Ok(authority)
+    }
+}
+
+pub fn create_profile(
+    authority: &CertificateAuthority,
+    config: &ClusterConfig,
+    name: &str,
+    role: Role,
+) -> anyhow::Result<Profile> {
+    let list_row_seeds =
+        |row| config.nodes.iter().filter(move |node| node.row == row).take(SEEDS_PER_ROW);
+    let seeds = (0..config.row_count).flat_map(list_row_seeds);
+    let principal = Principal::Client { name: name.to_owned(), role };
+    Ok(Profile {
+        seed_addresses: seeds.map(|node| node.address.clone()).collect(),
+        credentials: authority.issue_credentials(&principal)?,
+    })
+}
+
+pub fn write_secret_toml(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
+    write_secret_file(path, &toml::to_string(value)?)
+}
+
+fn write_secret_file(path: &Path, text: &str) -> anyhow::Result<()> {
+    let write_file = || -> std::io::Result<()> {
+        // A temporary file has mode 0600.
+        let mut file = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
+        file.write_all(text.as_bytes())?;
+        file.as_file().sync_all()?;
+        file.persist_noclobber(path).map(drop).map_err(|error| error.error)
+    };
+    write_file().with_context(|| format!("cannot create {}", path.display()))
+}

@@ -1,0 +1,228 @@
+//! The operator's description of a new cluster, and its translation into rows and shards.
+
+use std::collections::BTreeSet;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::num::{NonZeroU16, NonZeroUsize};
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::{bail, ensure};
+use mergeledger_client::{ClusterConfig, NodeRecord};
+use mergeledger_types::{ClusterId, NodeId, ShardCount};
+use serde::Deserialize;
+
+const DEFAULT_PORT: u16 = 7400;
+const DEFAULT_HTTP_PORT: u16 = 7401;
+const DEFAULT_BLOCK_INTERVAL: Duration = Duration::from_millis(200);
+const MIN_DEFAULT_SHARD_COUNT: usize = 120;
+
+#[derive(Debug, Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Topology {
+    pub row_count: Option<u8>,
+    pub shard_count: Option<NonZeroU16>,
+    #[serde(default, with = "humantime_serde")]
+    pub block_interval: Option<Duration>,
+    /// Node IDs count from 1 in this order.
+    pub nodes: Vec<NodeSpecification>,
+}
+
+#[derive(Clone, Debug, Default, Deserialize, clap::Args)]
+#[serde(deny_unknown_fields)]
+pub struct NodeSpecification {
+    /// Host name or IP address at which nodes and clients reach the node
+    #[arg(long)]
+    pub host: String,
+    #[arg(skip)]
+    pub zone: Option<String>,
+    /// Port of the binary protocol
+    #[arg(long, default_value_t = DEFAULT_PORT)]
+    #[serde(default = "get_default_port")]
+    pub port: u16,
+    /// Port of the HTTP API and of monitoring
+    #[arg(long, default_value_t = DEFAULT_HTTP_PORT)]
+    #[serde(default = "get_default_http_port")]
+    pub http_port: u16,
+    /// Give the node no shard replicas
+    #[arg(long)]
+    #[serde(default)]
+    pub sequencer_only: bool,
+    /// Absolute, or relative to the node file [default: node-ID/data]
+    #[arg(long, value_name = "DIR")]
+    pub data_directory: Option<PathBuf>,
+    /// Cores that the node uses [default: all]
+    #[arg(long, value_name = "COUNT")]
+    pub worker_count: Option<NonZeroUsize>,
+}
+
+fn get_default_port() -> u16 {
+    DEFAULT_PORT
+}
+
+fn get_default_http_port() -> u16 {
+    DEFAULT_HTTP_PORT
+}
+
+impl NodeSpecification {
+    pub fn validate_address(&self) -> anyhow::Result<()> {
+        let Self { host, port, http_port, .. } = self;
+        let is_name_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
+        let is_name = !host.is_empty() && host.bytes().all(is_name_byte);
+        ensure!(
+            is_name || host.parse::<IpAddr>().is_ok(),
+            "host must be a host name or IP address without a port, got {host:?}"
+        );
+        ensure!(
+            *port != 0 && *http_port != 0 && port != http_port,
+            "port and http_port of {host} must differ and be non-zero, got {port} and {http_port}"
+        );
+        Ok(())
+    }
+
+    pub fn format_address(&self) -> String {
+        let Self { host, port, .. } = self;
+        if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
+    }
+
+    pub fn create_record(&self, id: NodeId, row: u8) -> NodeRecord {
+        NodeRecord {
+            id,
+            row,
+            address: self.format_address(),
+            accepts_replicas: !self.sequencer_only,
+        }
+    }
+
+    /// A node on a loopback host listens only there; any other on all interfaces.
+    pub fn get_listen_ip(&self) -> IpAddr {
+        match self.host.parse::<IpAddr>() {
+            Ok(ip) if ip.is_loopback() => ip,
+            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            _ if self.host == "localhost" => Ipv4Addr::LOCALHOST.into(),
+            _ => Ipv4Addr::UNSPECIFIED.into(),
+        }
+    }
+}
+
+impl Topology {
+    pub fn create_genesis(&self, cluster_id: ClusterId) -> anyhow::Result<ClusterConfig> {
+        self.validate_addresses()?;
+        let block_interval = self.block_interval.unwrap_or(DEFAULT_BLOCK_INTERVAL);
+        ensure!(
+            (Duration::from_millis(5)..=Duration::from_secs(10)).contains(&block_interval),
+            "block_interval must be between 5ms and 10s, got {block_interval:?}"
+        );
+        let (row_count, rows) = self.assign_rows()?;
+        let nodes: Vec<_> = (self.nodes.iter().zip(rows).zip(1..))
+            .map(|((node, row), id)| node.create_record(NodeId(id), row))
+            .collect();
+        let count_row_nodes =
+            |row| nodes.iter().filter(|node| node.row == row && node.accepts_replicas).count();
+        let min_row_size = (0..row_count).map(count_row_nodes).min().unwrap_or(0);
+        ensure!(min_row_size > 0, "each of {row_count} rows needs a node without sequencer_only");
+        let shard_count = match self.shard_count {
+            Some(count) => count.get(),
+            // The smallest row limits capacity, so its nodes get equal shares.
+            None => MIN_DEFAULT_SHARD_COUNT.next_multiple_of(min_row_size).try_into()?,
+        };
+        Ok(ClusterConfig::new(
+            cluster_id,
+            nodes,
+            row_count,
+            ShardCount(shard_count),
+            block_interval,
+        ))
+    }
+
+    fn validate_addresses(&self) -> anyhow::Result<()> {
+        let mut used_ports = BTreeSet::new();
+        for node in &self.nodes {
+            node.validate_address()?;
+            for port in [node.port, node.http_port] {
+                let host = &node.host;
+                ensure!(used_ports.insert((host, port)), "two nodes use port {port} of {host}");
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the row count and each node's row. With several zones, each zone is one row.
+    fn assign_rows(&self) -> anyhow::Result<(u8, Vec<u8>)> {
+        let zones = BTreeSet::from_iter(self.nodes.iter().map(|node| node.zone.as_deref()));
+        let zone_count = zones.len();
+        let storage_node_count = self.nodes.iter().filter(|node| !node.sequencer_only).count();
+        let row_count = match self.row_count.map(usize::from) {
+            _ if zone_count > 1 && zones.contains(&None) => {
+                bail!("zone must be on all nodes or none")
+            }
+            Some(count) if zone_count > 1 && count != zone_count => {
+                bail!("row_count is {count}, but the nodes are in {zone_count} zones")
+            }
+            Some(count) => count,
+            None if zone_count > 1 => zone_count,
+            None if storage_node_count >= 3 => 3,
+            None => 1,
+        };
+        ensure!(matches!(row_count, 1 | 3 | 5), "expected 1, 3 or 5 rows (zones), got {row_count}");
+
+        let mut rows_by_kind = [(0..row_count).cycle(), (0..row_count).cycle()];
+        let assign_row = |node: &NodeSpecification| match zone_count {
+            1 => rows_by_kind[usize::from(node.sequencer_only)].next(),
+            _ => zones.iter().position(|zone| *zone == node.zone.as_deref()),
+        };
+        let rows = self.nodes.iter().filter_map(assign_row).map(|row| row as u8);
+        Ok((row_count as u8, rows.collect()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_genesis(text: &str) -> anyhow::Result<ClusterConfig> {
+        toml::from_str::<Topology>(text)?.create_genesis(ClusterId(1))
+    }
+
+    #[test]
+    fn default_shard_count_is_multiple_of_smallest_row() {
+        for (node_count, expected) in
+            [(1, (1, 120)), (2, (1, 120)), (16, (3, 120)), (48, (3, 128)), (1000, (3, 333))]
+        {
+            let format_node = |index| format!("[[nodes]]\nhost = 'host-{index}'\n");
+            let genesis = create_genesis(&(0..node_count).map(format_node).collect::<String>());
+            let genesis = genesis.unwrap();
+            assert_eq!((genesis.row_count, genesis.shards.len()), expected, "{node_count} nodes");
+        }
+    }
+
+    #[test]
+    fn each_zone_is_one_row() {
+        let genesis = create_genesis(
+            "block_interval = '50ms'
+             nodes = [{host = 'a', zone = 'y'}, {host = 'b', zone = 'x'}, {host = '::1', zone = 'z'},
+                      {host = 'd', zone = 'x', port = 9, sequencer_only = true}]",
+        );
+        let genesis = genesis.unwrap();
+        let nodes = genesis.nodes.iter().map(|node| (node.row, node.address.as_str()));
+        assert!(nodes.eq([(1, "a:7400"), (0, "b:7400"), (2, "[::1]:7400"), (0, "d:9")]));
+        assert_eq!(genesis.block_interval, Duration::from_millis(50));
+        assert!(genesis.shards.iter().all(|shard| shard.replicas == [2, 1, 3].map(NodeId)));
+    }
+
+    #[test]
+    fn invalid_topology_names_cause() {
+        for (text, expected) in [
+            ("nodes = []", "needs a node"),
+            ("nodes = [{host = 'a:7400'}]", "without a port"),
+            ("nodes = [{host = 'a'}, {host = 'a'}]", "two nodes use port 7400"),
+            ("nodes = [{host = 'a', zone = 'x'}, {host = 'b'}]", "all nodes or none"),
+            ("nodes = [{host = 'a', zone = 'x'}, {host = 'b', zone = 'y'}]", "1, 3 or 5 rows"),
+            ("row_count = 3\nnodes = [{host = 'a'}]", "needs a node"),
+            ("block_interval = '0s'\nnodes = [{host = 'a'}]", "block_interval"),
+            ("shard_count = 0\nnodes = [{host = 'a'}]", "nonzero"),
+            ("nodes = [{hostname = 'a'}]", "unknown field"),
+        ] {
+            let message = create_genesis(text).unwrap_err().to_string();
+            assert!(message.contains(expected), "{text:?} gave {message:?}");
+        }
+    }
+}

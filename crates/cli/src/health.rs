@@ -1,0 +1,258 @@
+//! The health of a cluster, derived from its configuration and from every node's own status.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use indicatif::HumanBytes;
+use mergeledger_client::{Client, ClientError, ClusterConfig, NodeRecord, NodeStatus};
+use mergeledger_types::{BlockNumber, NodeId};
+use serde::Serialize;
+
+use crate::output::{Table, join_items};
+
+/// Statuses are sampled at different instants, and a block takes time to execute.
+const MAX_NORMAL_LAG_BLOCKS: u64 = 3;
+
+#[derive(Serialize)]
+pub struct ClusterHealth {
+    pub state: ClusterState,
+    /// The newest cut that any node knows.
+    pub block: BlockNumber,
+    pub row_count: u8,
+    pub shard_count: usize,
+    /// How many more nodes may fail, in the worst case, before the ledger halts.
+    pub tolerable_failure_count: usize,
+    pub leader: Option<NodeId>,
+    pub voters: Vec<NodeId>,
+    pub waiting_for: BTreeSet<String>,
+    pub lagging_nodes: Vec<NodeId>,
+    pub pending_move_count: usize,
+    pub nodes: Vec<NodeHealth>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ClusterState {
+    Healthy,
+    /// Some node does not serve, but the ledger commits.
+    Degraded,
+    /// A shard or the sequencer has no serving majority.
+    Unavailable,
+}
+
+#[derive(Serialize)]
+pub struct NodeHealth {
+    pub id: NodeId,
+    pub row: u8,
+    pub address: String,
+    /// `serving`, `recovering` or `unreachable`.
+    pub state: &'static str,
+    pub lag_blocks: Option<u64>,
+    pub status: Option<NodeStatus>,
+}
+
+type NodeSample = (NodeRecord, Result<NodeStatus, ClientError>);
+
+impl ClusterHealth {
+    pub async fn fetch(client: &Client) -> Self {
+        let mut samples = client.get_node_statuses().await;
+        // The seed's configuration may have been old.
+        if !samples.iter().map(|sample| &sample.0).eq(&client.get_cached_config().nodes) {
+            samples = client.get_node_statuses().await;
+        }
+        Self::assess_samples(&client.get_cached_config(), samples)
+    }
+
+    fn assess_samples(config: &ClusterConfig, samples: Vec<NodeSample>) -> Self {
+        let statuses = || samples.iter().filter_map(|sample| sample.1.as_ref().ok());
+        let newest = statuses()
+            .max_by_key(|status| (status.last_cut_block, status.is_serving))
+            .cloned()
+            .unwrap_or_default();
+        let serving_nodes: BTreeSet<_> =
+            statuses().filter(|status| status.is_serving).map(|status| status.node).collect();
+        let is_voting = |status: &&NodeStatus| status.sequencer.waiting_for.is_none();
+        let voting_nodes = statuses().filter(is_voting).map(|status| status.node).collect();
+        let margins = (config.shards.iter())
+            .map(|shard| count_spare_members(&shard.replicas, &serving_nodes))
+            .chain([count_spare_members(&newest.sequencer.voters, &voting_nodes)]);
+        let margin = margins.min().flatten();
+        let waiting_for =
+            statuses().filter_map(|status| status.sequencer.waiting_for.clone()).collect();
+
+        let block = newest.last_cut_block;
+        let nodes: Vec<_> =
+            samples.into_iter().map(|sample| NodeHealth::new(sample, block)).collect();
+        let is_lagging = |node: &&NodeHealth| node.lag_blocks > Some(MAX_NORMAL_LAG_BLOCKS);
+        Self {
+            state: match margin {
+                None => ClusterState::Unavailable,
+                Some(_) if serving_nodes.len() < nodes.len() => ClusterState::Degraded,
+                Some(_) => ClusterState::Healthy,
+            },
+            block,
+            row_count: config.row_count,
+            shard_count: config.shards.len(),
+            tolerable_failure_count: margin.unwrap_or(0),
+            leader: newest.sequencer.leader,
+            voters: newest.sequencer.voters,
+            waiting_for,
+            lagging_nodes: nodes.iter().filter(is_lagging).map(|node| node.id).collect(),
+            pending_move_count: count_pending_moves(config),
+            nodes,
+        }
+    }
+
+    pub fn create_node_table(&self) -> Table<9> {
+        let mut table = Table::new([
+            "NODE",
+            "ROW",
+            "ADDRESS",
+            "STATE",
+            "REPLICAS",
+            "LAG",
+            "ACCOUNTS",
+            "STORED",
+            "DISK FREE",
+        ]);
+        for NodeHealth { id, row, address, state, lag_blocks, status } in &self.nodes {
+            let details = status.as_ref().map(|status| {
+                [
+                    format!("{}/{}", status.serving_replica_count, status.replica_count),
+                    lag_blocks.unwrap_or(0).to_string(),
+                    status.account_count.to_string(),
+                    HumanBytes(status.log_bytes + status.history_bytes).to_string(),
+                    HumanBytes(status.disk_free_bytes).to_string(),
+                ]
+            });
+            let [replicas, lag, accounts, stored, free] = &details.unwrap_or_default();
+            table.add_row([id, row, address, state, replicas, lag, accounts, stored, free]);
+        }
+        table
+    }
+}
+
+impl NodeHealth {
+    fn new((record, status): NodeSample, newest_block: BlockNumber) -> Self {
+        let status = status.ok();
+        let compute_lag =
+            |status: &NodeStatus| newest_block.0.saturating_sub(status.finished_block.0);
+        Self {
+            id: record.id,
+            row: record.row,
+            address: record.address,
+            state: match &status {
+                Some(status) if status.is_serving => "serving",
+                Some(_) => "recovering",
+                None => "unreachable",
+            },
+            lag_blocks: status.as_ref().map(compute_lag),
+            status,
+        }
+    }
+}
+
+impl fmt::Display for ClusterHealth {
+    fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { state, block, row_count, shard_count, tolerable_failure_count, .. } = self;
+        let state = format!("{state:?}").to_lowercase();
+        writeln!(output, "Cluster     {state} at block {block}")?;
+        writeln!(output, "Layout      {shard_count} shards x {row_count} replicas")?;
+        writeln!(output, "Tolerates   {tolerable_failure_count} more node failure(s)")?;
+        let leader = self.leader.map_or("none".to_owned(), |leader| leader.to_string());
+        writeln!(output, "Sequencer   leader {leader}, voters {}", join_items(&self.voters))?;
+        for reason in &self.waiting_for {
+            writeln!(output, "Waiting     {reason}")?;
+        }
+        if !self.lagging_nodes.is_empty() {
+            writeln!(output, "Lagging     nodes {}", join_items(&self.lagging_nodes))?;
+        }
+        if self.pending_move_count > 0 {
+            writeln!(output, "Moving      {} replicas remain", self.pending_move_count)?;
+        }
+        write!(output, "\n{}", self.create_node_table())
+    }
+}
+
+/// Returns how many members are up beyond a majority, or `None` without a majority.
+fn count_spare_members(members: &[NodeId], up_nodes: &BTreeSet<NodeId>) -> Option<usize> {
+    let up_count = members.iter().filter(|member| up_nodes.contains(member)).count();
+    up_count.checked_sub(members.len() / 2 + 1)
+}
+
+/// Estimates how many replica moves remain until the nodes of each row have equal shares.
+pub fn count_pending_moves(config: &ClusterConfig) -> usize {
+    let mut replica_counts = BTreeMap::<NodeId, usize>::new();
+    for node in config.shards.iter().flat_map(|shard| &shard.replicas) {
+        *replica_counts.entry(*node).or_default() += 1;
+    }
+    let count_row_moves = |row| {
+        let nodes = config.nodes.iter().filter(|node| node.row == row);
+        let accepting_count = nodes.clone().filter(|node| node.accepts_replicas).count().max(1);
+        let (mut surplus, mut deficit) = (0, 0);
+        for node in nodes {
+            let count = replica_counts.get(&node.id).copied().unwrap_or(0);
+            let shared_count = if node.accepts_replicas { config.shards.len() } else { 0 };
+            surplus += count.saturating_sub(shared_count.div_ceil(accepting_count));
+            deficit += (shared_count / accepting_count).saturating_sub(count);
+        }
+        surplus.max(deficit)
+    };
+    let unswitched_count: usize = (0..config.row_count).map(count_row_moves).sum();
+    let joining_count = config.shards.iter().filter(|shard| shard.joining.is_some()).count();
+    let leaving_count = config.shards.iter().filter(|shard| shard.leaving.is_some()).count();
+    unswitched_count.max(joining_count) + leaving_count
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use mergeledger_types::{ClusterId, ShardCount};
+
+    use super::*;
+
+    fn create_record(id: u32) -> NodeRecord {
+        let row = ((id - 1) % 3) as u8;
+        NodeRecord { id: NodeId(id), row, address: String::new(), accepts_replicas: true }
+    }
+
+    /// Nodes 1 to 3 share half of the shards, and nodes 4 to 6 the other half.
+    fn create_config() -> ClusterConfig {
+        let nodes = (1..=6).map(create_record).collect();
+        ClusterConfig::new(ClusterId(1), nodes, 3, ShardCount(12), Duration::ZERO)
+    }
+
+    #[test]
+    fn state_follows_smallest_majority() {
+        let config = create_config();
+        for (down_nodes, expected) in [
+            (&[][..], (ClusterState::Healthy, 1)),
+            (&[6], (ClusterState::Degraded, 0)),
+            (&[1, 5], (ClusterState::Degraded, 0)),
+            (&[5, 6], (ClusterState::Unavailable, 0)),
+            (&[1, 4], (ClusterState::Unavailable, 0)),
+        ] {
+            let create_sample = |record: &NodeRecord| {
+                let mut status =
+                    NodeStatus { node: record.id, is_serving: true, ..Default::default() };
+                status.sequencer.voters = [1, 2, 4].map(NodeId).to_vec();
+                let is_up = !down_nodes.contains(&record.id.0);
+                (record.clone(), is_up.then_some(status).ok_or(ClientError::Timeout))
+            };
+            let samples = config.nodes.iter().map(create_sample).collect();
+            let health = ClusterHealth::assess_samples(&config, samples);
+            assert_eq!((health.state, health.tolerable_failure_count), expected, "{down_nodes:?}");
+        }
+    }
+
+    #[test]
+    fn pending_moves_count_added_and_removed_nodes() {
+        let mut config = create_config();
+        assert_eq!(count_pending_moves(&config), 0);
+        config.nodes.push(create_record(7));
+        assert_eq!(count_pending_moves(&config), 4);
+        config.nodes[1].accepts_replicas = false;
+        assert_eq!(count_pending_moves(&config), 4 + 6);
+    }
+}
