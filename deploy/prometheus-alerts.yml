@@ -1,0 +1,71 @@
+# Prometheus rules for one cluster. They expect a scrape job named "mergeledger" that lists every
+# node's HTTP address, with `scheme: https` and the cluster's authority.pem as `tls_config.ca_file`.
+groups:
+  - name: mergeledger
+    rules:
+      # How many more rows may fail. A lower bound for nodes: failures in different rows are
+      # harmless while they share no shard, and `mergeledger status` gives the exact figure.
+      - record: mergeledger:tolerable_row_failures
+        expr: |
+          floor((count(count by (row) (last_over_time(mergeledger_node_info[1d]))) - 1) / 2)
+          - (
+            count(count by (row) (
+              last_over_time(mergeledger_node_info[1d])
+              and on (instance) (up{job="mergeledger"} == 0 or mergeledger_serving == 0)
+            ))
+            or vector(0)
+          )
+
+      - alert: MergeledgerHalted
+        expr: max(changes(mergeledger_watermark_block[1m])) == 0 or absent(mergeledger_watermark_block)
+        labels: {severity: critical}
+        annotations:
+          summary: No block became durable for a minute. `mergeledger status` names the cause.
+
+      - alert: MergeledgerNoFailureTolerance
+        expr: mergeledger:tolerable_row_failures < 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: One more node failure may halt the ledger.
+
+      - alert: MergeledgerNodeNotServing
+        expr: up{job="mergeledger"} == 0 or mergeledger_serving == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is down or still recovering."
+
+      - alert: MergeledgerNodeLagging
+        expr: mergeledger_lag_blocks > 5
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is {{ $value }} blocks behind."
+
+      - alert: MergeledgerHighLatency
+        expr: histogram_quantile(0.99, sum by (le) (rate(mergeledger_batch_latency_seconds_bucket[5m]))) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The p99 latency inside the cluster is above 500 ms.
+
+      - alert: MergeledgerOverloaded
+        expr: rate(mergeledger_overloaded_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} rejects requests. Check its disk, or add nodes."
+
+      - alert: MergeledgerContendedRefusals
+        expr: sum(mergeledger_refused_total{reason="contended"} unless mergeledger_refused_total{reason="contended"} offset 10m) > 0 or sum(increase(mergeledger_refused_total{reason="contended"}[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Payments reached the maximum deferral age and were refused.
+
+      - alert: MergeledgerDiskFilling
+        expr: predict_linear(mergeledger_disk_free_bytes[1h], 24 * 3600) < 0 or mergeledger_disk_free_bytes < 5e9
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has under 5 GB of disk space, or will have none in a day."
