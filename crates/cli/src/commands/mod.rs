@@ -3,6 +3,7 @@
 mod account;
 mod asset;
 mod audit;
+mod bench;
 mod certificate;
 mod check;
 mod completions;
@@ -62,6 +63,8 @@ pub enum Command {
     Certificate(certificate::Arguments),
     /// Check at one block that limits hold, supply is conserved and replicas agree
     Audit,
+    /// Create accounts if needed, then run and verify a workload
+    Bench(mergeledger_bench::BenchArguments),
     /// Check recorded client histories against the ledger's promises
     Check(check::Arguments),
     /// Print a shell completion script
@@ -104,6 +107,7 @@ impl Command {
             Self::Token(arguments) => token::run_command(options, arguments).await,
             Self::Certificate(arguments) => certificate::run_command(options, arguments).await,
             Self::Audit => audit::run_command(options).await,
+            Self::Bench(arguments) => bench::run_command(options, &arguments).await,
             Self::Check(arguments) => check::run_command(options, &arguments),
             Self::Completions(arguments) => completions::run_command(&arguments),
         }
