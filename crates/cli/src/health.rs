@@ -34,7 +34,7 @@ pub struct ClusterHealth {
 #[serde(rename_all = "snake_case")]
 pub enum ClusterState {
     Healthy,
-    /// Some node does not serve, but the ledger commits.
+    /// Some node does not serve or vote, but the ledger commits.
     Degraded,
     /// A shard or the sequencer has no serving majority.
     Unavailable,
@@ -77,7 +77,7 @@ impl ClusterHealth {
             .map(|shard| count_spare_members(&shard.replicas, &serving_nodes))
             .chain([count_spare_members(&newest.sequencer.voters, &voting_nodes)]);
         let margin = margins.min().flatten();
-        let waiting_for =
+        let waiting_for: BTreeSet<_> =
             statuses().filter_map(|status| status.sequencer.waiting_for.clone()).collect();
 
         let block = newest.last_cut_block;
@@ -87,7 +87,9 @@ impl ClusterHealth {
         Self {
             state: match margin {
                 None => ClusterState::Unavailable,
-                Some(_) if serving_nodes.len() < nodes.len() => ClusterState::Degraded,
+                Some(_) if serving_nodes.len() < nodes.len() || !waiting_for.is_empty() => {
+                    ClusterState::Degraded
+                }
                 Some(_) => ClusterState::Healthy,
             },
             block,
@@ -162,7 +164,7 @@ impl fmt::Display for ClusterHealth {
         let leader = self.leader.map_or("none".to_owned(), |leader| leader.to_string());
         writeln!(output, "Sequencer   leader {leader}, voters {}", join_items(&self.voters))?;
         for reason in &self.waiting_for {
-            writeln!(output, "Waiting     {reason}")?;
+            writeln!(output, "Waiting for {reason}")?;
         }
         if !self.lagging_nodes.is_empty() {
             writeln!(output, "Lagging     nodes {}", join_items(&self.lagging_nodes))?;

@@ -55,8 +55,10 @@ async fn get_readiness(State(monitor): State<Monitor>) -> Result<&'static str, F
         return Ok("ok\n");
     }
     let (serving_count, total_count) = (status.serving_replica_count, status.replica_count);
-    let progress = format!("{serving_count} of {total_count} replicas serve");
-    Err(create_failure(&status.sequencer.waiting_for.unwrap_or(progress)))
+    Err(create_failure(&match status.sequencer.waiting_for {
+        Some(reason) => format!("waiting for {reason}"),
+        None => format!("{serving_count} of {total_count} replicas serve"),
+    }))
 }
 
 async fn get_metrics(State(monitor): State<Monitor>) -> Result<impl IntoResponse, Failure> {

@@ -194,8 +194,10 @@ impl LocalCluster {
         for (record, status) in client.get_node_statuses().await {
             if self.manifest.nodes.iter().any(|node| node.id == record.id) {
                 let status = status?;
-                let reason = status.sequencer.waiting_for.as_deref().unwrap_or("catching up");
-                ensure!(status.is_serving, "node {}: {reason}", record.id);
+                if let Some(reason) = status.sequencer.waiting_for {
+                    bail!("node {} waits for {reason}", record.id);
+                }
+                ensure!(status.is_serving, "node {} is catching up", record.id);
             }
         }
         Ok(())
