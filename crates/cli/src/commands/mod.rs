@@ -7,6 +7,7 @@ mod bench;
 mod certificate;
 mod check;
 mod completions;
+mod demo;
 mod export;
 mod import;
 mod init;
@@ -23,6 +24,8 @@ use crate::options::GlobalOptions;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Run and verify two workloads on a temporary 3-node cluster
+    Demo(demo::Arguments),
     /// Run a cluster of node processes on this machine
     #[command(subcommand)]
     Local(local::Arguments),
@@ -91,6 +94,7 @@ impl Command {
 
     async fn dispatch(self, options: &GlobalOptions) -> CommandResult {
         match self {
+            Self::Demo(arguments) => demo::run_command(options, arguments).await,
             Self::Local(arguments) => local::run_command(options, arguments).await,
             Self::Init(arguments) => init::run_command(options, arguments),
             Self::Start(_) => unreachable!("`execute` runs a node outside the runtime"),
