@@ -1,0 +1,70 @@
+//! The overspend race (F1) and merge fan-in (F2).
+
+use mergeledger_client::NodeStatus;
+
+use crate::harness::TestCluster;
+
+#[test]
+fn overspend_race_on_16_nodes_commits_exactly_the_allowance() {
+    // The long interval puts the whole burst into one block.
+    let cluster = TestCluster::start("--nodes 16 --block-interval 1s");
+    let count_outcomes = || -> Vec<u64> {
+        let count_node_outcomes = |NodeStatus { counters, .. }| {
+            counters.committed_count
+                + counters.refused_counts.iter().map(|entry| entry.1).sum::<u64>()
+        };
+        cluster.get_node_statuses().into_iter().map(count_node_outcomes).collect()
+    };
+    for (variant, reason) in [
+        ("", "insufficient_funds"),
+        ("--skewed-ids", "insufficient_funds"),
+        ("--payroll-cap", "debit_cap_exceeded"),
+    ] {
+        let previous_counts = count_outcomes();
+        let report =
+            cluster.run_json(&format!("bench --workload payroll --accounts 1000 {variant}"));
+        assert_eq!(report["committed"], 30_000, "{report}");
+        assert_eq!(report["refused"], 20_000, "{report}");
+        assert_eq!(report["refused_by_reason"][reason], 20_000, "{report}");
+        assert_eq!(report["block_count"], 1, "{report}");
+        assert_eq!(report["violations"], 0, "{report}");
+
+        let node_counts: Vec<_> =
+            std::iter::zip(count_outcomes(), previous_counts).map(|(new, old)| new - old).collect();
+        assert_eq!(
+            node_counts.iter().filter(|&&count| count >= 100).count(),
+            16,
+            "{node_counts:?}"
+        );
+    }
+    cluster.assert_audit_passes();
+}
+
+#[test]
+fn entries_per_hot_account_are_bounded_by_shard_count() {
+    const SHARD_COUNT: u64 = 12;
+    // Per shard and side, one entry in each of four rounds. Single-leg payments need no second pass.
+    const MAX_ENTRY_COUNT: u64 = SHARD_COUNT * 2 * 4;
+
+    let cluster = TestCluster::start(&format!("--shards {SHARD_COUNT}"));
+    for (variant, rate) in [("", 5000), ("", 50_000), ("--run-dry", 5000), ("--run-dry", 50_000)] {
+        let report = cluster.run_json(&format!(
+            "bench --workload single-hot --accounts 20000 --duration 2s --rate {rate} {variant}"
+        ));
+        assert_eq!(report["violations"], 0, "{report}");
+        let get_count = |field: &str| report[field].as_u64().unwrap();
+        assert!(
+            get_count("submitted") / get_count("block_count") > 2 * MAX_ENTRY_COUNT,
+            "{report}"
+        );
+        if !variant.is_empty() {
+            assert!(get_count("refused") > get_count("submitted") / 50, "{report}");
+        }
+
+        let statuses = cluster.get_node_statuses();
+        let entry_counts = statuses.iter().map(|status| status.counters.max_account_entry_count);
+        let entry_count = entry_counts.max().unwrap();
+        eprintln!("{entry_count} entries at {rate} payments/s {variant}");
+        assert!((SHARD_COUNT..=MAX_ENTRY_COUNT).contains(&entry_count), "{entry_count} entries");
+    }
+}
