@@ -1,25 +1,32 @@
-//! `mergeledger demo`: a temporary cluster under two verified workloads.
+//! `mergeledger demo`: a temporary cluster under two verified workloads, with one node paused
+//! midway.
 
 use std::fmt;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use clap::Parser;
 use indicatif::HumanCount;
 use mergeledger_bench::{BenchArguments, BenchReport, run_bench};
 use mergeledger_client::{AuditReport, Client, ClientOptions, Profile};
+use mergeledger_types::NodeId;
+use rustix::process::Signal;
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::audit;
 use crate::exit::{CommandResult, ExitStatus};
+use crate::health::{ClusterHealth, ClusterState};
 use crate::local_cluster::{LocalCluster, LocalLayout};
 use crate::options::GlobalOptions;
-use crate::output::print_result;
+use crate::output::{Table, print_result};
 
 const ACCOUNT_COUNT: u64 = 200_000;
 const PEAK_SECONDS: u64 = 10;
-const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
+const PAUSE_START_SECOND: u64 = 3;
+const PAUSE_SECONDS: u64 = 3;
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -31,6 +38,7 @@ pub struct Arguments {
 struct DemoReport {
     payroll: BenchReport,
     peak: BenchReport,
+    paused_node: NodeId,
     audit: AuditReport,
 }
 
@@ -55,6 +63,7 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
         "ok": report.is_ok(),
         "payroll": report.payroll,
         "peak": report.peak,
+        "paused_node": report.paused_node,
         "audit": audit::convert_to_json(&report.audit),
     });
     print_result(options, &value, &report)?;
@@ -63,7 +72,7 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
 
 async fn run_workloads(cluster: &mut LocalCluster, rate: u64) -> anyhow::Result<DemoReport> {
     eprintln!("[1/4] Starting 3 node processes, with replication, fsync and mutual TLS");
-    cluster.start_nodes(STARTUP_TIMEOUT).await?;
+    cluster.start_nodes(WAIT_TIMEOUT).await?;
     let profile = cluster.load_profile()?;
     let client = Client::connect(&profile, ClientOptions::default()).await?;
 
@@ -72,10 +81,51 @@ async fn run_workloads(cluster: &mut LocalCluster, rate: u64) -> anyhow::Result<
 
     eprintln!("[3/4] Sending {} payments/s for {PEAK_SECONDS} s", HumanCount(rate));
     let peak_arguments = format!("--workload peak --rate {rate} --duration {PEAK_SECONDS}s");
-    let peak = run_workload(&profile, &peak_arguments).await?;
+    let pause_commit_count = count_commits(&client).await + rate * PAUSE_START_SECOND;
+    let (peak, paused_node) = tokio::try_join!(
+        run_workload(&profile, &peak_arguments),
+        pause_leader(cluster, &client, pause_commit_count),
+    )?;
 
     eprintln!("[4/4] Auditing all replicas");
-    Ok(DemoReport { payroll, peak, audit: client.audit().await? })
+    Ok(DemoReport { payroll, peak, paused_node, audit: client.audit().await? })
+}
+
+/// Pauses the sequencer's leader, which is the worst case, once the cluster has committed
+/// `commit_count` operations. Returns that node when it serves again.
+async fn pause_leader(
+    cluster: &LocalCluster,
+    client: &Client,
+    commit_count: u64,
+) -> anyhow::Result<NodeId> {
+    wait_until("the peak workload commits", async || count_commits(client).await >= commit_count)
+        .await?;
+    let leader = ClusterHealth::fetch(client).await.leader.unwrap_or(NodeId(1));
+    cluster.signal_node(leader, Signal::STOP)?;
+    eprintln!("      Paused node {leader}, the sequencer's leader, with SIGSTOP");
+    tokio::time::sleep(Duration::from_secs(PAUSE_SECONDS)).await;
+    cluster.signal_node(leader, Signal::CONT)?;
+    eprintln!("      Resumed node {leader} after {PAUSE_SECONDS} s");
+    let has_caught_up = async || {
+        let health = ClusterHealth::fetch(client).await;
+        health.state == ClusterState::Healthy && health.lagging_nodes.is_empty()
+    };
+    wait_until("the paused node catches up", has_caught_up).await?;
+    Ok(leader)
+}
+
+async fn count_commits(client: &Client) -> u64 {
+    let statuses = client.get_node_statuses().await.into_iter().flat_map(|(_, status)| status);
+    statuses.map(|status| status.counters.committed_count).sum()
+}
+
+async fn wait_until(description: &str, condition: impl AsyncFn() -> bool) -> anyhow::Result<()> {
+    let deadline = Instant::now() + WAIT_TIMEOUT;
+    while !condition().await {
+        ensure!(Instant::now() < deadline, "timed out waiting until {description}");
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
 }
 
 /// Runs what `mergeledger bench` runs for the same `arguments`.
@@ -98,7 +148,7 @@ impl DemoReport {
 
 impl fmt::Display for DemoReport {
     fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { payroll, peak, audit } = self;
+        let Self { payroll, peak, paused_node, audit } = self;
         writeln!(
             output,
             "\nPayroll: 50,000 one-unit debits race for 30,000 units through all nodes"
@@ -108,8 +158,14 @@ impl fmt::Display for DemoReport {
         writeln!(output, "  {}", format_outcomes(peak))?;
         let rate = HumanCount(peak.committed_per_second as u64);
         writeln!(output, "  {rate} committed/s, latency {}", peak.latency_ms)?;
-        writeln!(output, "  longest gap between commits {:.0} ms", peak.max_commit_gap_ms)?;
-        writeln!(output, "\n{}\n", audit::format_report(audit))?;
+        writeln!(
+            output,
+            "  node {paused_node} was paused for {PAUSE_SECONDS} s from about second {PAUSE_START_SECOND}; \
+             the longest gap between commits was {:.0} ms",
+            peak.max_commit_gap_ms
+        )?;
+        writeln!(output, "\n{}", create_timeline_table(peak))?;
+        writeln!(output, "{}\n", audit::format_report(audit))?;
         for message in payroll.violation_messages.iter().chain(&peak.violation_messages) {
             writeln!(output, "violation: {message}")?;
         }
@@ -118,6 +174,15 @@ impl fmt::Display for DemoReport {
             false => "Verification FAILED.",
         })
     }
+}
+
+fn create_timeline_table(report: &BenchReport) -> Table<3> {
+    let mut table = Table::new(["SECOND", "COMMITTED", "P99 LATENCY"]);
+    for entry in &report.timeline {
+        let latency = format!("{:.0} ms", entry.latency_ms.p99);
+        table.add_row([&entry.second, &HumanCount(entry.committed), &latency]);
+    }
+    table
 }
 
 fn format_outcomes(report: &BenchReport) -> String {

@@ -24,7 +24,7 @@ use crate::options::GlobalOptions;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Run and verify two workloads on a temporary 3-node cluster
+    /// Run and verify two workloads on a temporary 3-node cluster, pausing one node midway
     Demo(demo::Arguments),
     /// Run a cluster of node processes on this machine
     #[command(subcommand)]

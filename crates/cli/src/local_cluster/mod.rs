@@ -154,6 +154,12 @@ impl LocalCluster {
         Ok(running_count)
     }
 
+    pub fn signal_node(&self, id: NodeId, signal: Signal) -> anyhow::Result<()> {
+        let node = self.manifest.nodes.iter().find(|node| node.id == id);
+        let process = node.and_then(|node| self.find_process(node));
+        Ok(process.with_context(|| format!("node {id} is not running"))?.send_signal(signal)?)
+    }
+
     fn find_process(&self, node: &LocalNode) -> Option<NodeProcess> {
         NodeProcess::find_running(node.pid?, &self.deployment.get_node_file_path(node.id))
     }

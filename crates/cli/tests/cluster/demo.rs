@@ -21,7 +21,9 @@ fn demo_verifies_workloads_and_removes_its_files() {
     assert!(report["peak"]["committed"].as_u64().unwrap() > 0);
     assert_eq!(report["payroll"]["committed"], 30_000);
     assert_eq!(report["payroll"]["refused"], 20_000);
+    assert!(report["paused_node"].is_u64());
     assert_eq!(report["audit"]["ok"], true);
+    assert_eq!(report["audit"]["unreachable_nodes"], Value::Array(Vec::new()));
     assert_eq!(count_entries(directory.path()), 0);
 }
 
