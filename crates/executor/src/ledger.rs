@@ -64,8 +64,8 @@ impl ShardLedger {
         self.state.encode_checkpoint()
     }
 
-    /// Overrides [`MAX_PASS_COUNT`], for measurements. More passes defer fewer payments among
-    /// accounts that are capped on both sides, but each costs every shard four more rounds; see
+    /// Overrides [`MAX_PASS_COUNT`], for measurements. A third pass cuts the deferred share of a
+    /// contended load from 5.5% to 0.7%, but costs every shard four more rounds in such blocks; see
     /// `journal/pass-count.md`. Outcomes depend on it, so all replicas of all shards must agree.
     pub fn set_max_pass_count(&mut self, max_pass_count: u8) {
         let limit = u8::MAX / ROUND_COUNT;

@@ -54,9 +54,8 @@ fn overspend_race_commits_exactly_the_allowance_in_one_pass() {
 fn owner_load_of_a_hot_account_depends_on_shards_and_not_on_payments() {
     const WALLET_COUNT: u64 = 1000;
     // A shard sends one demand. Once the account is dry, a short grant, a release and a residual
-    // follow, and all four can repeat in the second pass, for each of the 3 tiers that amounts
-    // below 20 span.
-    for (balance_per_payment, entries_per_shard) in [(100, 1), (5, 16), (0, 4)] {
+    // follow, and the second pass handles the few payments that fit the remainder.
+    for (balance_per_payment, entries_per_shard) in [(100, 1), (5, 8), (0, 4)] {
         for payment_count in [10_000, 100_000] {
             let mut balances = vec![0; 1 + WALLET_COUNT as usize];
             balances[0] = balance_per_payment * payment_count;

@@ -1,0 +1,83 @@
+# The executor's data layout and speed
+
+## Problem
+
+A one-core node runs about 24 shards of 330,000 accounts, and has about 200 ns per payment for execution.
+The tables exceed the cache. A byte on the wire costs about 9 ns and a byte on disk 1 to 2 ns, so
+encodings count as much as instructions. Replicas must produce identical bytes whether they executed,
+copied or loaded their state, and must serve reads of past blocks.
+
+## Accounts in creation order
+
+The obvious table keeps accounts inline in an open-addressing hash table: one cache miss per lookup. We
+chose, without building that one, an array in creation order and a separate index: two misses. Creation
+order is equal on all replicas, so an account's array index is a permanent three-byte name, and:
+
+- Effects name accounts by it. Sorted by it, they are canonical and also serve as the before-images.
+- A scan cursor is an index. Growth does not disturb it, and it is valid on any replica.
+- An account existed at a block if its index is below that block's account count.
+- Growth rebuilds only the index, from the array. Nothing is inserted in another table's hash order, which
+  is what makes linear probing quadratic.
+- Empty slots cost 4 bytes, not 32.
+
+A record has 32 bytes and includes the floor. Ceilings, caps and references take 40 more in a parallel
+array whose pages are touched only if used. The index has 16 tagged slots per cache line, which are
+compared without branches. While a block is staged, a record points to its usage, so the owner needs no
+second hash table.
+
+## Measurements
+
+`cargo run --release -p mergeledger-executor --example execution_benchmark`: 40M accounts, 120 shards on five
+threads, 5,000 payments per shard and block. Times cover only calls into the executor, and are medians over
+blocks. The machine was a 32-core AMD EPYC VM at a load average of 15 to 40 from other work. Each pair
+ran at the same time; differences under about 8 ns are noise.
+
+| Change, under `peak` | Before | After | Kept |
+| --- | --- | --- | --- |
+| Prefetching (against a build without it) | 412 ns | 219 ns | yes |
+| Huge pages (against a build without them) | 292 ns | 219 ns | yes |
+| A sparse linear-probing index, inlined, in place of `hashbrown::HashTable` for duplicates and combining | 260 ns | 206 ns | yes |
+| Prefetch 64 elements ahead, not 24 | 206 ns | 195 ns | yes |
+| Branch-free varints for demand amounts, not a fixed-width column | 10.55 bytes, 210 ns | 8.97 bytes, 208 ns | yes: about 14 ns of wire cost |
+| Amounts stored beside each delta's link, with second-pass tiers | 204 ns | 210 ns | yes, for contended blocks |
+| Combining without a branch on "new key" | 197 ns | 199 ns | no |
+| Prefetching index buckets while decoding messages | 197 ns | 201 ns | no |
+| Prefetching into L2, 128 elements ahead | 197 ns | 197 ns | no |
+
+| Other change | Before | After | Kept |
+| --- | --- | --- | --- |
+| Sorting references to account operations, not the operations (with the varint change) | 777 ns per creation | 657 ns | yes |
+| Branch-free miss check on insertion; prefetching a whole chunk on load | 678 ns per creation; 30 ms per load | 581 ns; 22 ms | yes |
+| A one-word filter before merging a payment's legs; selecting the hottest accounts without a full sort | 1,119 ns per `contended` payment | 1,024 ns | yes |
+| Branch-free binary search in before-images | 405 ns per read | 412 ns | no |
+
+## Result
+
+| Workload | ns per payment | Demand | Grant | Release and residual | Commit | Message bytes | Effects bytes |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `peak` | 206 | 76 | 71 | 16 | 42 | 9.1 | 7.6 |
+| `uniform` | 255 | 82 | 95 | 17 | 61 | 14.0 | 11.8 |
+| `single-hot` | 161 | 64 | 55 | 10 | 30 | 7.1 | 6.0 |
+| `contended` (2.5 legs; 8M accounts, 3,333 payments) | 1,011 | 428 | 209 | 182 | 174 | 34.0 | 17.3 |
+
+An account takes 44 bytes of memory, before-images included, and 8 bytes of checkpoint. Per shard, a
+checkpoint takes 3 to 5 ms to encode and 13 to 24 ms to load. A creation takes about 600 ns, much of it
+the kernel clearing new pages, and a mint 170 ns. A read five blocks back takes 350 to 500 ns.
+
+A table is rounded up to a whole huge page. With floors alone it stays under 100 bytes per account at every
+size tested, from 2,049 accounts up; with caps on every account, from 100,000 accounts up.
+
+## Roofline
+
+A `peak` payment touches 1.2 cold accounts, each with three misses: the index, the record at the grant,
+and the record again at the commit. A loop that does nothing but prefetched random accesses took 6.5 ns
+per miss on this machine, which makes 23 ns. In the executor's loops a miss takes about 13 ns, for 46 ns.
+The design's estimate from plain library code, which has no messages, effects or refusals, is 158 ns (37 to
+find duplicates, 38 to combine, 83 for the table). The executor is within a third of that.
+
+The largest known gaps:
+
+- The commit's second miss, about 16 ns. Writing balances at the grant would remove it, but every
+  reader of committed state would then have to undo the staged block.
+- Multi-leg payments cost twice as much per leg as plain ones. The likely causes, not isolated, are
+  that their legs are behind two pointers and that a block's demands no longer fit in L2.
