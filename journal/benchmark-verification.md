@@ -1,0 +1,83 @@
+# The benchmark and its verification
+
+## Problem
+
+Every run must be verified, at millions of payments per second, on 40M accounts, from generators
+that may have one core each and no channel between them. A generator must cost less than 500 ns per
+payment with its client, and must not hide a stall of the cluster.
+
+Options marked "not built" were rejected by the arithmetic shown, not by a measurement.
+
+## Verifying balances
+
+| Option | Cost | Verdict |
+| --- | --- | --- |
+| Record everything and run `check` | 2.6 us and about 200 bytes of memory per payment in the checker | Kept as `--history`, for fault tests. A minute at 5M/s would need 60 GB. |
+| A table of expected balances | 320 MB per generator, two cache misses per payment, and a merge of the tables | Not built. |
+| A seeded linear checksum | Two multiplications per account touched; 24 bytes per generator | Chosen. |
+
+The checksum is the sum of `weight(seed, account) * balance` modulo 2^64. It is linear, so the
+opening scan plus each generator's committed payments must equal the closing scan. It shows that a
+payment was lost, repeated or misdirected, but not which; a rerun with `--history` names it.
+
+Final balances do not show a limit that was broken in the middle of a run. So each generator also
+sums the debits and credits of each hot account per block, and generator 0 replays the merged sums
+against the floors and caps. Each run also compares the outcomes of duplicates, looks up a sample of
+up to 2,000 payments per step, checks that no read is stale, and ends with `audit`.
+
+An `unknown` result is reported as such, and then resent until it has an outcome, because one
+unresolved payment would void the checksum.
+
+## The verification can fail
+
+`crates/bench/tests/runs` runs the benchmark through the real client against a ledger with one
+planted bug, and checks the recorded history too.
+
+| Planted bug | The run reports | The checker reports |
+| --- | --- | --- |
+| 1% of payments executed with payer and payee exchanged | balance checksum | wrong read |
+| 1% of payments executed twice | balance checksum | wrong read |
+| No duplicate check against history | a duplicate's outcome | conflicting outcomes |
+| Caps ignored | a hot account's block | limit broken |
+| Lookups miss commits | a sampled lookup | lost outcome |
+
+## Workloads that can be rerun
+
+- **Refusals.** Small opening balances would give 1% refusals once, and more in each later run.
+  Instead one wallet in 80 is never funded or credited, and the others hold far more than they
+  spend. Payouts are scaled so that wallets receive what they spend. The price is that a wallet
+  never comes close to its floor; `contended`, `payroll` and `single-hot --run-dry` cover that.
+- **Hot accounts are new in each step**, so their limits fit that step's rate and never change.
+  Under `--rate max`, `contended` first measures its demand in a short extra step.
+- **Account numbers** are an invertible permutation of the index, so finding out whether an account
+  is hot needs no table. The benchmark uses its own asset, 9999.
+
+## Several generators
+
+A side channel would need addresses, ports and its own authentication. Generators instead store
+their messages in the ledger, as transfers that are refused: a refusal changes no balance, but its
+content is stored, replicated and found by ID. `id_conflict` provides write-once keys. Histograms
+travel as their non-empty buckets, so the merged percentiles are exact.
+
+## Measuring
+
+- A payment is timed from its scheduled send time, so a generator that falls behind raises the
+  latency. Above 3M payments in flight per thread it stops sending; what is unsent one second after
+  the end is counted, and the step is not sustained.
+- `committed_per_second` divides by the duration or by the time over which outcomes arrived,
+  whichever is longer. Otherwise a backlog would count as throughput.
+- `max_commit_gap_ms` is the maximum over clients. The union of all commits would hide a stalled row.
+- Reads are sent in one call per 100 ms, and timed from that call.
+
+## Generator cost
+
+One thread with its client and TLS, `peak`, 120 shards, against a stub server that commits
+everything, on a 32-core machine under other load. One run each.
+
+| Run | Result |
+| --- | --- |
+| `--rate 2M` | 280 ns of CPU per payment |
+| `--rate max` | 4.1M payments/s |
+
+Of those 280 ns, about 40 draw the payment and its ID, 20 update two histograms and 13 update the
+checksum and the flows. The largest item is the client's partitioning by shard, at 60.
