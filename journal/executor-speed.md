@@ -43,6 +43,7 @@ ran at the same time; differences under about 8 ns are noise.
 | Combining without a branch on "new key" | 197 ns | 199 ns | no |
 | Prefetching index buckets while decoding messages | 197 ns | 201 ns | no |
 | Prefetching into L2, 128 elements ahead | 197 ns | 197 ns | no |
+| Twice the slots in the temporary indexes; prefetching records before the commit's sort | | no gain visible at a load average of 70 | no |
 
 | Other change | Before | After | Kept |
 | --- | --- | --- | --- |
@@ -63,6 +64,9 @@ ran at the same time; differences under about 8 ns are noise.
 An account takes 44 bytes of memory, before-images included, and 8 bytes of checkpoint. Per shard, a
 checkpoint takes 3 to 5 ms to encode and 13 to 24 ms to load. A creation takes about 600 ns, much of it
 the kernel clearing new pages, and a mint 170 ns. A read five blocks back takes 350 to 500 ns.
+
+Small blocks pay for the header of each of the 14,400 messages: at 500 payments per shard a payment
+takes 13 bytes of demands, and at 50 it takes 23 (4M accounts).
 
 A table is rounded up to a whole huge page. With floors alone it stays under 100 bytes per account at every
 size tested, from 2,049 accounts up; with caps on every account, from 100,000 accounts up.
