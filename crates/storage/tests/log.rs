@@ -157,6 +157,24 @@ fn torn_tail_is_not_corruption_after_later_restarts() {
 }
 
 #[test]
+fn torn_retry_never_mixes_records_of_two_attempts() {
+    // The first two records end at sector boundaries.
+    let create_records = |number| [444, 488, 9_000].map(|length| create_record(number, length));
+    for seed in 0..500 {
+        let disk = MemoryDisk::new(seed);
+        let (mut log, ..) = open_log(Arc::new(disk.clone()));
+        disk.set_capacity_bytes(PAGE_BYTES as u64);
+        assert!(matches!(log.append(&create_records(1)), Err(StorageError::NoSpace)));
+        let retried = &create_records(2)[..2];
+        disk.fail_after_operations(1);
+        log.append(retried).unwrap_err();
+        disk.crash();
+        let entries = open_log(Arc::new(disk)).2;
+        assert!(entries.is_empty() || entries.iter().map(|entry| &entry.1).eq(retried));
+    }
+}
+
+#[test]
 fn recycled_file_never_yields_its_old_records() {
     let disk = MemoryDisk::new(1);
     let (mut log, ..) = open_log(Arc::new(disk.clone()));

@@ -1,5 +1,6 @@
 //! Exhaustive and targeted faults.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use mergeledger_storage::*;
@@ -201,23 +202,47 @@ fn lookups_stay_exact_during_concurrent_maintenance() {
     let replica = Replica::new(1, TINY_OPTIONS);
     let appended_block = AtomicU64::new(0);
     let get_appended_block = || BlockNumber(appended_block.load(Ordering::SeqCst));
-    let is_running = || get_appended_block() < chain.get_last_block();
-    std::thread::scope(|scope| {
-        scope.spawn(|| {
-            while is_running() {
-                replica.history.run_maintenance(get_appended_block()).unwrap();
-            }
-        });
-        scope.spawn(|| {
-            for block in chain.blocks.iter().cycle().take_while(|_| is_running()) {
-                replica.verify_records(&list_records(block), get_appended_block()).unwrap();
-            }
-        });
+    let append_blocks = || {
         for block in &chain.blocks {
             replica.history.append_block(block.clone());
             appended_block.store(block.block.0, Ordering::SeqCst);
             let earlier = chain.get_block(BlockNumber(block.block.0.div_ceil(2)));
             replica.verify_records(&list_records(earlier), block.block).unwrap();
         }
+    };
+    std::thread::scope(|scope| {
+        // The other threads end when this one does, also if it panics.
+        let appender = Arc::new(scope.spawn(append_blocks));
+        let (observed_appender, history) = (appender.clone(), &replica.history);
+        scope.spawn(move || {
+            while !observed_appender.is_finished() {
+                history.run_maintenance(get_appended_block()).unwrap();
+            }
+        });
+        for block in chain.blocks.iter().cycle().take_while(|_| !appender.is_finished()) {
+            replica.verify_records(&list_records(block), get_appended_block()).unwrap();
+        }
     });
+}
+
+#[test]
+fn index_of_lost_blocks_is_never_reused() {
+    // These IDs all overlap, so the first blocks after a restart have dense ranges and the later
+    // ones do not. A replay without that restart therefore has more outliers.
+    let mut chain = Chain::new(1);
+    (0..90).for_each(|_| _ = chain.push_block(64, &[IdKind::Narrow]));
+    let mut replica = Replica::new(1, TINY_OPTIONS);
+    for block in [30, 90] {
+        replica.apply_through(&chain, BlockNumber(block)).unwrap();
+        replica.write_checkpoint().unwrap();
+        replica.restart().unwrap();
+    }
+    for name in replica.list_files(".segment") {
+        replica.disk.remove_file(&name).unwrap();
+    }
+    replica.restart().unwrap();
+    assert_eq!(replica.list_files(".index"), [""; 0]);
+    replica.apply_through(&chain, BlockNumber(90)).unwrap();
+    replica.restart().unwrap();
+    replica.verify_history(&chain).unwrap();
 }
