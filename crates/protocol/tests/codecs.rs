@@ -1,0 +1,136 @@
+//! Round trips, fixed samples and malformed input for every wire decoder.
+
+use mergeledger_protocol::batch::{MAX_BATCH_OPERATION_COUNT, decode_batches, encode_batches};
+use mergeledger_protocol::client::{RequestFrame, ResponseFrame};
+use mergeledger_protocol::column::{Column, encode_column};
+use mergeledger_protocol::peer::PeerFrame;
+use mergeledger_protocol::{DecodeError, decode, encode};
+use mergeledger_types::{
+    AccountId, AssetId, Body, Leg, Limits, Operation, OperationTable, PaymentId, SupplyChange,
+};
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+fn create_leg(from: u64, to: u64, amount: u64, asset: u32) -> Leg {
+    Leg { from: AccountId(from), to: AccountId(to), amount, asset: AssetId(asset) }
+}
+
+fn generate_operations() -> impl Strategy<Value = OperationTable> {
+    let leg = any::<(u64, u64, u64, u32)>()
+        .prop_map(|(from, to, amount, asset)| create_leg(from, to, amount, asset));
+    let body = prop_oneof![
+        4 => leg.clone().prop_map(Body::from),
+        1 => (vec(leg.clone(), 1..4), 0..2u16, 0..2u128)
+            .prop_map(|(legs, code, reference)| Body::Transfer { legs: legs.into(), code, reference }),
+        1 => leg.clone().prop_map(|Leg { to, amount, asset, .. }| {
+            Body::Mint(SupplyChange { account: to, amount, asset, code: 1, reference: 2 })
+        }),
+        1 => leg.prop_map(|Leg { to, asset, .. }| {
+            Body::CreateAccount { account: to, asset, limits: Limits::default(), reference: 0 }
+        }),
+        1 => Just(Body::Cancel),
+    ];
+    let operation =
+        (any::<u128>(), body).prop_map(|(id, body)| Operation { id: PaymentId(id), body });
+    vec(operation, 0..40).prop_map(OperationTable::from_iter)
+}
+
+fn encode_table(operations: &OperationTable) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    encode_batches(operations, &mut bytes);
+    bytes
+}
+
+fn decode_table(bytes: &[u8]) -> Result<OperationTable, DecodeError> {
+    let mut operations = OperationTable::default();
+    decode_batches(bytes, &mut operations).map(|()| operations)
+}
+
+proptest! {
+    #[test]
+    fn column_round_trips(base: u64, shift in 0..64u32, offsets in vec(any::<u64>(), 0..50)) {
+        let values: Vec<_> = offsets.iter().map(|offset| base.wrapping_add(offset >> shift)).collect();
+        let mut bytes = Vec::new();
+        encode_column(values.iter().copied(), &mut bytes);
+        let mut input = bytes.as_slice();
+        let column = Column::decode(&mut input, values.len())?;
+        prop_assert!(input.is_empty());
+        prop_assert_eq!((0..values.len()).map(|index| column.get_value(index)).collect::<Vec<_>>(), values);
+    }
+
+    #[test]
+    fn concatenated_batches_round_trip(first in generate_operations(), second in generate_operations()) {
+        let bytes = [encode_table(&first), encode_table(&second)].concat();
+        let expected: OperationTable = first.iter_operations().chain(second.iter_operations()).collect();
+        prop_assert_eq!(decode_table(&bytes)?, expected);
+    }
+
+    #[test]
+    fn truncated_batch_is_an_error(operations in generate_operations(), index: prop::sample::Index) {
+        let bytes = encode_table(&operations);
+        prop_assume!(bytes.len() > 1);
+        prop_assert!(decode_table(&bytes[..1 + index.index(bytes.len() - 1)]).is_err());
+    }
+
+    #[test]
+    fn damaged_batch_decodes_consistently_or_fails(
+        operations in generate_operations(), index: prop::sample::Index, byte: u8,
+    ) {
+        let mut bytes = encode_table(&operations);
+        prop_assume!(!bytes.is_empty());
+        *index.get_mut(&mut bytes) = byte;
+        if let Ok(decoded) = decode_table(&bytes) {
+            prop_assert_eq!(decode_table(&encode_table(&decoded))?, decoded);
+        }
+    }
+
+    /// Small bytes are valid tags and lengths, so they reach deep into the decoders.
+    #[test]
+    fn arbitrary_frame_decodes_consistently_or_fails(bytes in vec(prop_oneof![4 => 0..6u8, 1 => any::<u8>()], 0..48)) {
+        if let Ok(frame) = decode::<PeerFrame>(&bytes) {
+            prop_assert_eq!(decode::<PeerFrame>(&encode(&frame))?, frame);
+        }
+        if let Ok(frame) = decode::<RequestFrame>(&bytes) {
+            prop_assert_eq!(decode::<RequestFrame>(&encode(&frame))?, frame);
+        }
+        if let Ok(frame) = decode::<ResponseFrame>(&bytes) {
+            prop_assert_eq!(decode::<ResponseFrame>(&encode(&frame))?, frame);
+        }
+    }
+}
+
+#[test]
+fn batch_format_is_stable() {
+    let operations = OperationTable::from_iter([
+        Operation { id: PaymentId(1), body: create_leg(7, 8, 5, 1).into() },
+        Operation { id: PaymentId(2), body: Body::Cancel },
+        Operation { id: PaymentId(3), body: create_leg(7, 9, 300, 1).into() },
+    ]);
+    let expected: [&[u8]; 8] = [
+        &[3, 2],              // operations, plain transfers
+        &[0, 0],              // high halves of the IDs
+        &[1, 1, 0, 1, 2],     // low halves
+        &[1, 0],              // assets
+        &[5, 2, 0, 0, 39, 1], // amounts
+        &[7, 0],              // from
+        &[8, 1, 0, 1],        // to
+        &[1, 5],              // index and body of the cancel
+    ];
+    assert_eq!(encode_table(&operations), expected.concat());
+}
+
+#[test]
+fn long_table_is_split_into_batches() {
+    let create_operation =
+        |id| Operation { id: PaymentId(id as u128), body: create_leg(1, 2, 3, 4).into() };
+    let operations: OperationTable =
+        (0..2 * MAX_BATCH_OPERATION_COUNT + 1).map(create_operation).collect();
+    assert_eq!(decode_table(&encode_table(&operations)), Ok(operations));
+}
+
+#[test]
+fn huge_counts_are_refused_without_allocation() {
+    assert!(decode_table(&encode(&(u64::MAX, 0u64))).is_err());
+    assert!(decode::<PeerFrame>(&encode(&u64::MAX)).is_err());
+    assert!(decode::<RequestFrame>(&encode(&u64::MAX)).is_err());
+}
