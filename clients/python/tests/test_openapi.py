@@ -18,6 +18,6 @@ def test_gateway_conforms_to_its_document(cluster, tmp_path):
         *(sys.executable, "-m", "schemathesis.cli", "run", f"{cluster.urls[0]}/openapi.json"),
         *("--header", f"Authorization: Bearer {token}"),
         *("--checks", ",".join(CHECKS)),
-        *("--max-examples", "25", "--seed", "1", "--workers", "2"),
+        *("--max-examples", "25", "--seed", "1"),
     ]
     assert subprocess.run(command, cwd=tmp_path).returncode == 0

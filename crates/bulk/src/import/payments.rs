@@ -34,14 +34,8 @@ impl Record for PaymentRecord {
     const CONCURRENT_WINDOW_COUNT: usize = 1;
 
     fn parse_key(text: &str) -> Result<PaymentId, String> {
-        if is_scientific_notation(text) {
-            let text = quote_text(text);
-            return Err(format!(
-                "{text} is a number that a spreadsheet has rounded; format the column as text"
-            ));
-        }
-        if text.contains(['\r', '\n']) {
-            return Err(format!("{} has a line break; is a quote unclosed?", quote_text(text)));
+        if let Some(defect) = find_id_defect(text) {
+            return Err(format!("{} {defect}", quote_text(text)));
         }
         OperationId::derive_payment_id(text)
     }
@@ -155,6 +149,20 @@ fn plan_stages(records: &[&PaymentRecord], max_stage_count: u8) -> Vec<Stage> {
     stages
 }
 
+/// Detects an ID that another program has probably altered. It would not match the ID of an earlier
+/// run, and so would pay again.
+fn find_id_defect(text: &str) -> Option<&'static str> {
+    if is_scientific_notation(text) {
+        Some("is a number that a spreadsheet has rounded; format the column as text")
+    } else if text.contains(char::is_control) {
+        Some("has a line break or another control character; is a quote unclosed?")
+    } else if !text.is_ascii() && !unicode_normalization::is_nfc(text) {
+        Some("has decomposed accents; convert the file to Unicode normalization form C")
+    } else {
+        None
+    }
+}
+
 /// Matches how spreadsheets print a long number, such as `1.23457E+17`.
 fn is_scientific_notation(text: &str) -> bool {
     text.split_once('+').is_some_and(|(mantissa, exponent)| {
@@ -189,11 +197,11 @@ mod tests {
     }
 
     #[test]
-    fn rounded_numbers_are_not_ids() {
-        for text in ["1E+15", "1.23457E+17", "1,2E+17"] {
+    fn altered_ids_are_rejected() {
+        for text in ["1E+15", "1.23457E+17", "1,2E+17", "zoe\u{308}", "a\0"] {
             assert!(PaymentRecord::parse_key(text).is_err(), "{text} was accepted");
         }
-        for text in ["1e15", "CODE+1", "+4912345"] {
+        for text in ["1e15", "CODE+1", "+4912345", "zo\u{eb}"] {
             assert!(PaymentRecord::parse_key(text).is_ok(), "{text} was rejected");
         }
     }

@@ -77,6 +77,9 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
     bar.finish_and_clear();
     let report = report.with_context(|| format!("cannot import {}", file.display()))?;
     print_result(options, &report, ReportText(&report))?;
+    if let Some(error) = report.errors.first() {
+        eprintln!("error: {} has invalid rows, first at {error}", file.display());
+    }
     Ok(match report {
         ImportReport { unknown: 1.., .. } => ExitStatus::Unknown,
         ImportReport { invalid: 1.., .. } => ExitStatus::Error,

@@ -1,8 +1,14 @@
 //! Tests of the `mergeledger` binary against clusters of real node processes.
 
+mod access;
 mod demo;
 mod faults;
+mod files;
+mod first_day;
+mod gateway;
 mod harness;
 mod hot_accounts;
+mod http_client;
+mod import_export;
 mod membership;
 mod operations;
