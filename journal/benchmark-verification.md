@@ -81,3 +81,18 @@ everything, on a 32-core machine under other load. One run each.
 
 Of those 280 ns, about 40 draw the payment and its ID, 20 update two histograms and 13 update the
 checksum and the flows. The largest item is the client's partitioning by shard, at 60.
+
+## Set-up and scan times
+
+Three nodes and the generator on one 32-core machine, with a load average of 70 to 110 from other
+work. One run each.
+
+| Phase, 40M accounts | Time |
+| --- | --- |
+| Creating and funding them | 53 s |
+| Finding that they exist, in a later run | 1 s |
+| Opening scan | 4.5 s |
+| Closing scan, lookups and audit | 5.5 s |
+
+Carrying the closing checksum over to the next run would save the opening scan. It was not built:
+a killed run or a stray payment would then cause a false violation.
