@@ -100,8 +100,10 @@ impl Measurements {
         self.blocks.map_or(0, |blocks| blocks.last.0 - blocks.first.0 + 1)
     }
 
-    /// Counts a stall that lasted until `end_time` as a gap between commits.
+    /// Counts a stall that lasted until `end_time`, or until the last timeout, as a gap between commits.
     pub fn close_commit_gap(&mut self, end_time: u64) {
+        let arrival_times = self.arrival_times.filter(|_| self.unknown_count > 0);
+        let end_time = arrival_times.map_or(end_time, |times| times.last.max(end_time));
         let gap = end_time.saturating_sub(self.last_commit_time.unwrap_or(0));
         self.max_commit_gap_micros = self.max_commit_gap_micros.max(gap);
     }
@@ -211,5 +213,8 @@ mod tests {
         measurements.record_results(100_000, true, [(0, COMMITTED)].into_iter());
         measurements.close_commit_gap(900_000);
         assert_eq!(measurements.max_commit_gap_micros, 800_000);
+        measurements.record_results(30_200_000, true, [(200_000, None)].into_iter());
+        measurements.close_commit_gap(900_000);
+        assert_eq!(measurements.max_commit_gap_micros, 30_100_000);
     }
 }
