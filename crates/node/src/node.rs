@@ -322,7 +322,7 @@ impl Node {
         let is_new_config =
             !context.feed.is_registered() || update.config.version != context.feed.config.version;
         if update.last_block > context.feed.last_block {
-            self.schedule.handle_cut(context.now);
+            self.schedule.handle_cut(context.now, self.sequencer.get_report_delay());
         }
         let slack = context.get_execution_slack();
         context.feed.apply_update(context.now, update, slack);

@@ -36,9 +36,11 @@ impl FlushSchedule {
         }
     }
 
-    /// Aligns the deadline with the cut that has just arrived.
-    pub fn handle_cut(&mut self, now: MonotonicTime) {
-        let lead_time = (self.certification_delay + SEQUENCER_DELAY).min(self.block_interval / 2);
+    /// Aligns the deadline with the cut that has just arrived. `report_delay` is the time for which
+    /// a sequencer relay may hold this node's report.
+    pub fn handle_cut(&mut self, now: MonotonicTime, report_delay: Duration) {
+        let lead_time = (self.certification_delay + report_delay + SEQUENCER_DELAY)
+            .min(self.block_interval / 2);
         let aligned_deadline = now + (self.block_interval - lead_time);
         // A cut that comes before the deadline has missed its flush; do not postpone that again.
         if self.flush_deadline - now > self.block_interval / 4 {
