@@ -65,6 +65,8 @@ pub(super) struct Segment {
     pub file_id: FileId,
 }
 
+const _: () = assert!(size_of::<Segment>() <= 80);
+
 impl Segment {
     pub fn create(
         files: &ShardFiles,

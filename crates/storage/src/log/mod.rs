@@ -4,8 +4,8 @@
 //! - An append starts on a new page, so a torn write cannot damage an earlier one.
 //! - Segments disappear oldest first, so a crash never leaves a gap between them.
 //!
-//! Removed segments are recycled, because overwriting allocated blocks needs no commit of the file
-//! system's journal. See `journal/write-ahead-log.md`.
+//! Removed segments are recycled, because overwriting allocated blocks changes no file metadata.
+//! See `journal/write-ahead-log.md`.
 
 mod format;
 mod recovery;
