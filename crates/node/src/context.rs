@@ -1,5 +1,6 @@
 //! What every role of a node shares.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use mergeledger_protocol::status::NodeCounters;
@@ -20,6 +21,8 @@ pub(crate) struct Context {
     pub store: Store,
     pub outgoing: Outgoing,
     pub counters: NodeCounters,
+    /// When each peer's last frame arrived.
+    pub peer_frame_times: BTreeMap<NodeId, MonotonicTime>,
     /// The first fatal error. The next poll returns it instead of any output.
     pub failure: Option<NodeError>,
 }
@@ -31,6 +34,10 @@ impl Context {
 
     pub fn has_elapsed(&self, since: MonotonicTime, timeout: Duration) -> bool {
         self.now - since >= timeout
+    }
+
+    pub fn is_peer_silent(&self, peer: NodeId, timeout: Duration) -> bool {
+        self.peer_frame_times.get(&peer).is_none_or(|&time| self.has_elapsed(time, timeout))
     }
 
     /// Returns how many blocks behind the watermark a replica still executes.

@@ -102,6 +102,7 @@ impl Node {
                 store,
                 outgoing: Outgoing::new(node),
                 counters: NodeCounters::default(),
+                peer_frame_times: BTreeMap::new(),
                 failure: None,
             },
         })
@@ -109,6 +110,7 @@ impl Node {
 
     pub fn handle_peer_frame(&mut self, now: MonotonicTime, from: NodeId, frame: PeerFrame) {
         self.context.now = now;
+        self.context.peer_frame_times.insert(from, now);
         for message in frame.messages {
             self.handle_peer_message(from, message);
         }

@@ -166,14 +166,20 @@ impl CatchUp {
         context: &mut Context,
     ) -> Option<NodeId> {
         let progress = &mut self.progress;
+        let siblings = list_siblings(self.shard, context);
         if let Some(request_time) = progress.block_request_time {
-            if !context.has_elapsed(request_time, context.limits.fetch_timeout) {
+            // This replica may be needed for a majority, so a dead sibling must cost it little.
+            let timeout = context.limits.fetch_timeout;
+            let is_silent = context.is_peer_silent(
+                siblings[self.sibling_index.checked_rem(siblings.len())?],
+                timeout / 2,
+            );
+            if !context.has_elapsed(request_time, if is_silent { timeout / 4 } else { timeout }) {
                 return None;
             }
             progress.failed_request_count += 1;
             self.sibling_index += 1;
         }
-        let siblings = list_siblings(self.shard, context);
         if progress.failed_request_count >= siblings.len() && progress.snapshot_source.is_some() {
             return progress.snapshot_source.take();
         }
