@@ -8,6 +8,9 @@ use clap::Parser;
 use mergeledger_simulator::{run_seed, sweep_seeds};
 use tracing_subscriber::EnvFilter;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Simulates a cluster under faults. One seed fixes topology, limits, workload and faults.
 #[derive(Parser)]
 struct Arguments {

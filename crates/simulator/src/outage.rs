@@ -1,6 +1,6 @@
 //! Lasting failures that leave every majority intact, during which the ledger must keep its pace.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use mergeledger_client::SubmitResult;
@@ -17,6 +17,7 @@ pub const MAX_OUTAGE_LATENCY: Duration = Duration::from_secs(2);
 pub const NORMAL_LATENCY: Duration = Duration::from_millis(500);
 /// After this much of an outage, latency must be normal again.
 pub(crate) const SETTLING_TIME: Duration = Duration::from_secs(3);
+const CLIENT_FAILOVER_TIME: Duration = Duration::from_secs(1);
 
 /// Takes out one node, a whole row, or one node per row. Returns false if no node can be spared.
 ///
@@ -96,14 +97,23 @@ pub(crate) fn check_call_latencies(cluster: &mut Cluster, first_call: usize) {
 
 /// Panics if many of the calls from `first_call` on, which have all ended, exceed
 /// [`NORMAL_LATENCY`]. A few may, because the workload is contended enough for deferrals.
+///
+/// A new client must first find out which nodes are down, so its first calls do not count.
 pub(crate) fn check_settled_latency(cluster: &Cluster, first_call: usize) {
-    let calls = &cluster.get_calls()[first_call..];
-    let is_late = |record: &&CallRecord| record.end_time > Some(record.start_time + NORMAL_LATENCY);
-    let late_count = calls.iter().filter(is_late).count();
+    let mut client_start_times = BTreeMap::new();
+    let (mut call_count, mut late_count) = (0, 0);
+    for (index, record) in cluster.get_calls().iter().enumerate() {
+        let client_start_time =
+            *client_start_times.entry(record.client).or_insert(record.start_time);
+        if index >= first_call && record.start_time >= client_start_time + CLIENT_FAILOVER_TIME {
+            call_count += 1;
+            late_count += u32::from(record.end_time > Some(record.start_time + NORMAL_LATENCY));
+        }
+    }
     assert!(
-        late_count <= 3 + calls.len() / 4,
-        "{SETTLING_TIME:?} into an outage of a minority, {late_count} of {} calls still exceed {NORMAL_LATENCY:?}\n{}",
-        calls.len(),
+        late_count <= 3 + call_count / 8,
+        "{SETTLING_TIME:?} into an outage of a minority, {late_count} of {call_count} calls still \
+         exceed {NORMAL_LATENCY:?}\n{}",
         cluster.describe_nodes()
     );
 }

@@ -44,8 +44,11 @@ pub(crate) struct Workload {
 impl Workload {
     pub fn new(mut random: Random) -> Self {
         use OperationKind::*;
-        let mut accounts: Vec<_> =
-            (0..random.draw_count(2..=14)).map(|_| AccountId(random.draw_u64())).collect();
+        // Many accounts make tables grow, and checkpoints span several snapshot chunks.
+        let max_account_count = random.choose_weighted(&[(14, 19), (300, 1)]);
+        let mut accounts: Vec<_> = (0..random.draw_count(2..=max_account_count))
+            .map(|_| AccountId(random.draw_u64()))
+            .collect();
         if random.draw_bool(0.1) {
             accounts.extend([AccountId(0), AccountId(u64::MAX)]);
         }

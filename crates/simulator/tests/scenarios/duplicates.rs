@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use mergeledger_client::SubmitResult;
+use mergeledger_protocol::config::AdminCommand;
 use mergeledger_simulator::{Call, NodeAction};
 
 use crate::ledger::{OPENING_BALANCE, run_scenario};
@@ -38,6 +39,27 @@ fn id_resent_after_power_loss_and_replacement_of_every_disk_returns_its_first_ou
             ledger.run_load(Duration::from_secs(2));
             ledger.cluster.apply_to_node(node, NodeAction::EmptyDisk);
             ledger.cluster.apply_to_node(node, NodeAction::Start);
+        }
+        assert_eq!(ledger.commit_operation(&payment), expected);
+        assert_eq!(ledger.read_balance(0), OPENING_BALANCE - 1);
+    });
+}
+
+#[test]
+fn id_resent_after_every_replica_has_moved_returns_its_first_outcome() {
+    run_scenario(3, |ledger| {
+        let payment = ledger.create_payment();
+        let expected = ledger.commit_operation(&payment);
+        for node in ledger.cluster.list_nodes() {
+            let successor = ledger.cluster.provision_node(ledger.cluster.get_record(node).row);
+            ledger.cluster.run_command(ledger.client, AdminCommand::AddNode(successor));
+            ledger.cluster.decommission_node(node);
+            ledger.cluster.run_command(ledger.client, AdminCommand::RemoveNode(node));
+            ledger.run_load(Duration::from_secs(2));
+            ledger.cluster.wait_until("the node is removed", Duration::from_secs(30), |cluster| {
+                cluster.get_config().find_node(node).is_none()
+            });
+            ledger.cluster.apply_to_node(node, NodeAction::Destroy);
         }
         assert_eq!(ledger.commit_operation(&payment), expected);
         assert_eq!(ledger.read_balance(0), OPENING_BALANCE - 1);
