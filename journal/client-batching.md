@@ -47,6 +47,11 @@ Estimating the deadline:
   flush by 110 ms until the next probe, which a test with delayed frames found. It now uses the
   minimum over all nodes, and takes four samples early, inside frames that are sent anyway.
 
+On real nodes, leads of 8, 20 and 40 ms showed no consistent difference (on a machine at a load of
+about 100). Per-second p99 there is either about 270 ms or about 460 ms. A late client frame cannot
+explain the latter, because it holds only the last 50 ms of payments, which then take about 300 ms.
+460 ms matches a node's one flush per block missing the cut.
+
 A Nagle-like rule for reads (send at once if nothing is in flight) was rejected on paper. Reads return
 in a millisecond, so it sends 1,000 frames per second at any high rate: 30% of a node's core per client.
 

@@ -53,13 +53,35 @@ At twice the capacity, over 10 s of steady state with a 10 s timeout (capacity: 
 | --- | --- | --- |
 | Jittered backoff only, no window | 203,995 | 26,562,815 |
 | Window set to what the node accepted | 204,011 | 229,033 |
-| Window set to 7/8 of that (chosen) | 204,235 | 208,675 |
+| Window set to 7/8 of that | 204,235 | 208,675 |
 | The same, but sending batches up to their deadline | 160,146 | 217,967 |
+| 7/8, and growth of 1/8 per round trip instead of 1/16 (chosen) | 204,387 | 216,671 |
+| 7/8, and growth of 1/4 | 204,356 | 233,925 |
 
 The fake charges nothing for a rejection; a real node would collapse under the first row, where each
-backoff ends by sending the whole backlog. The last row shows why a queued batch is dropped 2 s before
+backoff ends by sending the whole backlog. The fourth row shows why a queued batch is dropped 2 s before
 its deadline: a standing FIFO backlog sends every batch at the last moment, and commits are then
 reported as unknown.
+
+## Results on real nodes
+
+`bench --workload peak --accounts 200000 --rate 100000 --duration 14s` against `local start`, one run
+each, with growth of 1/16. The 32-core machine was shared, at a load of about 75, so per-second p99 was
+260 to 550 ms without any fault. A node was stopped for 5 s, or killed and restarted after 4 s. No run
+had a violation, an unknown outcome or a failed read.
+
+| Fault | Highest latency, 3 nodes | Highest latency, 6 nodes |
+| --- | --- | --- |
+| SIGSTOP of a follower | 889 ms | 1,020 ms |
+| SIGSTOP of the sequencer's leader | 979 ms | 897 ms |
+| SIGKILL of a follower | 573 ms | 549 ms |
+| SIGKILL of the sequencer's leader | 504 ms | 651 ms |
+
+In each run, p99 was back in its usual range in the second after the fault.
+
+For overload, three nodes shared one core, and 1.2M payments/s were offered for 9 s. With growth of
+1/16 they committed 486k and 499k per second, and with 1/4, 721k and 520k; the core was 1% to 12% idle.
+The noise is as large as the difference, so 1/8 is a compromise between that and the fake's rejections.
 
 ## What failed
 
@@ -76,4 +98,6 @@ reported as unknown.
   window now starts at 8,192 keys, and the same test sends under 50,000.
 - **Treating an outage as congestion.** A window that shrank during 4 s of rejections grew by only 1/16
   per round trip afterwards. Rejections with no answer in between now throttle the node to small frames
-  without shrinking the window, and after 500 ms of that the window starts afresh.
+  without shrinking the window, and after 500 ms of that the window returns to twice the most that the
+  node has accepted. Returning to the initial 2^19 instead was wrong: heavy overload can look like an
+  outage, and with growth of 1/4 the client then sent 643,717 operations instead of 233,925.

@@ -20,7 +20,8 @@ pub struct Window {
     limit: usize,
     /// The current overload reduces the limit no further than this.
     lowest_limit: usize,
-    initial_limit: usize,
+    /// The most items in flight at an answer. Rejections return quickly, so these were accepted.
+    accepted_count: usize,
     /// Rejections of requests sent up to this time belong to the current overload.
     overload_time: Option<MonotonicTime>,
     has_answer_since_overload: bool,
@@ -35,7 +36,7 @@ impl Window {
             in_flight_count: 0,
             limit,
             lowest_limit: MIN_LIMIT,
-            initial_limit: limit,
+            accepted_count: 0,
             overload_time: None,
             has_answer_since_overload: true,
             throttle_time: None,
@@ -60,14 +61,15 @@ impl Window {
         self.in_flight_count -= item_count;
     }
 
-    /// Per round trip, a limit that binds grows by 1/16 during congestion, and otherwise doubles.
+    /// Per round trip, a limit that binds grows by 1/8 during congestion, and otherwise doubles.
     pub fn record_answer(&mut self, now: MonotonicTime, item_count: usize, has_backlog: bool) {
         self.has_answer_since_overload = true;
+        self.accepted_count = self.accepted_count.max(self.in_flight_count + item_count);
         self.end_throttle(now);
         if has_backlog {
             let is_congested =
                 self.overload_time.is_some_and(|time| now - time < CONGESTION_DURATION);
-            self.limit += item_count.div_ceil(if is_congested { 16 } else { 1 });
+            self.limit += item_count.div_ceil(if is_congested { 8 } else { 1 });
         }
     }
 
@@ -105,7 +107,7 @@ impl Window {
         // After an outage there is a backlog to send, and no evidence of congestion.
         if self.throttle_time.take().is_some_and(|time| now - time >= MIN_OUTAGE_DURATION) {
             (self.overload_time, self.resume_time) = (None, now);
-            self.limit = self.limit.max(self.initial_limit);
+            self.limit = self.limit.max(2 * self.accepted_count);
         }
     }
 
