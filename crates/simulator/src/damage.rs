@@ -32,7 +32,9 @@ impl DamageBudget {
                 set_membership(&mut self.corrupted_backups, node, self.corrupted.contains(&node));
                 return true;
             }
-            NodeAction::EmptyDisk | NodeAction::Destroy => false,
+            // A process that has yet to register could supersede its own successor.
+            NodeAction::Supersede if !cluster.has_recovered(node) => return false,
+            NodeAction::EmptyDisk | NodeAction::Supersede | NodeAction::Destroy => false,
             NodeAction::RestoreBackup => self.corrupted_backups.contains(&node),
             NodeAction::CorruptDisk => true,
             _ => return true,

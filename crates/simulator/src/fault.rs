@@ -51,6 +51,8 @@ pub enum NodeAction {
     RestoreBackup,
     /// Cuts the power, and replaces the disk with an empty one.
     EmptyDisk,
+    /// Like `EmptyDisk`, but the old process runs on with the old disk, and still gets some frames.
+    Supersede,
     /// Removes the machine and its disk for good.
     Destroy,
     /// Overwrites a random range of a random file, also under a running process.

@@ -4,6 +4,7 @@
 //! job's tasks at arbitrary moments between the job's start and its result.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -66,6 +67,8 @@ pub(crate) struct Machine {
     pub lane_delays: BTreeMap<Lane, Duration>,
     pub clock_offset_micros: i64,
     process: Option<Process>,
+    /// Runs on a former machine of the same node, until it learns of its successor.
+    superseded_process: Option<Process>,
 }
 
 struct Process {
@@ -101,6 +104,7 @@ impl Machine {
             slowdown: 1,
             lane_delays: BTreeMap::new(),
             process: None,
+            superseded_process: None,
             id,
             genesis,
             limits,
@@ -156,6 +160,13 @@ impl Machine {
         }
     }
 
+    /// Lets the process run on with its disk, apart from this machine.
+    pub fn detach_process(&mut self) {
+        self.disk.clear_failure();
+        self.disk = MemoryDisk::new(self.random.draw_u64());
+        self.superseded_process = self.process.take();
+    }
+
     pub fn limit_disk(&mut self, free_bytes: Option<u64>, environment: &mut Environment) {
         if self.is_disk_limited
             && self.disk.get_used_bytes() + PAGE_BYTES > self.disk_capacity_bytes
@@ -170,13 +181,14 @@ impl Machine {
     pub fn clear_faults(&mut self, environment: &mut Environment) {
         (self.slowdown, self.is_reachable_by_clients) = (1, true);
         self.lane_delays.clear();
+        self.superseded_process = None;
         self.limit_disk(None, environment);
         self.resume_process(environment);
     }
 
     /// Like the server, a process can dial the nodes that it knows, and answer those that dialled it.
     pub fn can_reach_peer(&self, peer: NodeId) -> bool {
-        self.process.as_ref().is_some_and(|process| {
+        self.process.iter().chain(&self.superseded_process).any(|process| {
             process.connected_peers.contains(&peer)
                 || process.node.get_known_nodes().iter().any(|record| record.id == peer)
         })
@@ -204,6 +216,20 @@ impl Machine {
         }
     }
 
+    pub fn receive_peer_frame(
+        &mut self,
+        from: NodeId,
+        bytes: Vec<u8>,
+        environment: &mut Environment,
+    ) {
+        let input = Input::Peer(from, bytes);
+        if self.superseded_process.is_some() && self.random.draw_bool(0.5) {
+            self.run_superseded_process(|machine| machine.push_input(input, environment));
+        } else {
+            self.push_input(input, environment);
+        }
+    }
+
     pub fn push_input(&mut self, input: Input, environment: &mut Environment) {
         if let Some(process) = &mut self.process {
             if let Input::Peer(from, _) = input {
@@ -221,6 +247,15 @@ impl Machine {
         event: ProcessEvent,
         environment: &mut Environment,
     ) -> Result<Option<Outputs>, NodeError> {
+        if self.superseded_process.as_ref().is_some_and(|old| old.boot_nonce == boot_nonce) {
+            let result = self.run_superseded_process(|machine| {
+                machine.handle_event(boot_nonce, event, environment)
+            });
+            let Err(NodeError::StoppedBySequencer(_)) = result else { return result };
+            self.superseded_process = None;
+            environment.probes.record_hit(Probe::SupersededProcess);
+            return Ok(None);
+        }
         let process = self.process.as_mut().filter(|process| process.boot_nonce == boot_nonce);
         let Some(process) = process else { return Ok(None) };
         if let Some(events) = &mut process.suspended_events {
@@ -240,6 +275,14 @@ impl Machine {
             }
         }
         Ok(None)
+    }
+
+    /// Makes the superseded process the current one for the duration of `work`.
+    fn run_superseded_process<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
+        mem::swap(&mut self.process, &mut self.superseded_process);
+        let result = work(self);
+        mem::swap(&mut self.process, &mut self.superseded_process);
+        result
     }
 
     fn drop_process(&mut self, probe: Probe, environment: &mut Environment) {

@@ -160,7 +160,9 @@ impl Nemesis {
                     (self.random.choose_item(&Lane::ALL), self.random.draw_millis(30..=2000));
                 (SetLaneDelay(lane, delay), SetLaneDelay(lane, Duration::ZERO))
             }
-            FaultKind::EmptyDisk => (EmptyDisk, Start),
+            FaultKind::EmptyDisk => {
+                (self.random.choose_item(&[EmptyDisk, EmptyDisk, Supersede]), Start)
+            }
             FaultKind::FullDisk => {
                 let free_bytes = Some(self.random.draw_log_uniform(0..=200_000));
                 self.plan_node_action(duration + Duration::from_millis(1), node, Start);

@@ -19,7 +19,7 @@ define_probes! {
     ExecutedBlock, CopiedBlock, InstalledSnapshot, Checkpoint, RecycledLog, Bypass, SecondPass,
     FetchedEntry, Deferral, Replay, Overloaded, LeaderChange, VoterChange, ReplicaMove,
     Commit, Refusal, IdConflict, Cancellation, UnknownOutcome, Read, Lookup,
-    Kill, PowerLoss, FailedDiskWrite, EmptiedDisk, RolledBackDisk, CorruptedDisk, FullDisk,
+    Kill, PowerLoss, FailedDiskWrite, EmptiedDisk, SupersededProcess, RolledBackDisk, CorruptedDisk, FullDisk,
     Outage, AddedNode, RemovedNode,
 }
 

@@ -38,6 +38,7 @@ pub fn run_modified_seed(seed: u64, modify: impl FnOnce(&mut ClusterParameters))
     modify(&mut parameters);
     tracing::info!(seed, ?parameters);
     let has_outage = parameters.has_product_timing && random.draw_bool(0.5);
+    let has_frequent_checkpoints = parameters.limits.max_checkpoint_interval.as_secs() < 2;
     let mut cluster = Cluster::new(parameters, random.draw_u64());
     let mut traffic = Traffic::new(random.fork(), &mut cluster);
     let mut nemesis = Nemesis::new(random.fork(), cluster.may_move_replicas());
@@ -59,6 +60,9 @@ pub fn run_modified_seed(seed: u64, modify: impl FnOnce(&mut ClusterParameters))
     run_traffic(&mut cluster, &mut traffic, random.draw_millis(100..=1500));
     finish_membership_changes(&mut cluster, &mut nemesis.operator);
     cluster.wait_until_healthy();
+    if has_frequent_checkpoints && random.draw_bool(0.5) {
+        cluster.wait_until_space_is_reclaimed();
+    }
     if has_outage {
         run_outage(&mut cluster, &mut traffic, nemesis.damage.get_corrupted_nodes(), &mut random);
     }

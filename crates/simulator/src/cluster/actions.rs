@@ -46,7 +46,10 @@ impl Cluster {
                 self.connections.break_node_connections(node, Duration::ZERO, environment);
             }
             NodeAction::CutPower => self.cut_power(node, None),
-            NodeAction::EmptyDisk => {
+            NodeAction::EmptyDisk | NodeAction::Supersede => {
+                if matches!(action, NodeAction::Supersede) {
+                    machine.detach_process();
+                }
                 environment.probes.record_hit(Probe::EmptiedDisk);
                 let disk = MemoryDisk::new(self.random.draw_u64());
                 self.cut_power(node, Some(disk));

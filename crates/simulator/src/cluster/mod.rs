@@ -6,6 +6,7 @@
 mod actions;
 mod calls;
 mod inspection;
+mod storage;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -142,7 +143,7 @@ impl Cluster {
             }
             Event::PeerFrame { from, to, bytes } => {
                 if let Some(machine) = self.machines.get_mut(&to) {
-                    machine.push_input(Input::Peer(from, bytes), environment);
+                    machine.receive_peer_frame(from, bytes, environment);
                 }
             }
             Event::Connection(id, event) => {
@@ -196,8 +197,9 @@ impl Cluster {
     fn send_outputs(&mut self, from: NodeId, outputs: Outputs) {
         let environment = &mut self.environment;
         let machine = &self.machines[&from];
-        let node = machine.get_node().expect("the node has just been polled");
-        if node.get_config().version > self.config.version {
+        if let Some(node) = machine.get_node()
+            && node.get_config().version > self.config.version
+        {
             self.config = Arc::clone(node.get_config());
         }
         for (to, frame) in outputs.peer_frames {

@@ -7,3 +7,4 @@ mod clients;
 mod contention;
 mod duplicates;
 mod failures;
+mod malformed;

@@ -1,0 +1,51 @@
+//! No request of a client stops a node or changes the ledger by being malformed.
+
+use mergeledger_protocol::client::{BlockSelector, Query, Rejection, Request, Response};
+use mergeledger_types::{AccountId, BlockNumber, NodeId, PaymentId, ShardId};
+
+use crate::ledger::{ACCOUNTS, OPENING_BALANCE, run_scenario};
+
+#[test]
+fn queries_with_extreme_arguments_are_answered_or_rejected() {
+    run_scenario(3, |ledger| {
+        let blocks = [0, 1, ledger.cluster.get_last_cut_block().0, u64::MAX].map(BlockNumber);
+        let mut queries = vec![
+            Query::PinBlock,
+            Query::Summarize,
+            Query::ReadAccounts(Vec::new()),
+            Query::ReadAccounts([ACCOUNTS, ACCOUNTS, [AccountId(u64::MAX); 4]].concat()),
+            Query::ReadAccounts(vec![AccountId(0); 20_000]),
+            Query::FindPayments(Vec::new()),
+            Query::FindPayments([0, 1, 1, 2, 3, 4, u128::MAX].map(PaymentId).to_vec()),
+        ];
+        queries.extend([1, 1 << 32, u64::MAX].map(|cursor| Query::ScanAccounts { cursor }));
+        queries.extend(blocks.map(|first_block| Query::ExportPayments { first_block }));
+        let selectors = [blocks.map(BlockSelector::AtLeast), blocks.map(BlockSelector::Exactly)];
+        for block in selectors.concat() {
+            let requests = [0, 1, 6, u16::MAX].map(ShardId).into_iter().flat_map(|shard| {
+                let create_request =
+                    move |query| (NodeId(1), Request::Query { shard, block, query });
+                queries.iter().cloned().map(create_request)
+            });
+            assert!(ledger.cluster.send_requests(requests.collect()).iter().all(Option::is_some));
+        }
+    });
+}
+
+#[test]
+fn truncated_or_extended_batch_is_rejected() {
+    run_scenario(3, |ledger| {
+        let payment = ledger.create_payment();
+        let Request::Submit { shard, batch } = ledger.create_submit_request(payment) else {
+            unreachable!()
+        };
+        let mut batches: Vec<_> = (0..batch.len()).map(|length| batch.slice(..length)).collect();
+        batches.extend([[&batch[..], &[0]].concat().into(), vec![u8::MAX; 64].into()]);
+        let requests =
+            batches.into_iter().map(|batch| (NodeId(1), Request::Submit { shard, batch }));
+        for response in ledger.cluster.send_requests(requests.collect()) {
+            assert!(matches!(response, Some(Response::Rejected(Rejection::Invalid(_)))));
+        }
+        assert_eq!(ledger.read_balance(0), OPENING_BALANCE);
+    });
+}
