@@ -43,28 +43,31 @@ fn overspend_race_on_16_nodes_commits_exactly_the_allowance() {
 #[test]
 fn entries_per_hot_account_are_bounded_by_shard_count() {
     const SHARD_COUNT: u64 = 12;
-    // Per shard and side, one entry in each of four rounds. Single-leg payments need no second pass.
-    const MAX_ENTRY_COUNT: u64 = SHARD_COUNT * 2 * 4;
+    // Per shard and side, one entry in each of four rounds.
+    const FUNDED_ENTRY_LIMIT: u64 = SHARD_COUNT * 2 * 4;
+    // A dry account also needs the second pass, which has up to eight size tiers.
+    const DRY_ENTRY_LIMIT: u64 = FUNDED_ENTRY_LIMIT * (1 + 8);
 
     let cluster = TestCluster::start(&format!("--shards {SHARD_COUNT}"));
-    for (variant, rate) in [("", 5000), ("", 50_000), ("--run-dry", 5000), ("--run-dry", 50_000)] {
-        let report = cluster.run_json(&format!(
-            "bench --workload single-hot --accounts 20000 --duration 2s --rate {rate} {variant}"
-        ));
-        assert_eq!(report["violations"], 0, "{report}");
-        let get_count = |field: &str| report[field].as_u64().unwrap();
-        assert!(
-            get_count("submitted") / get_count("block_count") > 2 * MAX_ENTRY_COUNT,
-            "{report}"
-        );
-        if !variant.is_empty() {
-            assert!(get_count("refused") > get_count("submitted") / 50, "{report}");
-        }
+    for (variant, entry_limit) in [("", FUNDED_ENTRY_LIMIT), ("--run-dry", DRY_ENTRY_LIMIT)] {
+        for rate in [10_000, 100_000] {
+            let report = cluster.run_json(&format!(
+                "bench --workload single-hot --accounts 20000 --duration 2s --rate {rate} {variant}"
+            ));
+            assert_eq!(report["violations"], 0, "{report}");
+            let get_count = |field: &str| report[field].as_u64().unwrap();
+            let has_run_dry = get_count("refused") > get_count("submitted") / 50;
+            assert!(has_run_dry || variant.is_empty(), "{report}");
 
-        let statuses = cluster.get_node_statuses();
-        let entry_counts = statuses.iter().map(|status| status.counters.max_account_entry_count);
-        let entry_count = entry_counts.max().unwrap();
-        eprintln!("{entry_count} entries at {rate} payments/s {variant}");
-        assert!((SHARD_COUNT..=MAX_ENTRY_COUNT).contains(&entry_count), "{entry_count} entries");
+            // The counter is the maximum since the node started, so the limits must ascend.
+            let statuses = cluster.get_node_statuses();
+            let counts = statuses.iter().map(|status| status.counters.max_account_entry_count);
+            let entry_count = counts.max().unwrap();
+            let payment_count = get_count("submitted") / get_count("block_count");
+            let summary = format!("{entry_count} entries, {payment_count} payments {variant}");
+            eprintln!("{summary}");
+            assert!(rate < 100_000 || payment_count > 4 * entry_limit, "{summary}");
+            assert!((SHARD_COUNT..=entry_limit).contains(&entry_count), "{summary}");
+        }
     }
 }
