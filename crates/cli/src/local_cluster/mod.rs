@@ -1,8 +1,9 @@
 //! A cluster of node processes on loopback, in one directory.
 
+mod ports;
 mod process;
 
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::Ipv4Addr;
 use std::num::{NonZeroU16, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -19,9 +20,6 @@ use crate::deployment::{Deployment, NodeSpecification, Topology};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// Below the ephemeral range, so that no outgoing connection takes a stopped node's port.
-const PORT_RANGE: std::ops::Range<u16> = 10_000..32_768;
 
 pub struct LocalCluster {
     deployment: Deployment,
@@ -263,18 +261,8 @@ fn create_topology(layout: &LocalLayout) -> anyhow::Result<Topology> {
         row_count: layout.rows,
         shard_count: layout.shards,
         block_interval: layout.block_interval,
-        nodes: find_free_ports(2 * node_count)?.chunks(2).map(create_node).collect(),
+        nodes: ports::reserve_ports(2 * node_count)?.chunks(2).map(create_node).collect(),
     })
-}
-
-/// Starts at a random port, so that clusters that are created concurrently rarely collide.
-fn find_free_ports(port_count: usize) -> anyhow::Result<Vec<u16>> {
-    let first_port = rand::random_range(PORT_RANGE);
-    let candidates = (first_port..PORT_RANGE.end).chain(PORT_RANGE.start..first_port);
-    let is_free = |port: &u16| TcpListener::bind((Ipv4Addr::LOCALHOST, *port)).is_ok();
-    let ports: Vec<_> = candidates.filter(is_free).take(port_count).collect();
-    ensure!(ports.len() == port_count, "fewer than {port_count} ports in {PORT_RANGE:?} are free");
-    Ok(ports)
 }
 
 async fn register_test_asset(profile: &Profile, timeout: Duration) -> anyhow::Result<()> {

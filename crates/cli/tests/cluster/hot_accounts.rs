@@ -6,7 +6,7 @@ use crate::harness::TestCluster;
 
 #[test]
 fn overspend_race_on_16_nodes_commits_exactly_the_allowance() {
-    // The long interval puts the whole burst into one block.
+    // The long interval leaves time for the whole burst to reach one cut.
     let cluster = TestCluster::start("--nodes 16 --block-interval 1s");
     let count_outcomes = || -> Vec<u64> {
         let count_node_outcomes = |NodeStatus { counters, .. }| {
