@@ -181,6 +181,8 @@ impl Node {
         }
         self.replicas.request_missing_data(&mut self.context);
         self.deliver_local_messages();
+        self.exchange.forward_relayed_bundles(&mut self.context);
+        self.deliver_local_messages();
         self.create_jobs(&mut jobs);
         self.check_failure()?;
 
@@ -226,6 +228,9 @@ impl Node {
                 let is_needed =
                     |shard, block| self.replicas.is_block_in_window(shard, block, context);
                 self.exchange.handle_bundle(from, &bundle, is_needed, context);
+            }
+            PeerMessage::Relay { target, bundle } => {
+                self.exchange.handle_relayed_bundle(target, bundle, context)
             }
             PeerMessage::Subscribe(subscription) => {
                 self.exchange.handle_subscription(from, subscription, context)

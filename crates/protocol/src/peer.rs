@@ -1,7 +1,7 @@
 //! Messages between nodes.
 
 use bytes::Bytes;
-use mergeledger_types::{BlockNumber, ShardId};
+use mergeledger_types::{BlockNumber, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::config::ShardEpoch;
@@ -24,6 +24,11 @@ pub enum PeerMessage {
     Replica {
         shard: ShardId,
         message: ReplicaMessage,
+    },
+    /// Asks the receiver to forward `bundle` to `target` as an `Exchange` message.
+    Relay {
+        target: NodeId,
+        bundle: ExchangeBundle,
     },
 }
 

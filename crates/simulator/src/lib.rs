@@ -31,6 +31,7 @@ mod workload;
 pub use cluster::Cluster;
 pub use fault::{Action, NodeAction, list_partition_links};
 pub use history::{Call, CallRecord};
+pub use monitor::FrameCounts;
 pub use network::FrameFaults;
 pub use outage::{MAX_OUTAGE_LATENCY, NORMAL_LATENCY};
 pub use parameters::ClusterParameters;

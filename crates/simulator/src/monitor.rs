@@ -8,17 +8,32 @@ use mergeledger_types::{BlockNumber, NodeId, ShardId};
 
 use crate::{Probe, ProbeCounts};
 
+/// The peer frames that a node has sent.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FrameCounts {
+    pub total_count: u64,
+    /// Frames with a bundle or a subscription.
+    pub exchange_count: u64,
+}
+
 #[derive(Default)]
 pub(crate) struct Monitor {
     digests: BTreeMap<(ShardId, BlockNumber), (NodeId, u128)>,
     /// The last status in which each node was serving.
     statuses: BTreeMap<NodeId, NodeStatus>,
+    pub frame_counts: BTreeMap<NodeId, FrameCounts>,
 }
 
 impl Monitor {
     pub fn inspect_frame(&mut self, from: NodeId, frame: &PeerFrame, probes: &mut ProbeCounts) {
+        let counts = self.frame_counts.entry(from).or_default();
+        counts.total_count += 1;
+        counts.exchange_count += u64::from(frame.messages.iter().any(|message| {
+            !matches!(message, PeerMessage::Sequencer(_) | PeerMessage::Replica { .. })
+        }));
         for message in &frame.messages {
             match *message {
+                PeerMessage::Relay { .. } => probes.record_hit(Probe::RelayedBundle),
                 PeerMessage::Exchange(ref bundle) if bundle.round.step == 4 => {
                     probes.record_hit(Probe::SecondPass);
                 }
@@ -76,6 +91,9 @@ pub(crate) fn describe_frame(frame: &PeerFrame) -> String {
                 "Exchange({:?} {:?} to {:?})",
                 bundle.round, bundle.sources, bundle.destinations
             )
+        }
+        PeerMessage::Relay { target, bundle } => {
+            format!("Relay({:?} {:?} to node {target})", bundle.round, bundle.sources)
         }
         PeerMessage::Subscribe(subscription) => format!("{subscription:?}"),
         PeerMessage::Replica { shard, message } => {

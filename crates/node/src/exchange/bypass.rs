@@ -10,7 +10,7 @@ use mergeledger_protocol::peer::{ExchangeBundle, PeerMessage, RoundId, Subscript
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
 
 use super::inboxes::Inboxes;
-use super::{Waiter, find_row, get_first_round};
+use super::{Waiter, find_home, get_first_round};
 use crate::context::Context;
 
 /// A subscription reaches this many blocks past the block that caused it.
@@ -64,7 +64,7 @@ impl Bypass {
             let timely_mask = redirect.timely_rounds.get(&judged_block).copied().unwrap_or(0);
             let is_late = timely_mask & ALL_ROUNDS_MASK != ALL_ROUNDS_MASK;
             if is_late && redirect.last_block == round.block {
-                if let Some(provider) = choose_provider(source, redirect.attempt_count, context) {
+                for provider in choose_providers(source, redirect.attempt_count, context) {
                     let request =
                         requests.entry((provider, get_first_round(round.block + 1))).or_default();
                     request.0.insert(source);
@@ -77,8 +77,9 @@ impl Bypass {
         send_subscriptions(requests, |_| last_block, context);
     }
 
-    pub fn handle_bundle(&mut self, from: NodeId, bundle: &ExchangeBundle, context: &Context) {
-        if self.redirects.is_empty() || find_row(from, context) != find_row(context.node, context) {
+    /// Records a bundle that arrived on the route that needs no subscription.
+    pub fn handle_pushed_bundle(&mut self, bundle: &ExchangeBundle, context: &Context) {
+        if self.redirects.is_empty() {
             return;
         }
         let own_send_time = self.own_send_times.get(&bundle.round);
@@ -93,12 +94,13 @@ impl Bypass {
         }
     }
 
+    /// Returns the sources that it subscribed to.
     pub fn subscribe_to_late_sources(
         &mut self,
         waiters: impl Iterator<Item = Waiter>,
         inboxes: &Inboxes,
         context: &mut Context,
-    ) {
+    ) -> Vec<ShardId> {
         let timeout = self.get_timeout(context);
         let shard_count = context.feed.config.get_shard_count();
         let mut late_sources = BTreeMap::<ShardId, (RoundId, BTreeSet<ShardId>)>::new();
@@ -121,20 +123,17 @@ impl Bypass {
             }
         }
         let mut requests = Requests::new();
-        for (source, (round, destinations)) in late_sources {
-            let attempt_count = self.record_attempt(source, round, &destinations, context);
-            let provider = choose_provider(source, attempt_count, context);
-            // The source's own row may have lost only a frame, or be the only one left.
-            let home =
-                find_home(source, context).filter(|_| attempt_count > 1 || provider.is_none());
-            for node in provider.into_iter().chain(home) {
-                let request = requests.entry((node, round)).or_default();
+        for (&source, (round, destinations)) in &late_sources {
+            let attempt_count = self.record_attempt(source, *round, destinations, context);
+            for provider in choose_providers(source, attempt_count, context) {
+                let request = requests.entry((provider, *round)).or_default();
                 request.0.insert(source);
-                request.1.extend(&destinations);
+                request.1.extend(destinations);
             }
         }
         context.counters.bypass_count += requests.len() as u64;
         send_subscriptions(requests, |round| round.block + SUBSCRIPTION_BLOCK_COUNT, context);
+        late_sources.into_keys().collect()
     }
 
     pub fn discard_blocks_before(&mut self, block: BlockNumber) {
@@ -169,25 +168,25 @@ impl Bypass {
         redirect.attempt_count
     }
 
-    fn get_timeout(&self, context: &Context) -> Duration {
+    pub fn get_timeout(&self, context: &Context) -> Duration {
         let base_timeout = context.limits.bypass_timeout;
         self.compute_time.clamp(base_timeout, base_timeout * 3)
     }
 }
 
-/// Returns the voting replica of `source` in this node's row.
-fn find_home(source: ShardId, context: &Context) -> Option<NodeId> {
-    let row = find_row(context.node, context)?;
-    context.feed.config.get_placement(source).replicas.get(usize::from(row)).copied()
-}
-
 /// Rotates over the other rows. The node's ID spreads a row's subscriptions over them.
-fn choose_provider(source: ShardId, attempt_count: usize, context: &Context) -> Option<NodeId> {
+fn choose_providers(
+    source: ShardId,
+    attempt_count: usize,
+    context: &Context,
+) -> impl Iterator<Item = NodeId> + use<> {
     let home = find_home(source, context);
     let replicas = &context.feed.config.get_placement(source).replicas;
     let providers: Vec<_> = replicas.iter().copied().filter(|&node| Some(node) != home).collect();
-    let index = (context.node.0 as usize + attempt_count).checked_rem(providers.len())?;
-    Some(providers[index])
+    let index = (context.node.0 as usize + attempt_count).checked_rem(providers.len());
+    let provider = index.map(|index| providers[index]);
+    // The source's own row may have lost only a frame or a relay, or be the only one left.
+    provider.into_iter().chain(home.filter(|_| attempt_count > 1 || provider.is_none()))
 }
 
 fn send_subscriptions(

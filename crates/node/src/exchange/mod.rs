@@ -2,12 +2,15 @@
 //!
 //! After the cut, every message is a pure function of the block, so any replica of the source
 //! shard can supply it, and a duplicate is harmless. Nodes push to their own row, and subscribe to
-//! another row for sources that are late.
+//! another row for sources that are late. In a large row, a push takes two hops, through a relay.
 
 mod bundle;
 mod bypass;
+mod grid;
 mod inboxes;
 mod publisher;
+mod relay;
+mod routes;
 
 use std::time::Duration;
 
@@ -19,11 +22,15 @@ use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
 use self::bypass::Bypass;
 use self::inboxes::Inboxes;
 use self::publisher::Publisher;
+use self::relay::Relay;
+use self::routes::Routes;
 use crate::context::Context;
 
 #[derive(Default)]
 pub(crate) struct Exchange {
+    routes: Routes,
     publisher: Publisher,
+    relay: Relay,
     inboxes: Inboxes,
     bypass: Bypass,
 }
@@ -39,7 +46,8 @@ pub(crate) struct Waiter {
 
 impl Exchange {
     pub fn update_routes(&mut self, context: &Context) {
-        self.publisher.update_routes(context);
+        self.routes = Routes::new(context);
+        self.relay.set_sources(self.routes.list_relayed_sources(context));
     }
 
     /// Sends and retains the messages that local replicas produced in one job.
@@ -50,7 +58,7 @@ impl Exchange {
         context: &mut Context,
     ) {
         self.bypass.handle_own_round(round, context);
-        self.publisher.publish_round(round, outboxes, context);
+        self.publisher.publish_round(round, outboxes, &self.routes, context);
     }
 
     /// `is_needed` says whether the local replica of a shard can use messages of a block.
@@ -66,8 +74,26 @@ impl Exchange {
             tracing::warn!(%from, %error, "dropped an exchange bundle");
             return;
         }
-        self.bypass.handle_bundle(from, bundle, context);
+        if self.routes.is_last_hop(from, bundle.round, context) {
+            self.bypass.handle_pushed_bundle(bundle, context);
+        }
         self.inboxes.insert_bundle(bundle, shard_count, is_needed);
+    }
+
+    pub fn handle_relayed_bundle(
+        &mut self,
+        target: NodeId,
+        bundle: ExchangeBundle,
+        context: &Context,
+    ) {
+        if context.feed.config.find_node(target).is_some() {
+            self.relay.insert_bundle(target, bundle, context.now, self.get_relay_timeout(context));
+        }
+    }
+
+    pub fn forward_relayed_bundles(&mut self, context: &mut Context) {
+        let timeout = self.get_relay_timeout(context);
+        self.relay.forward_due_bundles(context.now, timeout, &mut context.outgoing);
     }
 
     pub fn handle_subscription(
@@ -76,7 +102,7 @@ impl Exchange {
         subscription: Subscription,
         context: &mut Context,
     ) {
-        self.publisher.handle_subscription(from, subscription, context);
+        self.publisher.handle_subscription(from, subscription, &self.routes, context);
     }
 
     /// Returns the messages of `round` for `shard`, indexed by source, once all have arrived.
@@ -93,7 +119,9 @@ impl Exchange {
         waiters: impl Iterator<Item = Waiter>,
         context: &mut Context,
     ) {
-        self.bypass.subscribe_to_late_sources(waiters, &self.inboxes, context);
+        let late_sources = self.bypass.subscribe_to_late_sources(waiters, &self.inboxes, context);
+        // The relay cannot observe a source that fails in a round that is sent directly.
+        self.relay.mark_sources_late(late_sources);
     }
 
     /// Drops what nobody can need: a replica behind `oldest_block` copies effects instead.
@@ -106,10 +134,21 @@ impl Exchange {
     pub fn list_bypassed_nodes(&self, context: &Context) -> Vec<NodeId> {
         self.bypass.list_bypassed_nodes(context)
     }
+
+    /// Well below the bypass timeout, so that a failed source does not make its column look late.
+    fn get_relay_timeout(&self, context: &Context) -> Duration {
+        self.bypass.get_timeout(context) / 3
+    }
 }
 
 fn get_first_round(block: BlockNumber) -> RoundId {
     RoundId { block, step: 0 }
+}
+
+/// Returns the voting replica of `source` in this node's row.
+fn find_home(source: ShardId, context: &Context) -> Option<NodeId> {
+    let row = find_row(context.node, context)?;
+    context.feed.config.get_placement(source).replicas.get(usize::from(row)).copied()
 }
 
 fn find_row(node: NodeId, context: &Context) -> Option<u8> {

@@ -8,13 +8,12 @@ use mergeledger_protocol::peer::{PeerMessage, RoundId, Subscription};
 use mergeledger_types::{BlockNumber, NodeId, ShardId};
 
 use super::bundle::pack_bundles;
-use super::{find_row, get_first_round};
+use super::get_first_round;
+use super::routes::Routes;
 use crate::context::Context;
 
 #[derive(Default)]
 pub(super) struct Publisher {
-    /// The shards that each node of this row holds, this node included.
-    routes: BTreeMap<NodeId, Vec<ShardId>>,
     subscribers: BTreeMap<NodeId, Subscriber>,
     retained: BTreeMap<RoundId, Vec<(ShardId, Outbox)>>,
 }
@@ -27,28 +26,22 @@ struct Subscriber {
 }
 
 impl Publisher {
-    pub fn update_routes(&mut self, context: &Context) {
-        let config = &context.feed.config;
-        let own_row = find_row(context.node, context);
-        self.routes.clear();
-        for shard in config.get_shard_count().iter_shards() {
-            for holder in config.get_placement(shard).iter_holders() {
-                if find_row(holder, context) == own_row {
-                    self.routes.entry(holder).or_default().push(shard);
-                }
-            }
-        }
-    }
-
     pub fn publish_round(
         &mut self,
         round: RoundId,
         outboxes: Vec<(ShardId, Outbox)>,
+        routes: &Routes,
         context: &mut Context,
     ) {
         let all_outboxes: Vec<_> = outboxes.iter().collect();
-        for (&node, destinations) in &self.routes {
-            send_bundles(node, round, &all_outboxes, destinations, context);
+        for (target, destinations) in routes.iter_targets() {
+            let Some(relay) = routes.find_relay(target, round, context) else {
+                send_bundles(target, round, &all_outboxes, destinations, context);
+                continue;
+            };
+            for bundle in pack_bundles(round, &all_outboxes, destinations) {
+                context.outgoing.send_message(relay, PeerMessage::Relay { target, bundle });
+            }
         }
         for (&node, subscriber) in &self.subscribers {
             let is_subscribed = |source| {
@@ -68,6 +61,7 @@ impl Publisher {
         &mut self,
         from: NodeId,
         subscription: Subscription,
+        routes: &Routes,
         context: &mut Context,
     ) {
         let Subscription { first_round, last_block, sources, destinations } = subscription;
@@ -84,8 +78,8 @@ impl Publisher {
                 outboxes.iter().filter(|(source, _)| sources.contains(source)).collect();
             send_bundles(from, round, &requested, &destinations, context);
         }
-        // A node of this row gets future rounds anyway.
-        if !self.routes.contains_key(&from) {
+        // A direct target gets future rounds anyway.
+        if !routes.is_direct_target(from) {
             let subscriber = self.subscribers.entry(from).or_default();
             subscriber.destinations.extend(destinations);
             for source in sources {

@@ -9,8 +9,8 @@ use mergeledger_protocol::status::NodeStatus;
 use mergeledger_types::{BlockNumber, NodeId};
 
 use super::Cluster;
-use crate::Probe;
 use crate::machine::Machine;
+use crate::{FrameCounts, Probe};
 
 /// Far longer than any recovery of these small ledgers should take.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -38,6 +38,11 @@ impl Cluster {
     /// Returns `None` if the node is not running.
     pub fn get_status(&self, node: NodeId) -> Option<NodeStatus> {
         self.machines.get(&node)?.get_status()
+    }
+
+    /// Returns the frames that each node has sent since the last call.
+    pub fn take_frame_counts(&mut self) -> Vec<FrameCounts> {
+        std::mem::take(&mut self.monitor.frame_counts).into_values().collect()
     }
 
     pub fn get_unix_micros(&self) -> u64 {

@@ -8,3 +8,4 @@ mod contention;
 mod duplicates;
 mod failures;
 mod malformed;
+mod relay;

@@ -1,0 +1,111 @@
+//! The exchange in rows that are large enough for relays.
+
+use std::time::Duration;
+
+use mergeledger_node::NodeLimits;
+use mergeledger_simulator::{
+    Action, Cluster, ClusterParameters, FrameCounts, NORMAL_LATENCY, NodeAction,
+};
+use mergeledger_types::NodeId;
+
+use crate::ledger::{Ledger, run_custom_scenario};
+
+/// Rows of nine nodes form three groups of three, and relay every round.
+fn create_grid_parameters(seed: u64) -> ClusterParameters {
+    let mut parameters = ClusterParameters::new(27, 3, 9, seed);
+    (parameters.limits.relay_row_size, parameters.limits.demand_relay_row_size) = (1, 1);
+    parameters
+}
+
+/// Returns the mean and the maximum over the nodes of the frames sent per block.
+fn measure_frames_per_block<const N: usize>(
+    cluster: &mut Cluster,
+    selectors: [fn(&FrameCounts) -> u64; N],
+) -> [(f64, f64); N] {
+    const BLOCK_COUNT: u32 = 10;
+    cluster.take_frame_counts();
+    cluster.run_for(cluster.get_config().block_interval * BLOCK_COUNT);
+    let counts = cluster.take_frame_counts();
+    selectors.map(|select_count| {
+        let rates = counts.iter().map(|node| select_count(node) as f64 / f64::from(BLOCK_COUNT));
+        (rates.clone().sum::<f64>() / counts.len() as f64, rates.fold(0.0, f64::max))
+    })
+}
+
+fn count_bypasses(cluster: &Cluster) -> u64 {
+    let statuses = cluster.list_nodes().into_iter().filter_map(|node| cluster.get_status(node));
+    statuses.map(|status| status.counters.bypass_count).sum()
+}
+
+/// Panics unless the current fault causes timeouts, and none after its first two seconds.
+fn assert_timeouts_end(ledger: &mut Ledger) {
+    let initial_bypass_count = count_bypasses(&ledger.cluster);
+    ledger.run_load(Duration::from_secs(2));
+    let bypass_count = count_bypasses(&ledger.cluster);
+    assert!(bypass_count > initial_bypass_count, "the fault caused no bypass");
+    let first_call = ledger.cluster.get_calls().len();
+    ledger.run_load(Duration::from_secs(3));
+    assert_eq!(count_bypasses(&ledger.cluster), bypass_count);
+    assert!(ledger.measure_max_latency(first_call) < NORMAL_LATENCY);
+}
+
+#[test]
+fn node_sends_one_frame_per_round_to_each_peer_of_its_group_and_column() {
+    run_custom_scenario(create_grid_parameters, |ledger| {
+        let [(_, max_frame_count)] =
+            measure_frames_per_block(&mut ledger.cluster, [|counts| counts.exchange_count]);
+        // Four rounds with four peers. A direct exchange has eight peers.
+        assert!((15.0..=18.0).contains(&max_frame_count), "{max_frame_count} frames per block");
+    });
+}
+
+#[test]
+fn paused_relay_causes_timeouts_only_at_first() {
+    run_custom_scenario(create_grid_parameters, |ledger| {
+        let relay = NodeId(20 + ledger.seed as u32);
+        ledger.cluster.apply_to_node(relay, NodeAction::Pause);
+        assert_timeouts_end(ledger);
+        ledger.cluster.apply_to_node(relay, NodeAction::Resume);
+        ledger.cluster.wait_until("no node is bypassed", Duration::from_secs(5), |cluster| {
+            let mut statuses =
+                cluster.list_nodes().into_iter().flat_map(|node| cluster.get_status(node));
+            statuses.all(|status| status.bypassed_nodes.is_empty())
+        });
+    });
+}
+
+#[test]
+fn source_replaces_paused_relay_when_other_rows_are_unreachable() {
+    run_custom_scenario(create_grid_parameters, |ledger| {
+        // Node 22 forwards the bundles of node 19, whose siblings are 20 and 21, to node 13.
+        ledger.cluster.apply_to_node(NodeId(22), NodeAction::Pause);
+        let links = [20, 21].map(|sibling| (NodeId(sibling), NodeId(13)));
+        ledger.cluster.apply_action(Action::BlockLinks(links.to_vec()));
+        assert_timeouts_end(ledger);
+    });
+}
+
+#[test]
+#[ignore = "a measurement: set NODE_COUNT and pass --nocapture"]
+fn print_frames_per_node_and_block() {
+    let node_count: u32 = std::env::var("NODE_COUNT").map_or(48, |text| text.parse().unwrap());
+    let shard_count = 120u32.next_multiple_of(node_count / 3) as u16;
+    for (mode, relay_row_size, demand_relay_row_size) in
+        [("all rounds relayed", 0, 0), ("demand direct", 0, usize::MAX), ("direct", usize::MAX, 0)]
+    {
+        let mut parameters = ClusterParameters::new(node_count, 3, shard_count, 0);
+        parameters.limits =
+            NodeLimits { relay_row_size, demand_relay_row_size, ..NodeLimits::default() };
+        let mut cluster = Cluster::new(parameters, 0);
+        cluster.wait_until_healthy();
+        for state in ["healthy", "one node paused"] {
+            cluster.run_for(Duration::from_secs(2));
+            let [exchange, total] = measure_frames_per_block(
+                &mut cluster,
+                [|counts| counts.exchange_count, |counts| counts.total_count],
+            );
+            println!("{mode}, {state}: (mean, max) exchange {exchange:.1?}, total {total:.1?}");
+            cluster.apply_to_node(NodeId(node_count / 2), NodeAction::Pause);
+        }
+    }
+}
