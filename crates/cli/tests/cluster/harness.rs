@@ -180,13 +180,16 @@ impl TestCluster {
         wait_until("all nodes serve", || self.get_health()["state"] == "healthy");
     }
 
-    /// Requires that every replica takes part in the audit, and that the audit passes.
+    /// An audit skips a slow node, so this repeats it until every replica took part. Each one must
+    /// pass.
     #[track_caller]
     pub fn assert_audit_passes(&self) {
         self.wait_until_healthy();
-        let report = self.run_json("audit");
-        assert_eq!(report["ok"], true, "{report}");
-        assert_eq!(report["unreachable_nodes"], Value::Array(Vec::new()), "{report}");
+        wait_until("an audit reaches every replica", || {
+            let report = self.run_json("audit");
+            assert_eq!(report["ok"], true, "{report}");
+            report["unreachable_nodes"] == Value::Array(Vec::new())
+        });
     }
 
     fn read_node_field(&self, node: NodeId, field: &str) -> Value {
