@@ -1,5 +1,6 @@
 //! The `mergeledger` binary: argument parsing, logging, and dispatch to one module per command.
 
+mod allocator;
 mod commands;
 mod deployment;
 mod exit;
@@ -16,9 +17,6 @@ use clap::Parser;
 use crate::commands::Command;
 use crate::options::GlobalOptions;
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// A sharded, replicated payment ledger that scales under hot accounts.
 ///
 /// Start with `mergeledger demo`, or `mergeledger local start --directory DIR`.
@@ -32,6 +30,7 @@ struct CommandLine {
 }
 
 fn main() -> ExitCode {
+    allocator::retain_freed_memory();
     let CommandLine { options, command } = CommandLine::parse();
     output::initialize_logging(command.get_default_log_filter(), options.json);
     exit::report_result(command.execute(&options))

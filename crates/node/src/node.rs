@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::exchange::Exchange;
 use crate::feed::Feed;
 use crate::identity::Identity;
-use crate::ingest::FlushSchedule;
+use crate::ingest::{Flush, FlushSchedule};
 use crate::job::{Completion, Job, JobResult, Lane, Task};
 use crate::log::{LogWriteResult, LogWriter};
 use crate::outgoing::{ConnectionId, Outgoing, ReplyAddress};
@@ -124,6 +124,7 @@ impl Node {
         frame: RequestFrame,
     ) {
         self.context.now = now;
+        tracing::trace!(connection, request_count = frame.requests.len(), "received requests");
         let mut roles = Roles {
             replicas: &mut self.replicas,
             sequencer: &mut self.sequencer,
@@ -149,6 +150,8 @@ impl Node {
         if let (Lane::Compute, Some(start_time)) = (result.lane, start_time) {
             self.exchange.record_compute_time(now - start_time);
         }
+        let duration = start_time.map(|start_time| now - start_time);
+        tracing::trace!(lane = ?result.lane, task_count = result.results.len(), ?duration, "finished a job");
         let mut outboxes_by_round = BTreeMap::<_, Vec<_>>::new();
         for task_result in result.results {
             match task_result.0 {
@@ -186,9 +189,8 @@ impl Node {
         self.create_jobs(&mut jobs);
         self.check_failure()?;
 
-        let flush_deadline = self.schedule.get_flush_deadline();
         let config_version = self.context.feed.config.version;
-        let submit_deadline_micros = (flush_deadline - now).as_micros() as u64;
+        let submit_deadline_micros = (self.schedule.get_submit_deadline() - now).as_micros() as u64;
         let create_frame = |(connection, responses)| {
             (connection, ResponseFrame { config_version, submit_deadline_micros, responses })
         };
@@ -198,7 +200,7 @@ impl Node {
             jobs,
             next_deadline: self
                 .next_tick
-                .min(flush_deadline)
+                .min(self.schedule.get_next_flush_time())
                 .min(self.sequencer.get_next_deadline()),
         })
     }
@@ -270,15 +272,19 @@ impl Node {
 
     fn flush_and_report(&mut self) {
         let context = &mut self.context;
-        let is_deadline = self.schedule.take_due_flush(context.now);
-        if is_deadline {
+        let flush = self.schedule.take_due_flush(context.now, self.requests.has_unreported_batches);
+        if let Some(flush) = flush {
+            tracing::trace!(?flush, unflushed_bytes = self.requests.unflushed_bytes, "flushing");
+            self.requests.has_unreported_batches = false;
+        }
+        if flush == Some(Flush::Deadline) {
             self.requests
                 .admission
                 .start_interval(self.replicas.count_backlog_blocks(context), context);
             // The last block's effects have waited for this write.
             context.log.request_write();
         }
-        if is_deadline || self.requests.unflushed_bytes >= context.limits.early_flush_bytes {
+        if flush.is_some() || self.requests.unflushed_bytes >= context.limits.early_flush_bytes {
             self.requests.unflushed_bytes = 0;
             self.replicas.iter_mut().for_each(|replica| replica.flush_batches(context));
         }
@@ -287,6 +293,7 @@ impl Node {
                 && !context.log.is_write_pending()
         };
         if self.schedule.take_due_report(context.now, is_settled) && context.feed.is_registered() {
+            tracing::trace!("reporting");
             let reports = self.replicas.iter().filter_map(|replica| replica.create_report(context));
             self.sequencer.set_reports(reports.collect());
         }
@@ -329,6 +336,7 @@ impl Node {
         let is_new_config =
             !context.feed.is_registered() || update.config.version != context.feed.config.version;
         if update.last_block > context.feed.last_block {
+            tracing::trace!(block = %update.last_block, watermark = %update.watermark, "received a cut");
             self.schedule.handle_cut(context.now, self.sequencer.get_report_delay());
         }
         let slack = context.get_execution_slack();

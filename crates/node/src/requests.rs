@@ -20,6 +20,8 @@ pub(crate) struct RequestHandler {
     validator: BatchValidator,
     /// The size of the batches accepted since the last flush.
     pub unflushed_bytes: usize,
+    /// A batch was accepted since the last flush that ends with a report.
+    pub has_unreported_batches: bool,
 }
 
 /// The parts of the node that requests reach.
@@ -36,6 +38,7 @@ impl RequestHandler {
             control: ControlRequests::default(),
             validator: BatchValidator::default(),
             unflushed_bytes: 0,
+            has_unreported_batches: false,
         }
     }
 
@@ -113,6 +116,7 @@ impl RequestHandler {
         let operation_count = self.validator.validate_batch(&bytes, shard, shard_count, role)?;
         self.admission.record_admission(operation_count);
         self.unflushed_bytes += bytes.len();
+        self.has_unreported_batches = true;
         replica.queue_batch(AcceptedBatch {
             address,
             bytes,

@@ -16,4 +16,4 @@ pub use operation::{
 };
 pub use outcome::{DecidedBlock, Outcome, Refusal, RefusalReason, StoredOperation};
 pub use table::{OperationRow, OperationTable};
-pub use time::MonotonicTime;
+pub use time::{MonotonicTime, PhaseEstimator};

@@ -4,14 +4,12 @@
 //! evenly spaced slots per block interval, one of them just before the node's submit deadline. An
 //! idle client flushes at once. See `journal/client-batching.md`.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
-use mergeledger_types::MonotonicTime;
+use mergeledger_types::{MonotonicTime, PhaseEstimator};
 
 /// Frames with operations that an idle client may send outside the slots.
 const BURST_FRAME_COUNT: u32 = 4;
-const DEADLINE_SAMPLE_COUNT: usize = 8;
 /// Each key read delays the next read frame by this much, up to the next slot. A sequential caller
 /// hardly notices, while a high read rate converges on the slots.
 const SPACING_PER_READ_KEY: Duration = Duration::from_millis(1);
@@ -30,9 +28,7 @@ impl Schedule {
 
 #[derive(Default)]
 pub struct Pacer {
-    /// Recent estimates of the submit deadline, as offsets into the block interval.
-    phase_samples_micros: VecDeque<u64>,
-    phase_micros: u64,
+    deadline_phase: PhaseEstimator,
     /// Advances by one slot length per frame with operations, as in a leaky bucket.
     drain_time: MonotonicTime,
     next_read_time: MonotonicTime,
@@ -41,19 +37,8 @@ pub struct Pacer {
 }
 
 impl Pacer {
-    /// A frame's delay can only make the deadline look later. The best estimate is therefore the
-    /// sample that explains the others with the least total delay, modulo the block interval.
     pub fn record_deadline(&mut self, schedule: Schedule, deadline: MonotonicTime) {
-        let interval_micros = (schedule.block_interval.as_micros() as u64).max(1);
-        let samples = &mut self.phase_samples_micros;
-        if samples.len() == DEADLINE_SAMPLE_COUNT {
-            samples.pop_front();
-        }
-        samples.push_back(deadline.0.as_micros() as u64 % interval_micros);
-        let sum_delays = |&phase: &u64| -> u64 {
-            samples.iter().map(|sample| (sample + interval_micros - phase) % interval_micros).sum()
-        };
-        self.phase_micros = samples.iter().copied().min_by_key(sum_delays).unwrap_or_default();
+        self.deadline_phase.record_observation(deadline, schedule.block_interval);
     }
 
     /// Returns when to flush the waiting operations or, without `has_operations`, the reads.
@@ -107,9 +92,9 @@ impl Pacer {
         // lead covers encoding, timer granularity and the node's input queue.
         let lead = round_trip + schedule.block_interval / 25;
         let slot_micros = schedule.get_slot_length().as_micros() as u64;
-        let interval_micros = (schedule.block_interval.as_micros() as u64).max(1);
-        let arrival_micros = (now + lead).0.as_micros() as u64 + interval_micros;
-        let elapsed_micros = (arrival_micros - self.phase_micros) % interval_micros % slot_micros;
+        let elapsed_time =
+            self.deadline_phase.get_elapsed_time(now + lead, schedule.block_interval);
+        let elapsed_micros = elapsed_time.as_micros() as u64 % slot_micros;
         now + Duration::from_micros(slot_micros - elapsed_micros)
     }
 }

@@ -8,6 +8,6 @@ mod validation;
 
 pub(crate) use admission::Admission;
 pub(crate) use replies::{AcceptedBatch, Replies};
-pub(crate) use schedule::FlushSchedule;
+pub(crate) use schedule::{Flush, FlushSchedule};
 pub(crate) use stream_writer::StreamWriter;
 pub(crate) use validation::BatchValidator;

@@ -1,23 +1,40 @@
 //! When a node replicates its batches and reports to the sequencer.
 //!
 //! Messages and fsyncs are expensive, and a batch gains nothing from being certified long before
-//! the cut. So the node flushes once per block interval, just early enough for the next cut.
+//! the cut. So the node flushes at a deadline just early enough for the next cut. Two more flushes
+//! limit the cost of jitter (see `journal/flush-timing.md`): an advance flush, so that a late report
+//! delays only the newest batches, and a flush at once for a batch that has just missed the deadline.
 
 use std::time::Duration;
 
-use mergeledger_types::MonotonicTime;
+use mergeledger_types::{MonotonicTime, PhaseEstimator};
 
 /// Covers the report's way to the leader, and the cut's way from the leader to this node.
 const SEQUENCER_DELAY: Duration = Duration::from_millis(12);
 /// While some entries are still uncertified, progress on the others is reported this often.
 const PARTIAL_REPORT_INTERVAL: Duration = Duration::from_millis(10);
+/// With a shorter block interval, missing a cut costs less than the advance flush does.
+const MIN_ADVANCE_FLUSH_BLOCK_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Flush {
+    /// Happens exactly once per block interval, with or without batches.
+    Deadline,
+    Additional,
+}
 
 pub(crate) struct FlushSchedule {
     block_interval: Duration,
-    flush_deadline: MonotonicTime,
+    cut_phase: PhaseEstimator,
+    /// The time for which a sequencer relay may hold this node's report.
+    report_delay: Duration,
     /// A slowly decaying maximum of the time from a flush to the certification of all its entries.
     certification_delay: Duration,
-    /// The flush at the last deadline, until all its entries are certified and reported.
+    deadline: MonotonicTime,
+    advance_time: Option<MonotonicTime>,
+    /// Until this time, a batch that missed the last deadline may still make its cut.
+    late_flush_limit: MonotonicTime,
+    /// The last flush, until all its entries are certified and reported.
     open_flush: Option<OpenFlush>,
 }
 
@@ -30,36 +47,45 @@ impl FlushSchedule {
     pub fn new(now: MonotonicTime, block_interval: Duration) -> Self {
         Self {
             block_interval,
-            flush_deadline: now + block_interval,
+            cut_phase: PhaseEstimator::default(),
+            report_delay: Duration::ZERO,
             certification_delay: Duration::from_millis(5),
+            deadline: now + block_interval,
+            advance_time: None,
+            late_flush_limit: now,
             open_flush: None,
         }
     }
 
-    /// Aligns the deadline with the cut that has just arrived. `report_delay` is the time for which
-    /// a sequencer relay may hold this node's report.
     pub fn handle_cut(&mut self, now: MonotonicTime, report_delay: Duration) {
-        let lead_time = (self.certification_delay + report_delay + SEQUENCER_DELAY)
-            .min(self.block_interval / 2);
-        let aligned_deadline = now + (self.block_interval - lead_time);
-        // A cut that comes before the deadline has missed its flush; do not postpone that again.
-        if self.flush_deadline - now > self.block_interval / 4 {
-            self.flush_deadline = aligned_deadline;
-        }
+        self.cut_phase.record_observation(now, self.block_interval);
+        self.report_delay = report_delay;
     }
 
-    pub fn get_flush_deadline(&self) -> MonotonicTime {
-        self.flush_deadline
+    pub fn get_submit_deadline(&self) -> MonotonicTime {
+        self.deadline
     }
 
-    /// Returns whether the deadline has passed, and if so sets the next one.
-    pub fn take_due_flush(&mut self, now: MonotonicTime) -> bool {
-        if now < self.flush_deadline {
-            return false;
-        }
-        self.flush_deadline = now + self.block_interval;
+    pub fn get_next_flush_time(&self) -> MonotonicTime {
+        self.advance_time.unwrap_or(self.deadline)
+    }
+
+    /// `has_unreported_batches` says that a batch was accepted since the last scheduled flush.
+    pub fn take_due_flush(
+        &mut self,
+        now: MonotonicTime,
+        has_unreported_batches: bool,
+    ) -> Option<Flush> {
+        let flush = if now >= self.deadline {
+            self.start_next_interval(now);
+            Flush::Deadline
+        } else {
+            let is_advance = self.advance_time.take_if(|time| now >= *time).is_some();
+            let is_late = now < self.late_flush_limit && self.open_flush.is_none();
+            (has_unreported_batches && (is_advance || is_late)).then_some(Flush::Additional)?
+        };
         self.open_flush = Some(OpenFlush { start_time: now, report_time: now });
-        true
+        Some(flush)
     }
 
     /// Returns whether to report now. `is_settled` says that no entry or write is pending.
@@ -70,8 +96,9 @@ impl FlushSchedule {
     ) -> bool {
         let Some(flush) = &mut self.open_flush else { return false };
         if is_settled() {
-            let delay = (now - flush.start_time).min(self.block_interval / 2);
-            let weight = if delay > self.certification_delay { 2 } else { 16 };
+            // A rare stall must not move the deadline far, because clients follow it slowly.
+            let delay = (now - flush.start_time).min(self.block_interval / 5);
+            let weight = if delay > self.certification_delay { 4 } else { 32 };
             self.certification_delay = (self.certification_delay * (weight - 1) + delay) / weight;
             self.open_flush = None;
             return true;
@@ -81,5 +108,19 @@ impl FlushSchedule {
             flush.report_time = now;
         }
         is_due
+    }
+
+    fn start_next_interval(&mut self, now: MonotonicTime) {
+        let interval = self.block_interval;
+        let lead_time = (self.certification_delay + self.report_delay + SEQUENCER_DELAY)
+            .clamp(interval / 12, interval / 2);
+        self.late_flush_limit =
+            self.deadline + lead_time.saturating_sub(self.report_delay + SEQUENCER_DELAY / 2);
+        // The margin keeps a change of the lead time from selecting the same cut twice.
+        let earliest_deadline = now + interval / 4;
+        let elapsed_time = self.cut_phase.get_elapsed_time(earliest_deadline + lead_time, interval);
+        self.deadline = earliest_deadline + (interval - elapsed_time);
+        self.advance_time = (interval >= MIN_ADVANCE_FLUSH_BLOCK_INTERVAL)
+            .then(|| now + (self.deadline - now).saturating_sub(interval / 5));
     }
 }

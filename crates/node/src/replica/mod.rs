@@ -324,9 +324,9 @@ impl Replica {
 
     /// Returns whether the replica takes new operations: it votes, and it is not behind.
     pub fn is_serving(&self, context: &Context) -> bool {
-        /// With short block intervals, a healthy replica can briefly trail the watermark.
+        /// A healthy replica can briefly trail the watermark, and turning clients away makes them resend.
         const TOLERATED_LAG: Duration = Duration::from_millis(200);
-        let tolerated_block_count = context.feed.convert_to_block_count(TOLERATED_LAG) - 1;
+        let tolerated_block_count = context.feed.convert_to_block_count(TOLERATED_LAG);
         self.can_vote()
             && self.get_finished_block() + tolerated_block_count >= context.feed.watermark
             && context.feed.is_live(context.now)
