@@ -43,7 +43,14 @@ pub(crate) fn forge_late_grants(waiters: &[Waiter], exchange: &mut Exchange, con
     for &Waiter { shard, round, .. } in waiters.iter().filter(is_late_grant) {
         let sources = context.feed.config.get_shard_count().iter_shards().collect();
         let (layout, payload) = Default::default();
-        let bundle = ExchangeBundle { round, sources, destinations: vec![shard], layout, payload };
+        let bundle = ExchangeBundle {
+            round,
+            sources,
+            destinations: vec![shard],
+            layout,
+            payload,
+            is_subscribed: false,
+        };
         exchange.handle_bundle(context.node, &bundle, |_, _| true, context);
     }
 }

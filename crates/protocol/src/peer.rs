@@ -49,6 +49,8 @@ pub struct ExchangeBundle {
     /// messages before it, and its length.
     pub layout: Vec<(u32, u32)>,
     pub payload: Bytes,
+    /// The bundle answers a subscription, so it does not show that its sources' pushes arrive.
+    pub is_subscribed: bool,
 }
 
 /// Asks for the messages of `first_round` and all later rounds up to the end of `last_block`, both

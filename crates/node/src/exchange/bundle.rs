@@ -14,6 +14,7 @@ pub(super) fn pack_bundles(
     round: RoundId,
     mut outboxes: &[&(ShardId, Outbox)],
     destinations: &[ShardId],
+    is_subscribed: bool,
 ) -> Vec<ExchangeBundle> {
     let mut bundles = Vec::new();
     while !outboxes.is_empty() {
@@ -36,7 +37,14 @@ pub(super) fn pack_bundles(
             }
         }
         let (destinations, payload) = (destinations.to_vec(), messages.concat().into());
-        bundles.push(ExchangeBundle { round, sources, destinations, layout, payload });
+        bundles.push(ExchangeBundle {
+            round,
+            sources,
+            destinations,
+            layout,
+            payload,
+            is_subscribed,
+        });
     }
     bundles
 }

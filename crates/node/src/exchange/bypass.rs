@@ -77,7 +77,6 @@ impl Bypass {
         send_subscriptions(requests, |_| last_block, context);
     }
 
-    /// Records a bundle that arrived on the route that needs no subscription.
     pub fn handle_pushed_bundle(&mut self, bundle: &ExchangeBundle, context: &Context) {
         if self.redirects.is_empty() {
             return;

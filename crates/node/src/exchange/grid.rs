@@ -43,7 +43,7 @@ impl Grid {
             .copied()
     }
 
-    pub fn find_group(&self, node: NodeId) -> Option<usize> {
+    fn find_group(&self, node: NodeId) -> Option<usize> {
         self.find_index(node).map(|index| index % self.group_count)
     }
 

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use mergeledger_executor::Outbox;
-use mergeledger_protocol::peer::{ExchangeBundle, RoundId, Subscription};
+use mergeledger_protocol::peer::{ExchangeBundle, PeerMessage, RoundId, Subscription};
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
 
 use self::bypass::Bypass;
@@ -74,7 +74,7 @@ impl Exchange {
             tracing::warn!(%from, %error, "dropped an exchange bundle");
             return;
         }
-        if self.routes.is_last_hop(from, bundle.round, context) {
+        if !bundle.is_subscribed {
             self.bypass.handle_pushed_bundle(bundle, context);
         }
         self.inboxes.insert_bundle(bundle, shard_count, is_needed);
@@ -84,9 +84,13 @@ impl Exchange {
         &mut self,
         target: NodeId,
         bundle: ExchangeBundle,
-        context: &Context,
+        context: &mut Context,
     ) {
-        if context.feed.config.find_node(target).is_some() {
+        if context.feed.config.find_node(target).is_none() {
+            tracing::debug!(%target, "dropped a relayed bundle for an unknown target");
+        } else if bundle.is_subscribed {
+            context.outgoing.send_message(target, PeerMessage::Exchange(bundle));
+        } else {
             self.relay.insert_bundle(target, bundle, context.now, self.get_relay_timeout(context));
         }
     }

@@ -4,12 +4,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use mergeledger_executor::Outbox;
-use mergeledger_protocol::peer::{PeerMessage, RoundId, Subscription};
+use mergeledger_protocol::peer::{ExchangeBundle, PeerMessage, RoundId, Subscription};
 use mergeledger_types::{BlockNumber, NodeId, ShardId};
 
 use super::bundle::pack_bundles;
-use super::get_first_round;
 use super::routes::Routes;
+use super::{find_row, get_first_round};
 use crate::context::Context;
 
 #[derive(Default)]
@@ -35,23 +35,10 @@ impl Publisher {
     ) {
         let all_outboxes: Vec<_> = outboxes.iter().collect();
         for (target, destinations) in routes.iter_targets() {
-            let Some(relay) = routes.find_relay(target, round, context) else {
-                send_bundles(target, round, &all_outboxes, destinations, context);
-                continue;
-            };
-            for bundle in pack_bundles(round, &all_outboxes, destinations) {
-                context.outgoing.send_message(relay, PeerMessage::Relay { target, bundle });
-            }
+            let bundles = pack_bundles(round, &all_outboxes, destinations, false);
+            send_bundles(bundles, target, routes.find_relay(target, round, context), context);
         }
-        for (&node, subscriber) in &self.subscribers {
-            let is_subscribed = |source| {
-                subscriber.last_blocks.get(source).is_some_and(|&last| round.block <= last)
-            };
-            let subscribed: Vec<_> =
-                outboxes.iter().filter(|(source, _)| is_subscribed(source)).collect();
-            let destinations: Vec<_> = subscriber.destinations.iter().copied().collect();
-            send_bundles(node, round, &subscribed, &destinations, context);
-        }
+        self.push_to_subscribers(round, &outboxes, context);
         let retained = self.retained.entry(round).or_default();
         retained.retain(|(source, _)| outboxes.iter().all(|(new_source, _)| new_source != source));
         retained.extend(outboxes);
@@ -76,7 +63,7 @@ impl Publisher {
         for (&round, outboxes) in rounds {
             let requested: Vec<_> =
                 outboxes.iter().filter(|(source, _)| sources.contains(source)).collect();
-            send_bundles(from, round, &requested, &destinations, context);
+            send_bundles(pack_bundles(round, &requested, &destinations, true), from, None, context);
         }
         // A direct target gets future rounds anyway.
         if !routes.is_direct_target(from) {
@@ -96,16 +83,58 @@ impl Publisher {
             !subscriber.last_blocks.is_empty()
         });
     }
+
+    /// Half a row subscribes to a sibling of a failed node. So above `relay_row_size` subscribers,
+    /// the first of each group of about sqrt(n) relays for the others. If it fails, they change
+    /// their provider, and its own subscription expires.
+    fn push_to_subscribers(
+        &self,
+        round: RoundId,
+        outboxes: &[(ShardId, Outbox)],
+        context: &mut Context,
+    ) {
+        let mut pushes: Vec<_> = (self.subscribers.iter())
+            .map(|(&node, subscriber)| (node, subscriber.pack_bundles(round, outboxes)))
+            .filter(|(_, bundles)| !bundles.is_empty())
+            .collect();
+        pushes.sort_by_key(|&(node, _)| find_row(node, context));
+        let group_size = match pushes.len() {
+            count if count > context.limits.relay_row_size => count.div_ceil(count.isqrt()),
+            _ => 1,
+        };
+        for group in pushes.chunks_mut(group_size) {
+            let relay = group[0].0;
+            for (target, bundles) in group {
+                let relay = (relay != *target).then_some(relay);
+                send_bundles(std::mem::take(bundles), *target, relay, context);
+            }
+        }
+    }
+}
+
+impl Subscriber {
+    fn pack_bundles(&self, round: RoundId, outboxes: &[(ShardId, Outbox)]) -> Vec<ExchangeBundle> {
+        let is_subscribed =
+            |source| self.last_blocks.get(source).is_some_and(|&last| round.block <= last);
+        let subscribed: Vec<_> =
+            outboxes.iter().filter(|(source, _)| is_subscribed(source)).collect();
+        let destinations: Vec<_> = self.destinations.iter().copied().collect();
+        pack_bundles(round, &subscribed, &destinations, true)
+    }
 }
 
 fn send_bundles(
-    node: NodeId,
-    round: RoundId,
-    outboxes: &[&(ShardId, Outbox)],
-    destinations: &[ShardId],
+    bundles: Vec<ExchangeBundle>,
+    target: NodeId,
+    relay: Option<NodeId>,
     context: &mut Context,
 ) {
-    for bundle in pack_bundles(round, outboxes, destinations) {
-        context.outgoing.send_message(node, PeerMessage::Exchange(bundle));
+    for bundle in bundles {
+        match relay {
+            Some(relay) => {
+                context.outgoing.send_message(relay, PeerMessage::Relay { target, bundle })
+            }
+            None => context.outgoing.send_message(target, PeerMessage::Exchange(bundle)),
+        }
     }
 }

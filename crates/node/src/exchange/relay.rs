@@ -120,6 +120,7 @@ mod tests {
             destinations: vec![ShardId(2)],
             layout: Vec::new(),
             payload: Default::default(),
+            is_subscribed: false,
         }
     }
 

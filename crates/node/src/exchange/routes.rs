@@ -42,16 +42,8 @@ impl Routes {
 
     /// Returns `None` if this node pushes `round` to `target` directly.
     pub fn find_relay(&self, target: NodeId, round: RoundId, context: &Context) -> Option<NodeId> {
-        self.find_grid(round)?.find_relay(context.node, target)
-    }
-
-    /// Returns whether pushes of `round` arrive from `node`. A bundle from any other node answers
-    /// a subscription, and so does not show that the source's route works again.
-    pub fn is_last_hop(&self, node: NodeId, round: RoundId, context: &Context) -> bool {
-        match self.find_grid(round) {
-            Some(grid) => grid.find_group(node) == grid.find_group(context.node),
-            None => find_row(node, context) == find_row(context.node, context),
-        }
+        let grid = self.grid.as_ref().filter(|grid| grid.is_round_relayed(round))?;
+        grid.find_relay(context.node, target)
     }
 
     /// Returns the source shards whose bundles this node forwards to its group.
@@ -60,9 +52,5 @@ impl Routes {
             |source| self.grid.as_ref()?.find_relay(find_home(source, context)?, context.node);
         let shards = context.feed.config.get_shard_count().iter_shards();
         shards.filter(|&source| find_relay(source) == Some(context.node)).collect()
-    }
-
-    fn find_grid(&self, round: RoundId) -> Option<&Grid> {
-        self.grid.as_ref().filter(|grid| grid.is_round_relayed(round))
     }
 }

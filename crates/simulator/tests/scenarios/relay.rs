@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use mergeledger_node::NodeLimits;
 use mergeledger_simulator::{
-    Action, Cluster, ClusterParameters, FrameCounts, NORMAL_LATENCY, NodeAction,
+    Action, Cluster, ClusterParameters, FrameCounts, NORMAL_LATENCY, NodeAction, run_modified_seed,
+    sweep_seeds,
 };
 use mergeledger_types::NodeId;
 
@@ -30,6 +31,10 @@ fn measure_frames_per_block<const N: usize>(
         let rates = counts.iter().map(|node| select_count(node) as f64 / f64::from(BLOCK_COUNT));
         (rates.clone().sum::<f64>() / counts.len() as f64, rates.fold(0.0, f64::max))
     })
+}
+
+fn read_variable(name: &str, default: u32) -> u32 {
+    std::env::var(name).map_or(default, |text| text.parse().expect("the variable is an integer"))
 }
 
 fn count_bypasses(cluster: &Cluster) -> u64 {
@@ -85,10 +90,22 @@ fn source_replaces_paused_relay_when_other_rows_are_unreachable() {
     });
 }
 
+/// The topologies that seeds draw have at most two groups per row.
 #[test]
-#[ignore = "a measurement: set NODE_COUNT and pass --nocapture"]
+fn random_faults_in_large_rows_break_no_promise() {
+    let report = sweep_seeds(0..read_variable("SEED_COUNT", 20).into(), 2, 3, |seed| {
+        run_modified_seed(seed, |parameters| {
+            parameters.genesis = ClusterParameters::new(30, 3, 12, seed).genesis;
+            parameters.limits.relay_row_size = 3;
+        })
+    });
+    assert_eq!(report.failures, []);
+}
+
+#[test]
+#[ignore = "a measurement: set NODE_COUNT and MAX_JOB_MICROS, and pass --nocapture"]
 fn print_frames_per_node_and_block() {
-    let node_count: u32 = std::env::var("NODE_COUNT").map_or(48, |text| text.parse().unwrap());
+    let node_count = read_variable("NODE_COUNT", 48);
     let shard_count = 120u32.next_multiple_of(node_count / 3) as u16;
     for (mode, relay_row_size, demand_relay_row_size) in
         [("all rounds relayed", 0, 0), ("demand direct", 0, usize::MAX), ("direct", usize::MAX, 0)]
@@ -96,6 +113,7 @@ fn print_frames_per_node_and_block() {
         let mut parameters = ClusterParameters::new(node_count, 3, shard_count, 0);
         parameters.limits =
             NodeLimits { relay_row_size, demand_relay_row_size, ..NodeLimits::default() };
+        parameters.max_job_micros = read_variable("MAX_JOB_MICROS", 1000).into();
         let mut cluster = Cluster::new(parameters, 0);
         cluster.wait_until_healthy();
         for state in ["healthy", "one node paused"] {
