@@ -2,11 +2,11 @@
 //!
 //! The ledger does not order a batch, and a credit is spendable only in the next block. A file
 //! does have an order, and a refusal is final, so a payment waits for the earlier rows that credit
-//! an account which it debits.
+//! an account which it debits, unless that account's balance already covers its debits.
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use mergeledger_client::Asset;
-use mergeledger_client::{Client, SubmitResult};
+use mergeledger_client::{Client, Consistency, SubmitResult};
 use mergeledger_schema::{FieldError, OperationId, find_asset, parse_integer, quote_text};
 use mergeledger_types::{AccountId, Body, Leg, Operation, PaymentId, SupplyChange};
 use smallvec::smallvec;
@@ -114,7 +114,8 @@ impl Record for PaymentRecord {
         options: &ImportOptions,
     ) -> Vec<Option<SubmitResult>> {
         let mut results = vec![None; records.len()];
-        for stage in plan_stages(records, options.ordering_depth) {
+        let dependent_accounts = find_dependent_accounts(client, records).await;
+        for stage in plan_stages(records, &dependent_accounts, options.ordering_depth) {
             if !stage.submit_stage(client, &mut results).await {
                 break;
             }
@@ -123,28 +124,77 @@ impl Record for PaymentRecord {
     }
 }
 
-/// Puts each payment in the first stage after those of the earlier credits to its debited accounts,
-/// or else in the last stage.
-fn plan_stages(records: &[&PaymentRecord], max_stage_count: u8) -> Vec<Stage> {
+impl PaymentRecord {
+    fn iter_debits(&self) -> impl Iterator<Item = (AccountId, u64)> {
+        let burn = match &self.0.body {
+            Body::Burn(change) => Some((change.account, change.amount)),
+            _ => None,
+        };
+        self.get_legs().iter().map(|leg| (leg.from, leg.amount)).chain(burn)
+    }
+
+    fn iter_credited_accounts(&self) -> impl Iterator<Item = AccountId> {
+        let mint = match &self.0.body {
+            Body::Mint(change) => Some(change.account),
+            _ => None,
+        };
+        self.get_legs().iter().map(|leg| leg.to).chain(mint)
+    }
+
+    fn get_legs(&self) -> &[Leg] {
+        match &self.0.body {
+            Body::Transfer { legs, .. } => legs,
+            _ => &[],
+        }
+    }
+}
+
+/// Returns the accounts whose debits in `records` may need the credits in `records`. Any other
+/// debit has no reason to wait, which saves most files all but one stage.
+async fn find_dependent_accounts(
+    client: &Client,
+    records: &[&PaymentRecord],
+) -> HashSet<AccountId> {
+    let credited: HashSet<_> =
+        records.iter().flat_map(|record| record.iter_credited_accounts()).collect();
+    let mut debit_sums = HashMap::<AccountId, i128>::default();
+    for (account, amount) in records.iter().flat_map(|record| record.iter_debits()) {
+        if credited.contains(&account) {
+            *debit_sums.entry(account).or_default() += i128::from(amount);
+        }
+    }
+    let ids: Vec<_> = debit_sums.keys().copied().collect();
+    // If the read fails, every account waits, which is slower but as correct.
+    let answer = client.read_accounts(&ids, Consistency::Session).await;
+    for account in answer.iter().flat_map(|answer| answer.accounts.iter().flatten()) {
+        let allowance = i128::from(account.balance) - i128::from(account.limits.floor);
+        if debit_sums[&account.id] <= allowance {
+            debit_sums.remove(&account.id);
+        }
+    }
+    debit_sums.into_keys().collect()
+}
+
+/// Puts each payment in the first stage after those of the earlier credits to the dependent accounts
+/// that it debits, or else in the last stage.
+fn plan_stages(
+    records: &[&PaymentRecord],
+    dependent_accounts: &HashSet<AccountId>,
+    max_stage_count: u8,
+) -> Vec<Stage> {
     let last_stage = usize::from(max_stage_count.saturating_sub(1));
     let mut stages: Vec<Stage> = Vec::new();
-    let mut spendable_stages = HashMap::<AccountId, usize>::default();
-    for (index, PaymentRecord(operation)) in records.iter().enumerate() {
-        let (legs, debit, credit): (&[Leg], _, _) = match &operation.body {
-            Body::Transfer { legs, .. } => (legs, None, None),
-            Body::Mint(change) => (&[], None, Some(change.account)),
-            Body::Burn(change) => (&[], Some(change.account), None),
-            _ => unreachable!("a payments file has no other kind"),
-        };
-        let debits = legs.iter().map(|leg| leg.from).chain(debit);
-        let stage = debits.filter_map(|account| spendable_stages.get(&account).copied()).max();
-        let stage = stage.unwrap_or(0).min(last_stage);
-        for account in legs.iter().map(|leg| leg.to).chain(credit) {
-            let spendable_stage = spendable_stages.entry(account).or_default();
-            *spendable_stage = (stage + 1).max(*spendable_stage);
+    let mut spendable_stages: HashMap<_, usize> =
+        dependent_accounts.iter().map(|&account| (account, 0)).collect();
+    for (index, record) in records.iter().enumerate() {
+        let debit_stages =
+            record.iter_debits().filter_map(|(account, _)| spendable_stages.get(&account).copied());
+        let stage = debit_stages.max().unwrap_or(0).min(last_stage);
+        for account in record.iter_credited_accounts() {
+            spendable_stages.entry(account).and_modify(|known| *known = (stage + 1).max(*known));
         }
         stages.resize_with(stages.len().max(stage + 1), Stage::default);
-        stages[stage].push_operation(index, operation.clone());
+        stages[stage].push_operation(index, record.0.clone());
     }
     stages
 }
@@ -184,16 +234,18 @@ mod tests {
             PaymentRecord(Operation { id: PaymentId(0), body: leg.into() })
         };
         let records: Vec<_> = transfers.iter().map(create_record).collect();
-        let stages = plan_stages(&records.iter().collect::<Vec<_>>(), max_stage_count);
+        let dependent_accounts = [2, 3].map(AccountId).into_iter().collect();
+        let stages =
+            plan_stages(&records.iter().collect::<Vec<_>>(), &dependent_accounts, max_stage_count);
         stages.into_iter().map(|stage| stage.indices).collect()
     }
 
     #[test]
     fn payment_waits_for_the_rows_that_fund_it() {
-        let transfers = [(1, 2), (2, 3), (1, 4), (3, 5), (2, 6)];
-        assert_eq!(plan_transfers(&transfers, 8), [vec![0, 2], vec![1, 4], vec![3]]);
-        assert_eq!(plan_transfers(&transfers, 2), [vec![0, 2], vec![1, 3, 4]]);
-        assert_eq!(plan_transfers(&transfers, 1), [vec![0, 1, 2, 3, 4]]);
+        let transfers = [(1, 2), (2, 3), (1, 4), (3, 5), (2, 6), (4, 1)];
+        assert_eq!(plan_transfers(&transfers, 8), [vec![0, 2, 5], vec![1, 4], vec![3]]);
+        assert_eq!(plan_transfers(&transfers, 2), [vec![0, 2, 5], vec![1, 3, 4]]);
+        assert_eq!(plan_transfers(&transfers, 1), [vec![0, 1, 2, 3, 4, 5]]);
     }
 
     #[test]
