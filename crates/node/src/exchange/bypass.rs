@@ -10,6 +10,7 @@ use mergeledger_protocol::peer::{ExchangeBundle, PeerMessage, RoundId, Subscript
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
 
 use super::inboxes::Inboxes;
+use super::routes::Routes;
 use super::{Waiter, find_home, get_first_round};
 use crate::context::Context;
 
@@ -98,15 +99,18 @@ impl Bypass {
         &mut self,
         waiters: impl Iterator<Item = Waiter>,
         inboxes: &Inboxes,
+        routes: &Routes,
         context: &mut Context,
     ) -> Vec<ShardId> {
         let timeout = self.get_timeout(context);
         let shard_count = context.feed.config.get_shard_count();
         let mut late_sources = BTreeMap::<ShardId, (RoundId, BTreeSet<ShardId>)>::new();
+        // A relay may buffer the bundles of timely sources for a third of `timeout`.
+        let min_wait = if routes.has_relays() { timeout / 2 } else { timeout / 4 };
         // A source that stays just within the timeout in every round delays a block far beyond it.
         let is_overdue = |waiter: &Waiter| {
             let remaining_wait = (timeout * 3 / 2).saturating_sub(waiter.earlier_wait);
-            context.has_elapsed(waiter.since, remaining_wait.clamp(timeout / 4, timeout))
+            context.has_elapsed(waiter.since, remaining_wait.clamp(min_wait, timeout))
         };
         for waiter in waiters.filter(is_overdue) {
             for source in inboxes.iter_missing_sources(waiter.shard, waiter.round, shard_count) {

@@ -123,7 +123,8 @@ impl Exchange {
         waiters: impl Iterator<Item = Waiter>,
         context: &mut Context,
     ) {
-        let late_sources = self.bypass.subscribe_to_late_sources(waiters, &self.inboxes, context);
+        let late_sources =
+            self.bypass.subscribe_to_late_sources(waiters, &self.inboxes, &self.routes, context);
         // The relay cannot observe a source that fails in a round that is sent directly.
         self.relay.mark_sources_late(late_sources);
     }

@@ -35,9 +35,13 @@ impl Routes {
         self.targets.iter().map(|(&target, shards)| (target, shards.as_slice()))
     }
 
+    pub fn has_relays(&self) -> bool {
+        self.grid.is_some()
+    }
+
     /// Returns whether this node pushes every round to `node` without a relay.
     pub fn is_direct_target(&self, node: NodeId) -> bool {
-        self.grid.is_none() && self.targets.contains_key(&node)
+        !self.has_relays() && self.targets.contains_key(&node)
     }
 
     /// Returns `None` if this node pushes `round` to `target` directly.

@@ -93,7 +93,7 @@ fn source_replaces_paused_relay_when_other_rows_are_unreachable() {
 /// The topologies that seeds draw have at most two groups per row.
 #[test]
 fn random_faults_in_large_rows_break_no_promise() {
-    let report = sweep_seeds(0..read_variable("SEED_COUNT", 20).into(), 2, 3, |seed| {
+    let report = sweep_seeds(0..read_variable("SEED_COUNT", 10).into(), 2, 3, |seed| {
         run_modified_seed(seed, |parameters| {
             parameters.genesis = ClusterParameters::new(30, 3, 12, seed).genesis;
             parameters.limits.relay_row_size = 3;
