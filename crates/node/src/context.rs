@@ -40,6 +40,11 @@ impl Context {
         self.peer_frame_times.get(&peer).is_none_or(|&time| self.has_elapsed(time, timeout))
     }
 
+    /// The reserve is kept for checkpoints and for the entries of siblings.
+    pub fn is_within_disk_reserve(&self) -> bool {
+        self.log.get_disk_free_bytes() < self.limits.disk_reserve_bytes
+    }
+
     /// Returns how many blocks behind the watermark a replica still executes.
     pub fn get_execution_slack(&self) -> u64 {
         self.feed.convert_to_block_count(self.limits.max_execution_lag)

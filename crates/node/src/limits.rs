@@ -18,7 +18,7 @@ pub struct NodeLimits {
     pub initial_admission_budget: usize,
     /// Accepted operations without a reply. Above this, ingest answers `Overloaded`.
     pub max_outstanding_operation_count: usize,
-    /// Below this much free disk space, ingest answers `Overloaded`.
+    /// Below this much free disk space, the node takes no new operations.
     pub disk_reserve_bytes: u64,
 
     /// An uncertified entry is sent again, and a missing one asked of another sibling, after this.

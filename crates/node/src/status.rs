@@ -32,6 +32,11 @@ pub(crate) fn collect_status(
     replicas.iter().for_each(|replica| replica.add_to_status(&mut status, context));
     status.is_serving =
         context.feed.is_live(context.now) && status.serving_replica_count == status.replica_count;
+    if status.replica_count > 0 && context.is_within_disk_reserve() {
+        let (node, reserve_bytes) = (context.node, context.limits.disk_reserve_bytes);
+        let reason = || format!("{} MiB of free disk space on node {node}", reserve_bytes >> 20);
+        status.sequencer.waiting_for.get_or_insert_with(reason);
+    }
     status.hottest_accounts.sort_by_key(|hot| Reverse((hot.demand_count, hot.demanded_amount)));
     status.hottest_accounts.truncate(HOT_ACCOUNT_COUNT);
     status

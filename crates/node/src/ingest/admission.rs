@@ -28,7 +28,6 @@ impl Admission {
         self.admitted_count < self.budget
             && self.execution_delay < MAX_EXECUTION_DELAY
             && outstanding_count < context.limits.max_outstanding_operation_count
-            && context.log.get_disk_free_bytes() >= context.limits.disk_reserve_bytes
     }
 
     pub fn record_admission(&mut self, operation_count: usize) {

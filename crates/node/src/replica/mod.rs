@@ -147,7 +147,7 @@ impl Replica {
     pub fn queue_query(&mut self, query: PendingQuery, context: &Context) -> Result<(), Rejection> {
         let is_answerable = self.can_vote()
             && (query.get_required_block() <= self.get_finished_block()
-                || self.is_serving(context));
+                || self.is_current(context));
         match &mut self.phase {
             Phase::Open(open) if is_answerable => open.queries.queue_query(query, context),
             _ => Err(Rejection::Unavailable),
@@ -322,8 +322,13 @@ impl Replica {
         self.log.forget_records(|location| location.segment < segment);
     }
 
-    /// Returns whether the replica takes new operations: it votes, and it is not behind.
+    /// Returns whether the replica takes new operations.
     pub fn is_serving(&self, context: &Context) -> bool {
+        self.is_current(context) && !context.is_within_disk_reserve()
+    }
+
+    /// Returns whether the replica votes and is not behind.
+    fn is_current(&self, context: &Context) -> bool {
         /// A healthy replica can briefly trail the watermark, and turning clients away makes them resend.
         const TOLERATED_LAG: Duration = Duration::from_millis(200);
         let tolerated_block_count = context.feed.convert_to_block_count(TOLERATED_LAG);

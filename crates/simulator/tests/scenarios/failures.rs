@@ -5,11 +5,12 @@ use std::time::Duration;
 use mergeledger_client::core::Reply;
 use mergeledger_client::{ClientError, Consistency, SubmitResult};
 use mergeledger_simulator::{
-    Action, Call, MAX_OUTAGE_LATENCY, NORMAL_LATENCY, NodeAction, list_partition_links,
+    Action, Call, ClusterParameters, MAX_OUTAGE_LATENCY, NORMAL_LATENCY, NodeAction,
+    list_partition_links,
 };
 use mergeledger_types::{NodeId, PaymentId};
 
-use crate::ledger::{ACCOUNTS, Ledger, OPENING_BALANCE, run_scenario};
+use crate::ledger::{ACCOUNTS, Ledger, OPENING_BALANCE, run_custom_scenario, run_scenario};
 
 /// Runs load for `duration`, and requires every call to end within `max_latency`.
 fn check_load_latency(ledger: &mut Ledger, duration: Duration, max_latency: Duration) {
@@ -124,6 +125,35 @@ fn full_disks_lose_nothing_and_payments_resume_when_space_returns() {
         ledger.apply_to_all_nodes(NodeAction::LimitDisk { free_bytes: None });
         ledger.cluster.wait_for_all_calls();
         assert_eq!(ledger.read_balance(2), OPENING_BALANCE - 100);
+    });
+}
+
+#[test]
+fn node_within_its_disk_reserve_reports_it_and_takes_only_reads() {
+    const RESERVE_BYTES: u64 = 1 << 30;
+    let create_parameters = |seed| {
+        let mut parameters = ClusterParameters::new(3, 3, 6, seed);
+        parameters.limits.disk_reserve_bytes = RESERVE_BYTES;
+        parameters
+    };
+    run_custom_scenario(create_parameters, |ledger| {
+        let limit_disk = NodeAction::LimitDisk { free_bytes: Some(RESERVE_BYTES / 2) };
+        ledger.cluster.apply_to_node(NodeId(ledger.seed as u32 % 3 + 1), limit_disk);
+        check_load_latency(ledger, Duration::from_secs(2), MAX_OUTAGE_LATENCY);
+        check_load_latency(ledger, Duration::from_secs(5), NORMAL_LATENCY);
+
+        ledger.apply_to_all_nodes(limit_disk);
+        ledger.run_load(Duration::from_secs(2));
+        for node in ledger.cluster.list_nodes() {
+            let status = ledger.cluster.get_status(node).unwrap();
+            assert!(!status.is_serving);
+            assert!(status.sequencer.waiting_for.unwrap().contains("disk"));
+        }
+        assert_eq!(ledger.read_balance(0), OPENING_BALANCE);
+
+        ledger.apply_to_all_nodes(NodeAction::LimitDisk { free_bytes: None });
+        ledger.cluster.wait_for_all_calls();
+        assert_eq!(ledger.read_balance(2), OPENING_BALANCE - 180);
     });
 }
 
