@@ -99,6 +99,7 @@ fn deal_nodes(node_count: u32, row_count: u8) -> Vec<NodeRecord> {
 fn draw_limits(random: &mut Random) -> NodeLimits {
     let mut limits = NodeLimits {
         history: HistoryOptions {
+            recent_file_bytes: random.choose_item(&[0, 0, 128 << 10]),
             flush_operation_count: random.draw_log_uniform(2..=256) as usize,
             cache_bytes: random.choose_item(&[0, 2048, 1 << 20]),
             recent_block_count: random.choose_item(&[0, 1, 8]),

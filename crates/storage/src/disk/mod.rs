@@ -3,12 +3,14 @@
 mod buffer;
 mod file;
 mod memory;
+mod recent_files;
 
 use std::{io, sync::Arc};
 
 pub(crate) use buffer::{PageBuffer, SequentialWriter};
 pub use file::FileDisk;
 pub use memory::MemoryDisk;
+pub(crate) use recent_files::RecentFileCache;
 
 use crate::StorageError;
 

@@ -87,6 +87,11 @@ impl ShardFiles {
     }
 }
 
+/// Returns whether lookups read the file, which may still have its temporary name.
+pub(super) fn is_searched_file(name: &str) -> bool {
+    name.contains(".segment") || name.contains(".index")
+}
+
 pub(super) fn list_shards(disk: &dyn Disk) -> Result<Vec<ShardId>, StorageError> {
     let parse_shard = |name: &String| name[SHARD_PREFIX.len()..].split_once('-')?.0.parse().ok();
     let mut shards: Vec<ShardId> =

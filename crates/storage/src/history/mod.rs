@@ -41,6 +41,7 @@ use self::files::ShardFiles;
 pub use self::shard::ShardStore;
 use self::shard::WeakShardStore;
 pub use self::snapshot::{SnapshotProgress, SnapshotReceiver};
+use crate::disk::RecentFileCache;
 use crate::{Disk, StorageError};
 
 #[derive(Clone, Copy, Debug)]
@@ -50,6 +51,8 @@ pub struct HistoryOptions {
     pub flush_operation_count: usize,
     /// The bound on cached filters and file directories, over all shards of the node.
     pub cache_bytes: usize,
+    /// The bound on copies of the newest segments and runs, over all shards of the node.
+    pub recent_file_bytes: usize,
     /// The newest blocks stay in memory, because new IDs overlap them and followers read them.
     pub recent_block_count: u64,
     /// The number of index entries that share one filter, which is the unit of caching.
@@ -63,6 +66,7 @@ impl Default for HistoryOptions {
         Self {
             flush_operation_count: 1 << 17,
             cache_bytes: 512 << 20,
+            recent_file_bytes: 512 << 20,
             recent_block_count: 8,
             index_partition_entry_count: 1 << 14,
             snapshot_chunk_bytes: 1 << 20,
@@ -82,6 +86,11 @@ pub struct Store {
 impl Store {
     pub fn new(disk: Arc<dyn Disk>, options: HistoryOptions) -> Self {
         let cache = Arc::new(cache::Cache::new(options.cache_bytes));
+        let disk = Arc::new(RecentFileCache::new(
+            disk,
+            options.recent_file_bytes,
+            files::is_searched_file,
+        ));
         Self { disk, options, cache, open_shards: Arc::default() }
     }
 

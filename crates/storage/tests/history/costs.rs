@@ -7,8 +7,12 @@ use crate::chain::{Chain, IdKind, list_ids};
 use crate::replica::Replica;
 
 fn fill_replica(kinds: &[IdKind], block_count: u64, cache_bytes: usize) -> (Chain, Replica) {
-    let options =
-        HistoryOptions { flush_operation_count: 8_000, cache_bytes, ..HistoryOptions::default() };
+    let options = HistoryOptions {
+        flush_operation_count: 8_000,
+        cache_bytes,
+        recent_file_bytes: 0,
+        ..HistoryOptions::default()
+    };
     let (mut chain, mut replica) = (Chain::new(1), Replica::new(1, options));
     (0..block_count).for_each(|_| _ = chain.push_block(1_000, kinds));
     replica.apply_through(&chain, chain.get_last_block()).unwrap();

@@ -13,6 +13,7 @@ pub const SHARD: ShardId = ShardId(7);
 pub const TINY_OPTIONS: HistoryOptions = HistoryOptions {
     flush_operation_count: 40,
     cache_bytes: 4 << 10,
+    recent_file_bytes: 0,
     recent_block_count: 1,
     index_partition_entry_count: 24,
     snapshot_chunk_bytes: 500,
@@ -30,6 +31,7 @@ pub fn generate_options() -> impl Strategy<Value = HistoryOptions> {
     fields.prop_map(|fields| HistoryOptions {
         flush_operation_count: fields.0,
         cache_bytes: fields.1,
+        recent_file_bytes: 0,
         recent_block_count: fields.2,
         index_partition_entry_count: fields.3,
         snapshot_chunk_bytes: fields.4,
