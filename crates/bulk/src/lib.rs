@@ -16,7 +16,7 @@ pub use encoder::Format;
 
 #[derive(Debug, thiserror::Error)]
 pub enum BulkError {
-    #[error("cannot read the input: {0}")]
+    #[error(transparent)]
     Input(#[from] io::Error),
     /// The file as a whole is unusable. An error in one row is a result, not a `BulkError`.
     #[error("line {line}: {message}")]
@@ -25,8 +25,6 @@ pub enum BulkError {
     NotRegularFile,
     #[error("cannot write {}: {error}", path.display())]
     OutputFile { path: PathBuf, error: io::Error },
-    #[error("cannot write the output: {0}")]
-    Output(io::Error),
     #[error(transparent)]
     Client(#[from] ClientError),
 }

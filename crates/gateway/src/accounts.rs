@@ -13,7 +13,6 @@ use mergeledger_types::{AccountId, Role};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::authentication::require_role;
 use crate::body::RequestText;
 use crate::limits::MAX_READ_ACCOUNT_COUNT;
 use crate::openapi::{LookupProblems, NewAccountRequest, WriteProblems};
@@ -42,7 +41,6 @@ pub(crate) async fn create_account(
     key: IdempotencyKey,
     request: RequestText,
 ) -> SubmitResponse {
-    require_role(role, Role::Pay, "creating an account")?;
     let body = parse_new_account(&request.text)?;
     submit_operation(&gateway, role, key.unwrap_or_generate(), body).await
 }
@@ -68,7 +66,6 @@ pub(crate) async fn update_account(
     key: IdempotencyKey,
     request: RequestText,
 ) -> SubmitResponse {
-    require_role(role, Role::Admin, "updating an account")?;
     let body = parse_account_patch(&request.text, parse_account_id("id", &path?)?)?;
     submit_operation(&gateway, role, key.unwrap_or_generate(), body).await
 }

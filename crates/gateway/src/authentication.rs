@@ -27,13 +27,16 @@ const MIN_FETCH_INTERVAL: Duration = Duration::from_millis(50);
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Rejects the request, or adds its [`Role`] as an extension. Every role may read.
+/// Rejects the request, or adds its [`Role`] as an extension. Every role may read, and the role
+/// read may do nothing else, so it cannot occupy the memory for request bodies.
 pub(crate) async fn authenticate_request(
     State(gateway): State<SharedGateway>,
     mut request: Request,
     next: Next,
 ) -> Response {
-    match find_request_role(&gateway.tokens, request.headers()).await {
+    let required_role = if request.method().is_safe() { Role::Read } else { Role::Pay };
+    let role = find_request_role(&gateway.tokens, request.headers()).await;
+    match role.and_then(|role| require_role(role, required_role, "a write").map(|()| role)) {
         Ok(role) => {
             request.extensions_mut().insert(role);
             next.run(request).await

@@ -55,7 +55,6 @@ pub(crate) async fn submit_operations(
     Extension(role): Extension<Role>,
     RequestText { text, _budget }: RequestText<MAX_BATCH_BODY_BYTES>,
 ) -> Result<Response, Problem> {
-    require_role(role, Role::Pay, "submitting operations")?;
     let is_large = text.len() > MAX_INLINE_BODY_BYTES;
     let (operations, entries) = run_conversion(is_large, move || parse_batch(&text, role)).await?;
     let results = gateway.client.submit_batch(operations).await;

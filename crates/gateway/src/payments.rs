@@ -9,7 +9,6 @@ use mergeledger_schema::response::{OperationType, PaymentResponse, ResultRespons
 use mergeledger_schema::{FieldError, OperationId};
 use mergeledger_types::{Body, Role};
 
-use crate::authentication::require_role;
 use crate::body::RequestText;
 use crate::openapi::{LookupProblems, PaymentRequest, WriteProblems};
 use crate::reads::{ReadConsistency, ReadParameters};
@@ -37,7 +36,6 @@ pub(crate) async fn create_payment(
     key: IdempotencyKey,
     request: RequestText,
 ) -> SubmitResponse {
-    require_role(role, Role::Pay, "submitting a payment")?;
     let envelope = Envelope::parse_json(&request.text)?;
     let id = choose_id(key, &envelope)?;
     let body = envelope.parse_body(Some(OperationType::Transfer))?;

@@ -8,6 +8,7 @@ use std::thread;
 use mergeledger_gateway::limits::{
     MAX_BATCH_BODY_BYTES, MAX_BATCH_OPERATION_COUNT, MAX_READ_ACCOUNT_COUNT, MAX_SINGLE_BODY_BYTES,
 };
+use mergeledger_schema::OperationId;
 use mergeledger_types::NodeId;
 use serde_json::{Value, json};
 
@@ -225,6 +226,24 @@ fn requests_at_a_limit_succeed_and_larger_ones_get_413() {
         let status_line = BufReader::new(stream).lines().next().unwrap().unwrap();
         assert!(status_line.starts_with("HTTP/1.1 413"), "{status_line}");
     }
+}
+
+#[test]
+fn account_feed_has_each_of_5000_entries_of_one_batch_once() {
+    let (cluster, http) = start_cluster();
+    let batch: Vec<_> = (0..10_000).map(|id| create_transfer(id, &[(1, 2 + id % 2, 1)])).collect();
+    let results = http.submit_operations(&batch);
+    let describe_result = |result: &Value| {
+        let id = OperationId::derive_payment_id(result["id"].as_str().unwrap()).unwrap();
+        (id, result["block"].as_u64(), result["reason"].to_string())
+    };
+    let mut expected: Vec<_> = results.iter().step_by(2).map(describe_result).collect();
+    let feed = cluster.run_json_lines("export payments --account 2", 0);
+    let transfers = feed.iter().filter(|operation| operation["type"] == "transfer");
+    let mut actual: Vec<_> = transfers.map(describe_result).collect();
+    expected.sort();
+    actual.sort();
+    assert!(actual == expected, "the feed has {} entries", actual.len());
 }
 
 #[test]
