@@ -13,7 +13,7 @@ use mergeledger_types::{
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
-use crate::connection::fetch_first_config;
+use crate::connection::{SeedAnswer, query_seeds};
 use crate::core::{CallId, ClientCore, Reply};
 use crate::driver::{Driver, Waiter};
 use crate::{
@@ -70,11 +70,11 @@ impl Client {
         };
         let timeout = options.timeout;
         let permit_count = options.max_pending_count.clamp(1, u32::MAX as usize);
-        let config = fetch_first_config(&endpoint, &profile.seed_addresses, timeout).await?;
-        let driver = Driver::spawn(
-            endpoint,
-            ClientCore::new(Arc::new(config), role, options, rand::random()),
-        );
+        let SeedAnswer { config, finished_block } =
+            query_seeds(&endpoint, &profile.seed_addresses, timeout).await?;
+        let mut core = ClientCore::new(Arc::new(config), role, options, rand::random());
+        core.record_finished_block(finished_block);
+        let driver = Driver::spawn(endpoint, core);
         Ok(Self(Arc::new(Handle {
             driver,
             timeout,

@@ -8,7 +8,7 @@ use mergeledger_protocol::client::{Rejection, Request, RequestFrame, Response, R
 use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_protocol::{DecodeError, decode, encode, encode_into};
 use mergeledger_transport::{Connection, Endpoint, FrameReader, Purpose, TransportError};
-use mergeledger_types::{NodeId, Principal};
+use mergeledger_types::{BlockNumber, NodeId, Principal};
 use rand::seq::SliceRandom;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
@@ -34,17 +34,22 @@ pub enum ConnectionError {
     OtherNode(Principal),
 }
 
-/// Returns the configuration from the first seed that has one.
-pub async fn fetch_first_config(
+pub struct SeedAnswer {
+    pub config: ClusterConfig,
+    pub finished_block: BlockNumber,
+}
+
+/// Returns the answer of the first seed that has a configuration.
+pub async fn query_seeds(
     endpoint: &Endpoint,
     seed_addresses: &[String],
     duration: Duration,
-) -> Result<ClusterConfig, ClientError> {
+) -> Result<SeedAnswer, ClientError> {
     let mut addresses: Vec<_> = seed_addresses.iter().collect();
     addresses.shuffle(&mut rand::rng());
     let fetch_after_delay = |(index, address)| async move {
         sleep(SEED_STAGGER * index).await;
-        fetch_seed_config(endpoint, address).await
+        query_seed(endpoint, address).await
     };
     let addresses = addresses.into_iter().map(String::as_str);
     let mut attempts: FuturesUnordered<_> =
@@ -67,18 +72,17 @@ pub async fn fetch_first_config(
     timeout(duration, find_config).await.unwrap_or(Err(ClientError::Timeout))
 }
 
-async fn fetch_seed_config(
-    endpoint: &Endpoint,
-    address: &str,
-) -> Result<ClusterConfig, ClientError> {
+async fn query_seed(endpoint: &Endpoint, address: &str) -> Result<SeedAnswer, ClientError> {
     let mut failure_count = 0;
     loop {
-        match request_config(endpoint, address).await {
-            Ok(Some(Response::Config(config))) if is_config_routable(&config) => {
-                return Ok(*config);
+        match request_config_and_status(endpoint, address).await {
+            Ok([Response::Config(config), Response::Status(status)])
+                if is_config_routable(&config) =>
+            {
+                return Ok(SeedAnswer { config: *config, finished_block: status.finished_block });
             }
-            Ok(Some(Response::Rejected(Rejection::Unavailable | Rejection::Overloaded))) => {}
-            Ok(Some(Response::Rejected(rejection))) => return Err(rejection.into()),
+            Ok([Response::Rejected(Rejection::Unavailable | Rejection::Overloaded), _]) => {}
+            Ok([Response::Rejected(rejection), _]) => return Err(rejection.into()),
             Ok(_) => return Err(ClientError::UnexpectedResponse),
             Err(
                 error @ ConnectionError::Transport(
@@ -99,15 +103,19 @@ async fn fetch_seed_config(
     }
 }
 
-async fn request_config(
+async fn request_config_and_status(
     endpoint: &Endpoint,
     address: &str,
-) -> Result<Option<Response>, ConnectionError> {
+) -> Result<[Response; 2], ConnectionError> {
     let mut connection = endpoint.connect(address, Purpose::Client).await?;
-    let frame = RequestFrame { requests: vec![(0, Request::GetConfig)] };
+    let frame = RequestFrame { requests: vec![(0, Request::GetConfig), (1, Request::GetStatus)] };
     connection.writer.write_frame(&encode(&frame)).await?;
-    let frame = read_response_frame(&mut connection.reader).await?;
-    Ok(frame.responses.into_iter().next().map(|(_, response)| response))
+    let mut responses = Vec::new();
+    while responses.len() < 2 {
+        responses.extend(read_response_frame(&mut connection.reader).await?.responses);
+    }
+    responses.sort_by_key(|&(id, _)| id);
+    Ok([responses.remove(0).1, responses.remove(0).1])
 }
 
 /// Exchanges frames with a node until the connection fails or `request_frames` closes.

@@ -4,8 +4,9 @@ use mergeledger_types::{Account, BlockNumber, InvalidOperation, Outcome, Role};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum SubmitResult {
-    /// Final. `is_replay` means that the cluster had seen the ID before, possibly in an earlier
-    /// attempt of the same call.
+    /// Final. `is_replay` means that another submission of the ID is known to have decided it, and
+    /// never that the client resent this one. It can be false for a repeat that was resent, or that
+    /// arrived while the ID was deferred.
     Decided { outcome: Outcome, is_replay: bool },
     /// Not sent; nothing is stored.
     Invalid(InvalidOperation),

@@ -164,18 +164,16 @@ impl Record for AccountRecord {
 }
 
 /// A row whose opening balance was edited to 0 submits nothing that could conflict with the earlier
-/// mint, so that conflict needs a lookup.
+/// mint, so that conflict needs a lookup. `is_replay` cannot select the rows, because a failover
+/// can hide a replay.
 async fn detect_removed_openings(
     client: &Client,
     records: &[&AccountRecord],
     results: &mut [Option<SubmitResult>],
 ) {
     let is_candidate = |&index: &usize| {
-        let is_replayed = matches!(
-            results[index],
-            Some(SubmitResult::Decided { outcome: Outcome::Committed { .. }, is_replay: true })
-        );
-        is_replayed && records[index].opening_balance == 0
+        let outcome = results[index].as_ref().and_then(SubmitResult::get_outcome);
+        matches!(outcome, Some(Outcome::Committed { .. })) && records[index].opening_balance == 0
     };
     let indices: Vec<usize> = (0..records.len()).filter(is_candidate).collect();
     if indices.is_empty() {

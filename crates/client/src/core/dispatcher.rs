@@ -17,7 +17,8 @@ use super::pacer::Schedule;
 use super::retry::{Backoff, RetryBudget};
 use super::router::Router;
 use super::task::{
-    Attempt, Target, Task, TaskId, TaskKind, TaskState, TrackedTask, join_request_id,
+    Attempt, AttemptHistory, Target, Task, TaskId, TaskKind, TaskState, TrackedTask,
+    join_request_id,
 };
 use super::{ClientOutput, ClientStatistics};
 use crate::ClientError;
@@ -66,9 +67,10 @@ impl Dispatcher {
     pub fn add_task(&mut self, task: Task) {
         self.last_task_id += 1;
         let state = TaskState::Backoff { until: MonotonicTime::default() };
+        let history = AttemptHistory::default();
         self.tasks.insert(
             self.last_task_id,
-            TrackedTask { task, state, attempt_count: 0, failed_node: None },
+            TrackedTask { task, state, attempt_count: 0, failed_node: None, history },
         );
         self.queue_task(self.last_task_id);
     }
@@ -110,6 +112,9 @@ impl Dispatcher {
             return self.fail_task(id, rejection.into());
         };
         let attempt = self.detach_task(id).expect("the task is in flight");
+        if rejection != Unavailable {
+            self.get_tracked_task(id).history.remove_attempt();
+        }
         let delay = self.backoff.draw_node_delay(self.get_block_interval());
         let link = self.router.get_link(attempt.node);
         if rejection == Overloaded && kind != TaskKind::Control {
@@ -247,7 +252,7 @@ impl Dispatcher {
         builder: &mut FrameBuilder,
     ) -> usize {
         self.detach_task(id);
-        let TrackedTask { task, state, attempt_count, .. } =
+        let TrackedTask { task, state, attempt_count, history, .. } =
             self.tasks.get_mut(&id).expect("the task exists");
         let item_count = task.get_item_count();
         if task.get_kind() == TaskKind::Batch {
@@ -256,6 +261,7 @@ impl Dispatcher {
                 item_count as u64 * u64::from(*attempt_count > 0);
         }
         *attempt_count = attempt_count.wrapping_add(1);
+        history.add_attempt(self.progress.finished_block);
         *state = TaskState::InFlight(Attempt { node, start_time: now, item_count });
         builder.push_request(
             join_request_id(id, *attempt_count),

@@ -142,6 +142,12 @@ impl ClientCore {
         }
     }
 
+    /// Reports a block that some node has finished. A repeat of an operation up to that block is
+    /// then recognized as a replay even if it has to be resent.
+    pub fn record_finished_block(&mut self, block: BlockNumber) {
+        self.dispatcher.progress.record_finished_block(block);
+    }
+
     /// The driver provides back-pressure: the core accepts every call.
     pub fn submit(&mut self, now: MonotonicTime, operations: &OperationTable) -> CallId {
         let (call, deadline) = self.begin_call(now, self.options.timeout);

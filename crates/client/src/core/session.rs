@@ -153,14 +153,13 @@ impl Session {
         id: TaskId,
         response: &Response,
     ) {
-        let Some(Owner::Batch(origins)) =
-            dispatcher.get_task(id).map(|tracked| &tracked.task.owner)
-        else {
+        let tracked = dispatcher.get_task(id).expect("the task exists");
+        let Owner::Batch(origins) = &tracked.task.owner else {
             unreachable!("only a batch accepts outcomes");
         };
         let (newest_block, may_be_pending) = match response {
             Response::Executed { block, exceptions } => {
-                self.submissions.record_execution(origins, *block, exceptions);
+                self.submissions.record_execution(origins, tracked.history, *block, exceptions);
                 (Some(*block), exceptions.iter().any(|entry| entry.1 == OperationResult::Deferred))
             }
             Response::Resolved { outcomes } => {

@@ -12,7 +12,7 @@ use mergeledger_types::{
 };
 
 use super::calls::{CallTable, Origin, Slot};
-use super::task::{Owner, Target, Task};
+use super::task::{AttemptHistory, Owner, Target, Task};
 use super::{CallId, ClientOutput};
 use crate::SubmitResult;
 
@@ -98,6 +98,7 @@ impl Submissions {
     pub fn record_execution(
         &mut self,
         origins: &[Origin],
+        history: AttemptHistory,
         block: BlockNumber,
         exceptions: &[(u32, OperationResult)],
     ) {
@@ -110,7 +111,9 @@ impl Submissions {
             run_start = index + 1;
             let (outcome, is_replay) = match exception {
                 OperationResult::Refused(refusal) => (Outcome::Refused { block, refusal }, false),
-                OperationResult::Replayed(outcome) => (outcome, true),
+                OperationResult::Replayed(outcome) => {
+                    (outcome, history.is_earlier_submission(outcome.get_block()))
+                }
                 OperationResult::Deferred => continue,
             };
             self.record_results(&origins[index..=index], || SubmitResult::Decided {

@@ -79,6 +79,35 @@ pub struct TrackedTask {
     pub attempt_count: u16,
     /// The node of the last attempt, if the next one should go elsewhere.
     pub failed_node: Option<NodeId>,
+    pub history: AttemptHistory,
+}
+
+/// The attempts of a batch that may execute. The cluster reports the second one to execute as a
+/// replay, although the caller submitted it once.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct AttemptHistory {
+    attempt_count: u32,
+    /// Finished before the first of these attempts was sent.
+    preceding_block: BlockNumber,
+}
+
+impl AttemptHistory {
+    pub fn add_attempt(&mut self, finished_block: BlockNumber) {
+        if self.attempt_count == 0 {
+            self.preceding_block = finished_block;
+        }
+        self.attempt_count += 1;
+    }
+
+    /// For an attempt that a node did not admit.
+    pub fn remove_attempt(&mut self) {
+        self.attempt_count = self.attempt_count.saturating_sub(1);
+    }
+
+    /// Returns true if no attempt of this batch can have caused a replayed outcome of `block`.
+    pub fn is_earlier_submission(self, block: BlockNumber) -> bool {
+        self.attempt_count == 1 || block <= self.preceding_block
+    }
 }
 
 impl TrackedTask {

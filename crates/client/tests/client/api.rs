@@ -43,6 +43,19 @@ async fn concurrent_callers_read_their_own_payments() {
 }
 
 #[tokio::test]
+async fn new_client_recognizes_a_replay_despite_a_failover() {
+    let server = FakeServer::start().await;
+    let first_result = server.connect_client().await.submit(create_transfer(1, 1)).await;
+    let client = server.connect_client().await;
+    server.stop_node(NodeId(1));
+    assert_eq!(
+        client.submit(create_transfer(1, 1)).await,
+        SubmitResult::Decided { outcome: first_result.get_outcome().unwrap(), is_replay: true }
+    );
+    assert!(client.get_statistics().resent_operation_count > 0);
+}
+
+#[tokio::test]
 async fn role_comes_from_the_certificate() {
     let server = FakeServer::start().await;
     let client = connect_with_defaults(&server.create_profile(Role::Read)).await.unwrap();

@@ -135,6 +135,37 @@ fn dropped_reply_is_unknown_and_a_resend_returns_the_first_block() {
 }
 
 #[test]
+fn resend_after_a_failover_is_a_replay_only_for_an_earlier_submission() {
+    let mut harness = Harness::new(3);
+    harness.run_submission(&create_transfers(0..10));
+    harness.link_faults.insert(FIRST_NODE, LinkFault::DropsResponses);
+    let call = harness.submit_operations(&create_transfers(0..20));
+    let results = harness.wait_for_results(call);
+
+    let expected: Vec<_> = (0..20).map(|id| get_stored_result(&harness, id, id < 10)).collect();
+    assert_eq!(results, expected);
+    assert_eq!(harness.core.get_statistics().resent_operation_count, 20);
+    let first_block = results[19].get_outcome().unwrap().get_block();
+    assert!(Some(first_block) < harness.core.get_newest_block(), "the first attempt must execute");
+}
+
+#[test]
+fn attempt_that_was_not_admitted_does_not_hide_a_replay() {
+    for rejection in [Rejection::Overloaded, Rejection::WrongNode] {
+        let mut harness = Harness::new(3);
+        harness.cluster.faults.insert(FIRST_NODE, Fault::Rejecting(rejection));
+        let call = harness.submit_operations(&create_transfers(0..1));
+        harness.run_for(1);
+        harness.cluster.faults.clear();
+        // Another client's submission, in a block that this client has not seen.
+        let block = harness.cluster.finished_block + 1;
+        harness.cluster.ledger.execute_operation(block, create_transfer(0, 1));
+        assert_eq!(harness.wait_for_results(call), [get_stored_result(&harness, 0, true)]);
+        assert_eq!(harness.core.get_statistics().resent_operation_count, 1);
+    }
+}
+
+#[test]
 fn deferred_operation_is_resolved_by_another_replica() {
     let mut harness = Harness::new(3);
     let call =
