@@ -64,7 +64,14 @@ impl LogWriter {
                 }
             })?;
         // Damage needs no special repair: a starting replica fetches whatever its log lacks.
-        tracing::info!(?recovery, "opened the write-ahead log");
+        if recovery.has_corruption {
+            tracing::warn!(
+                ?recovery,
+                "the write-ahead log has lost synced records, which siblings supply; check the disk"
+            );
+        } else {
+            tracing::info!(?recovery, "opened the write-ahead log");
+        }
         let writer = Self {
             reader: log.create_reader(),
             segments: log.get_segments(),
