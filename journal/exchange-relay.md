@@ -27,7 +27,7 @@ All figures are exchange frames sent per node and 200 ms, counted in the simulat
 three rows, empty one-pass blocks, one seed. They are counts, not times on real machines.
 
 ```
-NODE_COUNT=192 cargo test -p mergeledger-simulator --test scenarios print_frames -- --ignored --nocapture
+CLUSTER_SIZE=192 cargo test -p mergeledger-simulator --test scenarios print_frames -- --ignored --nocapture
 ```
 
 Mean / maximum over the nodes of a healthy cluster. The default is bold.

@@ -11,7 +11,7 @@ use mergeledger_types::NodeId;
 use crate::{Call, Cluster, NodeAction, Probe};
 
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_NODE_COUNT: usize = 16;
+const MAX_CLUSTER_SIZE: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Operator {
@@ -27,7 +27,7 @@ pub(crate) struct Operator {
 
 impl Operator {
     pub fn add_node(&mut self, row: u8, cluster: &mut Cluster) {
-        if cluster.list_nodes().len() < MAX_NODE_COUNT {
+        if cluster.list_nodes().len() < MAX_CLUSTER_SIZE {
             self.provision_node(row, cluster);
         }
     }

@@ -103,9 +103,9 @@ fn random_faults_in_large_rows_break_no_promise() {
 }
 
 #[test]
-#[ignore = "a measurement: set NODE_COUNT and MAX_JOB_MICROS, and pass --nocapture"]
+#[ignore = "a measurement: set CLUSTER_SIZE and MAX_JOB_MICROS, and pass --nocapture"]
 fn print_frames_per_node_and_block() {
-    let node_count = read_variable("NODE_COUNT", 48);
+    let node_count = read_variable("CLUSTER_SIZE", 48);
     let shard_count = 120u32.next_multiple_of(node_count / 3) as u16;
     for (mode, relay_row_size, demand_relay_row_size) in
         [("all rounds relayed", 0, 0), ("demand direct", 0, usize::MAX), ("direct", usize::MAX, 0)]
