@@ -115,7 +115,7 @@ impl Cluster {
         let last_id = self.records.keys().next_back().expect("a cluster has a node");
         let record = create_node_record(NodeId(last_id.0 + 1), row);
         let mut genesis: ClusterConfig = Arc::unwrap_or_clone(self.get_config());
-        genesis.version += 1;
+        genesis.version = genesis.version.max(1);
         genesis.nodes.push(record.clone());
         self.add_machine(record.clone(), genesis);
         record
