@@ -1,0 +1,82 @@
+# The simulator, and what it found
+
+## Problem
+
+The promises are about rare interleavings: a crash between a vote and its fsync, a checkpoint between
+an entry and its cut, an emptied disk during a leader change. Tests on real processes meet a few
+of those per minute and cannot replay one.
+
+## Design
+
+One thread runs the real `Node` and `ClientCore` over `MemoryDisk`, with every frame encoded and
+decoded. A seed costs 60 to 100 ms of one core (`dev` profile, on a busy machine) for about 10 s of
+simulated time. `docs/simulator.md` lists the phases, faults and checks.
+
+| Choice | Reason |
+| --- | --- |
+| Each seed enables a random subset of fault kinds and operation kinds | With all kinds on, the frequent ones hide the states that the rare ones need. |
+| Sizes shrink in every seed, but timeouts in only 40% | The other 60% can then assert the product's latency targets. |
+| A job's tasks run at random moments between its start and its result | Lanes race as they do on threads. Races inside one task are not modelled. |
+| A crash in the middle of a job is a disk that fails after N operations | It needs no hook in the node, and also tests that an I/O error stops the process. |
+| A corrupted node counts against the minority until it gets a new disk | Nothing scrubs, so corruption stays latent until something reads it. |
+| Every failure is a panic | The cluster's own assertions and the simulator's checks report the same way. |
+
+## Bugs found
+
+Seeds replay only at the commit where they failed, so the table gives rates. No run found a lost
+payment, a double application, a fork or a wrong read.
+
+| Rate | Symptom | Cause | Fix |
+| --- | --- | --- | --- |
+| 3 in 20,000 | A subtraction overflowed in the node's backlog count. Without overflow checks, admission would have closed. | A sibling's snapshot can be ahead of the node's own feed. | Saturate. |
+| 1 in 20,000 | A joining replica stayed 12 blocks behind forever. | It copied only while beyond the execution slack. With one block per response, which is also the case at peak, each copy brought it just inside, and the next cut dropped the messages that it then waited for. | Once copying starts, it goes on up to the watermark. |
+| 9 in 6,000 | Latency stayed above 500 ms while the sequencer's leader was slow. | A leader that still sends heartbeats is never deposed. | It hands over after three commits in a row that take 50 ms more than twice its fastest. Fixed 8 of the 9. |
+| The ninth | The backlog grew while one node was slow by about 50 ms per round. | The bypass timeout was per round, and a block has up to eight. | Waits also add up over a block, to 1.5 timeouts. |
+| 1 in 20,000 | The sequencer could not recover after two disks were emptied one after the other. | After a recovery, a voter reported itself ready before the Raft snapshot had reached its disk. | It is ready only once its log is durable. |
+| 1 in 50,000 | A payment took 2.8 s during an outage. | A replica that the majority needed waited a whole second for each dead sibling. | A silent sibling gets a quarter of the timeout. |
+
+**Open, 1 in 100,000:** a node that is slow by just under the client's tolerance (one block behind the
+fastest row) gave its clients 600 to 800 ms for about a second, until it fell behind the watermark.
+Suspecting a node after four probes in a row at that tolerance changed nothing in that run, because
+the client probes only while requests are late, so it was not kept. A leader that is already slow
+when it is elected also keeps its role.
+
+## Failures that were the simulator's own
+
+- Nodes could send only to nodes that they knew. The server also answers on accepted connections.
+- A job that started during a slowdown of 5,000 outlasted the recovery timeout. Delays now have a cap.
+- An outage took out one replica while another had latent corruption, which is a majority.
+- The check of settled latency counted new clients, whose first calls must find the dead node and take
+  up to 0.9 s. It now skips a client's first second, and tolerates half as many late calls (an eighth).
+  The bound of 2 s still covers every call.
+- A provisioned node's first configuration had an invented version, which hid the real one.
+
+## Can it fail?
+
+The planted bugs are behind the feature `planted-bugs`, and `tests/planted_bugs.rs` requires that each
+is caught.
+
+| Planted bug | Failing seeds of 1,000 | Most frequent symptom |
+| --- | --- | --- |
+| Acknowledging before fsync | 19 | A cut names an entry that no disk has, and the ledger halts. |
+| A restarted voter votes at once | 131 | A raft-rs assertion; in 9 seeds a fork, a feed that goes back or two outcomes. |
+| A missing grant is read as a full grant | 164 | The owner rejects a release; in 25 seeds a fork or a wrong supply. |
+| The log is recycled at the checkpoint | 251 | No replica can supply a block. |
+| The duplicate check skips history | 986 | An ID is exported twice. |
+| A read ignores its minimum block | about 500 | The client library rejects the stale answer. |
+
+The first was caught in only 2 seeds at first, because a power loss rarely fell between a vote and its
+fsync. Slowing one lane on most nodes before a power loss, and delays of single lanes, raised that to 19.
+
+Eight further mutations were tried, on up to 3,000 seeds each:
+
+| Mutation | Seeds until about five failures |
+| --- | --- |
+| A checkpoint is written before the watermark passes it | 70 |
+| A block is reported durable before its fsync | 190 |
+| One vote certifies an entry | 590 |
+| The watermark needs one replica | 750 |
+| A leaving replica is dropped at once | 1,060 |
+| A checkpoint closes older epochs too early | 1,260 |
+| A restarted replica acknowledges before it has caught up | Not caught. Acknowledgements are per entry and reports name the true durable block, so this rule seems to be redundant. |
+| An acknowledgement of an older epoch counts | Not caught. It needs a frame that is delayed across an epoch change, names the same position, and precedes a crash. |
