@@ -63,7 +63,7 @@ is caught.
 | A missing grant is read as a full grant | 164 | The owner rejects a release; in 25 seeds a fork or a wrong supply. |
 | The log is recycled at the checkpoint | 251 | No replica can supply a block. |
 | The duplicate check skips history | 986 | An ID is exported twice. |
-| A read ignores its minimum block | about 500 | The client library rejects the stale answer. |
+| A read ignores its minimum block | 449 | The client library rejects the stale answer. |
 
 The first was caught in only 2 seeds at first, because a power loss rarely fell between a vote and its
 fsync. Slowing one lane on most nodes before a power loss, and delays of single lanes, raised that to 19.
