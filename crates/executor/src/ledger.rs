@@ -64,9 +64,8 @@ impl ShardLedger {
         self.state.encode_checkpoint()
     }
 
-    /// Overrides [`MAX_PASS_COUNT`], for measurements. A third pass cuts the deferred share of a
-    /// contended load from 5.5% to 0.7%, but costs every shard four more rounds in such blocks; see
-    /// `journal/pass-count.md`. Outcomes depend on it, so all replicas of all shards must agree.
+    /// Overrides [`MAX_PASS_COUNT`], for the measurements in `journal/pass-count.md`. Outcomes
+    /// depend on `max_pass_count`, so all replicas of all shards must agree.
     pub fn set_max_pass_count(&mut self, max_pass_count: u8) {
         let limit = u8::MAX / ROUND_COUNT;
         assert!(

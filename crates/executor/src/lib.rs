@@ -47,7 +47,7 @@ pub use message::Outbox;
 const ROUND_COUNT: u8 = 4;
 
 /// The passes that a block may take. What is undecided after them is deferred.
-pub const MAX_PASS_COUNT: u8 = 2;
+pub const MAX_PASS_COUNT: u8 = 3;
 
 /// Exceeds every step, where `step = pass * 4 + round`.
 pub const MAX_STEP_COUNT: u8 = MAX_PASS_COUNT * ROUND_COUNT;

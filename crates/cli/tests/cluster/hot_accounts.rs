@@ -45,8 +45,8 @@ fn entries_per_hot_account_are_bounded_by_shard_count() {
     const SHARD_COUNT: u64 = 12;
     // Per shard and side, one entry in each of four rounds.
     const FUNDED_ENTRY_LIMIT: u64 = SHARD_COUNT * 2 * 4;
-    // A dry account also needs the second pass, which has up to eight size tiers.
-    const DRY_ENTRY_LIMIT: u64 = FUNDED_ENTRY_LIMIT * (1 + 8);
+    // A dry account also needs two more passes, which each have up to eight size tiers.
+    const DRY_ENTRY_LIMIT: u64 = FUNDED_ENTRY_LIMIT * (1 + 2 * 8);
 
     let cluster = TestCluster::start(&format!("--shards {SHARD_COUNT}"));
     for (variant, entry_limit) in [("", FUNDED_ENTRY_LIMIT), ("--run-dry", DRY_ENTRY_LIMIT)] {

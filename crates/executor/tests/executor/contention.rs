@@ -1,4 +1,4 @@
-//! Hot accounts: the overspend race (F1), the merge fan-in (F2), the second pass and deferral.
+//! Hot accounts: the overspend race (F1), the merge fan-in (F2), later passes and deferral.
 
 use mergeledger_executor::MAX_AGE;
 use mergeledger_protocol::client::OperationResult;
@@ -54,7 +54,7 @@ fn overspend_race_commits_exactly_the_allowance_in_one_pass() {
 fn owner_load_of_a_hot_account_depends_on_shards_and_not_on_payments() {
     const WALLET_COUNT: u64 = 1000;
     // A shard sends one demand. Once the account is dry, a short grant, a release and a residual
-    // follow, and the second pass handles the few payments that fit the remainder.
+    // follow, and later passes handle the few payments that fit the remainder.
     for (balance_per_payment, entries_per_shard) in [(100, 1), (5, 8), (0, 4)] {
         for payment_count in [10_000, 100_000] {
             let mut balances = vec![0; 1 + WALLET_COUNT as usize];

@@ -79,7 +79,8 @@ impl Bypass {
     }
 
     pub fn handle_pushed_bundle(&mut self, bundle: &ExchangeBundle, context: &Context) {
-        if self.redirects.is_empty() {
+        let round_mask = ALL_ROUNDS_MASK & 1u8.unbounded_shl(bundle.round.step.into());
+        if self.redirects.is_empty() || round_mask == 0 {
             return;
         }
         let own_send_time = self.own_send_times.get(&bundle.round);
@@ -88,8 +89,7 @@ impl Bypass {
         }
         for source in &bundle.sources {
             if let Some(redirect) = self.redirects.get_mut(source) {
-                *redirect.timely_rounds.entry(bundle.round.block).or_default() |=
-                    1 << bundle.round.step;
+                *redirect.timely_rounds.entry(bundle.round.block).or_default() |= round_mask;
             }
         }
     }
