@@ -24,12 +24,13 @@ struct Fixture {
 fn create_fixture(seed: u64) -> Fixture {
     let scenario = generate_scenario(seed);
     let (operations, earlier_blocks) = scenario.blocks[..=seed as usize % 3].split_last().unwrap();
-    let mut row = Row::new(scenario.shard_count);
+    let mut row = scenario.create_row();
     for operations in earlier_blocks {
         row.execute_block(operations);
     }
     let (checkpoint, shard_count) = (row.ledgers[0].encode_checkpoint(), row.shard_count);
-    let ledger = ShardLedger::decode_checkpoint(ShardId(0), shard_count, &checkpoint).unwrap();
+    let mut ledger = ShardLedger::decode_checkpoint(ShardId(0), shard_count, &checkpoint).unwrap();
+    ledger.set_max_pass_count(scenario.max_pass_count);
     let input = row.build_inputs(operations).swap_remove(0);
     Fixture { ledger, shard_count, checkpoint, input, report: row.execute_block(operations) }
 }

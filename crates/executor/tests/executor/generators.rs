@@ -1,14 +1,31 @@
 //! Seeded random ledgers with few accounts, tight limits and repeated IDs.
 
+use mergeledger_executor::MAX_PASS_COUNT;
 use mergeledger_types::*;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use crate::operations::*;
+use crate::reference::Reference;
+use crate::row::Row;
 
 pub struct Scenario {
-    pub shard_count: u16,
+    shard_count: u16,
+    /// Often below the default, under which a deferral is too rare to be covered.
+    pub max_pass_count: u8,
     /// Ends with enough empty blocks to decide every deferred payment.
     pub blocks: Vec<Vec<Operation>>,
+}
+
+impl Scenario {
+    pub fn create_row(&self) -> Row {
+        let mut row = Row::new(self.shard_count);
+        row.ledgers.iter_mut().for_each(|ledger| ledger.set_max_pass_count(self.max_pass_count));
+        row
+    }
+
+    pub fn create_reference(&self) -> Reference {
+        Reference::new(ShardCount(self.shard_count), self.max_pass_count)
+    }
 }
 
 struct Generator {
@@ -44,7 +61,8 @@ pub fn generate_scenario(seed: u64) -> Scenario {
         blocks.push((0..operation_count).map(|_| generator.generate_operation()).collect());
     }
     blocks.extend(vec![Vec::new(); mergeledger_executor::MAX_AGE.into()]);
-    Scenario { shard_count, blocks }
+    let max_pass_count = generator.rng.random_range(1..=MAX_PASS_COUNT);
+    Scenario { shard_count, max_pass_count, blocks }
 }
 
 impl Generator {

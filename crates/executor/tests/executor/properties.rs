@@ -7,7 +7,7 @@ use mergeledger_types::*;
 use proptest::prelude::*;
 
 use crate::generators::generate_scenario;
-use crate::reference::{Amounts, Reference, get_bounds, get_deltas};
+use crate::reference::{Amounts, get_bounds, get_deltas};
 use crate::row::{BlockReport, Row, collect_inbox};
 
 fn iter_decided(report: &BlockReport) -> impl Iterator<Item = StoredOperation> {
@@ -71,8 +71,8 @@ proptest! {
     #[test]
     fn execution_equals_the_reference(seed: u64) {
         let scenario = generate_scenario(seed);
-        let mut row = Row::new(scenario.shard_count);
-        let mut reference = Reference::new(row.shard_count);
+        let mut row = scenario.create_row();
+        let mut reference = scenario.create_reference();
         for operations in &scenario.blocks {
             let previous_accounts = reference.accounts.clone();
             let deferred_ids: Vec<_> = reference.deferred.iter().map(|entry| entry.0.id).collect();
@@ -94,8 +94,8 @@ proptest! {
     #[test]
     fn replicas_agree_whatever_their_history(seed: u64, choices in prop::collection::vec((0..8usize, any::<[bool; 3]>()), 64)) {
         let scenario = generate_scenario(seed);
-        let mut row = Row::new(scenario.shard_count);
-        let mut replicas = Row::new(scenario.shard_count).ledgers;
+        let mut row = scenario.create_row();
+        let mut replicas = scenario.create_row().ledgers;
         let mut choices = choices.iter().cycle();
         for operations in &scenario.blocks {
             let inputs = row.build_inputs(operations);
@@ -106,6 +106,7 @@ proptest! {
                 let committed_state = (replica.encode_checkpoint(), replica.summarize(block));
                 if is_reloaded {
                     *replica = ShardLedger::decode_checkpoint(ShardId(shard as u16), row.shard_count, &committed_state.0).unwrap();
+                    replica.set_max_pass_count(scenario.max_pass_count);
                 }
                 stage_block(replica, shard, input.clone(), &report, step_count.min(last_step));
                 if is_aborted {
@@ -130,7 +131,7 @@ proptest! {
     #[test]
     fn past_blocks_read_as_they_did_when_newest(seed: u64) {
         let scenario = generate_scenario(seed);
-        let mut row = Row::new(scenario.shard_count);
+        let mut row = scenario.create_row();
         row.ledgers.iter_mut().for_each(|ledger| ledger.set_oldest_pinned_block(Some(BlockNumber(0))));
         let ids: Vec<_> = (0..40).map(AccountId).collect();
         let read_block = |row: &Row, block| {
@@ -153,7 +154,7 @@ proptest! {
 fn scenarios_reach_every_stored_refusal_and_a_repeat_of_a_deferred_id() {
     let (mut reasons, mut deferred_repeat_count) = (BTreeSet::new(), 0);
     for scenario in (0..100).map(generate_scenario) {
-        let mut reference = Reference::new(ShardCount(scenario.shard_count));
+        let mut reference = scenario.create_reference();
         for operations in &scenario.blocks {
             let is_deferred = |operation: &&Operation| {
                 reference.deferred.iter().any(|entry| entry.0.id == operation.id)
@@ -170,5 +171,5 @@ fn scenarios_reach_every_stored_refusal_and_a_repeat_of_a_deferred_id() {
     }
     reasons.remove(&RefusalReason::Contended);
     assert_eq!(reasons.len(), 11, "{reasons:?}");
-    assert!(deferred_repeat_count > 10, "{deferred_repeat_count}");
+    assert!(deferred_repeat_count > 10, "deferred_repeat_count is {deferred_repeat_count}");
 }

@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use mergeledger_executor::{MAX_AGE, MAX_PASS_COUNT};
+use mergeledger_executor::MAX_AGE;
 use mergeledger_protocol::client::OperationResult;
 use mergeledger_types::{RefusalReason::*, *};
 
@@ -23,6 +23,7 @@ struct Payment {
 
 pub struct Reference {
     shard_count: ShardCount,
+    max_pass_count: u8,
     block: BlockNumber,
     pub accounts: BTreeMap<AccountId, Account>,
     pub history: BTreeMap<PaymentId, StoredOperation>,
@@ -73,9 +74,9 @@ pub fn get_bounds(
 }
 
 impl Reference {
-    pub fn new(shard_count: ShardCount) -> Self {
+    pub fn new(shard_count: ShardCount, max_pass_count: u8) -> Self {
         let (accounts, history, deferred) = Default::default();
-        Self { shard_count, block: BlockNumber(0), accounts, history, deferred }
+        Self { shard_count, max_pass_count, block: BlockNumber(0), accounts, history, deferred }
     }
 
     /// Returns a result per operation; `None` is a first commit.
@@ -104,7 +105,7 @@ impl Reference {
             .into_iter()
             .map(|(operation, age)| Payment { operation, age, tier: 0 })
             .collect();
-        for _ in 0..MAX_PASS_COUNT {
+        for _ in 0..self.max_pass_count {
             payments = self.execute_pass(payments, &mut used);
         }
         for Payment { operation, age, .. } in payments {
