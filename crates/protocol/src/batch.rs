@@ -1,11 +1,13 @@
 //! The columnar encoding of operations, used from the client to the log.
 //!
 //! A batch is: the operation count and the plain-transfer count (varints); columns of the IDs'
-//! high and low halves; columns of asset, amount, from and to for the plain transfers; and, for
-//! each other operation in order, its index and its body (postcard). Batches can be concatenated.
+//! high and low halves; columns of asset, amount, from and to for the plain transfers; and, if
+//! there are other operations, a column of their indices and then [their bodies](crate::body).
+//! Batches can be concatenated.
 
-use mergeledger_types::{AccountId, AssetId, Body, Leg, Operation, OperationTable, PaymentId};
+use mergeledger_types::{AccountId, AssetId, Leg, Operation, OperationTable, PaymentId};
 
+use crate::body::{decode_body, encode_body};
 use crate::column::{Column, encode_column};
 use crate::{DecodeError, decode_prefix, encode_into};
 
@@ -25,11 +27,12 @@ pub fn encode_batches(operations: &OperationTable, output: &mut Vec<u8>) {
         encode_column(legs.iter().map(|leg| leg.from.0), output);
         encode_column(legs.iter().map(|leg| leg.to.0), output);
         if legs.len() < rows.len() {
-            for (index, row) in rows.iter().enumerate() {
-                if let Some(body) = operations.get_extended_body(row) {
-                    encode_into(&(index, body), output);
-                }
-            }
+            let (indices, bodies): (Vec<u64>, Vec<_>) = (0..)
+                .zip(rows)
+                .filter_map(|(index, row)| Some((index, operations.get_extended_body(row)?)))
+                .unzip();
+            encode_column(indices.into_iter(), output);
+            bodies.into_iter().for_each(|body| encode_body(body, output));
         }
     }
 }
@@ -75,15 +78,18 @@ pub fn decode_batch(input: &mut &[u8], operations: &mut OperationTable) -> Resul
 
     operations.reserve_rows(operation_count);
     let mut next_index = 0;
-    for extended_count in 0..operation_count - plain_count {
-        let (index, body): (usize, Body) = decode_prefix(input)?;
+    let body_count = operation_count - plain_count;
+    let indices =
+        if body_count > 0 { Column::decode(input, body_count)? } else { Column::default() };
+    for extended_count in 0..body_count {
+        let index = indices.get_value(extended_count) as usize;
         if !(next_index..=plain_count + extended_count).contains(&index) {
             return Err(DecodeError::Malformed("batch body index is out of order"));
         }
         push_plain_run(operations, next_index, index, extended_count);
-        operations.push_operation(Operation { id: get_id(index), body });
+        operations.push_operation(Operation { id: get_id(index), body: decode_body(input)? });
         next_index = index + 1;
     }
-    push_plain_run(operations, next_index, operation_count, operation_count - plain_count);
+    push_plain_run(operations, next_index, operation_count, body_count);
     Ok(())
 }

@@ -29,7 +29,7 @@ pub fn encode_column(values: impl ExactSizeIterator<Item = u64> + Clone, output:
 }
 
 /// A view of an encoded column with random access.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Column<'a> {
     /// Runs to the end of the input, so that most loads can read eight bytes.
     bytes: &'a [u8],

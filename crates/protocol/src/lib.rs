@@ -1,9 +1,11 @@
 //! Frames, codecs, cuts and cluster configuration.
 //!
-//! Bulk data is encoded by column ([`batch`], [`column`]); everything else with postcard. The
-//! order of fields and variants in every serialized type is therefore part of the format.
+//! Bulk data is encoded by column ([`batch`], [`column`]) or in packed fields ([`body`]);
+//! everything else with postcard. The order of fields and variants in every serialized type
+//! is therefore part of the format.
 
 pub mod batch;
+pub mod body;
 pub mod client;
 pub mod column;
 pub mod config;

@@ -1,6 +1,7 @@
 //! Round trips, fixed samples and malformed input for every wire decoder.
 
 use mergeledger_protocol::batch::{MAX_BATCH_OPERATION_COUNT, decode_batches, encode_batches};
+use mergeledger_protocol::body::{decode_body, encode_body, skip_body};
 use mergeledger_protocol::client::{RequestFrame, ResponseFrame};
 use mergeledger_protocol::column::{Column, encode_column};
 use mergeledger_protocol::peer::PeerFrame;
@@ -46,7 +47,45 @@ fn decode_table(bytes: &[u8]) -> Result<OperationTable, DecodeError> {
     decode_batches(bytes, &mut operations).map(|()| operations)
 }
 
+/// Covers every field width.
+fn generate_field() -> impl Strategy<Value = u64> {
+    (any::<u64>(), 0..=64u32).prop_map(|(value, shift)| value.unbounded_shr(shift))
+}
+
 proptest! {
+    #[test]
+    fn transfer_body_round_trips_and_rejects_truncation(
+        legs in vec(prop::array::uniform(generate_field()), 0..19),
+        [code, low, high] in prop::array::uniform(generate_field()),
+    ) {
+        let legs = legs.into_iter().map(|[from, to, amount, asset]| create_leg(from, to, amount, asset as u32));
+        let reference = u128::from(high) << 64 | u128::from(low);
+        let body = Body::Transfer { legs: legs.collect(), code: code as u16, reference };
+        let mut bytes = Vec::new();
+        encode_body(&body, &mut bytes);
+        let body_bytes = bytes.len();
+        encode_body(&body, &mut bytes);
+        let mut input = bytes.as_slice();
+        skip_body(&mut input)?;
+        prop_assert_eq!(decode_body(&mut input)?, body);
+        prop_assert!(input.is_empty());
+        for length in 0..body_bytes {
+            prop_assert!(decode_body(&mut &bytes[..length]).is_err());
+            prop_assert!(skip_body(&mut &bytes[..length]).is_err());
+        }
+    }
+
+    #[test]
+    fn arbitrary_body_is_skipped_and_decoded_to_the_same_offset(
+        bytes in vec(prop_oneof![4 => 0..6u8, 1 => any::<u8>()], 0..80),
+    ) {
+        let (mut skipped, mut decoded) = (bytes.as_slice(), bytes.as_slice());
+        let skip_result = skip_body(&mut skipped);
+        if decode_body(&mut decoded).is_ok() {
+            prop_assert_eq!((skip_result, skipped), (Ok(()), decoded));
+        }
+    }
+
     #[test]
     fn column_round_trips(base: u64, shift in 0..64u32, offsets in vec(any::<u64>(), 0..50)) {
         let values: Vec<_> = offsets.iter().map(|offset| base.wrapping_add(offset >> shift)).collect();
@@ -106,7 +145,7 @@ fn batch_format_is_stable() {
         Operation { id: PaymentId(2), body: Body::Cancel },
         Operation { id: PaymentId(3), body: create_leg(7, 9, 300, 1).into() },
     ]);
-    let expected: [&[u8]; 8] = [
+    let expected: [&[u8]; 9] = [
         &[3, 2],              // operations, plain transfers
         &[0, 0],              // high halves of the IDs
         &[1, 1, 0, 1, 2],     // low halves
@@ -114,9 +153,18 @@ fn batch_format_is_stable() {
         &[5, 2, 0, 0, 39, 1], // amounts
         &[7, 0],              // from
         &[8, 1, 0, 1],        // to
-        &[1, 5],              // index and body of the cancel
+        &[1, 0],              // indices of the other operations
+        &[0, 5],              // body of the cancel
     ];
     assert_eq!(encode_table(&operations), expected.concat());
+}
+
+#[test]
+fn transfer_body_format_is_stable() {
+    let legs = vec![create_leg(7, 256, 5, 0)].into();
+    let mut bytes = Vec::new();
+    encode_body(&Body::Transfer { legs, code: 9, reference: 3 << 64 }, &mut bytes);
+    assert_eq!(bytes, [&[1][..], &[0x01, 0x01, 9, 3], &[0x21, 0x01, 7, 0, 1, 5]].concat());
 }
 
 #[test]

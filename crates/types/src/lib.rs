@@ -12,7 +12,7 @@ pub use access::{Principal, Role};
 pub use account::{Account, AssetTotals, Limits, LimitsPatch, ShardSummary};
 pub use ids::{AccountId, AssetId, BlockNumber, ClusterId, NodeId, PaymentId, ShardCount, ShardId};
 pub use operation::{
-    Body, InvalidOperation, Leg, MAX_AMOUNT, MAX_LEG_COUNT, Operation, SupplyChange,
+    Body, InvalidOperation, Leg, Legs, MAX_AMOUNT, MAX_LEG_COUNT, Operation, SupplyChange,
 };
 pub use outcome::{DecidedBlock, Outcome, Refusal, RefusalReason, StoredOperation};
 pub use table::{OperationRow, OperationTable};

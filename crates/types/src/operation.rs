@@ -8,6 +8,9 @@ use crate::{AccountId, AssetId, Limits, LimitsPatch, PaymentId, Role};
 pub const MAX_AMOUNT: u64 = i64::MAX as u64;
 pub const MAX_LEG_COUNT: usize = 16;
 
+/// One leg needs no heap allocation. More inline legs would slow every move of a [`Body`].
+pub type Legs = SmallVec<[Leg; 1]>;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Operation {
     pub id: PaymentId,
@@ -19,7 +22,7 @@ pub struct Operation {
 pub enum Body {
     /// All legs apply, or none does.
     Transfer {
-        legs: SmallVec<[Leg; 1]>,
+        legs: Legs,
         code: u16,
         reference: u128,
     },

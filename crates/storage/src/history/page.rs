@@ -5,13 +5,14 @@
 //! 1. the number of plain transfers, the number of other operations, and the refusals (postcard);
 //! 2. a fixed-width *row* for each plain transfer;
 //! 3. a row with only the ID for each other operation;
-//! 4. the bodies of those operations (postcard).
+//! 4. the bodies of those operations.
 //!
 //! A row stores each field as its offset from the block's minimum, in as few little-endian bytes
 //! as the block needs. So one operation can be found and read without decoding the others.
 
+use mergeledger_protocol::body::{decode_body, encode_body, skip_body};
 use mergeledger_protocol::{DecodeError, decode_prefix, encode_into};
-use mergeledger_types::{AccountId, AssetId, Body, DecidedBlock, Leg, Operation};
+use mergeledger_types::{AccountId, AssetId, DecidedBlock, Leg, Operation};
 use mergeledger_types::{OperationTable, PaymentId, Refusal};
 use serde::{Deserialize, Serialize};
 
@@ -133,7 +134,7 @@ pub(super) fn encode_page(
     );
     format.encode_rows(extended_indices.iter().map(|index| split_id(get_row(index).id)), output);
     for row in extended_indices.iter().map(get_row) {
-        encode_into(operations.get_extended_body(row).expect("the row has a body"), output);
+        encode_body(operations.get_extended_body(row).expect("the row has a body"), output);
     }
 }
 
@@ -188,8 +189,8 @@ impl<'a> Page<'a> {
             (index, self.decode_transfer(row).1.into())
         } else if let Some(index) = self.iter_extended_rows().position(has_id) {
             let mut bodies = self.bodies;
-            (0..index).try_for_each(|_| decode_prefix::<Body>(&mut bodies).map(drop))?;
-            (self.plain_count + index, decode_prefix(&mut bodies)?)
+            (0..index).try_for_each(|_| skip_body(&mut bodies))?;
+            (self.plain_count + index, decode_body(&mut bodies)?)
         } else {
             return Ok(None);
         };
@@ -215,7 +216,7 @@ impl<'a> Page<'a> {
         for row in self.iter_extended_rows() {
             block.operations.push_operation(Operation {
                 id: self.decode_id(row),
-                body: decode_prefix(&mut bodies)?,
+                body: decode_body(&mut bodies)?,
             });
         }
         Ok(())

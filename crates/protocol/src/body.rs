@@ -1,0 +1,136 @@
+//! The encoding of a [`Body`], in batches and in history.
+//!
+//! A transfer is its leg count (one byte), a *group* with its code and the halves of its reference,
+//! and a group for each leg. A group is two bytes that hold each field's width in four bits, and
+//! then the fields in that many little-endian bytes. Unlike varints, a group is written, read and
+//! skipped without a branch on a value. Any other body is a zero byte and then postcard.
+
+use mergeledger_types::{AccountId, AssetId, Body, Leg, Legs, MAX_LEG_COUNT};
+
+use crate::{DecodeError, decode_prefix, encode_into};
+
+const POSTCARD_TAG: u8 = 0;
+const FIELD_COUNT: usize = 4;
+const WIDTHS_BYTES: usize = 2;
+const WORD_BYTES: usize = 8;
+const MAX_GROUP_BYTES: usize = WIDTHS_BYTES + FIELD_COUNT * WORD_BYTES;
+
+/// The mask of a field, by width.
+const FIELD_MASKS: [u64; WORD_BYTES + 1] = {
+    let mut masks = [0; WORD_BYTES + 1];
+    let mut width = 1;
+    while width <= WORD_BYTES {
+        masks[width] = u64::MAX >> (64 - 8 * width);
+        width += 1;
+    }
+    masks
+};
+
+pub fn encode_body(body: &Body, output: &mut Vec<u8>) {
+    match *body {
+        Body::Transfer { ref legs, code, reference }
+            if (1..=MAX_LEG_COUNT).contains(&legs.len()) =>
+        {
+            output.push(legs.len() as u8);
+            encode_group([code.into(), reference as u64, (reference >> 64) as u64, 0], output);
+            for &Leg { from, to, amount, asset } in legs {
+                encode_group([from.0, to.0, amount, asset.0.into()], output);
+            }
+        }
+        _ => encode_into(&(POSTCARD_TAG, body), output),
+    }
+}
+
+/// Decodes one body from the start of `input`, and advances `input` past it.
+#[inline(always)]
+pub fn decode_body(input: &mut &[u8]) -> Result<Body, DecodeError> {
+    let Some(leg_count) = decode_leg_count(input)? else { return decode_prefix(input) };
+    let [code, low, high, _] = decode_group(input)?;
+    let reference = u128::from(high) << 64 | u128::from(low);
+    let mut legs = Legs::with_capacity(leg_count);
+    for _ in 0..leg_count {
+        let [from, to, amount, asset] = decode_group(input)?;
+        let asset = AssetId(narrow_field(asset)?);
+        legs.push(Leg { from: AccountId(from), to: AccountId(to), amount, asset });
+    }
+    Ok(Body::Transfer { legs, code: narrow_field(code)?, reference })
+}
+
+/// Advances `input` past one body, without validating the fields of a transfer.
+#[inline]
+pub fn skip_body(input: &mut &[u8]) -> Result<(), DecodeError> {
+    let Some(leg_count) = decode_leg_count(input)? else {
+        return decode_prefix::<Body>(input).map(drop);
+    };
+    for _ in 0..1 + leg_count {
+        let (&widths, fields) = input.split_first_chunk().ok_or(DecodeError::Truncated)?;
+        *input = fields.get(split_widths(widths).iter().sum()..).ok_or(DecodeError::Truncated)?;
+    }
+    Ok(())
+}
+
+/// Returns `None` if the body is in postcard.
+#[inline(always)]
+fn decode_leg_count(input: &mut &[u8]) -> Result<Option<usize>, DecodeError> {
+    let &tag = input.split_off_first().ok_or(DecodeError::Truncated)?;
+    if usize::from(tag) > MAX_LEG_COUNT {
+        return Err(DecodeError::Malformed("leg count is out of range"));
+    }
+    Ok((tag != POSTCARD_TAG).then_some(tag.into()))
+}
+
+#[inline(always)]
+fn narrow_field<T: TryFrom<u64>>(value: u64) -> Result<T, DecodeError> {
+    value.try_into().map_err(|_| DecodeError::Malformed("code or asset is out of range"))
+}
+
+#[inline(always)]
+fn split_widths(bytes: [u8; WIDTHS_BYTES]) -> [usize; FIELD_COUNT] {
+    [bytes[0] & 15, bytes[0] >> 4, bytes[1] & 15, bytes[1] >> 4].map(usize::from)
+}
+
+#[inline(always)]
+fn encode_group(fields: [u64; FIELD_COUNT], output: &mut Vec<u8>) {
+    let start = output.len();
+    output.extend_from_slice(&[0; MAX_GROUP_BYTES]);
+    let group = &mut output[start..][..MAX_GROUP_BYTES];
+    let (mut widths, mut offset) = (0u16, WIDTHS_BYTES);
+    for (index, value) in fields.into_iter().enumerate() {
+        // Each store writes a whole word, and the next store overwrites the excess.
+        group[offset..offset + WORD_BYTES].copy_from_slice(&value.to_le_bytes());
+        let width = ((value | 1).ilog2() / 8 + 1) as u16 - u16::from(value == 0);
+        widths |= width << (4 * index);
+        offset += usize::from(width);
+    }
+    group[..WIDTHS_BYTES].copy_from_slice(&widths.to_le_bytes());
+    output.truncate(start + offset);
+}
+
+#[inline(always)]
+fn decode_group(input: &mut &[u8]) -> Result<[u64; FIELD_COUNT], DecodeError> {
+    let padded_group;
+    let group = match input.first_chunk() {
+        Some(group) => group,
+        None => {
+            padded_group = pad_group(input);
+            &padded_group
+        }
+    };
+    let (mut fields, mut offset) = ([0; FIELD_COUNT], WIDTHS_BYTES);
+    for (field, width) in fields.iter_mut().zip(split_widths([group[0], group[1]])) {
+        let mask =
+            FIELD_MASKS.get(width).ok_or(DecodeError::Malformed("field width exceeds 8 bytes"))?;
+        let word = group[offset..].first_chunk().expect("a group has a word for each field");
+        *field = u64::from_le_bytes(*word) & mask;
+        offset += width;
+    }
+    *input = input.get(offset..).ok_or(DecodeError::Truncated)?;
+    Ok(fields)
+}
+
+#[cold]
+fn pad_group(bytes: &[u8]) -> [u8; MAX_GROUP_BYTES] {
+    let mut group = [0; MAX_GROUP_BYTES];
+    group[..bytes.len()].copy_from_slice(bytes);
+    group
+}
