@@ -33,7 +33,9 @@ pub fn admit_operations(
             stored.next_if(|hit| hit.0 + worklist.get_queue_length() == position)
         {
             dispositions.push((position, compare_with_stored(worklist, position, first)));
-        } else if matches!(item.table.get_extended_body(item.row), Some(Body::Cancel)) {
+        } else if item.row.get_leg_count() == 0
+            && matches!(item.table.get_extended_body(item.row), Some(Body::Cancel))
+        {
             cancels.push(position);
         } else if let Some(first) = first_positions.find_or_insert(item.row.id, position) {
             let is_repeat = get_body(worklist, first) == get_body(worklist, position);

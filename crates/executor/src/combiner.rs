@@ -1,8 +1,8 @@
 //! Round 0 at the requester: combines the deltas of payments into one demand per key and rank.
 
-use mergeledger_types::ShardCount;
+use mergeledger_types::{AccountId, Body, Leg, ShardCount};
 
-use crate::delta::{Delta, Key, collect_deltas, get_max_delta_count, split_leg};
+use crate::delta::{Delta, Key, collect_deltas, split_leg};
 use crate::demand::{Demand, DemandClass};
 use crate::hash::{KeyIndex, hash_key};
 use crate::message::EntryOffsets;
@@ -35,7 +35,7 @@ pub fn combine_deltas(
 ) -> CombinedDemands {
     let delta_count = payments
         .clone()
-        .map(|(position, _)| get_max_delta_count(worklist.get_item(position)))
+        .map(|(position, _)| 2 * worklist.get_item(position).row.get_leg_count().max(1))
         .sum();
     let mut combiner = Combiner {
         index: KeyIndex::new(delta_count),
@@ -49,16 +49,35 @@ pub fn combine_deltas(
         let item = worklist.get_item(position);
         let rank = Rank::new(item.age, tier);
         combiner.used_ranks |= 1 << rank.0;
+        let first_link = combiner.links.len() as u32;
+        let payment = Payment { position, rank, first_link };
         if let Some(leg) = item.row.get_plain_leg() {
-            let [debit, credit] = split_leg(leg);
-            combiner.add_delta(position, rank, debit);
-            combiner.add_delta(position, rank, credit);
+            combiner.add_leg(payment, leg);
+        } else if let Some(Body::Transfer { legs, .. }) = item.table.get_extended_body(item.row) {
+            for &leg in legs {
+                combiner.add_leg(payment, leg);
+            }
         } else {
             collect_deltas(item, &mut deltas);
-            deltas.iter().for_each(|&delta| combiner.add_delta(position, rank, delta));
+            deltas.iter().for_each(|&delta| combiner.add_delta(payment, delta));
         }
     }
     combiner.sort_into_messages(shard_count)
+}
+
+#[derive(Clone, Copy)]
+struct Payment {
+    position: Position,
+    rank: Rank,
+    /// The links from this index on are the payment's.
+    first_link: u32,
+}
+
+/// A demand before its amounts are summed.
+struct DemandKey {
+    account: AccountId,
+    class: DemandClass,
+    last_link: u32,
 }
 
 struct Combiner {
@@ -67,14 +86,22 @@ struct Combiner {
     /// One bit per rank.
     used_ranks: u64,
     /// In order of first use.
-    demands: Vec<Demand>,
+    demands: Vec<DemandKey>,
     /// Until the demands are sorted, `entry_number` is an index into `demands`.
     links: Vec<DeltaLink>,
 }
 
 impl Combiner {
     #[inline(always)]
-    fn add_delta(&mut self, position: Position, rank: Rank, delta: Delta) {
+    fn add_leg(&mut self, payment: Payment, leg: Leg) {
+        let [debit, credit] = split_leg(leg);
+        self.add_delta(payment, debit);
+        self.add_delta(payment, credit);
+    }
+
+    /// Adds a link, or adds to the link that `payment` already has for the same key.
+    #[inline(always)]
+    fn add_delta(&mut self, Payment { position, rank, first_link }: Payment, delta: Delta) {
         let Key { account, side, asset } = delta.key;
         let amount = delta.get_saturated_amount();
         let class = DemandClass::new(rank, asset, side);
@@ -84,12 +111,17 @@ impl Combiner {
             let demand = &self.demands[index as usize];
             (demand.account, demand.class) == (account, class)
         });
+        let last_link = self.links.len() as u32;
         if let Some(index) = found_index {
             let demand = &mut self.demands[index as usize];
-            demand.total = demand.total.saturating_add(amount);
-            demand.smallest = demand.smallest.min(amount);
+            if demand.last_link >= first_link {
+                let link = &mut self.links[demand.last_link as usize];
+                link.amount = link.amount.saturating_add(amount);
+                return;
+            }
+            demand.last_link = last_link;
         } else {
-            self.demands.push(Demand { account, total: amount, smallest: amount, class });
+            self.demands.push(DemandKey { account, class, last_link });
         }
         self.links.push(DeltaLink {
             position,
@@ -102,17 +134,28 @@ impl Combiner {
     fn sort_into_messages(self, shard_count: ShardCount) -> CombinedDemands {
         let Self { demands, mut links, used_ranks, .. } = self;
         if demands.is_empty() {
-            return CombinedDemands { demands, offsets: EntryOffsets::default(), links };
+            return CombinedDemands {
+                demands: Vec::new(),
+                offsets: EntryOffsets::default(),
+                links,
+            };
         }
         let (order, offsets) = compute_message_order(&demands, used_ranks, shard_count);
         let mut entry_numbers = vec![0; demands.len()];
         for (entry_number, &index) in order.iter().enumerate() {
             entry_numbers[index as usize] = entry_number as u32;
         }
+        let create_demand = |&index: &u32| {
+            let DemandKey { account, class, .. } = demands[index as usize];
+            Demand { account, total: 0, smallest: u64::MAX, class }
+        };
+        let mut demands: Vec<_> = order.iter().map(create_demand).collect();
         for link in &mut links {
             link.entry_number = entry_numbers[link.entry_number as usize];
+            let demand = &mut demands[link.entry_number as usize];
+            demand.total = demand.total.saturating_add(link.amount);
+            demand.smallest = demand.smallest.min(link.amount);
         }
-        let demands = order.iter().map(|&index| demands[index as usize]).collect();
         CombinedDemands { demands, offsets, links }
     }
 }
@@ -120,7 +163,7 @@ impl Combiner {
 /// Returns the indices of `demands` in message order, by a counting sort that has a bucket for each
 /// destination, used rank and side.
 fn compute_message_order(
-    demands: &[Demand],
+    demands: &[DemandKey],
     used_ranks: u64,
     shard_count: ShardCount,
 ) -> (Vec<u32>, EntryOffsets) {
@@ -128,7 +171,7 @@ fn compute_message_order(
     let first_buckets: [u32; Rank::COUNT as usize] =
         std::array::from_fn(|rank| 2 * (used_ranks & ((1 << rank) - 1)).count_ones());
     let buckets_per_shard = 2 * used_ranks.count_ones();
-    let get_bucket = |&Demand { account, class, .. }: &Demand| {
+    let get_bucket = |&DemandKey { account, class, .. }: &DemandKey| {
         let bucket = first_buckets[usize::from(class.get_rank().0)] + class.get_side() as u32;
         u32::from(shard_count.get_account_shard(account).0) * buckets_per_shard + bucket
     };

@@ -3,7 +3,6 @@
 use mergeledger_types::{AccountId, AssetId, Body, Leg, Limits, RefusalReason};
 use serde::{Deserialize, Serialize};
 
-use crate::hash::mix_words;
 use crate::worklist::WorkItem;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,14 +46,6 @@ pub fn split_leg(Leg { from, to, amount, asset }: Leg) -> [Delta; 2] {
         .map(|(account, side)| Delta { key: Key { account, side, asset }, amount: amount.into() })
 }
 
-#[inline]
-pub fn get_max_delta_count(item: WorkItem) -> usize {
-    match item.table.get_extended_body(item.row) {
-        Some(Body::Transfer { legs, .. }) => 2 * legs.len(),
-        _ => 2,
-    }
-}
-
 /// Replaces `deltas` with those of `item`, one per key. An account operation has none.
 #[inline]
 pub fn collect_deltas(item: WorkItem, deltas: &mut Vec<Delta>) {
@@ -72,19 +63,11 @@ pub fn collect_deltas(item: WorkItem, deltas: &mut Vec<Delta>) {
     }
 }
 
-#[inline]
 fn merge_legs(legs: &[Leg], deltas: &mut Vec<Delta>) {
-    // A one-word Bloom filter per side spares most deltas the search, whose length is unpredictable.
-    let mut filters = [0u64; 2];
-    for &leg in legs {
-        for (delta, filter) in split_leg(leg).into_iter().zip(&mut filters) {
-            let bit = 1 << (mix_words(delta.key.account.0, 0) >> 58);
-            let candidates = if *filter & bit == 0 { &mut [] } else { &mut deltas[..] };
-            match candidates.iter_mut().find(|earlier| earlier.key == delta.key) {
-                Some(earlier) => earlier.amount += delta.amount,
-                None => deltas.push(delta),
-            }
-            *filter |= bit;
+    for delta in legs.iter().copied().flat_map(split_leg) {
+        match deltas.iter_mut().find(|earlier| earlier.key == delta.key) {
+            Some(earlier) => earlier.amount += delta.amount,
+            None => deltas.push(delta),
         }
     }
 }

@@ -142,6 +142,9 @@ fn classify_operations(
     let (mut requests, mut supply_positions) = (Vec::new(), Vec::new());
     for &position in &admission.admitted {
         let item = worklist.get_item(position);
+        if item.row.get_leg_count() > 0 {
+            continue;
+        }
         let account = match item.table.get_extended_body(item.row) {
             None | Some(Body::Transfer { .. } | Body::Cancel) => continue,
             Some(Body::Mint(_) | Body::Burn(_)) => {

@@ -15,6 +15,7 @@ pub struct OperationRow {
     pub id: PaymentId,
     from: AccountId,
     to: AccountId,
+    /// In a row with a body, the result of [`Self::get_leg_count`].
     amount: u64,
     asset: AssetId,
     /// 0 for a plain transfer; otherwise 1 + the index of the body.
@@ -27,6 +28,12 @@ impl OperationRow {
     pub fn get_plain_leg(&self) -> Option<Leg> {
         let Self { from, to, amount, asset, .. } = *self;
         (self.body_number == 0).then_some(Leg { from, to, amount, asset })
+    }
+
+    /// Returns 0 unless the row is a transfer. It does not load the body.
+    #[inline]
+    pub fn get_leg_count(&self) -> usize {
+        if self.body_number == 0 { 1 } else { self.amount as usize }
     }
 }
 
@@ -86,9 +93,13 @@ impl OperationTable {
                 self.push_plain_transfer(id, legs[0]);
             }
             body => {
+                let amount = match &body {
+                    Body::Transfer { legs, .. } => legs.len() as u64,
+                    _ => 0,
+                };
                 self.bodies.push(body);
                 let body_number = u32::try_from(self.bodies.len()).expect("fewer than 2^32 bodies");
-                let (from, to, amount, asset) = Default::default();
+                let (from, to, asset) = Default::default();
                 self.rows.push(OperationRow { id, from, to, amount, asset, body_number });
             }
         }
