@@ -21,7 +21,7 @@ use crate::message::{
 };
 use crate::priority::iter_rotated_shards;
 use crate::sort::sort_by_radix;
-use crate::table::{AccountIndex, AccountTable, FoundAccount};
+use crate::table::{AccountIndex, AccountTable, FoundAccount, prefetch_value};
 
 const HOTTEST_ACCOUNT_COUNT: usize = 4;
 
@@ -220,24 +220,27 @@ impl Owner {
         inbox: &[Bytes],
         is_last_pass: bool,
     ) -> Result<Outbox, DecodeError> {
-        let mut short_grants = Vec::new();
+        let mut releases = Vec::new();
         visit_records(inbox, |source, release: ReleaseRecord| {
-            let target =
-                self.targets[self.offsets.get_entry_number(source, release.entry_index)?];
-            if let Some(usage) = self.usages.get_mut(target.get_usage_index()) {
-                let used_amount = &mut usage.used_amounts[target.get_side() as usize];
-                *used_amount = (used_amount.checked_sub(release.unused_amount))
-                    .ok_or(DecodeError::Malformed("release exceeds the granted amount"))?;
-                let entry_count = 1 + u16::from(release.smallest_excluded.is_some());
-                usage.exception_count = usage.exception_count.saturating_add(entry_count);
-            }
+            let entry_number = self.offsets.get_entry_number(source, release.entry_index)?;
+            prefetch_value(&self.targets[entry_number]);
+            releases.push((source, entry_number, release));
+            Ok(())
+        })?;
+        for &(_, entry_number, _) in &releases {
+            let usage_index = self.targets[entry_number].get_usage_index();
+            self.usages.get(usage_index).inspect(|&usage| prefetch_value(usage));
+        }
+        let mut short_grants = Vec::new();
+        for (source, entry_number, release) in releases {
+            let target = self.targets[entry_number];
+            self.release_grant(target, &release)?;
             short_grants.extend(
                 release
                     .smallest_excluded
                     .map(|smallest| (source, release.entry_index, target, smallest)),
             );
-            Ok(())
-        })?;
+        }
 
         let mut records = Vec::with_capacity(short_grants.len());
         let mut has_fitting_delta = false;
@@ -252,6 +255,21 @@ impl Owner {
             );
         }
         Ok(Outbox::from_records(self.shard_count, records))
+    }
+
+    fn release_grant(
+        &mut self,
+        target: Target,
+        release: &ReleaseRecord,
+    ) -> Result<(), DecodeError> {
+        if let Some(usage) = self.usages.get_mut(target.get_usage_index()) {
+            let used_amount = &mut usage.used_amounts[target.get_side() as usize];
+            *used_amount = (used_amount.checked_sub(release.unused_amount))
+                .ok_or(DecodeError::Malformed("release exceeds the granted amount"))?;
+            let entry_count = 1 + u16::from(release.smallest_excluded.is_some());
+            usage.exception_count = usage.exception_count.saturating_add(entry_count);
+        }
+        Ok(())
     }
 
     fn get_unused_allowance(&self, table: &AccountTable, target: Target) -> Allowance {
@@ -273,22 +291,24 @@ impl Owner {
 
     pub fn compute_statistics(&self, table: &AccountTable) -> BlockStatistics {
         let mut max_account_entry_count = 0;
-        let mut hottest = Vec::new();
+        let get_order = |usage: &Usage| {
+            Reverse((usage.demand_count, usage.demanded_amount, usage.account_index))
+        };
+        let mut hottest: Vec<&Usage> = Vec::new();
+        // It rises quickly, which makes the branch on it predictable.
+        let mut min_demand_count = 2;
         for usage in &self.usages {
             let entry_count = u64::from(usage.demand_count) + u64::from(usage.exception_count);
             max_account_entry_count = max_account_entry_count.max(entry_count);
-            if usage.demand_count > 1 {
-                hottest.push(usage);
+            if usage.demand_count >= min_demand_count {
+                let index = hottest.partition_point(|other| get_order(other) < get_order(usage));
+                hottest.insert(index, usage);
+                hottest.truncate(HOTTEST_ACCOUNT_COUNT);
+                if let Some(last) = hottest.get(HOTTEST_ACCOUNT_COUNT - 1) {
+                    min_demand_count = last.demand_count;
+                }
             }
         }
-        let get_order = |usage: &&Usage| {
-            Reverse((usage.demand_count, usage.demanded_amount, usage.account_index))
-        };
-        if hottest.len() > HOTTEST_ACCOUNT_COUNT {
-            hottest.select_nth_unstable_by_key(HOTTEST_ACCOUNT_COUNT, get_order);
-            hottest.truncate(HOTTEST_ACCOUNT_COUNT);
-        }
-        hottest.sort_by_key(get_order);
         let describe_usage = |usage: &&Usage| HotAccount {
             account: table.get_account(usage.account_index).id,
             demand_count: usage.demand_count.into(),

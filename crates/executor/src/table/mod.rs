@@ -11,7 +11,8 @@ mod record;
 
 use mergeledger_types::{Account, AccountId, Limits};
 
-use self::array::{LargeArray, PageSize, prefetch_value};
+pub use self::array::prefetch_value;
+use self::array::{LargeArray, PageSize};
 pub use self::codec::{decode_signed, encode_signed};
 use self::index::HashIndex;
 pub use self::record::Record;
