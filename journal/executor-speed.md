@@ -52,6 +52,29 @@ ran at the same time; differences under about 8 ns are noise.
 | A one-word filter before merging a payment's legs; selecting the hottest accounts without a full sort | 1,119 ns per `contended` payment | 1,024 ns | yes |
 | Branch-free binary search in before-images | 405 ns per read | 412 ns | no |
 
+### Multi-leg payments
+
+These pairs shared one core at the same time, and count the thread's CPU time: three passes, 1M accounts,
+24 shards, 3,333 payments, the mean of three pairs. Times are per `contended` payment.
+
+| Change | Before | After | Kept |
+| --- | --- | --- | --- |
+| Merging a payment's legs through the combiner's index, not a search; the leg count in the row | demand 323 ns | 314 ns (`peak`: 61 to 64 ns) | yes |
+| Prefetching the targets and usages of releases | residual 45 ns | 25 ns | yes |
+| Selecting the hottest accounts in one scan with a rising threshold | commit 96 ns | 82 ns | yes |
+| Four inline legs in a `Body`, not one | demand 314 ns | 277 ns | no: each move of a body becomes a `memcpy` call, which also slows building plain transfers |
+| Prefetching the combiner's slots, 64 deltas at a time | demand 246 ns | 264 ns | no |
+| Pushing a usage without a branch on "new account" | grant 121 ns | 121 ns | no |
+| Prefetching bodies and legs; a bit mask for combined demands; a radix sort of records (120 shards) | 550 ns | 538 ns | no: within the noise |
+
+Transfer bodies are encoded in packed fields (`crates/protocol/src/body.rs`), in batches and in history.
+Per payment, in batches of 200, with the system allocator, the best of 30 runs:
+
+| Transfer | Postcard: encode / decode / bytes | Packed fields | Packed fields, four inline legs |
+| --- | --- | --- | --- |
+| 1 to 4 legs | 106 ns / 137 ns / 51.4 | 73 ns / 78 ns / 50.0 | 91 ns / 55 ns |
+| One leg, a code and a 128-bit reference | 55 ns / 79 ns / 48.9 | 39 ns / 34 ns / 46.6 | 81 ns / 59 ns |
+
 ## Result
 
 | Workload | ns per payment | Demand | Grant | Release and residual | Commit | Message bytes | Effects bytes |
@@ -59,7 +82,7 @@ ran at the same time; differences under about 8 ns are noise.
 | `peak` | 206 | 76 | 71 | 16 | 42 | 9.1 | 7.6 |
 | `uniform` | 255 | 82 | 95 | 17 | 61 | 14.0 | 11.8 |
 | `single-hot` | 161 | 64 | 55 | 10 | 30 | 7.1 | 6.0 |
-| `contended` (2.5 legs; 8M accounts, 3,333 payments) | 1,011 | 428 | 209 | 182 | 174 | 34.0 | 17.3 |
+| `contended` (two passes, before the multi-leg changes; 2.5 legs; 8M accounts, 3,333 payments) | 1,011 | 428 | 209 | 182 | 174 | 34.0 | 17.3 |
 
 An account takes 44 bytes of memory, before-images included, and 8 bytes of checkpoint. Per shard, a
 checkpoint takes 3 to 5 ms to encode and 13 to 24 ms to load. A creation takes about 600 ns, much of it
@@ -83,5 +106,6 @@ The largest known gaps:
 
 - The commit's second miss, about 16 ns. Writing balances at the grant would remove it, but every
   reader of committed state would then have to undo the staged block.
-- Multi-leg payments cost twice as much per leg as plain ones. The likely causes, not isolated, are
-  that their legs are behind two pointers and that a block's demands no longer fit in L2.
+- Multi-leg payments cost twice as much per leg as plain ones. Their legs are behind two pointers,
+  which inline legs show to cost about 37 ns, and a block's demands probably no longer fit in L2. One flat
+  array of legs in `OperationTable` would remove the pointers and the allocation without enlarging `Body`.

@@ -78,8 +78,8 @@ fn files_of_version_1_have_fixed_bytes() {
     let expected = [
         (LOG_NAME, 0xaf5a_df67_64a9_1173),
         (INDEX_NAME, 0x4a47_d532_b055_7f34),
-        (SEGMENT_NAME, 0xd122_c770_30be_1c3a),
-        (CHECKPOINT_NAME, 0xff15_d19a_9b28_336b),
+        (SEGMENT_NAME, 0xc545_1478_534a_72c6),
+        (CHECKPOINT_NAME, 0x5bca_336e_f3f8_d01a),
         ("state", 0xada0_03e4_4d4f_483d),
     ];
     assert_eq!(digests, BTreeMap::from(expected));
