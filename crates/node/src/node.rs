@@ -278,9 +278,8 @@ impl Node {
             self.requests.has_unreported_batches = false;
         }
         if flush == Some(Flush::Deadline) {
-            self.requests
-                .admission
-                .start_interval(self.replicas.count_backlog_blocks(context), context);
+            let outstanding_count = self.replicas.iter().map(Replica::get_outstanding_count).sum();
+            self.requests.admission.start_interval(outstanding_count, context);
             // The last block's effects have waited for this write.
             context.log.request_write();
         }

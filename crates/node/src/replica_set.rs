@@ -67,14 +67,6 @@ impl ReplicaSet {
         self.replicas.get(&shard).is_some_and(|replica| replica.is_block_in_window(block, context))
     }
 
-    /// Returns how many cut blocks the slowest serving replica has not finished.
-    pub fn count_backlog_blocks(&self, context: &Context) -> u64 {
-        let serving_replicas = self.iter().filter(|replica| replica.is_serving(context));
-        let finished_block = serving_replicas.map(Replica::get_finished_block).min();
-        // A sibling's snapshot can be ahead of this node's feed.
-        finished_block.map_or(0, |block| context.feed.last_block.0.saturating_sub(block.0))
-    }
-
     pub fn request_missing_data(&mut self, context: &mut Context) {
         let byte_limit = self.get_catch_up_share(context);
         let transfer_count = self.iter().filter(|replica| replica.is_receiving_snapshot()).count();

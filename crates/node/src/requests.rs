@@ -102,13 +102,11 @@ impl RequestHandler {
         replicas: &mut ReplicaSet,
         context: &mut Context,
     ) -> Result<(), Rejection> {
-        let replica_count = replicas.iter().len();
         let replica = find_voter(replicas, shard)?;
         if !replica.is_serving(context) {
             return Err(Rejection::Unavailable);
         }
-        // Each replica has an equal share of the node's limit.
-        if !self.admission.has_capacity(replica.get_outstanding_count() * replica_count, context) {
+        if !self.admission.has_capacity(context) {
             context.counters.overloaded_count += 1;
             return Err(Rejection::Overloaded);
         }

@@ -84,7 +84,7 @@ impl Window {
             self.overload_time = Some(now);
             self.delay_sending(now, delay);
             if mem::take(&mut self.has_answer_since_overload) {
-                self.lowest_limit = (self.limit.min(self.in_flight_count) / 2).max(MIN_LIMIT);
+                self.lowest_limit = (self.limit.min(self.in_flight_count) * 3 / 4).max(MIN_LIMIT);
             } else {
                 // Rejections with no answer in between show a stall, not the node's capacity.
                 self.throttle_time.get_or_insert(now);

@@ -1,55 +1,66 @@
 //! Limits the operations that a node accepts per block interval to what the cluster executes.
 //!
-//! A gate that only closes on a backlog would alternate huge and empty blocks. The budget instead
-//! shrinks while a backlog builds and grows while there is none, so blocks stay near capacity.
+//! While there is a backlog, the budget is the recent rate of replies, corrected in proportion to
+//! the backlog. It does not depend on the previous budget: a backlog shows several intervals late,
+//! and reductions that compound over those leave the executors idle. See `journal/overload.md`.
 
 use std::time::Duration;
 
 use crate::context::Context;
 
-/// Execution that takes longer than this from the cut counts as a backlog.
-const TARGET_EXECUTION_DELAY: Duration = Duration::from_millis(400);
-/// Beyond this delay, nothing is admitted.
-const MAX_EXECUTION_DELAY: Duration = Duration::from_millis(800);
+/// The backlog is measured in this unit, whatever the block interval is.
+const BACKLOG_STEP: Duration = Duration::from_millis(200);
+/// The budget as a percentage of the reply rate, for a backlog of 1, 2, ... steps; then 0.
+const BUDGET_PERCENTAGES: [usize; 5] = [125, 110, 100, 90, 70];
 
 pub(crate) struct Admission {
     budget: usize,
     admitted_count: usize,
-    execution_delay: Duration,
+    /// At the start of the interval.
+    outstanding_count: usize,
+    /// A moving average of the operations answered per interval.
+    reply_rate: usize,
 }
 
 impl Admission {
     pub fn new(initial_budget: usize) -> Self {
-        Self { budget: initial_budget, admitted_count: 0, execution_delay: Duration::ZERO }
+        Self { budget: initial_budget, admitted_count: 0, outstanding_count: 0, reply_rate: 0 }
     }
 
-    /// `outstanding_count` is the number of accepted operations without a reply.
-    pub fn has_capacity(&self, outstanding_count: usize, context: &Context) -> bool {
+    pub fn has_capacity(&self, context: &Context) -> bool {
         self.admitted_count < self.budget
-            && self.execution_delay < MAX_EXECUTION_DELAY
-            && outstanding_count < context.limits.max_outstanding_operation_count
+            && self.outstanding_count + self.admitted_count
+                < context.limits.max_outstanding_operation_count
     }
 
     pub fn record_admission(&mut self, operation_count: usize) {
         self.admitted_count += operation_count;
     }
 
-    /// `backlog_block_count` is the number of cut blocks that the node has not finished.
-    pub fn start_interval(&mut self, backlog_block_count: u64, context: &Context) {
-        let interval = context.feed.config.block_interval;
-        let initial_budget = context.limits.initial_admission_budget;
-        // The newest cut is up to one interval old, so only the blocks before it prove a delay.
-        self.execution_delay = interval * backlog_block_count.saturating_sub(1).min(1 << 16) as u32;
+    /// `outstanding_count` is the number of accepted operations without a reply.
+    pub fn start_interval(&mut self, outstanding_count: usize, context: &Context) {
         let admitted_count = std::mem::take(&mut self.admitted_count);
-        if self.execution_delay >= TARGET_EXECUTION_DELAY {
-            if admitted_count > 0 {
-                self.budget =
-                    (self.budget.min(admitted_count) * 4 / 5).max(initial_budget / 64).max(1);
+        let answered_count =
+            (self.outstanding_count + admitted_count).saturating_sub(outstanding_count);
+        self.outstanding_count = outstanding_count;
+        let step_block_count = context.feed.convert_to_block_count(BACKLOG_STEP) as usize;
+        let weight = 4 * step_block_count;
+        self.reply_rate = (self.reply_rate * (weight - 1) + answered_count).div_ceil(weight);
+
+        // The watermark shows the backlog of the rows that the ledger depends on, so all nodes see
+        // the same. Without a backlog, it trails the newest cut by up to two blocks.
+        let backlog_block_count =
+            (context.feed.last_block.0 - context.feed.watermark.0).saturating_sub(2);
+        let initial_budget = context.limits.initial_admission_budget;
+        let min_budget = initial_budget.div_ceil(64);
+        self.budget = match (backlog_block_count as usize / step_block_count).checked_sub(1) {
+            None => {
+                let recovered_budget =
+                    (self.budget + self.budget / 4).clamp(min_budget, initial_budget);
+                recovered_budget.max(admitted_count.max(self.reply_rate) * 3 / 2)
             }
-        } else if self.execution_delay < TARGET_EXECUTION_DELAY / 2 {
-            let recovered_budget = (self.budget + self.budget / 8 + 1).min(initial_budget);
-            self.budget =
-                self.budget.max(recovered_budget).max(admitted_count + admitted_count / 2);
-        }
+            Some(index) => (BUDGET_PERCENTAGES.get(index))
+                .map_or(0, |percentage| (self.reply_rate * percentage / 100).max(min_budget)),
+        };
     }
 }

@@ -1,0 +1,25 @@
+# Admission under overload
+
+## Problem
+
+On 16 one-core VMs that sustain 4 to 5M/s, offering 6 to 10M/s gave 2.9M/s, in waves: single seconds
+ranged from 1.2 to 4.8M. A trace of one node showed a backlog of five blocks, then several seconds of
+nearly empty blocks.
+
+The first controller cut a node's budget to 0.8 of what it had just admitted, in every interval with a
+backlog. A backlog appears about three intervals after its cause and takes as long to drain, so the cuts
+compounded to a third or less. Each cut also made the clients halve their windows, which then grew by an
+eighth per round trip.
+
+## Options
+
+| Controller | Result |
+| --- | --- |
+| A gate that closes on a backlog | Not built: it alternates huge and empty blocks. |
+| Multiplicative decrease on the node's own backlog | 2.9M/s at 9 and 10M/s offered; seconds from 1.2 to 5.6M |
+| A limit on outstanding operations (reply rate times a target latency) | Not built. A fast row sees no delay, and keeps admitting work that the slow rows must execute. |
+| **Budget = recent reply rate x (125%, 110%, 100%, 90%, 70%, 0) for a backlog of 1, 2, ... blocks** | 3.95M/s at 9M/s offered; seconds from 3.2 to 4.7M |
+
+The chosen controller measures the backlog as the distance from the newest cut to the watermark, which is
+the same on every node. It was measured together with one client change: a window now shrinks by at most a
+quarter per overload. One run of 20 s; the step after it, at 3M/s, had a p99 of 344 ms in its first second.
