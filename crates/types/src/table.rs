@@ -61,6 +61,11 @@ impl OperationTable {
         &self.rows
     }
 
+    /// Returns false only if every row is a plain transfer.
+    pub fn has_extended_bodies(&self) -> bool {
+        !self.bodies.is_empty()
+    }
+
     /// Returns the body of a row of this table, unless the row is a plain transfer.
     #[inline]
     pub fn get_extended_body(&self, row: &OperationRow) -> Option<&Body> {

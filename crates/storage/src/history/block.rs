@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::container::Extent;
 use super::filter::{build_filter, compute_filter_bytes, insert_hash};
 use super::key::{IdHash, IndexEntry, KeyRange, MAX_BLOCK};
-use super::page::{PAGE_OPERATION_COUNT, Page, RowFormat, encode_page};
+use super::page::{EncodedBodies, PAGE_OPERATION_COUNT, Page, RowFormat, encode_page};
 
 /// The typical encoded size of a plain transfer, rounded up.
 pub(super) const OPERATION_BYTES: usize = 32;
@@ -119,7 +119,10 @@ impl MemoryBlock {
         }
 
         let row_format = RowFormat::new(&decided.operations);
-        let mut body = Vec::with_capacity(rows.len() * (row_format.get_row_bytes() + 4));
+        let bodies = EncodedBodies::new(&decided.operations);
+        let mut body = Vec::with_capacity(
+            rows.len() * (row_format.get_row_bytes() + 4) + bodies.get_byte_count(),
+        );
         if page_count > 1 {
             body.resize(compute_filter_bytes(rows.len() - outliers.len()), 0);
             for (_, &hash) in
@@ -139,6 +142,7 @@ impl MemoryBlock {
             pages: encode_pages(
                 decided,
                 &row_format,
+                &bodies,
                 &PageLayout::new(rows, &hashes, page_count),
                 &mut body,
             ),
@@ -212,6 +216,7 @@ impl PageLayout {
 fn encode_pages(
     decided: &DecidedBlock,
     format: &RowFormat,
+    bodies: &EncodedBodies,
     layout: &PageLayout,
     body: &mut Vec<u8>,
 ) -> Vec<Extent> {
@@ -230,7 +235,7 @@ fn encode_pages(
         let indices = [start..middle, middle..end]
             .map(|range| &layout.row_indices[range.start as usize..range.end as usize]);
         let offset = body.len();
-        encode_page(format, &decided.operations, indices, page_refusals, body);
+        encode_page(format, &decided.operations, bodies, indices, page_refusals, body);
         pages.push(Extent::new(offset as u64, &body[offset..]));
         start = end;
     }

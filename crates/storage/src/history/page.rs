@@ -115,11 +115,44 @@ fn load_partial_word(bytes: &[u8]) -> u64 {
     bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte))
 }
 
+/// The bodies of a block, encoded in row order. In page order, each would cause two cache misses.
+pub(super) struct EncodedBodies {
+    bytes: Vec<u8>,
+    /// The body of row `i` is `offsets[i]..offsets[i + 1]`. Empty if no row has a body.
+    offsets: Vec<usize>,
+}
+
+impl EncodedBodies {
+    pub fn new(operations: &OperationTable) -> Self {
+        let (rows, mut bytes, mut offsets) = (operations.get_rows(), Vec::new(), Vec::new());
+        if operations.has_extended_bodies() {
+            offsets.reserve(rows.len() + 1);
+            offsets.push(0);
+            for row in rows {
+                if let Some(body) = operations.get_extended_body(row) {
+                    encode_body(body, &mut bytes);
+                }
+                offsets.push(bytes.len());
+            }
+        }
+        Self { bytes, offsets }
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.bytes.len()
+    }
+
+    fn get_body(&self, row_index: u32) -> &[u8] {
+        &self.bytes[self.offsets[row_index as usize]..self.offsets[row_index as usize + 1]]
+    }
+}
+
 /// Appends a page with the rows `plain_indices`, which are the plain transfers, and then the rows
 /// `extended_indices`. The indices of `refusals` refer to that order.
 pub(super) fn encode_page(
     format: &RowFormat,
     operations: &OperationTable,
+    bodies: &EncodedBodies,
     [plain_indices, extended_indices]: [&[u32]; 2],
     refusals: &[(u32, Refusal)],
     output: &mut Vec<u8>,
@@ -133,9 +166,7 @@ pub(super) fn encode_page(
         output,
     );
     format.encode_rows(extended_indices.iter().map(|index| split_id(get_row(index).id)), output);
-    for row in extended_indices.iter().map(get_row) {
-        encode_body(operations.get_extended_body(row).expect("the row has a body"), output);
-    }
+    extended_indices.iter().for_each(|&index| output.extend_from_slice(bodies.get_body(index)));
 }
 
 /// A view of an encoded page.
