@@ -19,3 +19,4 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [client-failover](client-failover.md) | How does a client tell a failed node from a busy cluster? |
 | Verification | [benchmark-verification](benchmark-verification.md) | How is a run of millions of payments per second verified? |
 | | [history-checker](history-checker.md) | How are the guarantees checked from what clients saw? |
+| | [independent-check](independent-check.md) | Do real node processes keep the promises under faults? |
