@@ -66,8 +66,8 @@ the next. No promise is broken, and the API page now says so. The checker's rule
 accepts a 404 only if every earlier reply for the ID was an `id_conflict` from before the deciding block.
 
 **Corruption stays latent.** One run corrupted each row in turn, waiting for `healthy` in between. A
-later restart with one row emptied found old damage in a second row, and commits stopped for up to
-10 s while both copied from the third. Nothing was lost, but damage to one shard's history on all
+later restart with one row emptied found old damage in a second row, and `status` was `unavailable`
+while both copied from the third. Nothing was lost. By the code, damage to one shard's history on all
 replicas would halt the ledger, even in different segments, because a damaged replica serves no
 snapshot. A background scrub would close this window. It is not built.
 
