@@ -75,6 +75,9 @@ Per payment, in batches of 200, with the system allocator, the best of 30 runs:
 | 1 to 4 legs | 106 ns / 137 ns / 51.4 | 73 ns / 78 ns / 50.0 | 91 ns / 55 ns |
 | One leg, a code and a 128-bit reference | 55 ns / 79 ns / 48.9 | 39 ns / 34 ns / 46.6 | 81 ns / 59 ns |
 
+Two inline legs fit in the 96 bytes that a `Body` has anyway. They took the decoding of 1 to 4 legs from
+114 to 97 ns in a separate pair, and changed nothing measurable in the executor.
+
 History pages are in hash order, so encoding each body into its page missed the cache on the body and on
 its legs. Encoding all bodies in row order first, and copying their bytes, took `MemoryBlock::encode` from
 306 to 74 ns per transfer of 1 to 4 legs (blocks of 3,333, not in the cache). Plain blocks are unchanged.

@@ -8,8 +8,8 @@ use crate::{AccountId, AssetId, Limits, LimitsPatch, PaymentId, Role};
 pub const MAX_AMOUNT: u64 = i64::MAX as u64;
 pub const MAX_LEG_COUNT: usize = 16;
 
-/// One leg needs no heap allocation. More inline legs would slow every move of a [`Body`].
-pub type Legs = SmallVec<[Leg; 1]>;
+/// Two legs need no heap allocation. More inline legs would enlarge every [`Body`].
+pub type Legs = SmallVec<[Leg; 2]>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Operation {
