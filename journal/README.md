@@ -9,6 +9,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [pass-count](pass-count.md) | How many passes does a block need, and in what order do they grant? |
 | | [executor-speed](executor-speed.md) | Which data layout and encodings make execution cheap? |
 | Network | [exchange-layout](exchange-layout.md) | How do a block's rounds travel between nodes? |
+| | [exchange-relay](exchange-relay.md) | How do large rows keep their frame count low? |
 | | [connections-and-threads](connections-and-threads.md) | How does a node use its sockets and cores? |
 | Sequencer | [sequencer-messages](sequencer-messages.md) | Which messages and timers give a fast failover at a low cost? |
 | | [voter-recovery](voter-recovery.md) | How does a voter restart when its disk may be old? |
@@ -17,6 +18,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [history-store](history-store.md) | How does the duplicate check stay cheap as history grows? |
 | Client | [client-batching](client-batching.md) | When does a client flush? |
 | | [client-failover](client-failover.md) | How does a client tell a failed node from a busy cluster? |
-| Verification | [benchmark-verification](benchmark-verification.md) | How is a run of millions of payments per second verified? |
+| Verification | [baseline](baseline.md) | What did the first complete version measure? |
+| | [benchmark-verification](benchmark-verification.md) | How is a run of millions of payments per second verified? |
 | | [history-checker](history-checker.md) | How are the guarantees checked from what clients saw? |
 | | [independent-check](independent-check.md) | Do real node processes keep the promises under faults? |
