@@ -179,7 +179,7 @@ impl CandidateResolver<'_> {
         }
         reader.visit_sections(&pages, |index, page| {
             let (format, group) = page_candidates[index];
-            let result = Page::parse(format, page).and_then(|page| self.search_page(&page, group));
+            let result = Page::parse(format, page).and_then(|page| self.search_page(page, group));
             result.map_err(|error| reader.create_corruption_error(error))
         })
     }
@@ -189,13 +189,13 @@ impl CandidateResolver<'_> {
             let index = blocks.binary_search_by_key(&group[0].block, |block| block.get_block());
             let block = &blocks[index.expect("a candidate's block is not empty")].encoded;
             for (page, group) in group_by_page(&block.header, group) {
-                let result = block.parse_page(page).and_then(|page| self.search_page(&page, group));
+                let result = block.parse_page(page).and_then(|page| self.search_page(page, group));
                 result.expect("a page in memory is well-formed");
             }
         }
     }
 
-    fn search_page(&mut self, page: &Page, candidates: &[Candidate]) -> Result<(), DecodeError> {
+    fn search_page(&mut self, mut page: Page, candidates: &[Candidate]) -> Result<(), DecodeError> {
         for &Candidate { block, position, .. } in candidates {
             if let Some((operation, refusal)) = page.find_operation(self.ids[position as usize])? {
                 let outcome = Outcome::new(block, refusal);

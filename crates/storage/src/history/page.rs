@@ -179,6 +179,9 @@ pub(super) struct Page<'a> {
     plain_rows: &'a [u8],
     extended_rows: &'a [u8],
     bodies: &'a [u8],
+    /// The bodies after the first, as far as lookups have decoded them. Without this, a replay of
+    /// a whole page would decode a quadratic number of bodies.
+    later_bodies: Vec<&'a [u8]>,
 }
 
 impl<'a> Page<'a> {
@@ -204,29 +207,38 @@ impl<'a> Page<'a> {
             plain_rows: bytes,
             extended_rows,
             bodies,
+            later_bodies: Vec::new(),
         })
     }
 
     /// Returns the operation with this ID, and its refusal.
     pub fn find_operation(
-        &self,
+        &mut self,
         id: PaymentId,
     ) -> Result<Option<(Operation, Option<Refusal>)>, DecodeError> {
         let [low, _] = split_id(id);
         let has_id = |row| self.format.decode_row(row) == [low] && self.decode_id(row) == id;
-        let (index, body) = if let Some((index, row)) =
-            self.iter_plain_rows().enumerate().find(|&(_, row)| has_id(row))
-        {
+        let plain_row = self.iter_plain_rows().enumerate().find(|&(_, row)| has_id(row));
+        let extended_index =
+            plain_row.map_or_else(|| self.iter_extended_rows().position(has_id), |_| None);
+        let (index, body) = if let Some((index, row)) = plain_row {
             (index, self.decode_transfer(row).1.into())
-        } else if let Some(index) = self.iter_extended_rows().position(has_id) {
-            let mut bodies = self.bodies;
-            (0..index).try_for_each(|_| skip_body(&mut bodies))?;
-            (self.plain_count + index, decode_body(&mut bodies)?)
+        } else if let Some(index) = extended_index {
+            (self.plain_count + index, decode_body(&mut self.find_body(index)?)?)
         } else {
             return Ok(None);
         };
         let refusal = self.refusals.iter().find(|entry| entry.0 as usize == index);
         Ok(Some((Operation { id, body }, refusal.map(|entry| entry.1))))
+    }
+
+    fn find_body(&mut self, index: usize) -> Result<&'a [u8], DecodeError> {
+        while self.later_bodies.len() < index {
+            let mut bodies = self.later_bodies.last().copied().unwrap_or(self.bodies);
+            skip_body(&mut bodies)?;
+            self.later_bodies.push(bodies);
+        }
+        Ok(self.later_bodies[..index].last().copied().unwrap_or(self.bodies))
     }
 
     pub fn iter_ids(&self) -> impl Iterator<Item = PaymentId> {
@@ -292,9 +304,9 @@ mod tests {
             bytes in prop::collection::vec(prop_oneof![0..4_u8, any::<u8>()], 0..200),
         ) {
             let mut block = DecidedBlock::default();
-            if let Ok(page) = Page::parse(RowFormat { minimums, widths }, &bytes) {
+            if let Ok(mut page) = Page::parse(RowFormat { minimums, widths }, &bytes) {
                 let is_decodable = page.decode_into(&mut block).is_ok();
-                for id in page.iter_ids() {
+                for id in page.iter_ids().collect::<Vec<_>>() {
                     prop_assert!(matches!(page.find_operation(id), Ok(Some(_))) || !is_decodable);
                 }
             }
