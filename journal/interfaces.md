@@ -120,9 +120,10 @@ Small is 100,000 accounts. Large is 40M accounts and 93M stored operations.
 | 413 for 65 MiB, including the upload | 49 ms | 59 ms |
 | Python `submit_batch` of 100,000 | 2.6 s | 2.8 s |
 
-Writes wait for a block, or two if they just miss a cut. The table showed three gaps: chained payments
-files (above), and these two.
+Writes wait for a block, or two if they just miss a cut. The table showed three gaps, and predates
+their fixes: chained payments files (above), and these two, each measured on the large cluster.
 
-- **A rerun of an accounts import is slower than the first run.** A history lookup decodes every earlier
-  body of its page, which is quadratic when a whole page is replayed.
-- **`--account` costs as much as a full export,** because every operation travels to the client.
+| Gap | Cause and fix | Before | After |
+| --- | --- | --- | --- |
+| `export payments --account` cost as much as a full export | Every operation traveled to the client. The nodes filter now; the output is identical. | 13.5 s, 562 MB | 3.2 s, 35 MB |
+| A rerun of 2M imported accounts was slower than the first run | A history lookup decoded every earlier body of its page, which is quadratic when a whole page is replayed. The page remembers the offsets now. | 7.0 s, 47 s of node CPU | 5.3 s, 19 s of node CPU |

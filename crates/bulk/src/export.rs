@@ -9,7 +9,7 @@ use futures_util::{Stream, TryStreamExt, stream};
 use mergeledger_client::{Client, ClientError, Consistency};
 use mergeledger_schema::Decimal;
 use mergeledger_schema::response::{AccountResponse, PaymentResponse};
-use mergeledger_types::{AccountId, BlockNumber, Body, DecidedBlock, StoredOperation};
+use mergeledger_types::{AccountId, BlockNumber, DecidedBlock, StoredOperation};
 use serde::Serialize;
 use tokio::task::spawn_blocking;
 
@@ -74,14 +74,13 @@ pub async fn export_balances(
 pub fn export_payments(
     client: &Client,
     format: Format,
-    PaymentFilter { first_block, last_block, mut accounts }: PaymentFilter,
+    PaymentFilter { first_block, last_block, accounts }: PaymentFilter,
 ) -> impl Stream<Item = Result<Chunk, BulkError>> {
-    accounts.sort_unstable();
-    let feed = client.export_payments(first_block, last_block);
+    let feed = client.export_payments(first_block, last_block).with_accounts(accounts);
     let batches = stream::try_unfold(feed, async |mut feed| {
         Ok(feed.next_blocks().await?.map(|blocks| (blocks, feed)))
     });
-    encode_in_parallel(batches, move |blocks| encode_blocks(&blocks, format, &accounts))
+    encode_in_parallel(batches, move |blocks| encode_blocks(&blocks, format))
 }
 
 fn encode_in_parallel<T: Send + 'static>(
@@ -96,7 +95,7 @@ fn encode_in_parallel<T: Send + 'static>(
     inputs.map_ok(start_encoding).try_buffered(CONCURRENT_CHUNK_COUNT).err_into()
 }
 
-fn encode_blocks(blocks: &[DecidedBlock], format: Format, accounts: &[AccountId]) -> Chunk {
+fn encode_blocks(blocks: &[DecidedBlock], format: Format) -> Chunk {
     let mut encoder = RowEncoder::new(format);
     let mut record_count = 0;
     for block in blocks {
@@ -104,9 +103,6 @@ fn encode_blocks(blocks: &[DecidedBlock], format: Format, accounts: &[AccountId]
         let timestamp = humantime::format_rfc3339_micros(time).to_string();
         for index in 0..block.operations.len() {
             let stored = block.get_stored_operation(index);
-            if !accounts.is_empty() && !names_any_account(&stored.operation.body, accounts) {
-                continue;
-            }
             record_count += 1;
             match format {
                 Format::Csv => encode_csv_rows(&mut encoder, &stored, &timestamp),
@@ -119,21 +115,6 @@ fn encode_blocks(blocks: &[DecidedBlock], format: Format, accounts: &[AccountId]
     }
     let last_block = blocks.last().map(|block| block.block);
     Chunk { bytes: encoder.into_bytes(), record_count, last_block }
-}
-
-/// `accounts` is sorted.
-fn names_any_account(body: &Body, accounts: &[AccountId]) -> bool {
-    let is_selected = |account| accounts.binary_search(account).is_ok();
-    match body {
-        Body::Transfer { legs, .. } => {
-            legs.iter().any(|leg| is_selected(&leg.from) || is_selected(&leg.to))
-        }
-        Body::Mint(change) | Body::Burn(change) => is_selected(&change.account),
-        Body::CreateAccount { account, .. } | Body::UpdateAccount { account, .. } => {
-            is_selected(account)
-        }
-        Body::Cancel => false,
-    }
 }
 
 /// The first six columns are those of a payments file.

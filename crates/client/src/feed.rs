@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use futures_util::future::try_join_all;
 use mergeledger_protocol::batch::decode_batches;
 use mergeledger_protocol::client::{Answer, BlockSelector, ExportedBlock, Query};
-use mergeledger_types::{BlockNumber, DecidedBlock, OperationTable, ShardId};
+use mergeledger_types::{AccountId, BlockNumber, DecidedBlock, OperationTable, ShardId};
 
 use crate::{Client, ClientError};
 
@@ -14,6 +14,8 @@ pub struct PaymentFeed {
     /// Every earlier block has been returned.
     next_block: BlockNumber,
     last_block: Option<BlockNumber>,
+    /// Sorted. Empty selects every operation.
+    accounts: Vec<AccountId>,
     /// Indexed by shard.
     cursors: Vec<ShardCursor>,
 }
@@ -37,7 +39,14 @@ impl PaymentFeed {
         let cursors = shards
             .map(|shard| ShardCursor { shard, next_block, blocks: VecDeque::new() })
             .collect();
-        Self { client, next_block, last_block, cursors }
+        Self { client, next_block, last_block, accounts: Vec::new(), cursors }
+    }
+
+    /// Makes the nodes send only the operations that name one of `accounts`, unless it is empty.
+    pub fn with_accounts(mut self, mut accounts: Vec<AccountId>) -> Self {
+        accounts.sort_unstable();
+        self.accounts = accounts;
+        self
     }
 
     /// Returns the first block that has not been returned.
@@ -53,7 +62,11 @@ impl PaymentFeed {
             let mut fetches = Vec::new();
             for cursor in &mut self.cursors {
                 if cursor.next_block == self.next_block {
-                    fetches.push(cursor.fetch_blocks(&self.client, self.last_block));
+                    fetches.push(cursor.fetch_blocks(
+                        &self.client,
+                        self.last_block,
+                        &self.accounts,
+                    ));
                 }
             }
             try_join_all(fetches).await?;
@@ -86,12 +99,18 @@ impl ShardCursor {
         &mut self,
         client: &Client,
         range_end: Option<BlockNumber>,
+        accounts: &[AccountId],
     ) -> Result<(), ClientError> {
         let first_block = self.next_block;
         let selector =
             range_end.map_or(BlockSelector::AtLeast(first_block), BlockSelector::Exactly);
         match client
-            .send_query(None, self.shard, selector, Query::ExportPayments { first_block })
+            .send_query(
+                None,
+                self.shard,
+                selector,
+                Query::ExportPayments { first_block, accounts: accounts.to_vec() },
+            )
             .await?
         {
             Answer::ExportedBlocks { blocks, last_block } if last_block >= first_block => {

@@ -78,6 +78,8 @@ pub enum Query {
     /// With `Exactly`, the block may be of any age.
     ExportPayments {
         first_block: BlockNumber,
+        /// Sorted. Unless empty, keeps only the operations that name one of these accounts.
+        accounts: Vec<AccountId>,
     },
 }
 

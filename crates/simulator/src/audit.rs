@@ -128,13 +128,14 @@ impl ReplicaReader {
             Answer::AccountPage { accounts, next_cursor } => {
                 state.accounts.extend(accounts);
                 state.accounts.sort_by_key(|account| account.id);
-                let export = Query::ExportPayments { first_block: BlockNumber(1) };
+                let export =
+                    Query::ExportPayments { first_block: BlockNumber(1), accounts: Vec::new() };
                 next_cursor.map_or(export, |cursor| Query::ScanAccounts { cursor })
             }
             Answer::ExportedBlocks { blocks, last_block } => {
                 state.blocks.extend(blocks.into_iter().map(decode_block));
                 if last_block < block {
-                    Query::ExportPayments { first_block: last_block + 1 }
+                    Query::ExportPayments { first_block: last_block + 1, accounts: Vec::new() }
                 } else {
                     Query::FindPayments(self.ids.clone())
                 }

@@ -123,6 +123,20 @@ impl Body {
         }
     }
 
+    /// Returns whether `predicate` holds for an account that the operation names.
+    pub fn names_account(&self, predicate: impl Fn(&AccountId) -> bool) -> bool {
+        match self {
+            Self::Transfer { legs, .. } => {
+                legs.iter().any(|leg| predicate(&leg.from) || predicate(&leg.to))
+            }
+            Self::Mint(change) | Self::Burn(change) => predicate(&change.account),
+            Self::CreateAccount { account, .. } | Self::UpdateAccount { account, .. } => {
+                predicate(account)
+            }
+            Self::Cancel => false,
+        }
+    }
+
     pub fn get_required_role(&self) -> Role {
         match self {
             Self::Transfer { .. } | Self::Cancel => Role::Pay,

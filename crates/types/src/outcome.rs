@@ -109,6 +109,29 @@ pub struct DecidedBlock {
 }
 
 impl DecidedBlock {
+    /// Returns the operations that name one of `sorted_accounts`.
+    pub fn select_accounts(&self, sorted_accounts: &[AccountId]) -> Self {
+        let is_selected = |account: &AccountId| sorted_accounts.binary_search(account).is_ok();
+        let mut selected =
+            Self { block: self.block, timestamp_micros: self.timestamp_micros, ..Self::default() };
+        for (index, row) in self.operations.get_rows().iter().enumerate() {
+            let is_match = row
+                .get_plain_leg()
+                .is_some_and(|leg| is_selected(&leg.from) || is_selected(&leg.to))
+                || self
+                    .operations
+                    .get_extended_body(row)
+                    .is_some_and(|body| body.names_account(is_selected));
+            if is_match {
+                let StoredOperation { operation, outcome } = self.get_stored_operation(index);
+                let position = selected.operations.len() as u32;
+                selected.refusals.extend(outcome.get_refusal().map(|refusal| (position, refusal)));
+                selected.operations.push_operation(operation);
+            }
+        }
+        selected
+    }
+
     pub fn get_stored_operation(&self, index: usize) -> StoredOperation {
         let position = self.refusals.binary_search_by_key(&index, |entry| entry.0 as usize);
         let refusal = position.ok().map(|position| self.refusals[position].1);

@@ -117,7 +117,7 @@ impl FakeLedger {
                 Answer::Summary(ShardSummary { assets: vec![totals], ..Default::default() })
             }
             // Shards answer with prefixes of different lengths.
-            &Query::ExportPayments { first_block } => {
+            &Query::ExportPayments { first_block, .. } => {
                 let last_block = block.min(first_block + u64::from(shard.0 % 4));
                 let blocks = (first_block.0..=last_block.0)
                     .filter_map(|block| self.export_block(shard, BlockNumber(block)));

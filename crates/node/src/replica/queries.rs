@@ -143,12 +143,17 @@ fn answer_query(
             }
             Some(Answer::Payments(payments))
         }
-        Query::ExportPayments { first_block } if first_block > block => {
+        Query::ExportPayments { first_block, .. } if first_block > block => {
             Some(Answer::ExportedBlocks { blocks: Vec::new(), last_block: block })
         }
-        Query::ExportPayments { first_block } => {
+        Query::ExportPayments { first_block, accounts } => {
             drop(state);
-            let (blocks, last_block) = shard.store.read_blocks(first_block, block, page_size)?;
+            let (mut blocks, last_block) =
+                shard.store.read_blocks(first_block, block, page_size)?;
+            if !accounts.is_empty() {
+                blocks.iter_mut().for_each(|decided| *decided = decided.select_accounts(&accounts));
+                blocks.retain(|decided| !decided.operations.is_empty());
+            }
             Some(Answer::ExportedBlocks {
                 blocks: blocks.into_iter().map(encode_block).collect(),
                 last_block,

@@ -19,7 +19,9 @@ fn queries_with_extreme_arguments_are_answered_or_rejected() {
             Query::FindPayments([0, 1, 1, 2, 3, 4, u128::MAX].map(PaymentId).to_vec()),
         ];
         queries.extend([1, 1 << 32, u64::MAX].map(|cursor| Query::ScanAccounts { cursor }));
-        queries.extend(blocks.map(|first_block| Query::ExportPayments { first_block }));
+        queries.extend(
+            blocks.map(|first_block| Query::ExportPayments { first_block, accounts: Vec::new() }),
+        );
         let selectors = [blocks.map(BlockSelector::AtLeast), blocks.map(BlockSelector::Exactly)];
         for block in selectors.concat() {
             let requests = [0, 1, 6, u16::MAX].map(ShardId).into_iter().flat_map(|shard| {
