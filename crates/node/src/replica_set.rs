@@ -69,6 +69,11 @@ impl ReplicaSet {
 
     pub fn request_missing_data(&mut self, context: &mut Context) {
         let byte_limit = self.get_catch_up_share(context);
+        // A replica that copies a block produces no messages for it. If the others went on executing,
+        // they would wait for a bypass in every round, and fall behind in turn.
+        if self.iter().any(Replica::is_copying_blocks) {
+            self.iter_mut().for_each(Replica::start_copying_blocks);
+        }
         let transfer_count = self.iter().filter(|replica| replica.is_receiving_snapshot()).count();
         let mut free_transfer_count =
             context.limits.max_snapshot_transfer_count.saturating_sub(transfer_count);

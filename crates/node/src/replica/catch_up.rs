@@ -17,7 +17,7 @@ pub(super) struct CatchUp {
     sibling_index: usize,
     /// Copying goes on up to the watermark. A replica that stopped as soon as it was within the
     /// execution slack would lose that block's messages with the next cut, and never catch up.
-    is_copying: bool,
+    pub is_copying: bool,
     progress: BlockProgress,
 }
 

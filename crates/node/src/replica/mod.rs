@@ -364,6 +364,17 @@ impl Replica {
         self.streams.writer.is_certified()
     }
 
+    pub fn is_copying_blocks(&self) -> bool {
+        self.get_open_shard().is_some_and(|open| open.catch_up.is_copying)
+    }
+
+    /// Has no effect on a replica that has reached the watermark.
+    pub fn start_copying_blocks(&mut self) {
+        if let Phase::Open(open) = &mut self.phase {
+            open.catch_up.is_copying = true;
+        }
+    }
+
     pub fn is_receiving_snapshot(&self) -> bool {
         matches!(self.phase, Phase::Receiving(_))
     }
