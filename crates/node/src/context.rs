@@ -10,6 +10,7 @@ use mergeledger_types::{MonotonicTime, NodeId};
 use crate::feed::Feed;
 use crate::log::LogWriter;
 use crate::outgoing::Outgoing;
+use crate::throttle::SnapshotThrottle;
 use crate::{NodeError, NodeLimits};
 
 pub(crate) struct Context {
@@ -20,6 +21,7 @@ pub(crate) struct Context {
     pub log: LogWriter,
     pub store: Store,
     pub outgoing: Outgoing,
+    pub snapshot_throttle: SnapshotThrottle,
     pub counters: NodeCounters,
     /// When each peer's last frame arrived.
     pub peer_frame_times: BTreeMap<NodeId, MonotonicTime>,

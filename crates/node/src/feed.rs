@@ -60,6 +60,15 @@ impl Feed {
         self.last_cut_time.is_some_and(|time| now - time < timeout)
     }
 
+    /// Returns about how long ago `block` was cut, or zero if it was not.
+    pub fn estimate_block_age(&self, block: BlockNumber, now: MonotonicTime) -> Duration {
+        let later_block_count = self.last_block.0.checked_sub(block.0);
+        later_block_count.zip(self.last_cut_time).map_or(Duration::ZERO, |(block_count, time)| {
+            self.config.block_interval.saturating_mul(block_count.try_into().unwrap_or(u32::MAX))
+                + (now - time)
+        })
+    }
+
     pub fn find_cut(&self, block: BlockNumber) -> Option<&Arc<Cut>> {
         self.cuts.get(&block)
     }

@@ -23,6 +23,7 @@ mod replica_set;
 mod requests;
 mod retention;
 mod status;
+mod throttle;
 
 pub use error::NodeError;
 pub use job::{Job, JobResult, Lane, Task, TaskResult};

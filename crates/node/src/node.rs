@@ -24,6 +24,7 @@ use crate::replica_set::ReplicaSet;
 use crate::requests::{RequestHandler, Roles};
 use crate::retention::Retention;
 use crate::status::collect_status;
+use crate::throttle::SnapshotThrottle;
 use crate::{NodeError, NodeLimits};
 
 pub struct NodeOptions {
@@ -101,6 +102,7 @@ impl Node {
                 log,
                 store,
                 outgoing: Outgoing::new(node),
+                snapshot_throttle: SnapshotThrottle::default(),
                 counters: NodeCounters::default(),
                 peer_frame_times: BTreeMap::new(),
                 failure: None,
@@ -280,6 +282,7 @@ impl Node {
         if flush == Some(Flush::Deadline) {
             let outstanding_count = self.replicas.iter().map(Replica::get_outstanding_count).sum();
             self.requests.admission.start_interval(outstanding_count, context);
+            context.snapshot_throttle.start_interval(context.feed.config.block_interval);
             // The last block's effects have waited for this write.
             context.log.request_write();
         }
@@ -352,6 +355,9 @@ impl Node {
         let context = &mut self.context;
         self.next_tick = context.now + context.limits.tick_interval;
         self.requests.control.expire_requests(context);
+        if self.replicas.iter().any(|replica| replica.is_execution_slow(context)) {
+            context.snapshot_throttle.record_slow_execution();
+        }
         self.replicas.iter_mut().for_each(|replica| replica.handle_tick(context));
         let waiters: Vec<_> =
             self.replicas.iter().filter_map(|replica| replica.get_waiter(context)).collect();

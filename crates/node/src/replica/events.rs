@@ -90,6 +90,9 @@ impl Replica {
             (ReplicaEvent::Answered(answers), _) => send_answers(answers, context)?,
             (ReplicaEvent::Served(messages, result), _) => {
                 for (sibling, message) in messages {
+                    if let ReplicaMessage::SnapshotChunk(chunk) = &message {
+                        context.snapshot_throttle.record_chunk(chunk.len());
+                    }
                     context.outgoing.send_to_sibling(sibling, self.id, message);
                 }
                 result?;

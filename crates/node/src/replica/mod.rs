@@ -130,6 +130,7 @@ impl Replica {
                 self.sibling_requests.queue_snapshot_request(from, request, &open.shard);
             }
             (ReplicaMessage::SnapshotChunk(chunk), Phase::Receiving(transfer)) => {
+                context.snapshot_throttle.record_chunk(chunk.len());
                 transfer.handle_chunk(from, chunk)
             }
             (ReplicaMessage::Digest { block, digest }, Phase::Open(open)) => {
@@ -242,7 +243,7 @@ impl Replica {
     }
 
     pub fn create_sibling_task(&mut self, context: &Context) -> Option<Task> {
-        let work = self.sibling_requests.create_work(|| context.log.get_reader())?;
+        let work = self.sibling_requests.create_work(context)?;
         Some(self.create_task(work))
     }
 
@@ -336,6 +337,13 @@ impl Replica {
             && self.get_finished_block() + tolerated_block_count >= context.feed.watermark
             && context.feed.is_live(context.now)
             && !context.log.is_blocked()
+    }
+
+    /// Returns whether clients wait noticeably long for this replica's next block.
+    pub fn is_execution_slow(&self, context: &Context) -> bool {
+        const SLOW_EXECUTION_TIME: Duration = Duration::from_millis(150);
+        let block_age = context.feed.estimate_block_age(self.get_finished_block() + 1, context.now);
+        block_age >= SLOW_EXECUTION_TIME && self.is_current(context)
     }
 
     /// Returns whether the replica may soon execute `block`.

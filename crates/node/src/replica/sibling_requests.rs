@@ -13,6 +13,7 @@ use mergeledger_types::NodeId;
 
 use super::shard::{Shard, ShardError};
 use super::{ReplicaEvent, Work};
+use crate::context::Context;
 use crate::log::{BlockSource, EntrySource, ShardLog};
 
 const MAX_ANSWER_BYTES: usize = 8 << 20;
@@ -61,11 +62,16 @@ impl SiblingRequests {
         self.snapshot_chunks.insert(from, (Arc::clone(shard), request));
     }
 
-    pub fn create_work(&mut self, get_reader: impl FnOnce() -> LogReader) -> Option<Work> {
-        if self.entries.is_empty() && self.blocks.is_empty() && self.snapshot_chunks.is_empty() {
+    pub fn create_work(&mut self, context: &Context) -> Option<Work> {
+        let can_serve_chunks =
+            !self.snapshot_chunks.is_empty() && context.snapshot_throttle.is_open();
+        if self.entries.is_empty() && self.blocks.is_empty() && !can_serve_chunks {
             return None;
         }
-        let (requests, reader) = (std::mem::take(self), get_reader());
+        let (mut requests, reader) = (std::mem::take(self), context.log.get_reader());
+        if !can_serve_chunks {
+            self.snapshot_chunks = std::mem::take(&mut requests.snapshot_chunks);
+        }
         Some(Box::new(move || {
             let mut messages = Vec::new();
             let result = requests.load_answers(&reader, &mut messages);

@@ -9,6 +9,7 @@ use super::{ReplicaEvent, Work};
 use crate::context::Context;
 
 /// After this many unanswered requests in a row, the replica looks for another source.
+/// A throttled source can take several timeouts to answer.
 const MAX_REQUEST_COUNT: u32 = 5;
 
 pub(super) struct SnapshotTransfer {
@@ -76,7 +77,8 @@ impl SnapshotTransfer {
 
     /// Sends the next request if it is due. Returns whether the transfer goes on.
     pub fn request_chunk(&mut self, context: &mut Context) -> bool {
-        let Some(receiver) = &self.receiver else { return true };
+        let receiver = self.receiver.as_ref().filter(|_| context.snapshot_throttle.is_open());
+        let Some(receiver) = receiver else { return true };
         if self
             .request_time
             .is_none_or(|time| context.has_elapsed(time, context.limits.fetch_timeout))
