@@ -177,6 +177,7 @@ impl Node {
     /// Returns what the inputs and the time have caused. After an error, the process must exit.
     pub fn poll(&mut self, now: MonotonicTime, unix_micros: u64) -> Result<Outputs, NodeError> {
         self.context.now = now;
+        self.requests.reset_unmetered_request_counts();
         let mut jobs = Vec::new();
         self.deliver_local_messages();
         self.flush_and_report();

@@ -1,5 +1,7 @@
 //! Checks each client request and hands it to the role that answers it.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use mergeledger_protocol::client::{Rejection, Request, Response};
 use mergeledger_protocol::config::AdminCommand;
@@ -9,15 +11,22 @@ use mergeledger_types::{Principal, Role, ShardId};
 use crate::context::Context;
 use crate::control::ControlRequests;
 use crate::ingest::{AcceptedBatch, Admission, BatchValidator};
-use crate::outgoing::ReplyAddress;
+use crate::outgoing::{ConnectionId, ReplyAddress};
 use crate::replica::{PendingQuery, Replica};
 use crate::replica_set::ReplicaSet;
 use crate::status::collect_status;
+
+/// The most unmetered requests of one connection between two polls. These are `GetConfig`,
+/// `GetStatus` and batches that fail validation: no queue or admission budget bounds them, and a
+/// few bytes can cost a copy of the configuration or the decoding of a full batch.
+const MAX_UNMETERED_REQUEST_COUNT: usize = 256;
 
 pub(crate) struct RequestHandler {
     pub admission: Admission,
     pub control: ControlRequests,
     validator: BatchValidator,
+    /// Since the last poll.
+    unmetered_request_counts: BTreeMap<ConnectionId, usize>,
     /// The size of the batches accepted since the last flush.
     pub unflushed_bytes: usize,
     /// A batch was accepted since the last flush that ends with a report.
@@ -37,9 +46,14 @@ impl RequestHandler {
             admission: Admission::new(initial_admission_budget),
             control: ControlRequests::default(),
             validator: BatchValidator::default(),
+            unmetered_request_counts: BTreeMap::new(),
             unflushed_bytes: 0,
             has_unreported_batches: false,
         }
+    }
+
+    pub fn reset_unmetered_request_counts(&mut self) {
+        self.unmetered_request_counts.clear();
     }
 
     pub fn handle_request(
@@ -51,8 +65,13 @@ impl RequestHandler {
         context: &mut Context,
     ) -> Result<(), Rejection> {
         let role = authenticate_principal(principal, context)?;
+        let unmetered_count = self.unmetered_request_counts.entry(address.connection).or_default();
+        if *unmetered_count >= MAX_UNMETERED_REQUEST_COUNT {
+            return Err(Rejection::Overloaded);
+        }
         match request {
             Request::GetStatus => {
+                *unmetered_count += 1;
                 let status =
                     collect_status(roles.replicas, roles.sequencer, roles.exchange, context);
                 context.outgoing.send_response(address, Response::Status(Box::new(status)));
@@ -72,6 +91,7 @@ impl RequestHandler {
             Request::Administer(_) => return Err(Rejection::Unavailable),
             // The genesis configuration lets an operator reach a cluster that is still recovering.
             Request::GetConfig => {
+                *unmetered_count += 1;
                 let config = Box::new(context.feed.config.as_ref().clone());
                 context.outgoing.send_response(address, Response::Config(config));
             }
@@ -111,7 +131,10 @@ impl RequestHandler {
             return Err(Rejection::Overloaded);
         }
         let shard_count = context.feed.config.get_shard_count();
-        let operation_count = self.validator.validate_batch(&bytes, shard, shard_count, role)?;
+        let validity = self.validator.validate_batch(&bytes, shard, shard_count, role);
+        let operation_count = validity.inspect_err(|_| {
+            *self.unmetered_request_counts.entry(address.connection).or_default() += 1;
+        })?;
         self.admission.record_admission(operation_count);
         self.unflushed_bytes += bytes.len();
         self.has_unreported_batches = true;

@@ -45,11 +45,13 @@ impl PendingQuery {
 
     /// Returns the work in keys. A bulk query counts as a fraction of its page.
     fn estimate_cost(&self) -> usize {
+        const BULK_QUERY_COST: usize = 1 << 12;
         match &self.query {
             Query::ReadAccounts(ids) => ids.len() + 1,
             Query::FindPayments(ids) => ids.len() + 1,
             Query::PinBlock => 1,
-            Query::ScanAccounts { .. } | Query::Summarize | Query::ExportPayments { .. } => 1 << 12,
+            Query::ScanAccounts { .. } | Query::Summarize => BULK_QUERY_COST,
+            Query::ExportPayments { accounts, .. } => BULK_QUERY_COST.max(accounts.len() + 1),
         }
     }
 }

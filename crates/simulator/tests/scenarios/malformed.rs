@@ -1,6 +1,8 @@
 //! No request of a client stops a node or changes the ledger by being malformed.
 
-use mergeledger_protocol::client::{BlockSelector, Query, Rejection, Request, Response};
+use mergeledger_protocol::client::{
+    BlockSelector, MAX_READ_KEY_COUNT, Query, Rejection, Request, Response,
+};
 use mergeledger_types::{AccountId, BlockNumber, NodeId, PaymentId, ShardId};
 
 use crate::ledger::{ACCOUNTS, OPENING_BALANCE, run_scenario};
@@ -49,5 +51,37 @@ fn truncated_or_extended_batch_is_rejected() {
             assert!(matches!(response, Some(Response::Rejected(Rejection::Invalid(_)))));
         }
         assert_eq!(ledger.read_balance(0), OPENING_BALANCE);
+    });
+}
+
+#[test]
+fn burst_of_unmetered_requests_is_limited_until_the_next_poll() {
+    run_scenario(3, |ledger| {
+        // 16,384 operations in constant columns, each with the invalid amount 0.
+        let batch = [&[0x80, 0x80, 1, 0x80, 0x80, 1][..], &[0; 12]].concat().into();
+        let submission = Request::Submit { shard: ShardId(0), batch };
+        for request in [Request::GetConfig, Request::GetStatus, submission] {
+            let mut count_handled_requests = |request_count| {
+                let requests = vec![(NodeId(1), request.clone()); request_count];
+                let responses = ledger.cluster.send_requests(requests).into_iter().flatten();
+                responses
+                    .filter(|response| *response != Response::Rejected(Rejection::Overloaded))
+                    .count()
+            };
+            assert_eq!(count_handled_requests(2000), 256, "{request:?}");
+            assert_eq!(count_handled_requests(1), 1, "{request:?}");
+        }
+    });
+}
+
+#[test]
+fn export_filter_above_the_key_limit_is_rejected() {
+    run_scenario(3, |ledger| {
+        let accounts = vec![AccountId(0); MAX_READ_KEY_COUNT + 1];
+        let query = Query::ExportPayments { first_block: BlockNumber(1), accounts };
+        let block = BlockSelector::AtLeast(BlockNumber(0));
+        let request = Request::Query { shard: ShardId(0), block, query };
+        let responses = ledger.cluster.send_requests(vec![(NodeId(1), request)]);
+        assert!(matches!(responses[..], [Some(Response::Rejected(Rejection::Invalid(_)))]));
     });
 }
