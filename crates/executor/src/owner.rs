@@ -94,6 +94,10 @@ impl Owner {
         let mut source_operations = Vec::new();
         for (source, input) in operations {
             decode_account_operations(input, &mut source_operations)?;
+            // New limits could leave an allowance below what an earlier pass granted.
+            if !source_operations.is_empty() && !self.usages.is_empty() {
+                return Err(DecodeError::Malformed("account operation after the first pass"));
+            }
             source_operations
                 .iter()
                 .for_each(|operation| table.prefetch_id(operation.get_account()));

@@ -103,6 +103,24 @@ proptest! {
 }
 
 #[test]
+fn account_operation_after_the_first_pass_is_rejected() {
+    let mut row = Row::with_balances(1, &[100, 0]);
+    let mut begin_block = |body| {
+        let input = row.build_inputs(&[build_operation(1, body)]).remove(0);
+        row.ledgers[0].abort_block();
+        collect_inbox(&[row.ledgers[0].begin_block(input)], 0)
+    };
+    let update = begin_block(build_update(0, |patch| patch.debit_cap_per_block = Some(Some(1))));
+    let demand = begin_block(build_payment(0, 1, 50));
+    let (empty, another_pass) = (vec![Bytes::new()], vec![Bytes::from_static(&[1])]);
+    for inbox in [&demand, &empty, &empty, &another_pass] {
+        assert!(matches!(row.ledgers[0].advance(inbox), Ok(Progress::Send(_))));
+    }
+    let expected = DecodeError::Malformed("account operation after the first pass");
+    assert_eq!(row.ledgers[0].advance(&update).err(), Some(expected));
+}
+
+#[test]
 fn effects_apply_only_intact_to_their_own_block_and_input() {
     let mut row = Row::new(1);
     let operations = [build_operation(1, build_creation(7, ASSET, Limits::default()))];
