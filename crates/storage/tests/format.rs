@@ -108,6 +108,25 @@ fn newer_format_is_refused_and_kept() {
     }
 }
 
+#[test]
+fn log_continues_after_the_maximum_sequence_number() {
+    let directory = tempfile::tempdir().unwrap();
+    write_sample_files(directory.path());
+    let path = directory.path().join(LOG_NAME);
+    let mut bytes = fs::read(&path).unwrap();
+    let (checksum, fields) = bytes[..44].split_at_mut(8);
+    fields[4..12].fill(u8::MAX);
+    checksum.copy_from_slice(&xxh3_64_with_seed(fields, 1 << 40).to_le_bytes());
+    fs::write(&path, bytes).unwrap();
+
+    let disk = Arc::new(FileDisk::open(directory.path()).unwrap());
+    for expected_count in 1..=2 {
+        let (mut log, recovery) = Log::open(disk.clone(), LOG_OPTIONS, |_, _, _| {}).unwrap();
+        assert_eq!(recovery.record_count, expected_count);
+        log.append(&[LogRecord { header: Vec::new(), payload: "payload".into() }]).unwrap();
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(32))]
 

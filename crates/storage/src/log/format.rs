@@ -61,6 +61,13 @@ pub(super) struct LogTail {
     pub digest: u64,
 }
 
+impl LogTail {
+    /// Wraps, so that no decoded value can panic.
+    pub fn get_next_sequence(self) -> u64 {
+        self.sequence.wrapping_add(1)
+    }
+}
+
 pub(super) struct GroupHeader {
     pub version: u32,
     pub sequence: u64,
@@ -114,14 +121,15 @@ pub(super) fn encode_group(
         locations.push(location);
     }
 
+    let sequence = tail.get_next_sequence();
     let header = &mut buffer.get_bytes_mut()[..GROUP_HEADER_BYTES];
     let mut fields = &mut header[CHECKSUM_BYTES..];
     fields.put_u32_le(FORMAT_VERSION);
-    for value in [tail.sequence + 1, tail.segment, records_bytes as u64, digest] {
+    for value in [sequence, tail.segment, records_bytes as u64, digest] {
         fields.put_u64_le(value);
     }
     segment.write_checksum(offset, header);
-    (locations, LogTail { sequence: tail.sequence + 1, segment: segment.number, digest })
+    (locations, LogTail { sequence, segment: segment.number, digest })
 }
 
 /// `bytes` starts at `offset` of the segment, here and in the other decoders.

@@ -51,7 +51,7 @@ impl LogScanner {
 
             let is_predecessor_retained = header.previous_segment >= first_segment;
             self.recovery.has_corruption |=
-                is_predecessor_retained && header.sequence != self.tail.sequence + 1;
+                is_predecessor_retained && header.sequence != self.tail.get_next_sequence();
             self.recovery.record_count += records.len() as u64;
             for record in records {
                 visit(record.location, record.header, record.payload);
