@@ -145,6 +145,11 @@ impl<'a> ContainerReader<'a> {
 
     /// The caller must verify the bytes.
     pub fn read_span(&self, offset: u64, length: u64) -> Result<Vec<u8>, StorageError> {
+        /// A shorter read skips the system call for the file's length, and fails at its end.
+        const MAX_UNCHECKED_BYTES: u64 = 4 << 20;
+        if length > MAX_UNCHECKED_BYTES && length > self.get_length()? {
+            return Err(self.create_corruption_error(format!("length {length} exceeds the file")));
+        }
         let mut bytes = vec![0; length as usize];
         self.open_file()?
             .read_at(offset, &mut bytes)
@@ -182,5 +187,19 @@ impl<'a> ContainerReader<'a> {
             }
             _ => error.into(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{MemoryDisk, write_atomic_file};
+
+    #[test]
+    fn span_longer_than_the_file_is_rejected_before_allocation() {
+        let disk = MemoryDisk::new(0);
+        write_atomic_file(&disk, "file", b"content").unwrap();
+        let result = ContainerReader::new(&disk, "file".into()).read_span(0, u64::MAX);
+        assert!(matches!(result, Err(StorageError::Corrupt { .. })));
     }
 }
