@@ -25,6 +25,16 @@ pub(super) struct StoredBlock {
 }
 
 impl StoredBlock {
+    /// Returns whether the block is in `range`, and has pages that end within `file_bytes`.
+    fn is_within_bounds(&self, range: BlockRange, file_bytes: u64) -> bool {
+        let BlockHeader { block, filter, pages, .. } = &self.header;
+        let is_in_file =
+            |extent: &Extent| self.body_offset.saturating_add(extent.get_end()) <= file_bytes;
+        range.contains_block(*block)
+            && !pages.is_empty()
+            && pages.iter().chain([filter]).all(is_in_file)
+    }
+
     pub fn read_block(&self, reader: &ContainerReader) -> Result<EncodedBlock, StorageError> {
         let body = reader.read_span(self.body_offset, self.header.get_body_bytes())?;
         let block = EncodedBlock { header: self.header.clone(), body: body.into() };
@@ -84,7 +94,12 @@ impl Segment {
     /// Verifies only the directory. Bodies are verified whenever they are read.
     pub fn open(files: &ShardFiles, range: BlockRange) -> Result<Self, StorageError> {
         let reader = files.create_reader(FileKind::Segment(range));
-        Ok(Self::summarize_directory(files, range, &reader.read_directory()?, reader.get_length()?))
+        let (directory, file_bytes): (BlockDirectory, _) =
+            (reader.read_directory()?, reader.get_length()?);
+        if !directory.iter().all(|block| block.is_within_bounds(range, file_bytes)) {
+            return Err(reader.create_corruption_error("a block is outside the bounds of the file"));
+        }
+        Ok(Self::summarize_directory(files, range, &directory, file_bytes))
     }
 
     fn summarize_directory(
@@ -163,5 +178,28 @@ impl SegmentList {
 
     pub fn iter_groups(&self) -> impl Iterator<Item = (KeyRange, &[Segment])> {
         self.group_ranges.iter().copied().zip(self.segments.chunks(Self::GROUP_SEGMENT_COUNT))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mergeledger_types::{Body, DecidedBlock, Operation, PaymentId};
+
+    use super::*;
+
+    #[test]
+    fn block_without_pages_or_outside_the_file_is_out_of_bounds() {
+        let mut decided = DecidedBlock { block: BlockNumber(1), ..DecidedBlock::default() };
+        decided.operations.push_operation(Operation { id: PaymentId(1), body: Body::Cancel });
+        let header = MemoryBlock::encode(&decided, KeyRange::EMPTY).encoded.header;
+        let (range, file_bytes) =
+            (BlockRange { first: header.block, last: header.block }, header.get_body_bytes());
+        let is_within_bounds = |header, body_offset| {
+            StoredBlock { header, body_offset }.is_within_bounds(range, file_bytes)
+        };
+        assert!(is_within_bounds(header.clone(), 0));
+        assert!(!is_within_bounds(header.clone(), u64::MAX));
+        assert!(!is_within_bounds(BlockHeader { block: BlockNumber(2), ..header.clone() }, 0));
+        assert!(!is_within_bounds(BlockHeader { pages: Vec::new(), ..header }, 0));
     }
 }
