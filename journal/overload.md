@@ -23,3 +23,11 @@ eighth per round trip.
 The chosen controller measures the backlog as the distance from the newest cut to the watermark, which is
 the same on every node. It was measured together with one client change: a window now shrinks by at most a
 quarter per overload. One run of 20 s; the step after it, at 3M/s, had a p99 of 344 ms in its first second.
+
+## A budget of 0 can be permanent
+
+Rejecting operations drains a backlog only if empty blocks are faster than the interval. With 32 cluster
+tests at once on 4 cores, those with 50 ms blocks were not: their backlog stayed at the cut window, and an
+idle cluster rejected a single operation for 30 s. Each of four runs failed several tests that way. At the
+last step a node now admits up to the minimum budget (2,048) of unanswered operations. One further run had
+no such failure. The figures above were not measured again.

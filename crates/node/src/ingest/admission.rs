@@ -10,7 +10,7 @@ use crate::context::Context;
 
 /// The backlog is measured in this unit, whatever the block interval is.
 const BACKLOG_STEP: Duration = Duration::from_millis(200);
-/// The budget as a percentage of the reply rate, for a backlog of 1, 2, ... steps; then 0.
+/// The budget as a percentage of the reply rate, for a backlog of 1, 2, ... steps.
 const BUDGET_PERCENTAGES: [usize; 5] = [125, 110, 100, 90, 70];
 
 pub(crate) struct Admission {
@@ -59,8 +59,12 @@ impl Admission {
                     (self.budget + self.budget / 4).clamp(min_budget, initial_budget);
                 recovered_budget.max(admitted_count.max(self.reply_rate) * 3 / 2)
             }
-            Some(index) => (BUDGET_PERCENTAGES.get(index))
-                .map_or(0, |percentage| (self.reply_rate * percentage / 100).max(min_budget)),
+            Some(index) => match BUDGET_PERCENTAGES.get(index) {
+                Some(percentage) => (self.reply_rate * percentage / 100).max(min_budget),
+                // If even empty blocks take longer than the interval, the backlog never drains, and
+                // a budget of 0 would reject every operation forever.
+                None => min_budget.saturating_sub(outstanding_count),
+            },
         };
     }
 }

@@ -118,6 +118,24 @@ fn payments_continue_while_the_clock_of_the_leader_jumps_eight_hours_and_back() 
 }
 
 #[test]
+fn payments_continue_while_empty_blocks_take_longer_than_the_interval() {
+    let create_parameters = |seed| {
+        let mut parameters = ClusterParameters::new(3, 3, 6, seed);
+        parameters.genesis.block_interval = Duration::from_millis(20);
+        parameters
+    };
+    run_custom_scenario(create_parameters, |ledger| {
+        ledger.apply_to_all_nodes(NodeAction::SetSlowdown(10));
+        ledger.cluster.run_for(Duration::from_secs(10));
+        let status = ledger.cluster.get_status(NodeId(1)).unwrap();
+        assert!(status.last_cut_block > status.watermark + 70, "no backlog: {status:?}");
+        let payment = ledger.create_payment();
+        ledger.commit_operation(&payment);
+        ledger.apply_to_all_nodes(NodeAction::SetSlowdown(1));
+    });
+}
+
+#[test]
 fn full_disks_lose_nothing_and_payments_resume_when_space_returns() {
     run_scenario(3, |ledger| {
         ledger.apply_to_all_nodes(NodeAction::LimitDisk { free_bytes: Some(20_000 * ledger.seed) });
