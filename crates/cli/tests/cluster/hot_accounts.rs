@@ -49,7 +49,7 @@ fn entries_per_hot_account_are_bounded_by_shard_count() {
     const DRY_ENTRY_LIMIT: u64 = FUNDED_ENTRY_LIMIT * (1 + 2 * 8);
 
     let cluster = TestCluster::start(&format!("--shards {SHARD_COUNT}"));
-    for (variant, entry_limit) in [("", FUNDED_ENTRY_LIMIT), ("--run-dry", DRY_ENTRY_LIMIT)] {
+    for (variant, mut entry_limit) in [("", FUNDED_ENTRY_LIMIT), ("--run-dry", DRY_ENTRY_LIMIT)] {
         for rate in [10_000, 100_000] {
             let report = cluster.run_json(&format!(
                 "bench --workload single-hot --accounts 20000 --duration 2s --rate {rate} {variant}"
@@ -68,6 +68,8 @@ fn entries_per_hot_account_are_bounded_by_shard_count() {
             eprintln!("{summary}");
             assert!(rate < 100_000 || payment_count > 4 * entry_limit, "{summary}");
             assert!((SHARD_COUNT..=entry_limit).contains(&entry_count), "{summary}");
+            // The constant limits are far above typical counts, so this also bounds the growth.
+            entry_limit = entry_limit.min(4 * entry_count);
         }
     }
 }
