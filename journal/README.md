@@ -21,4 +21,5 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | Verification | [baseline](baseline.md) | What did the first complete version measure? |
 | | [benchmark-verification](benchmark-verification.md) | How is a run of millions of payments per second verified? |
 | | [history-checker](history-checker.md) | How are the guarantees checked from what clients saw? |
+| | [fuzzing](fuzzing.md) | What did coverage-guided fuzzing of the decoders find? |
 | | [independent-check](independent-check.md) | Do real node processes keep the promises under faults? |

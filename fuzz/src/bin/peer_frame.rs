@@ -1,0 +1,68 @@
+//! Exchange and replica messages, handled by a node of a running three-node cluster.
+
+#![no_main]
+
+use mergeledger_fuzz::cluster::{handle_peer_frame, record_peer_messages};
+use mergeledger_fuzz::define_target;
+use mergeledger_protocol::{decode_prefix, encode, peer::*};
+use mergeledger_types::{BlockNumber, NodeId, ShardId};
+
+define_target!(create_seeds, run_input);
+
+/// The target `sequencer_message` covers the other messages.
+fn is_in_scope(message: &PeerMessage) -> bool {
+    !matches!(message, PeerMessage::Sequencer(_))
+}
+
+/// Returns the kinds of message that a cluster without faults does not send.
+fn create_recovery_messages() -> Vec<PeerMessage> {
+    let (block, shard) = (BlockNumber(3), ShardId(0));
+    let (round, shards) = (RoundId { block, step: 0 }, vec![shard, ShardId(1)]);
+    let bundle = ExchangeBundle {
+        round,
+        sources: shards.clone(),
+        destinations: shards.clone(),
+        layout: vec![(1, 1)],
+        payload: vec![0].into(),
+        is_subscribed: false,
+    };
+    let copy = CopiedBlock { block, ranges: vec![], entries: vec![], effects: vec![1].into() };
+    let replica_messages = [
+        ReplicaMessage::FetchEntries(Vec::new()),
+        ReplicaMessage::FetchBlocks(BlockRequest {
+            first_block: BlockNumber(1),
+            last_block: block,
+            first_block_with_entries: block,
+            byte_limit: 1000,
+        }),
+        ReplicaMessage::Blocks(vec![copy]),
+        ReplicaMessage::BlocksUnavailable { first_block: block, checkpoint_block: block },
+        ReplicaMessage::FetchSnapshot(vec![0].into()),
+        ReplicaMessage::SnapshotChunk(vec![0].into()),
+        ReplicaMessage::Digest { block, digest: 0 },
+    ];
+    let mut messages = vec![
+        PeerMessage::Exchange(bundle.clone()),
+        PeerMessage::Relay { target: NodeId(3), bundle },
+        PeerMessage::Subscribe(Subscription {
+            first_round: round,
+            last_block: block + 5,
+            sources: shards.clone(),
+            destinations: shards,
+        }),
+    ];
+    messages.extend(replica_messages.map(|message| PeerMessage::Replica { shard, message }));
+    messages
+}
+
+fn create_seeds() -> Vec<Vec<u8>> {
+    let recorded_messages = record_peer_messages().into_iter().map(|(_, message)| message);
+    let messages = recorded_messages.filter(is_in_scope).chain(create_recovery_messages());
+    messages.map(|message| encode(&PeerFrame { messages: vec![message] })).collect()
+}
+
+fn run_input(mut input: &[u8]) -> Option<()> {
+    let mut frame: PeerFrame = decode_prefix(&mut input).ok()?;
+    frame.messages.retain(is_in_scope);
+    (!frame.messages.is_empty()).then(|| handle_peer_frame(NodeId(2), frame))
+}

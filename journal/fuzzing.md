@@ -1,0 +1,60 @@
+# Fuzzing
+
+Malformed or oversized input must never panic a node or make it allocate without bound. Property
+tests edit valid encodings at random; the [fuzz targets](../fuzz/README.md) add coverage guidance.
+
+## Design
+
+- Frames are handled, not only decoded. Each input gets a new cluster of real nodes over memory
+  disks, so a crash reproduces from one file. That costs speed: see the input counts below.
+- The targets recompute the outer checksums. Without that, `history_file` stalled at a corpus of 11
+  inputs and found nothing; with it, the corpus reached 146 and it found two defects.
+- `-malloc_limit_mb` depends on a sanitizer's hooks, and sanitizers need nightly Rust. A global
+  allocator that fails above 64 MiB replaces it. The RSS limit alone had missed finding 3, because
+  zeroed pages are not resident.
+
+## Findings
+
+Each has a regression test. Findings 1 to 4 need malformed content under a correct checksum or from
+an authenticated peer. Findings 5 to 7 are reachable with the `read` role; they need far longer
+inputs than libFuzzer generates, and came from reading the request path while writing its target.
+
+| | Source | Defect | Fix |
+| --- | --- | --- | --- |
+| 1 | `executor` | An account update in a later pass lowered a cap below the granted amount: underflow | The message is malformed |
+| 2 | `log_segment` | The sequence number `u64::MAX` overflowed (with overflow checks only) | It wraps |
+| 3 | `history_file` | An extent's length was allocated before the read: 256 MiB for a file of a few KiB | Above 4 MiB, it is compared with the file's length |
+| 4 | `history_file` | A segment's block without pages panicked a lookup | Opening a segment validates its blocks' bounds |
+| 5 | Review | One frame could ask for 262,144 copies of the configuration or the status | 256 per connection and poll; then `Overloaded` |
+| 6 | Review | An invalid 18-byte batch decodes into 16,384 rows, and no budget counted it | The same limit |
+| 7 | Review | An export's account filter had no limit, and was queued at a fixed cost | It counts towards the key limit |
+
+## Runs
+
+After the fixes, each target ran for 75 s on one core of a loaded machine, starting from the corpus
+of one to three shorter runs. None failed.
+
+| Target | Inputs | Covered edges |
+| --- | ---: | ---: |
+| `request_frame` | 22,488 | 12,611 |
+| `peer_frame` | 100,985 | 12,893 |
+| `sequencer_message` | 3,015 | 13,594 |
+| `response_frame` | 70,762 | 3,586 |
+| `batch` | 10,419,191 | 1,389 |
+| `executor` | 1,715,760 | 3,920 |
+| `log_segment` | 5,293,515 | 592 |
+| `atomic_file` | 12,580,168 | 290 |
+| `history_file` | 650,889 | 2,195 |
+| `snapshot` | 2,823,173 | 2,812 |
+
+## Limits
+
+- These runs are short, above all for the three targets that start a cluster. Those inject into a
+  healthy cluster, so they rarely reach catch-up, snapshot transfer or an election.
+- Peers are authenticated and trusted not to be Byzantine. A well-formed Raft message that
+  contradicts the receiver's state can panic raft-rs, and `sequencer_message` ignores those panics.
+  Likewise, only one batch is bounded: the concatenated batches in a peer's entry or an export page
+  can each expand from 18 bytes to 16,384 rows.
+- The checksums of log records and of history sections are not recomputed, so the decoders behind
+  them see mutated content only in the property tests. No target covers the node's log record
+  headers or the sequencer's persisted state.
