@@ -34,6 +34,12 @@ payment, a double application, a fork or a wrong read.
 | The ninth | The backlog grew while one node was slow by about 50 ms per round. | The bypass timeout was per round, and a block has up to eight. | Waits also add up over a block, to 1.5 timeouts. |
 | 1 in 20,000 | The sequencer could not recover after two disks were emptied one after the other. | After a recovery, a voter reported itself ready before the Raft snapshot had reached its disk. | It is ready only once its log is durable. |
 | 1 in 50,000 | A payment took 2.8 s during an outage. | A replica that the majority needed waited a whole second for each dead sibling. | A silent sibling gets a quarter of the timeout. |
+| 3 in 100,000 | A node never served again, or payments took 3 s after a move (50 ms blocks). | A node's replicas copied up to the watermark at different times, lacked each other's messages, and fell behind in turn. | When one replica copies, all lagging ones do. |
+| 1 in 100,000 | The backlog grew while one node was slow (50 ms blocks). | The wait allowed per block was longer than the block interval. | It shrinks with intervals below 200 ms. |
+
+**Open, 2 in 100,000:** with 50 ms blocks and 6 to 8 ms of latency, rounds take about as long as the
+interval, so even empty blocks build a backlog. Latency targets are missed, and in one seed a payment
+got no outcome within 30 s. The likely fix is to skip empty cuts during a backlog.
 
 **Open, 1 in 100,000:** a node that is slow by just under the client's tolerance (one block behind the
 fastest row) gave its clients 600 to 800 ms for about a second, until it fell behind the watermark.

@@ -15,7 +15,7 @@ use mergeledger_node::{
 use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_protocol::decode;
 use mergeledger_protocol::status::NodeStatus;
-use mergeledger_storage::MemoryDisk;
+use mergeledger_storage::{MemoryDisk, StorageError};
 use mergeledger_types::{MonotonicTime, NodeId, Principal, Role};
 
 use crate::Probe;
@@ -251,7 +251,12 @@ impl Machine {
             let result = self.run_superseded_process(|machine| {
                 machine.handle_event(boot_nonce, event, environment)
             });
-            let Err(NodeError::StoppedBySequencer(_)) = result else { return result };
+            // Its disk may have had an injected failure before it was detached.
+            let Err(NodeError::StoppedBySequencer(_) | NodeError::Storage(StorageError::Io(_))) =
+                result
+            else {
+                return result;
+            };
             self.superseded_process = None;
             environment.probes.record_hit(Probe::SupersededProcess);
             return Ok(None);

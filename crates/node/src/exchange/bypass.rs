@@ -108,8 +108,10 @@ impl Bypass {
         // A relay may buffer the bundles of timely sources for a third of `timeout`.
         let min_wait = if routes.has_relays() { timeout / 2 } else { timeout / 4 };
         // A source that stays just within the timeout in every round delays a block far beyond it.
+        let interval_millis = context.feed.config.block_interval.as_millis().min(200) as u32;
+        let block_timeout = timeout * 3 / 2 * interval_millis / 200;
         let is_overdue = |waiter: &Waiter| {
-            let remaining_wait = (timeout * 3 / 2).saturating_sub(waiter.earlier_wait);
+            let remaining_wait = block_timeout.saturating_sub(waiter.earlier_wait);
             context.has_elapsed(waiter.since, remaining_wait.clamp(min_wait, timeout))
         };
         for waiter in waiters.filter(is_overdue) {
