@@ -11,15 +11,22 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | Network | [exchange-layout](exchange-layout.md) | How do a block's rounds travel between nodes? |
 | | [exchange-relay](exchange-relay.md) | How do large rows keep their frame count low? |
 | | [connections-and-threads](connections-and-threads.md) | How does a node use its sockets and cores? |
+| Load | [flush-timing](flush-timing.md) | When must a node flush so that no batch misses its cut? |
+| | [overload](overload.md) | How much does a node admit during a backlog? |
+| | [scaling](scaling.md) | How does capacity grow with machines, and what limits it? |
 | Sequencer | [sequencer-messages](sequencer-messages.md) | Which messages and timers give a fast failover at a low cost? |
 | | [voter-recovery](voter-recovery.md) | How does a voter restart when its disk may be old? |
 | | [replica-placement](replica-placement.md) | Which replicas move when nodes change? |
 | Storage | [write-ahead-log](write-ahead-log.md) | How are records synced, recovered and removed? |
 | | [history-store](history-store.md) | How does the duplicate check stay cheap as history grows? |
+| | [late-ids](late-ids.md) | What does the duplicate check cost for IDs that arrive late? |
 | Client | [client-batching](client-batching.md) | When does a client flush? |
 | | [client-failover](client-failover.md) | How does a client tell a failed node from a busy cluster? |
+| | [interfaces](interfaces.md) | How do HTTP, import and export work, and how fast? |
 | Verification | [baseline](baseline.md) | What did the first complete version measure? |
 | | [benchmark-verification](benchmark-verification.md) | How is a run of millions of payments per second verified? |
+| | [simulator](simulator.md) | How are rare interleavings tested, and which bugs did that find? |
+| | [independent-check](independent-check.md) | Do the guarantees hold under faults, by a second checker? |
 | | [history-checker](history-checker.md) | How are the guarantees checked from what clients saw? |
 | | [fuzzing](fuzzing.md) | What did coverage-guided fuzzing of the decoders find? |
 | | [independent-check](independent-check.md) | Do real node processes keep the promises under faults? |
