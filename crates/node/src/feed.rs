@@ -17,7 +17,8 @@ pub(crate) struct Feed {
     pub config: Arc<ClusterConfig>,
     pub watermark: BlockNumber,
     pub last_block: BlockNumber,
-    cuts: BTreeMap<BlockNumber, Arc<Cut>>,
+    /// With their arrival times.
+    cuts: BTreeMap<BlockNumber, (Arc<Cut>, MonotonicTime)>,
     /// `None` until the sequencer has registered this process.
     last_cut_time: Option<MonotonicTime>,
 }
@@ -47,7 +48,7 @@ impl Feed {
         self.config = Arc::clone(&update.config);
         self.watermark = update.watermark;
         self.last_block = update.last_block;
-        self.cuts.extend(update.cuts.iter().map(|cut| (cut.block, Arc::clone(cut))));
+        self.cuts.extend(update.cuts.iter().map(|cut| (cut.block, (Arc::clone(cut), now))));
         self.cuts = self.cuts.split_off(&self.watermark.saturating_sub(slack));
     }
 
@@ -60,17 +61,13 @@ impl Feed {
         self.last_cut_time.is_some_and(|time| now - time < timeout)
     }
 
-    /// Returns about how long ago `block` was cut, or zero if it was not.
-    pub fn estimate_block_age(&self, block: BlockNumber, now: MonotonicTime) -> Duration {
-        let later_block_count = self.last_block.0.checked_sub(block.0);
-        later_block_count.zip(self.last_cut_time).map_or(Duration::ZERO, |(block_count, time)| {
-            self.config.block_interval.saturating_mul(block_count.try_into().unwrap_or(u32::MAX))
-                + (now - time)
-        })
+    /// Returns how long ago the cut of `block` arrived, or zero if the feed does not hold it.
+    pub fn get_block_age(&self, block: BlockNumber, now: MonotonicTime) -> Duration {
+        self.cuts.get(&block).map_or(Duration::ZERO, |&(_, arrival_time)| now - arrival_time)
     }
 
     pub fn find_cut(&self, block: BlockNumber) -> Option<&Arc<Cut>> {
-        self.cuts.get(&block)
+        self.cuts.get(&block).map(|(cut, _)| cut)
     }
 
     /// Returns the assets that `block` knows, sorted.

@@ -15,14 +15,21 @@ use crate::state::{Entry, State};
 /// Lets the nodes' reports reach a new leader, whose first cut would otherwise be empty.
 const FIRST_CUT_DELAY: Duration = Duration::from_millis(15);
 
+/// With more blocks above the watermark, a short block interval stretches to `BACKLOG_CUT_INTERVAL`.
+/// A block has a fixed cost of several round trips, so only fewer, larger blocks drain the backlog.
+const MAX_UNSTRETCHED_BLOCK_COUNT: u64 = 4;
+const BACKLOG_CUT_INTERVAL: Duration = Duration::from_millis(200);
+
 pub(crate) struct CutScheduler {
+    /// The block intervals since the last cut.
+    elapsed_interval_count: u32,
     /// In the past while the cut window is closed.
     next_cut_time: MonotonicTime,
 }
 
 impl CutScheduler {
     pub fn new(now: MonotonicTime) -> Self {
-        Self { next_cut_time: now + FIRST_CUT_DELAY }
+        Self { elapsed_interval_count: 0, next_cut_time: now + FIRST_CUT_DELAY }
     }
 
     pub fn get_time_to_next_cut(&self, now: MonotonicTime) -> Duration {
@@ -46,6 +53,13 @@ impl CutScheduler {
         }
         self.next_cut_time = context.now + compute_cut_delay(context.unix_micros, block_interval);
         context.poll_deadline(self.next_cut_time);
+        self.elapsed_interval_count += 1;
+        if block > watermark + MAX_UNSTRETCHED_BLOCK_COUNT
+            && block_interval * self.elapsed_interval_count < BACKLOG_CUT_INTERVAL
+        {
+            return None;
+        }
+        self.elapsed_interval_count = 0;
         let timestamp_micros = context.unix_micros.max(state.last_timestamp_micros);
         let cut = Cut { block, timestamp_micros, ranges: collect_ranges(state, reports) };
         Some(Entry::Cut { cut: Arc::new(cut), watermark })

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use crate::context::Context;
 
-/// The backlog is measured in this unit, whatever the block interval is.
+/// The backlog is measured in this unit, or in block intervals if those are longer.
 const BACKLOG_STEP: Duration = Duration::from_millis(200);
 /// The budget as a percentage of the reply rate, for a backlog of 1, 2, ... steps.
 const BUDGET_PERCENTAGES: [usize; 5] = [125, 110, 100, 90, 70];
@@ -49,11 +49,13 @@ impl Admission {
 
         // The watermark shows the backlog of the rows that the ledger depends on, so all nodes see
         // the same. Without a backlog, it trails the newest cut by up to two blocks.
-        let backlog_block_count =
-            (context.feed.last_block.0 - context.feed.watermark.0).saturating_sub(2);
+        let interval = context.feed.config.block_interval;
+        let backlog = context.feed.get_block_age(context.feed.watermark + 3, context.now);
+        let backlog_step_count =
+            (backlog + interval / 2).as_micros() / BACKLOG_STEP.max(interval).as_micros();
         let initial_budget = context.limits.initial_admission_budget;
         let min_budget = initial_budget.div_ceil(64);
-        self.budget = match (backlog_block_count as usize / step_block_count).checked_sub(1) {
+        self.budget = match (backlog_step_count as usize).checked_sub(1) {
             None => {
                 let recovered_budget =
                     (self.budget + self.budget / 4).clamp(min_budget, initial_budget);

@@ -50,6 +50,8 @@ pub(crate) struct Replica {
     /// Files change owner between phases, so a phase's work waits for all earlier tasks to end.
     task_count: usize,
     membership: Membership,
+    /// Since then, every feed update has found the replica behind the watermark.
+    trailing_time: Option<MonotonicTime>,
     log: ShardLog,
     checkpoint: CheckpointExtent,
     streams: Streams,
@@ -74,6 +76,7 @@ impl Replica {
             phase: Phase::Closed(context.now),
             task_count: 0,
             membership: Membership::default(),
+            trailing_time: None,
             log,
             checkpoint: CheckpointExtent::default(),
             streams: Streams::new(id, context),
@@ -85,6 +88,8 @@ impl Replica {
         for range in cuts.iter().flat_map(|cut| cut.get_shard_ranges(self.id)) {
             self.streams.replies.mark_cut(range);
         }
+        let is_trailing = self.get_finished_block() < context.feed.watermark;
+        self.trailing_time = is_trailing.then(|| self.trailing_time.unwrap_or(context.now));
         self.streams.update_epoch(context);
         self.membership.update_placement(self.id, context);
         let is_held = context
@@ -332,7 +337,11 @@ impl Replica {
     fn is_current(&self, context: &Context) -> bool {
         /// A healthy replica can briefly trail the watermark, and turning clients away makes them resend.
         const TOLERATED_LAG: Duration = Duration::from_millis(200);
-        let tolerated_block_count = context.feed.convert_to_block_count(TOLERATED_LAG);
+        const TOLERATED_DURATION: Duration = Duration::from_millis(300);
+        let is_brief =
+            self.trailing_time.is_none_or(|time| !context.has_elapsed(time, TOLERATED_DURATION));
+        let tolerated_block_count =
+            context.feed.convert_to_block_count(TOLERATED_LAG) - u64::from(!is_brief);
         self.can_vote()
             && self.get_finished_block() + tolerated_block_count >= context.feed.watermark
             && context.feed.is_live(context.now)
@@ -342,7 +351,7 @@ impl Replica {
     /// Returns whether clients wait noticeably long for this replica's next block.
     pub fn is_execution_slow(&self, context: &Context) -> bool {
         const SLOW_EXECUTION_TIME: Duration = Duration::from_millis(150);
-        let block_age = context.feed.estimate_block_age(self.get_finished_block() + 1, context.now);
+        let block_age = context.feed.get_block_age(self.get_finished_block() + 1, context.now);
         block_age >= SLOW_EXECUTION_TIME && self.is_current(context)
     }
 

@@ -124,15 +124,20 @@ fn payments_continue_while_empty_blocks_take_longer_than_the_interval() {
         parameters.genesis.block_interval = Duration::from_millis(20);
         parameters
     };
-    run_custom_scenario(create_parameters, |ledger| {
-        ledger.apply_to_all_nodes(NodeAction::SetSlowdown(10));
-        ledger.cluster.run_for(Duration::from_secs(10));
-        let status = ledger.cluster.get_status(NodeId(1)).unwrap();
-        assert!(status.last_cut_block > status.watermark + 70, "no backlog: {status:?}");
-        let payment = ledger.create_payment();
-        ledger.commit_operation(&payment);
-        ledger.apply_to_all_nodes(NodeAction::SetSlowdown(1));
-    });
+    // Longer intervals drain the first backlog. The second outgrows the longest interval, and
+    // exceeds the 1.2 s at which admission falls to its minimum.
+    for (slowdown, expected_backlog) in [(10, 0..=8), (100, 12..=80)] {
+        run_custom_scenario(create_parameters, |ledger| {
+            ledger.apply_to_all_nodes(NodeAction::SetSlowdown(slowdown));
+            ledger.cluster.run_for(Duration::from_secs(10));
+            let status = ledger.cluster.get_status(NodeId(1)).unwrap();
+            let backlog = status.last_cut_block.0 - status.watermark.0;
+            assert!(expected_backlog.contains(&backlog), "slowdown {slowdown}: {status:?}");
+            let payment = ledger.create_payment();
+            ledger.commit_operation(&payment);
+            ledger.apply_to_all_nodes(NodeAction::SetSlowdown(1));
+        });
+    }
 }
 
 #[test]
