@@ -37,15 +37,17 @@ payment, a double application, a fork or a wrong read.
 | 3 in 100,000 | A node never served again, or payments took 3 s after a move (50 ms blocks). | A node's replicas copied up to the watermark at different times, lacked each other's messages, and fell behind in turn. | When one replica copies, all lagging ones do. |
 | 1 in 100,000 | The backlog grew while one node was slow (50 ms blocks). | The wait allowed per block was longer than the block interval. | It shrinks with intervals below 200 ms. |
 
-**Open, 2 in 100,000:** with 50 ms blocks and 6 to 8 ms of latency, rounds take about as long as the
-interval, so even empty blocks build a backlog. Latency targets are missed, and in one seed a payment
-got no outcome within 30 s. The likely fix is to skip empty cuts during a backlog.
+Two more causes came from a run of 100,000 seeds:
 
-**Open, 1 in 100,000:** a node that is slow by just under the client's tolerance (one block behind the
-fastest row) gave its clients 600 to 800 ms for about a second, until it fell behind the watermark.
-Suspecting a node after four probes in a row at that tolerance changed nothing in that run, because
-the client probes only while requests are late, so it was not kept. A leader that is already slow
-when it is elected also keeps its role.
+- **2 in 100,000.** With 50 ms blocks and 6 to 8 ms of latency, rounds take about as long as the
+  interval, so even empty blocks built a backlog, and one payment got no outcome within 30 s. Skipping
+  only empty cuts would not help under light load. With more than four blocks above the watermark, the
+  sequencer now cuts only every 200 ms, and admission measures the backlog in time.
+- **1 in 100,000.** A node that stayed just within the tolerated lag of one block gave its clients 600 to
+  800 ms. Suspecting it in the client after four such probes changed nothing, because the client probes
+  only while requests are late. The node now tolerates that lag for 300 ms only.
+
+Left alone: a leader that is already slow when it is elected keeps its role.
 
 ## Failures that were the simulator's own
 
