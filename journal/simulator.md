@@ -56,7 +56,9 @@ Left alone: a leader that is already slow when it is elected keeps its role.
 - An outage took out one replica while another had latent corruption, which is a majority.
 - The check of settled latency counted new clients, whose first calls must find the dead node and take
   up to 0.9 s. It now skips a client's first second, and tolerates half as many late calls (an eighth).
-  The bound of 2 s still covers every call.
+  The bound of 2 s still covers every call. **That change was wrong**, as a review found: a new client's
+  latency is the product's too. The bound over all calls is back beside the tighter one, and a client now
+  probes other rows as soon as its first probe is late, instead of waiting for a late request.
 - A provisioned node's first configuration had an invented version, which hid the real one.
 
 ## Can it fail?

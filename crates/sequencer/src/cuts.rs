@@ -21,15 +21,14 @@ const MAX_UNSTRETCHED_BLOCK_COUNT: u64 = 4;
 const BACKLOG_CUT_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(crate) struct CutScheduler {
-    /// The block intervals since the last cut.
-    elapsed_interval_count: u32,
+    last_cut_time: Option<MonotonicTime>,
     /// In the past while the cut window is closed.
     next_cut_time: MonotonicTime,
 }
 
 impl CutScheduler {
     pub fn new(now: MonotonicTime) -> Self {
-        Self { elapsed_interval_count: 0, next_cut_time: now + FIRST_CUT_DELAY }
+        Self { last_cut_time: None, next_cut_time: now + FIRST_CUT_DELAY }
     }
 
     pub fn get_time_to_next_cut(&self, now: MonotonicTime) -> Duration {
@@ -53,13 +52,14 @@ impl CutScheduler {
         }
         self.next_cut_time = context.now + compute_cut_delay(context.unix_micros, block_interval);
         context.poll_deadline(self.next_cut_time);
-        self.elapsed_interval_count += 1;
-        if block > watermark + MAX_UNSTRETCHED_BLOCK_COUNT
-            && block_interval * self.elapsed_interval_count < BACKLOG_CUT_INTERVAL
+        let is_stretched = block_interval < BACKLOG_CUT_INTERVAL
+            && block > watermark + MAX_UNSTRETCHED_BLOCK_COUNT;
+        if is_stretched
+            && self.last_cut_time.is_some_and(|time| context.now - time < BACKLOG_CUT_INTERVAL)
         {
             return None;
         }
-        self.elapsed_interval_count = 0;
+        self.last_cut_time = Some(context.now);
         let timestamp_micros = context.unix_micros.max(state.last_timestamp_micros);
         let cut = Cut { block, timestamp_micros, ranges: collect_ranges(state, reports) };
         Some(Entry::Cut { cut: Arc::new(cut), watermark })

@@ -98,8 +98,20 @@ pub(crate) fn check_call_latencies(cluster: &mut Cluster, first_call: usize) {
 /// Panics if many of the calls from `first_call` on, which have all ended, exceed
 /// [`NORMAL_LATENCY`]. A few may, because the workload is contended enough for deferrals.
 ///
-/// A new client must first find out which nodes are down, so its first calls do not count.
+/// A new client must first find out which nodes are down, so a second, tighter bound leaves out
+/// its first calls.
 pub(crate) fn check_settled_latency(cluster: &Cluster, first_call: usize) {
+    let is_late = |record: &CallRecord| record.end_time > Some(record.start_time + NORMAL_LATENCY);
+    let calls = &cluster.get_calls()[first_call..];
+    let total_late_count = calls.iter().filter(|record| is_late(record)).count();
+    assert!(
+        total_late_count <= 3 + calls.len() / 4,
+        "{SETTLING_TIME:?} into an outage of a minority, {total_late_count} of all {} calls still \
+         exceed {NORMAL_LATENCY:?}\n{}",
+        calls.len(),
+        cluster.describe_nodes()
+    );
+
     let mut client_start_times = BTreeMap::new();
     let (mut call_count, mut late_count) = (0, 0);
     for (index, record) in cluster.get_calls().iter().enumerate() {
@@ -107,7 +119,7 @@ pub(crate) fn check_settled_latency(cluster: &Cluster, first_call: usize) {
             *client_start_times.entry(record.client).or_insert(record.start_time);
         if index >= first_call && record.start_time >= client_start_time + CLIENT_FAILOVER_TIME {
             call_count += 1;
-            late_count += u32::from(record.end_time > Some(record.start_time + NORMAL_LATENCY));
+            late_count += u32::from(is_late(record));
         }
     }
     assert!(

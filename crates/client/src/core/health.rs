@@ -133,6 +133,13 @@ impl Health {
             && self.start_probe(now, progress)
     }
 
+    /// Returns whether a trusted node is slow to answer its probe. A new client's first frame has
+    /// a probe, so this finds a dead node long before the client's requests are late.
+    pub fn is_probe_late(&self, now: MonotonicTime, progress: &ClusterProgress) -> bool {
+        let is_late = |probe: &Probe| now - probe.send_time > progress.get_probe_timeout() / 2;
+        self.condition == Condition::Healthy && self.probe.as_ref().is_some_and(is_late)
+    }
+
     pub fn record_frame(&mut self, now: MonotonicTime) {
         self.last_frame_time = now;
     }

@@ -34,10 +34,12 @@ impl Monitor {
             return;
         }
         self.next_tick_time = now + TICK_INTERVAL;
-        let mut stuck_nodes = Vec::new();
+        let (mut stuck_nodes, mut probed_nodes) = (Vec::new(), Vec::new());
         for (node, link) in dispatcher.router.iter_links() {
             if link.health.check_probe(now, &dispatcher.progress) {
                 stuck_nodes.push(node);
+            } else if link.health.is_probe_late(now, &dispatcher.progress) {
+                probed_nodes.push(node);
             }
         }
         for node in stuck_nodes {
@@ -45,7 +47,7 @@ impl Monitor {
             dispatcher.handle_disconnect(now, node);
         }
 
-        let mut probed_nodes = dispatcher.check_tasks(now);
+        probed_nodes.extend(dispatcher.check_tasks(now));
         probed_nodes.extend(check_throttled_nodes(now, dispatcher));
         if let Some(&late_node) = probed_nodes.first() {
             probed_nodes.extend(self.select_reference_nodes(now, dispatcher, late_node));

@@ -119,14 +119,17 @@ fn payments_continue_while_the_clock_of_the_leader_jumps_eight_hours_and_back() 
 
 #[test]
 fn payments_continue_while_empty_blocks_take_longer_than_the_interval() {
-    let create_parameters = |seed| {
-        let mut parameters = ClusterParameters::new(3, 3, 6, seed);
-        parameters.genesis.block_interval = Duration::from_millis(20);
-        parameters
-    };
-    // Longer intervals drain the first backlog. The second outgrows the longest interval, and
-    // exceeds the 1.2 s at which admission falls to its minimum.
-    for (slowdown, expected_backlog) in [(10, 0..=8), (100, 12..=80)] {
+    // Longer intervals drain the first backlog. The second exceeds the 1.2 s at which admission
+    // falls to its minimum, and the third fills a cut window of 10 blocks.
+    for (slowdown, window_millis, expected_backlog) in
+        [(10, 1600, 0..=8), (100, 1600, 12..=80), (100, 200, 9..=10)]
+    {
+        let create_parameters = |seed| {
+            let mut parameters = ClusterParameters::new(3, 3, 6, seed);
+            parameters.genesis.block_interval = Duration::from_millis(20);
+            parameters.limits.sequencer.cut_window_duration = Duration::from_millis(window_millis);
+            parameters
+        };
         run_custom_scenario(create_parameters, |ledger| {
             ledger.apply_to_all_nodes(NodeAction::SetSlowdown(slowdown));
             ledger.cluster.run_for(Duration::from_secs(10));
