@@ -52,6 +52,14 @@ No payment was lost, doubled or overspent, no read was stale, and no node panick
 Offered 504,000 payments per second for 5 s, twice the closed-loop rate of 6 nodes on 2 cores, the
 cluster committed 273,000 per second with its leader paused for 1.5 s, and decided every payment.
 
+Two more runs, with 5 rows and with 20 ms blocks, had 29 faults, 1.0M payments and no violation.
+
+## Second round
+
+Five runs on commit `17433f3`, one of them with the small limits: 65 faults, 10.2M payments of `bench`
+(2.6M of them replayed by `check`), and 539,419 IDs, 29,130 reads and 11,397 lookups over HTTP. There
+was no violation, and no payment stayed undecided.
+
 ## Findings
 
 **`status` said `healthy` while nothing committed.** With 300 MiB free on every disk, below the
