@@ -13,6 +13,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [connections-and-threads](connections-and-threads.md) | How does a node use its sockets and cores? |
 | Load | [flush-timing](flush-timing.md) | When must a node flush so that no batch misses its cut? |
 | | [overload](overload.md) | How much does a node admit during a backlog? |
+| | [block-interval](block-interval.md) | What do shorter blocks cost, and how much latency do they save? |
 | | [scaling](scaling.md) | How does capacity grow with machines, and what limits it? |
 | Sequencer | [sequencer-messages](sequencer-messages.md) | Which messages and timers give a fast failover at a low cost? |
 | | [voter-recovery](voter-recovery.md) | How does a voter restart when its disk may be old? |

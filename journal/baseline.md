@@ -36,3 +36,35 @@ One run each, after the build. `5dcd4c4` also pauses a node.
 | --- | --- | --- |
 | `baseline` | 12.9 s | 13.0 s |
 | `5dcd4c4` | 12.8 s | 13.0 s |
+
+## Three nodes with one core each, 10M accounts, `peak` for 60 s per rate
+
+```sh
+scripts/benchmark-local.sh --binary BINARY --pin -- --accounts 10M --rate 1.5M,2M,2.5M --warmup 1s --duration 60s
+```
+
+Three runs per version, each on a new cluster. Sustained means p99 at most 500 ms.
+
+| Version | Offered rate | Sustained | Committed/s | p99 ms | Longest gap ms | CPU-s per million |
+| --- | --- | --- | --- | --- | --- | --- |
+| `baseline` | 1.5M | 2 of 3 | 1.48M in each | 465, 496, 631 | 497, 460, 582 | 1.10, 1.20, 1.31 |
+| `baseline` | 2M | 0 of 3 | 1.98M in each | 541, 565, 569 | 535, 540, 543 | 1.10, 1.11, 1.08 |
+| `baseline` | 2.5M | 0 of 3 | 2.18M, 2.21M, 2.21M | 13,173, 12,780, 10,355 | 1,299, 999, 1,230 | 1.16, 1.15, 1.19 |
+| `732bf30` | 2M | 3 of 3 | 1.98M in each | 397, 401, 401 | 321, 318, 269 | 1.11, 1.13, 1.10 |
+| `732bf30` | 2.5M | 0 of 3 | 1.97M, 1.92M, 1.97M | 17,170, 22,807, 16,646 | 1,267, 476, 494 | 1.14, 1.27, 1.14 |
+
+- The sustained rate rose from about 1.5M to 2M, through lower tail latency. CPU per payment is unchanged.
+- Throughput under overload fell by about 10%, and a node's RSS at 2M/s rose from 1.4 to 2.0 GB.
+- Short steps overstate capacity. With 8 s steps on another VM, `bcf377e` held 3M/s at a p99 of 465 ms
+  and 0.91 CPU-s per million (one run). That is not a capacity figure.
+
+## A later comparison on 16 nodes
+
+One baseline run of the 16-node command, then three successive runs of `17433f3` on one cluster:
+
+| Version | p99 ms | Longest gap ms | CPU-s per million | Node RSS MB |
+| --- | --- | --- | --- | --- |
+| `baseline` | 283 | 412 | 1.88 | 503 to 625 |
+| `17433f3` | 537, 274, 293 | 419, 204, 428 | 1.83, 1.74, 1.74 | 1,140 to 1,267 |
+
+This shows no gain at 2M/s, and twice the resident memory.
