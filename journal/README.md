@@ -30,4 +30,3 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [independent-check](independent-check.md) | Do the guarantees hold under faults, by a second checker? |
 | | [history-checker](history-checker.md) | How are the guarantees checked from what clients saw? |
 | | [fuzzing](fuzzing.md) | What did coverage-guided fuzzing of the decoders find? |
-| | [independent-check](independent-check.md) | Do real node processes keep the promises under faults? |
