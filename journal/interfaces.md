@@ -94,6 +94,9 @@ last run has one neighbor, and +86%. Runs without a follower range from 268 to 4
 under 10% is neither shown nor refuted, and needs a quiet machine. In a first series, at a load average
 of up to 94, the cluster missed 2M/s with or without a follower, which fell up to 28 blocks behind.
 
+On the same machine when it was idle (3 nodes, 4M accounts, 2M/s, 10 s runs), the p99 was 268, **264**, 264,
+**264**, 276, **264** and 264 ms. The follower was one block behind each time, and cost nothing measurable.
+
 ## Every command and route
 
 Wall time of the process or request; the median of 3, or one run for audits, revocation and bulk work.
@@ -119,6 +122,11 @@ Small is 100,000 accounts. Large is 40M accounts and 93M stored operations.
 | A batch of 100,000, with UUIDv7 or other IDs | 398, 425 ms | 409, 345 ms |
 | 413 for 65 MiB, including the upload | 49 ms | 59 ms |
 | Python `submit_batch` of 100,000 | 2.6 s | 2.8 s |
+
+The cluster commands, one run each: `init` takes 37 ms for 3 nodes and 4.0 s for 999. `local start` takes
+216 ms on a new directory, and 2.7 s with 19 GB stored. `local stop`, `asset create`, `certificate issue`,
+`certificate revoke`, `node add`, `node wait` and `completions` take under 70 ms, and `node remove` of a node
+without replicas 297 ms.
 
 Writes wait for a block, or two if they just miss a cut. The table showed three gaps, and predates
 their fixes: chained payments files (above), and these two, each measured on the large cluster.
