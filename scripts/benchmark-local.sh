@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
 # Starts a temporary local cluster, runs `mergeledger bench` on it, and prints each step's result
-# with the server CPU time per million committed payments and each node's resident memory.
+# with the nodes' CPU time, disk writes and resident memory.
 # Exits with a nonzero status unless every run is verified. Needs Linux, jq and taskset.
 set -euo pipefail
+source "$(dirname "$0")/benchmark-common.sh"
 
 print_usage() {
     cat <<'USAGE'
@@ -11,6 +12,7 @@ Usage: scripts/benchmark-local.sh [OPTIONS] [-- BENCH_ARGUMENTS]
   --nodes COUNT              Node processes [default: 3]
   --block-interval DURATION  Time between blocks [default: 200ms]
   --pin                      Pin each node to its own core, and the generator to the other cores
+  --node-cores COUNT         Like --pin, with COUNT cores per node
   --runs COUNT               Successive runs on the same cluster, each with a new seed [default: 1]
   --binary FILE              [default: target/release/mergeledger]
 
@@ -21,7 +23,7 @@ USAGE
 
 node_count=3
 block_interval=200ms
-is_pinned=false
+node_core_count=
 run_count=1
 binary=$(dirname "$0")/../target/release/mergeledger
 while (($#)); do
@@ -30,7 +32,8 @@ while (($#)); do
     --block-interval) block_interval=${2:?--block-interval needs a value} && shift ;;
     --runs) run_count=${2:?--runs needs a value} && shift ;;
     --binary) binary=${2:?--binary needs a value} && shift ;;
-    --pin) is_pinned=true ;;
+    --node-cores) node_core_count=${2:?--node-cores needs a value} && shift ;;
+    --pin) node_core_count=1 ;;
     --help) print_usage && exit 0 ;;
     --) shift && break ;;
     *) print_usage >&2 && exit 2 ;;
@@ -39,14 +42,11 @@ while (($#)); do
 done
 bench_arguments=("$@")
 
-if $is_pinned && ((node_count >= $(nproc))); then
-    echo "--pin needs more than $node_count cores for --nodes $node_count, got $(nproc)" >&2
-    exit 2
-fi
+if [[ $node_core_count ]]; then assign_cores "$node_count" "$node_core_count"; fi
 
 start_cluster() {
     local layout=(--nodes "$node_count" --block-interval "$block_interval")
-    if $is_pinned; then layout+=(--workers 1); fi
+    if [[ $node_core_count ]]; then layout+=(--workers "$node_core_count"); fi
     "$binary" local start --directory "$cluster_directory" "${layout[@]}" >/dev/null
     mapfile -t node_pids < <(jq '.nodes[].pid' "$cluster_directory/cluster.json")
 }
@@ -56,29 +56,6 @@ remove_cluster() {
         "$binary" local stop --directory "$cluster_directory" >/dev/null
     fi
     rm -rf "$work_directory"
-}
-
-# The nodes get the highest-numbered cores, because core 0 often handles device interrupts.
-pin_processes() {
-    local core pid
-    core=$(nproc)
-    for pid in "${node_pids[@]}"; do
-        core=$((core - 1))
-        taskset --all-tasks --pid --cpu-list "$core" "$pid" >/dev/null
-    done
-    taskset --pid --cpu-list "0-$((core - 1))" $$ >/dev/null
-}
-
-# Prints the nodes' total user and system CPU time and each node's resident memory, as JSON.
-sample_nodes() {
-    local pid
-    for pid in "${node_pids[@]}"; do
-        cut --delimiter ' ' --fields 14,15,24 --output-delimiter , "/proc/$pid/stat"
-    done | jq --raw-input --slurp --argjson ticks_per_second "$(getconf CLK_TCK)" \
-        --argjson page_bytes "$(getconf PAGESIZE)" '
-        [split("\n")[] | select(. != "") | split(",") | map(tonumber)]
-        | {cpu_seconds: (map(.[0] + .[1]) | add / $ticks_per_second),
-           resident_megabytes: map(.[2] * $page_bytes / 1e6 | round)}'
 }
 
 # Reads the progress lines of `bench`, and samples the nodes before the first step and after each
@@ -93,17 +70,14 @@ sample_step_boundaries() {
 
 # The timeline includes the warm-up, as the CPU samples do.
 print_steps() {
-    jq --raw-output --slurpfile samples "$work_directory/samples.json" '
+    jq --raw-output --slurpfile samples "$work_directory/samples.json" "$FORMAT_USAGE"'
         . as $report | (if .steps == [] then [.] else .steps end) | to_entries[]
         | $samples[.key] as $before | $samples[.key + 1] as $after | .value
-        | (($after.cpu_seconds - $before.cpu_seconds) * 1e6
-           / ([1, ([.timeline[].committed] | add)] | max)) as $cpu_seconds_per_million
         | "rate \(.rate // "max") \(if .is_sustained then "sustained" else "NOT sustained" end): "
           + "\(.committed_per_second | round)/s, p50 \(.latency_ms.p50 | round) ms, "
           + "p99 \(.latency_ms.p99 | round) ms, gap \(.max_commit_gap_ms | round) ms, "
-          + "\($cpu_seconds_per_million * 100 | round / 100) CPU-s/M, "
           + "seed \($report.seed), \($report.violations) violations",
-          "  RSS MB: \($after.resident_megabytes | join(" "))"' "$work_directory/report.json"
+          format_usage($before; $after; [.timeline[].committed] | add)' "$work_directory/report.json"
 }
 
 print_storage() {
@@ -129,7 +103,7 @@ export MERGELEDGER_PROFILE=$cluster_directory/admin.toml
 trap remove_cluster EXIT
 
 start_cluster
-if $is_pinned; then pin_processes; fi
+if [[ $node_core_count ]]; then pin_processes; fi
 for ((run = 0; run < run_count; run++)); do
     run_benchmark
 done
