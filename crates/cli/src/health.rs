@@ -34,7 +34,7 @@ pub struct ClusterHealth {
 #[serde(rename_all = "snake_case")]
 pub enum ClusterState {
     Healthy,
-    /// Some node does not serve or vote, but the ledger commits.
+    /// Some node does not serve or vote, or has a corrupt file, but the ledger commits.
     Degraded,
     /// A shard or the sequencer has no serving majority.
     Unavailable,
@@ -45,7 +45,7 @@ pub struct NodeHealth {
     pub id: NodeId,
     pub row: u8,
     pub address: String,
-    /// `serving`, `recovering` or `unreachable`.
+    /// `serving`, `corrupt`, `recovering` or `unreachable`.
     pub state: &'static str,
     pub lag_blocks: Option<u64>,
     pub status: Option<NodeStatus>,
@@ -80,6 +80,8 @@ impl ClusterHealth {
         let waiting_for: BTreeSet<_> =
             statuses().filter_map(|status| status.sequencer.waiting_for.clone()).collect();
 
+        let has_corruption = statuses().any(|status| status.corrupt_replica_count > 0);
+
         let block = newest.last_cut_block;
         let nodes: Vec<_> =
             samples.into_iter().map(|sample| NodeHealth::new(sample, block)).collect();
@@ -90,6 +92,7 @@ impl ClusterHealth {
                 Some(_) if serving_nodes.len() < nodes.len() || !waiting_for.is_empty() => {
                     ClusterState::Degraded
                 }
+                Some(_) if has_corruption => ClusterState::Degraded,
                 Some(_) => ClusterState::Healthy,
             },
             block,
@@ -144,6 +147,7 @@ impl NodeHealth {
             row: record.row,
             address: record.address,
             state: match &status {
+                Some(status) if status.corrupt_replica_count > 0 => "corrupt",
                 Some(status) if status.is_serving => "serving",
                 Some(_) => "recovering",
                 None => "unreachable",

@@ -10,6 +10,7 @@ use mergeledger_types::{MonotonicTime, NodeId};
 use crate::feed::Feed;
 use crate::log::LogWriter;
 use crate::outgoing::Outgoing;
+use crate::scrub::Scrub;
 use crate::throttle::SnapshotThrottle;
 use crate::{NodeError, NodeLimits};
 
@@ -20,6 +21,7 @@ pub(crate) struct Context {
     pub feed: Feed,
     pub log: LogWriter,
     pub store: Store,
+    pub scrub: Scrub,
     pub outgoing: Outgoing,
     pub snapshot_throttle: SnapshotThrottle,
     pub counters: NodeCounters,

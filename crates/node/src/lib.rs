@@ -22,6 +22,7 @@ mod replica;
 mod replica_set;
 mod requests;
 mod retention;
+mod scrub;
 mod status;
 mod throttle;
 
@@ -30,3 +31,4 @@ pub use job::{Job, JobResult, Lane, Task, TaskResult};
 pub use limits::NodeLimits;
 pub use node::{Node, NodeOptions, Outputs};
 pub use outgoing::ConnectionId;
+pub use scrub::ScrubLimits;

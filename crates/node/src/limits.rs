@@ -5,10 +5,13 @@ use std::time::Duration;
 use mergeledger_sequencer::SequencerLimits;
 use mergeledger_storage::HistoryOptions;
 
+use crate::ScrubLimits;
+
 #[derive(Clone, Debug)]
 pub struct NodeLimits {
     pub sequencer: SequencerLimits,
     pub history: HistoryOptions,
+    pub scrub: ScrubLimits,
 
     /// The longest time between two polls, and so the resolution of all timeouts.
     pub tick_interval: Duration,
@@ -65,6 +68,7 @@ impl Default for NodeLimits {
         Self {
             sequencer: SequencerLimits::default(),
             history: HistoryOptions::default(),
+            scrub: ScrubLimits::default(),
             tick_interval: Duration::from_millis(20),
             early_flush_bytes: 384 << 10,
             initial_admission_budget: 1 << 17,

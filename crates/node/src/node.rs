@@ -23,6 +23,7 @@ use crate::replica::Replica;
 use crate::replica_set::ReplicaSet;
 use crate::requests::{RequestHandler, Roles};
 use crate::retention::Retention;
+use crate::scrub::Scrub;
 use crate::status::collect_status;
 use crate::throttle::SnapshotThrottle;
 use crate::{NodeError, NodeLimits};
@@ -78,6 +79,7 @@ impl Node {
         for shard in store.list_shards()? {
             shard_logs.entry(shard).or_default();
         }
+        let scrub = Scrub::open(Arc::clone(&disk), limits.scrub, now)?;
         let sequencer_options = SequencerOptions {
             node,
             boot_nonce,
@@ -101,6 +103,7 @@ impl Node {
                 feed: Feed::new(genesis),
                 log,
                 store,
+                scrub,
                 outgoing: Outgoing::new(node),
                 snapshot_throttle: SnapshotThrottle::default(),
                 counters: NodeCounters::default(),

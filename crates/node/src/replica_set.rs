@@ -100,10 +100,27 @@ impl ReplicaSet {
                 .filter_map(|replica| replica.create_recovery_task(byte_limit, context))
                 .collect(),
             Lane::Background => {
-                replicas.filter_map(|replica| replica.create_background_task(context)).collect()
+                let mut tasks: Vec<_> = replicas
+                    .filter_map(|replica| replica.create_background_task(context))
+                    .collect();
+                tasks.extend(self.create_scrub_task(context));
+                tasks
             }
             Lane::Compute | Lane::Log | Lane::Sequencer => Vec::new(),
         }
+    }
+
+    /// The scrub waits for a replica that is recovering, so a restart makes it skip no shard.
+    fn create_scrub_task(&mut self, context: &mut Context) -> Option<Task> {
+        let first_shard = context.scrub.get_due_shard(context.now)?;
+        if let Some((_, replica)) = self.replicas.range_mut(first_shard..).next() {
+            return replica.create_scrub_task(context);
+        }
+        if !self.replicas.is_empty() {
+            context.scrub.finish_pass(context.now);
+            context.counters.scrub_pass_count += 1;
+        }
+        None
     }
 
     fn create_query_tasks(&mut self, context: &Context) -> Vec<Task> {

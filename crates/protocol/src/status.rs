@@ -10,6 +10,8 @@ pub struct NodeStatus {
     pub is_serving: bool,
     pub replica_count: u32,
     pub serving_replica_count: u32,
+    /// Replicas that serve with a corrupt history file, until their siblings can do without them.
+    pub corrupt_replica_count: u32,
     pub last_cut_block: BlockNumber,
     /// The minimum over the node's replicas.
     pub finished_block: BlockNumber,
@@ -61,6 +63,9 @@ pub struct NodeCounters {
     pub installed_snapshot_count: u64,
     pub checkpoint_count: u64,
     pub bypass_count: u64,
+    pub scrubbed_bytes: u64,
+    pub scrub_pass_count: u64,
+    pub scrub_corruption_count: u64,
     /// Per replica, the time in each round (demand, grant, release, residual), waiting included.
     pub round_micros: [u64; 4],
     /// The most entries that one account's owner handled in one block, over all rounds.

@@ -24,6 +24,7 @@ const GAUGES: &[Gauge] = &[
     ("serving", "1 if the node follows the sequencer and all its replicas serve.", |status| status.is_serving.into()),
     ("replicas", "Shard replicas on the node.", |status| status.replica_count.into()),
     ("serving_replicas", "Replicas that vote and are current.", |status| status.serving_replica_count.into()),
+    ("corrupt_replicas", "Replicas with a corrupt history file that awaits repair.", |status| status.corrupt_replica_count.into()),
     ("last_cut_block", "The newest block that the node knows of.", |status| status.last_cut_block.0),
     ("finished_block", "The newest block that all its replicas finished.", |status| status.finished_block.0),
     ("watermark_block", "The newest block with effects on a majority of every shard.", |status| status.watermark.0),
@@ -51,6 +52,9 @@ const COUNTERS: &[Counter] = &[
     ("installed_snapshots_total", "Snapshots copied from another replica.", |counters| counters.installed_snapshot_count),
     ("checkpoints_total", "Checkpoints written.", |counters| counters.checkpoint_count),
     ("bypasses_total", "Times that a late node was bypassed.", |counters| counters.bypass_count),
+    ("scrubbed_bytes_total", "Bytes that the scrub has read.", |counters| counters.scrubbed_bytes),
+    ("scrub_passes_total", "Passes of the scrub that reached the last shard.", |counters| counters.scrub_pass_count),
+    ("scrub_corruptions_total", "Times that the scrub found a corrupt file.", |counters| counters.scrub_corruption_count),
 ];
 
 const ROUND_NAMES: [&str; 4] = ["demand", "grant", "release", "residual"];

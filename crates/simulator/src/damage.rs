@@ -12,7 +12,8 @@ use crate::fault::{Action, NodeAction};
 pub(crate) struct DamageBudget {
     /// Nodes with an emptied, rolled-back or destroyed disk that have not recovered.
     recovering: BTreeSet<NodeId>,
-    /// Corruption stays latent until something reads it, so only a new disk ends it.
+    /// Corruption stays latent until a read or the scrub finds it, and the scrub does not cover the
+    /// logs. So only a new disk is certain to end it.
     corrupted: BTreeSet<NodeId>,
     corrupted_backups: BTreeSet<NodeId>,
 }

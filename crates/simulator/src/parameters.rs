@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use mergeledger_node::NodeLimits;
+use mergeledger_node::{NodeLimits, ScrubLimits};
 use mergeledger_protocol::config::{ClusterConfig, NodeRecord};
 use mergeledger_storage::HistoryOptions;
 use mergeledger_types::{ClusterId, NodeId, ShardCount};
@@ -125,6 +125,11 @@ fn draw_limits(random: &mut Random) -> NodeLimits {
     sequencer.max_move_count_per_node = random.draw_count(1..=4);
     limits.relay_row_size = random.choose_item(&[1, 3, 20, 20]);
     limits.demand_relay_row_size = random.choose_item(&[1, 64]);
+    limits.scrub = ScrubLimits {
+        step_bytes: random.draw_log_uniform(2048..=1 << 16),
+        step_interval: random.draw_millis(20..=500),
+        pass_interval: random.draw_millis(500..=10_000),
+    };
     limits
 }
 

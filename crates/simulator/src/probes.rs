@@ -21,7 +21,7 @@ define_probes! {
     FetchedEntry, Deferral, Replay, Overloaded, LeaderChange, VoterChange, ReplicaMove,
     Commit, Refusal, IdConflict, Cancellation, UnknownOutcome, Read, Lookup,
     Kill, PowerLoss, FailedDiskWrite, EmptiedDisk, SupersededProcess, RolledBackDisk, CorruptedDisk, FullDisk,
-    Outage, AddedNode, RemovedNode,
+    ScrubPass, ScrubbedCorruption, Outage, AddedNode, RemovedNode,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -49,6 +49,8 @@ impl ProbeCounts {
             (Probe::CopiedBlock, counters.copied_block_count),
             (Probe::InstalledSnapshot, counters.installed_snapshot_count),
             (Probe::Checkpoint, counters.checkpoint_count),
+            (Probe::ScrubPass, counters.scrub_pass_count),
+            (Probe::ScrubbedCorruption, counters.scrub_corruption_count),
             (Probe::Bypass, counters.bypass_count),
             (Probe::Deferral, counters.deferred_count),
             (Probe::Replay, counters.replayed_count),

@@ -13,7 +13,8 @@ pub use atomic_file::{read_atomic_file, write_atomic_file};
 pub use disk::{Disk, FileDisk, FileReader, FileWriter, MemoryDisk, PAGE_BYTES, WriteMode};
 pub use error::StorageError;
 pub use history::{
-    Checkpoint, HistoryOptions, ShardStore, SnapshotProgress, SnapshotReceiver, Store,
+    Checkpoint, Corruption, HistoryOptions, ScrubPosition, ScrubStep, ShardStore, SnapshotProgress,
+    SnapshotReceiver, Store,
 };
 pub use log::{Log, LogLocation, LogOptions, LogReader, LogRecord, LogRecovery};
 

@@ -12,3 +12,4 @@ mod http_client;
 mod import_export;
 mod membership;
 mod operations;
+mod scrub;

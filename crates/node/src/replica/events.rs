@@ -6,7 +6,7 @@ use std::time::Duration;
 use mergeledger_executor::Outbox;
 use mergeledger_protocol::client::{Rejection, Response};
 use mergeledger_protocol::peer::{ReplicaMessage, RoundId};
-use mergeledger_storage::StorageError;
+use mergeledger_storage::{ScrubStep, StorageError};
 use mergeledger_types::NodeId;
 
 use super::open_shard::OpenShard;
@@ -32,6 +32,7 @@ pub(crate) enum ReplicaEvent {
     CheckpointEncoded(CheckpointExtent, Vec<u8>),
     CheckpointWritten(Result<CheckpointExtent, StorageError>),
     Maintained(Result<(), StorageError>),
+    Scrubbed(Result<ScrubStep, StorageError>),
     SnapshotAdvanced(SnapshotResult),
     Removed(Result<(), StorageError>),
 }
@@ -112,6 +113,9 @@ impl Replica {
                 context.counters.checkpoint_count += 1;
             }
             (ReplicaEvent::Maintained(result), Phase::Open(_)) => result?,
+            (ReplicaEvent::Scrubbed(result), Phase::Open(open)) => {
+                open.maintenance.handle_scrub_step(result?, context);
+            }
             (ReplicaEvent::SnapshotAdvanced(result), Phase::Receiving(transfer)) => {
                 let (receiver, progress) = result?;
                 if !transfer.handle_progress(receiver, progress, context) {

@@ -284,7 +284,14 @@ impl Replica {
 
     pub fn create_background_task(&mut self, context: &Context) -> Option<Task> {
         let Phase::Open(open) = &mut self.phase else { return None };
-        let work = open.maintenance.create_work(&open.shard, &self.membership, context)?;
+        let work =
+            open.maintenance.create_work(&open.shard, &self.membership, &open.digests, context)?;
+        Some(self.create_task(work))
+    }
+
+    pub fn create_scrub_task(&mut self, context: &mut Context) -> Option<Task> {
+        let open = self.get_open_shard().filter(|_| self.is_current(context))?;
+        let work = maintenance::create_scrub_work(self.id, &open.shard, context);
         Some(self.create_task(work))
     }
 
@@ -410,6 +417,7 @@ impl Replica {
             status.account_count += open.account_count;
             status.account_table_bytes += open.account_table_bytes;
             status.history_bytes += open.shard.store.get_history_bytes();
+            status.corrupt_replica_count += u32::from(open.maintenance.has_corrupt_file());
             status.hottest_accounts.extend(&open.hottest_accounts);
         }
     }

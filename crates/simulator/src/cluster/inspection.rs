@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use mergeledger_protocol::config::{ClusterConfig, NodeRecord};
 use mergeledger_protocol::status::NodeStatus;
+use mergeledger_storage::MemoryDisk;
 use mergeledger_types::{BlockNumber, NodeId};
 
 use super::Cluster;
@@ -38,6 +39,10 @@ impl Cluster {
     /// Returns `None` if the node is not running.
     pub fn get_status(&self, node: NodeId) -> Option<NodeStatus> {
         self.machines.get(&node)?.get_status()
+    }
+
+    pub fn get_disk(&self, node: NodeId) -> &MemoryDisk {
+        &self.machines[&node].disk
     }
 
     /// Returns the frames that each node has sent since the last call.

@@ -9,3 +9,4 @@ mod duplicates;
 mod failures;
 mod malformed;
 mod relay;
+mod scrub;

@@ -10,6 +10,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::{io, sync::Arc};
 
+use super::direct_reader::DirectReader;
 use super::{Disk, FileReader, FileWriter, WriteMode, assert_page_alignment};
 use crate::StorageError;
 
@@ -49,7 +50,7 @@ fn create_directory_durably(path: &Path) -> io::Result<()> {
 fn enable_direct_io(file: &File) -> io::Result<()> {
     use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
     match fcntl_setfl(file, fcntl_getfl(file)? | OFlags::DIRECT) {
-        // EINVAL means that the file system has no direct I/O, so writes stay buffered.
+        // EINVAL means that the file system has no direct I/O, so the file stays buffered.
         Ok(()) | Err(rustix::io::Errno::INVAL) => Ok(()),
         Err(error) => Err(error.into()),
     }
@@ -71,6 +72,12 @@ impl Disk for FileDisk {
 
     fn open_reader(&self, name: &str) -> io::Result<Arc<dyn FileReader>> {
         Ok(Arc::new(File::open(self.path.join(name))?))
+    }
+
+    fn open_uncached_reader(&self, name: &str) -> io::Result<Arc<dyn FileReader>> {
+        let file = File::open(self.path.join(name))?;
+        enable_direct_io(&file)?;
+        Ok(Arc::new(DirectReader(file)))
     }
 
     fn list_files(&self, prefix: &str) -> io::Result<Vec<String>> {

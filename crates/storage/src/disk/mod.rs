@@ -1,6 +1,7 @@
 //! The disk interface: one flat directory of files that are written in whole pages.
 
 mod buffer;
+mod direct_reader;
 mod file;
 mod memory;
 mod recent_files;
@@ -34,6 +35,10 @@ pub trait Disk: Send + Sync {
     fn open_writer(&self, name: &str, mode: WriteMode) -> io::Result<Box<dyn FileWriter>>;
     /// The reader stays valid after the file is renamed or removed.
     fn open_reader(&self, name: &str) -> io::Result<Arc<dyn FileReader>>;
+    /// Like `open_reader`, but reads neither use nor fill any cache.
+    fn open_uncached_reader(&self, name: &str) -> io::Result<Arc<dyn FileReader>> {
+        self.open_reader(name)
+    }
     /// Returns the names that start with `prefix`, sorted.
     fn list_files(&self, prefix: &str) -> io::Result<Vec<String>>;
     /// Succeeds also if the file does not exist.

@@ -72,6 +72,10 @@ impl Disk for RecentFileCache {
         content.map_or_else(|| self.disk.open_reader(name), |content| Ok(content))
     }
 
+    fn open_uncached_reader(&self, name: &str) -> io::Result<Arc<dyn FileReader>> {
+        self.disk.open_uncached_reader(name)
+    }
+
     fn list_files(&self, prefix: &str) -> io::Result<Vec<String>> {
         self.disk.list_files(prefix)
     }

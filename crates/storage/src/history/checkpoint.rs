@@ -42,7 +42,7 @@ pub(super) struct CheckpointDirectory {
     pub chunks: Vec<Extent>,
     /// The checkpoint is usable only if the segments reach this block.
     segment_block: BlockNumber,
-    tail: BlockDirectory,
+    pub tail: BlockDirectory,
 }
 
 pub(super) struct LoadedCheckpoint {

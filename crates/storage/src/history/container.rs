@@ -89,12 +89,17 @@ fn compute_directory_checksum(name: &str, bytes: &[u8]) -> u64 {
 pub(super) struct ContainerReader<'a> {
     disk: &'a dyn Disk,
     name: String,
+    is_uncached: bool,
     file: OnceCell<Arc<dyn FileReader>>,
 }
 
 impl<'a> ContainerReader<'a> {
     pub fn new(disk: &'a dyn Disk, name: String) -> Self {
-        Self { disk, name, file: OnceCell::new() }
+        Self { disk, name, is_uncached: false, file: OnceCell::new() }
+    }
+
+    pub fn new_uncached(disk: &'a dyn Disk, name: String) -> Self {
+        Self { is_uncached: true, ..Self::new(disk, name) }
     }
 
     pub fn get_length(&self) -> Result<u64, StorageError> {
@@ -176,7 +181,8 @@ impl<'a> ContainerReader<'a> {
         if let Some(file) = self.file.get() {
             return Ok(&**file);
         }
-        let file = self.disk.open_reader(&self.name).map_err(|error| self.classify_error(error))?;
+        let open = if self.is_uncached { Disk::open_uncached_reader } else { Disk::open_reader };
+        let file = open(self.disk, &self.name).map_err(|error| self.classify_error(error))?;
         Ok(&**self.file.get_or_init(|| file))
     }
 

@@ -23,7 +23,7 @@ impl BlockRange {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum FileKind {
     Checkpoint,
     Segment(BlockRange),

@@ -26,6 +26,7 @@ mod maintenance;
 mod page;
 mod query;
 mod recovery;
+mod scrub;
 mod segment;
 mod shard;
 mod snapshot;
@@ -38,6 +39,7 @@ use parking_lot::Mutex;
 
 pub use self::checkpoint::Checkpoint;
 use self::files::ShardFiles;
+pub use self::scrub::{Corruption, ScrubPosition, ScrubStep};
 pub use self::shard::ShardStore;
 use self::shard::WeakShardStore;
 pub use self::snapshot::{SnapshotProgress, SnapshotReceiver};

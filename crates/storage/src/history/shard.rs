@@ -157,7 +157,7 @@ impl ShardStore {
         WeakShardStore(Arc::downgrade(&self.0))
     }
 
-    fn read_view<T>(
+    pub(super) fn read_view<T>(
         &self,
         read: impl FnOnce(&ShardFiles, &View) -> Result<T, StorageError>,
     ) -> Result<T, StorageError> {

@@ -5,4 +5,5 @@ mod costs;
 mod faults;
 mod model;
 mod replica;
+mod scrub;
 mod snapshot;

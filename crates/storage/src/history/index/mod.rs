@@ -9,5 +9,5 @@ mod run;
 mod writer;
 
 pub(super) use merge::{Merge, choose_merge_inputs};
-pub(super) use run::Run;
+pub(super) use run::{Fence, Partition, Run};
 pub(super) use writer::create_run;

@@ -20,7 +20,7 @@ use crate::history::query::{Candidate, Query, QueryList, probe_filter};
 pub(super) const PAGE_ENTRY_COUNT: usize = 256;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Partition {
+pub(in crate::history) struct Partition {
     /// The first and last key. Entries with one key can span consecutive pages and partitions.
     pub keys: KeyRange,
     pub entry_count: u32,
@@ -29,7 +29,7 @@ pub(super) struct Partition {
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Fence {
+pub(in crate::history) struct Fence {
     pub keys: KeyRange,
     pub page: Extent,
 }

@@ -1,0 +1,184 @@
+//! Verifies a shard's files against their checksums, one bounded step at a time.
+//!
+//! A step reads from the device, not from a cache: a cached copy would hide the damage, and old
+//! files would evict the ones that lookups need. See `journal/scrub.md`.
+
+use std::ops::Range;
+
+use mergeledger_protocol::decode;
+use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
+
+use super::ShardStore;
+use super::checkpoint::CheckpointDirectory;
+use super::container::{ContainerReader, Extent};
+use super::files::{FileKind, ShardFiles};
+use super::index::{Fence, Partition};
+use super::segment::BlockDirectory;
+use super::state::View;
+use crate::{PAGE_BYTES, StorageError};
+
+/// The next byte to verify in a shard. The default is the start of a pass.
+///
+/// A pass visits the checkpoint, the index runs and the segments. Runs and segments go from newest
+/// to oldest, so a pass ends even if history grows faster than it is verified.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScrubPosition {
+    file: FileKind,
+    offset: u64,
+}
+
+impl Default for ScrubPosition {
+    fn default() -> Self {
+        Self { file: FileKind::Checkpoint, offset: 0 }
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct ScrubStep {
+    /// `None` at the end of the shard.
+    pub next_position: Option<ScrubPosition>,
+    pub read_bytes: u64,
+    /// The rest of a corrupt file is skipped.
+    pub corruption: Option<Corruption>,
+}
+
+/// A corrupt file that is still on disk and in use.
+#[derive(Clone, Debug)]
+pub struct Corruption {
+    pub file_name: String,
+    pub reason: String,
+    /// The next checkpoint replaces the file, so no other replica is needed.
+    pub is_checkpoint: bool,
+}
+
+impl ShardStore {
+    /// Verifies the sections of one file that start within `byte_limit` of `position`, and the
+    /// file's directory. It changes no file. If the file at `position` is gone, the next one is used.
+    pub fn run_scrub_step(
+        &self,
+        position: ScrubPosition,
+        byte_limit: u64,
+    ) -> Result<ScrubStep, StorageError> {
+        let has_checkpoint = self.get_checkpoint_block().is_some();
+        self.read_view(|files, view| {
+            let is_present = match position.file {
+                FileKind::Checkpoint => has_checkpoint,
+                FileKind::IndexRun(range) => view.runs.iter().any(|run| run.blocks == range),
+                FileKind::Segment(range) => (view.segments.get_segments_from(range.first).first())
+                    .is_some_and(|segment| segment.blocks == range),
+            };
+            let position =
+                if is_present { Some(position) } else { find_next_file(view, position.file) };
+            let Some(ScrubPosition { file, offset }) = position else {
+                return Ok(ScrubStep::default());
+            };
+            scrub_window(files, view, file, offset..offset.saturating_add(byte_limit))
+        })
+    }
+
+    /// Treats the file as a read that found it corrupt does: removes it, and returns
+    /// [`StorageError::Corrupt`], as every later call will.
+    pub fn discard_corrupt_file(&self, corruption: &Corruption) -> Result<(), StorageError> {
+        self.read_view(|_, _| {
+            Err(StorageError::new_corrupt(&corruption.file_name, &corruption.reason))
+        })
+    }
+}
+
+/// Returns the start of the file that a pass visits after `file`, which need not exist.
+fn find_next_file(view: &View, file: FileKind) -> Option<ScrubPosition> {
+    let find_segment_through = |block| {
+        let segment = view.segments.get_segments_from(block).first()?;
+        (segment.blocks.first <= block).then_some(FileKind::Segment(segment.blocks))
+    };
+    let last_block = view.segments.get_last_block();
+    let mut runs = view.runs.iter().rev().map(|run| run.blocks);
+    let (run, segment_block) = match file {
+        FileKind::Checkpoint => (runs.next(), last_block),
+        FileKind::IndexRun(range) => (runs.find(|&other| other < range), last_block),
+        FileKind::Segment(range) => (None, range.first.saturating_sub(1).min(last_block)),
+    };
+    let file = run.map(FileKind::IndexRun).or_else(|| find_segment_through(segment_block))?;
+    Some(ScrubPosition { file, offset: 0 })
+}
+
+fn scrub_window(
+    files: &ShardFiles,
+    view: &View,
+    file: FileKind,
+    window: Range<u64>,
+) -> Result<ScrubStep, StorageError> {
+    let file_name = files.format_name(file);
+    let reader = ContainerReader::new_uncached(&*files.disk, file_name.clone());
+    let reason = match verify_window(&reader, file, &window) {
+        Ok((read_bytes, has_more)) => {
+            let next_position = has_more
+                .then_some(ScrubPosition { file, offset: window.end })
+                .or_else(|| find_next_file(view, file));
+            return Ok(ScrubStep { next_position, read_bytes, corruption: None });
+        }
+        Err(StorageError::Corrupt { reason, .. }) => reason,
+        // An unreadable sector. Stopping the node for it would recur at every pass.
+        Err(StorageError::Io(error)) if Errno::from_io_error(&error) == Some(Errno::IO) => {
+            error.to_string()
+        }
+        Err(error) => return Err(error),
+    };
+    let is_checkpoint = file == FileKind::Checkpoint;
+    Ok(ScrubStep {
+        next_position: find_next_file(view, file),
+        read_bytes: PAGE_BYTES as u64,
+        corruption: Some(Corruption { file_name, reason, is_checkpoint }),
+    })
+}
+
+/// Returns the bytes that were read, and whether any section can start after `window`.
+fn verify_window(
+    reader: &ContainerReader,
+    file: FileKind,
+    window: &Range<u64>,
+) -> Result<(u64, bool), StorageError> {
+    let mut sections = match file {
+        FileKind::Checkpoint => {
+            let CheckpointDirectory { chunks, tail, .. } = reader.read_directory()?;
+            chunks.into_iter().chain(iter_block_sections(&tail)).collect()
+        }
+        FileKind::Segment(_) => iter_block_sections(&reader.read_directory()?).collect(),
+        FileKind::IndexRun(_) => list_run_sections(reader, window)?,
+    };
+    let sections_end = sections.iter().map(|section| section.get_end()).max().unwrap_or(0);
+    sections.retain(|section| window.contains(&section.offset));
+    sections.sort_unstable_by_key(|section| (section.offset, section.length));
+    reader.visit_sections(&sections, |_, _| Ok(()))?;
+    let section_bytes: u64 = sections.iter().map(|section| u64::from(section.length)).sum();
+    let directory_bytes = reader.get_length()?.saturating_sub(sections_end);
+    Ok((section_bytes + directory_bytes, window.end < sections_end))
+}
+
+fn iter_block_sections(directory: &BlockDirectory) -> impl Iterator<Item = Extent> {
+    directory.iter().flat_map(|block| {
+        let sections = [&block.header.filter].into_iter().chain(&block.header.pages);
+        sections.map(|section| section.add_offset(block.body_offset))
+    })
+}
+
+/// Lists all filters and fences, but only the pages of partitions that overlap `window`.
+fn list_run_sections(
+    reader: &ContainerReader,
+    window: &Range<u64>,
+) -> Result<Vec<Extent>, StorageError> {
+    let mut sections = Vec::new();
+    // A partition's pages lie between the previous partition's fences and its own.
+    let mut pages_start = 0;
+    for Partition { fences, filter, .. } in reader.read_directory::<Vec<Partition>>()? {
+        if pages_start < window.end && window.start < fences.offset {
+            let decoded: Vec<Fence> = decode(&reader.read_section(fences)?)
+                .map_err(|error| reader.create_corruption_error(error))?;
+            sections.extend(decoded.iter().map(|fence| fence.page));
+        }
+        sections.extend([fences, filter]);
+        pages_start = fences.offset;
+    }
+    Ok(sections)
+}

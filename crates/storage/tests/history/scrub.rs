@@ -1,0 +1,100 @@
+//! The scrub finds all damage that a read or a restart would find.
+
+use mergeledger_storage::*;
+
+use crate::chain::{Chain, IdKind};
+use crate::replica::{Replica, TINY_OPTIONS};
+
+const STEP_BYTES: u64 = 700;
+
+fn create_replica(options: HistoryOptions) -> (Replica, Chain) {
+    let mut chain = Chain::new(3);
+    for operation_count in [30, 600, 30, 30, 30, 30, 5] {
+        chain.push_block(operation_count, &[IdKind::TimeOrdered, IdKind::Random]);
+    }
+    let mut replica = Replica::new(1, options);
+    replica.apply_through(&chain, chain.get_last_block()).unwrap();
+    replica.write_checkpoint().unwrap();
+    for suffix in ["checkpoint", ".segment", ".index"] {
+        assert!(!replica.list_files(suffix).is_empty(), "no file ends with {suffix}");
+    }
+    (replica, chain)
+}
+
+fn list_corrupt_files(replica: &Replica) -> Vec<String> {
+    let (mut names, mut next_position) = (Vec::new(), Some(ScrubPosition::default()));
+    while let Some(position) = next_position {
+        let step = replica.history.run_scrub_step(position, STEP_BYTES).unwrap();
+        names.extend(step.corruption.map(|corruption| corruption.file_name));
+        next_position = step.next_position;
+    }
+    names
+}
+
+#[test]
+fn every_corrupt_byte_is_found_behind_the_caches_except_in_padding() {
+    let options =
+        HistoryOptions { recent_file_bytes: 8 << 20, cache_bytes: 1 << 20, ..TINY_OPTIONS };
+    let (replica, chain) = create_replica(options);
+    replica.verify_lookups(&chain).unwrap();
+    assert_eq!(list_corrupt_files(&replica), [""; 0]);
+    for name in replica.list_files("") {
+        let reader = replica.disk.open_reader(&name).unwrap();
+        let mut bytes = vec![0; reader.get_length().unwrap() as usize];
+        reader.read_at(0, &mut bytes).unwrap();
+        for offset in (0..bytes.len()).step_by(3).filter(|&offset| bytes[offset] != 0) {
+            replica.disk.corrupt_byte(&name, offset);
+            assert_eq!(list_corrupt_files(&replica), [name.as_str()], "offset {offset}");
+            replica.disk.corrupt_byte(&name, offset);
+        }
+    }
+}
+
+#[test]
+fn missing_file_is_corrupt() {
+    let (replica, _) = create_replica(TINY_OPTIONS);
+    let name = replica.list_files(".segment").remove(0);
+    replica.disk.remove_file(&name).unwrap();
+    assert_eq!(list_corrupt_files(&replica), [name]);
+}
+
+#[test]
+fn pass_reaches_the_oldest_segment_while_history_grows_and_runs_merge() {
+    let (mut replica, mut chain) = create_replica(TINY_OPTIONS);
+    let name = replica.list_files(".segment").remove(0);
+    replica.disk.corrupt_byte(&name, 0);
+    let mut position = ScrubPosition::default();
+    let corruption = loop {
+        chain.push_block(100, &[IdKind::TimeOrdered, IdKind::Random]);
+        replica.history.append_block(chain.get_block(chain.get_last_block()).clone());
+        replica.applied_block = chain.get_last_block();
+        replica.complete_maintenance().unwrap();
+        let step = replica.history.run_scrub_step(position, STEP_BYTES).unwrap();
+        if let Some(corruption) = step.corruption {
+            break corruption;
+        }
+        position = step.next_position.unwrap();
+        assert!(chain.blocks.len() < 1000, "the pass is still at {position:?}");
+    };
+    assert_eq!(corruption.file_name, name);
+
+    let result = replica.history.discard_corrupt_file(&corruption);
+    assert!(matches!(result, Err(StorageError::Corrupt { .. })));
+    assert!(!replica.list_files(".segment").contains(&name));
+}
+
+#[test]
+fn uncached_reader_reads_unaligned_ranges_and_stops_at_the_end() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = FileDisk::open(directory.path()).unwrap();
+    let content: Vec<u8> = (0..10_000_u32).map(|index| (index % 251) as u8).collect();
+    write_atomic_file(&disk, "file", &content).unwrap();
+    let readers = [disk.open_reader("file").unwrap(), disk.open_uncached_reader("file").unwrap()];
+    for (offset, length) in [(0, 0), (0, 12_288), (1, 4096), (4095, 2), (12_287, 2), (20_000, 1)] {
+        let [expected, actual] = readers.each_ref().map(|reader| {
+            let mut bytes = vec![0; length];
+            reader.read_at(offset, &mut bytes).map(|()| bytes).map_err(|error| error.kind())
+        });
+        assert_eq!(actual, expected, "offset {offset}, length {length}");
+    }
+}
