@@ -63,6 +63,12 @@ groups:
         annotations:
           summary: Payments reached the maximum deferral age and were refused.
 
+      - alert: MergeledgerCorruption
+        expr: mergeledger_corrupt_replicas > 0 or increase(mergeledger_scrub_corruptions_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The scrub found a corrupt file on {{ $labels.instance }}. Its log names the file."
+
       - alert: MergeledgerDiskFilling
         expr: predict_linear(mergeledger_disk_free_bytes[1h], 24 * 3600) < 0 or mergeledger_disk_free_bytes < 5e9
         for: 15m

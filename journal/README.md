@@ -21,6 +21,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | Storage | [write-ahead-log](write-ahead-log.md) | How are records synced, recovered and removed? |
 | | [history-store](history-store.md) | How does the duplicate check stay cheap as history grows? |
 | | [late-ids](late-ids.md) | What does the duplicate check cost for IDs that arrive late? |
+| | [scrub](scrub.md) | How is corruption found before a second replica has it too? |
 | Client | [client-batching](client-batching.md) | When does a client flush? |
 | | [client-failover](client-failover.md) | How does a client tell a failed node from a busy cluster? |
 | | [interfaces](interfaces.md) | How do HTTP, import and export work, and how fast? |

@@ -77,7 +77,7 @@ accepts a 404 only if every earlier reply for the ID was an `id_conflict` from b
 later restart with one row emptied found old damage in a second row, and `status` was `unavailable`
 while both copied from the third. Nothing was lost. By the code, damage to one shard's history on all
 replicas would halt the ledger, even in different segments, because a damaged replica serves no
-snapshot. A background scrub would close this window. It is not built.
+snapshot. [A background scrub](scrub.md) now bounds this window.
 
 ## Wrong guesses
 

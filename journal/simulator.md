@@ -18,7 +18,7 @@ simulated time. `docs/simulator.md` lists the phases, faults and checks.
 | Sizes shrink in every seed, but timeouts in only 40% | The other 60% can then assert the product's latency targets. |
 | A job's tasks run at random moments between its start and its result | Lanes race as they do on threads. Races inside one task are not modelled. |
 | A crash in the middle of a job is a disk that fails after N operations | It needs no hook in the node, and also tests that an I/O error stops the process. |
-| A corrupted node counts against the minority until it gets a new disk | Nothing scrubs, so corruption stays latent until something reads it. |
+| A corrupted node counts against the minority until it gets a new disk | Corruption stays latent until a read or the scrub finds it, and the scrub does not cover the logs. |
 | Every failure is a panic | The cluster's own assertions and the simulator's checks report the same way. |
 
 ## Bugs found
