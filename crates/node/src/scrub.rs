@@ -29,11 +29,11 @@ pub struct ScrubLimits {
 }
 
 impl Default for ScrubLimits {
-    /// 4 MiB/s at most.
+    /// 2 MiB/s at most.
     fn default() -> Self {
         Self {
             step_bytes: 512 << 10,
-            step_interval: Duration::from_millis(125),
+            step_interval: Duration::from_millis(250),
             pass_interval: Duration::from_secs(3600),
         }
     }
