@@ -71,6 +71,8 @@ pub fn initialize_logging(default_filter: &str, is_json: bool) {
     let builder = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(io::stderr)
+        // The report of a failed write goes to stderr too, and would panic on a full disk.
+        .log_internal_errors(false)
         .with_ansi(io::stderr().is_terminal());
     if is_json { builder.json().init() } else { builder.init() }
 }

@@ -8,7 +8,7 @@ use mergeledger_types::{
 };
 use rustix::process::Signal;
 
-use crate::harness::{RecordedLoad, TestCluster};
+use crate::harness::{BackgroundProcess, RecordedLoad, TestCluster, wait_until};
 
 const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 const PAYER: AccountId = AccountId(1);
@@ -115,6 +115,19 @@ fn corrupted_data_directory_is_repaired() {
     });
     load.assert_promises_hold();
     assert_node_completes_majority(&cluster, node);
+}
+
+#[test]
+fn node_serves_although_its_log_output_is_on_a_full_disk() {
+    let (cluster, node) = (TestCluster::start(""), NODES[0]);
+    cluster.kill_node(node);
+    let full_device = fs::File::options().write(true).open("/dev/full").unwrap();
+    let mut command = cluster.create_command(&format!("start node-{node}.toml"));
+    let mut process = BackgroundProcess::spawn(command.stderr(full_device));
+    wait_until("all nodes serve", || {
+        assert!(process.is_running(), "node {node} exited");
+        cluster.get_health()["state"] == "healthy"
+    });
 }
 
 #[tokio::test]
