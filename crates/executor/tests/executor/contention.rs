@@ -1,6 +1,6 @@
 //! Hot accounts: the overspend race (F1), the merge fan-in (F2), later passes and deferral.
 
-use mergeledger_executor::MAX_AGE;
+use mergeledger_executor::{MAX_AGE, Outbox};
 use mergeledger_protocol::client::OperationResult;
 use mergeledger_types::*;
 
@@ -77,6 +77,40 @@ fn owner_load_of_a_hot_account_depends_on_shards_and_not_on_payments() {
             );
         }
     }
+}
+
+/// Measures the messages themselves, in blocks with size tiers, all passes and deferred payments.
+#[test]
+fn exchange_bytes_of_dry_accounts_have_one_limit_for_all_payment_counts() {
+    const MAX_BYTES_PER_SHARD: usize = 400;
+    let (mut max_round_count, mut deferred_count) = (0, 0);
+    for payment_count in [1000, 10_000, 100_000] {
+        let mut row = Row::with_balances(4, &[0, 0, 0]);
+        for block in 0..7 {
+            let get_amount = |index: u64| {
+                let hash = xxhash_rust::xxh3::xxh3_64(&(index * 8 + block).to_le_bytes());
+                let magnitude = 1 << (hash % 20);
+                magnitude + (hash >> 32) % magnitude
+            };
+            let half_demand = (0..payment_count).map(get_amount).sum::<u64>() / 2;
+            let payments = (0..payment_count).map(|index| {
+                let (first, second) = (get_amount(index), get_amount(index + payment_count));
+                build_transfer(&[(0, 2, first), (1, 2, second)])
+            });
+            let mints = [0, 1].map(|account| build_mint(account, half_demand));
+            let report = row.execute_bodies(payments.chain(mints));
+            let byte_count: usize =
+                report.outboxes.iter().flatten().map(Outbox::get_byte_count).sum();
+            assert!(
+                byte_count <= MAX_BYTES_PER_SHARD * row.ledgers.len(),
+                "{byte_count} bytes for {payment_count} payments in block {block}"
+            );
+            max_round_count = report.outboxes.len().max(max_round_count);
+            deferred_count += count_results(&report, Some(OperationResult::Deferred));
+        }
+    }
+    assert_eq!(max_round_count, 12);
+    assert!(deferred_count > 0);
 }
 
 #[test]
