@@ -77,7 +77,7 @@ fn files_of_version_1_have_fixed_bytes() {
         BTreeMap::from_iter(names.iter().map(|name| (name.as_str(), compute_digest(name))));
     let expected = [
         (LOG_NAME, 0xaf5a_df67_64a9_1173),
-        (INDEX_NAME, 0x4a47_d532_b055_7f34),
+        (INDEX_NAME, 0x72a4_9e3e_ec29_93f3),
         (SEGMENT_NAME, 0xc545_1478_534a_72c6),
         (CHECKPOINT_NAME, 0x5bca_336e_f3f8_d01a),
         ("state", 0xada0_03e4_4d4f_483d),

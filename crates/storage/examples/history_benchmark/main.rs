@@ -81,8 +81,10 @@ fn main() -> Result<()> {
     let interval_block_count =
         arguments.payment_count.div_ceil(block_payment_count * arguments.interval_count);
 
-    println!("Times are ns per payment in the interval; all but the last are CPU time.");
-    println!("history_M   find append maintain  total   wall  bytes/payment  resident_MiB");
+    println!("Times are ns per payment in the interval; all but the `wall` columns are CPU time.");
+    println!(
+        "history_M   find append maintain  total   wall find_wall  bytes/payment  resident_MiB"
+    );
     let mut last_block = BlockNumber(0);
     for _ in 0..arguments.interval_count {
         let mut costs = [Cost::default(); 3];
@@ -98,10 +100,11 @@ fn main() -> Result<()> {
         let [find, append, maintain] = costs.map(|cost| convert(cost.cpu_time));
         let payment_count = (last_block.0 * block_payment_count) as f64;
         println!(
-            "{:9.1} {find:6.1} {append:6.1} {maintain:8.1} {:6.1} {:6.1} {:14.1} {:13}",
+            "{:9.1} {find:6.1} {append:6.1} {maintain:8.1} {:6.1} {:6.1} {:9.1} {:14.1} {:13}",
             payment_count / 1e6,
             find + append + maintain,
             convert(costs.iter().map(|cost| cost.wall_time).sum()),
+            convert(costs[0].wall_time),
             engine.get_history_bytes() as f64 / payment_count,
             read_resident_mib().unwrap_or(0),
         );

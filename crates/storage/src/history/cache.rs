@@ -92,6 +92,13 @@ impl Cache {
         value
     }
 
+    /// Inserts a value that will be needed, but maybe not soon. It counts as used once, because a
+    /// full cache evicts a new entry without a use first, even before entries that are obsolete.
+    pub fn preload_value<T: CacheValue>(&self, key: CacheKey, value: T) {
+        self.insert_value(key, value);
+        self.entries.get(&key);
+    }
+
     pub fn remove_value(&self, key: CacheKey) {
         self.entries.remove(&key);
     }
@@ -113,7 +120,7 @@ impl Cache {
     }
 
     /// The last tenth is left to values that are worth an eviction.
-    pub fn has_free_space(&self) -> bool {
+    fn has_free_space(&self) -> bool {
         self.get_used_bytes() < self.entries.capacity() / 10 * 9
     }
 }

@@ -1,4 +1,4 @@
-//! A Bloom filter that is probed directly in its stored bytes.
+//! The Bloom filter of a block, which is probed directly in its stored bytes.
 //!
 //! A key sets one mask of five bits in three independent 64-bit words. The first word rejects
 //! 96% of absent keys with one load. The filter is generous, because a false positive can cost a

@@ -36,8 +36,14 @@ impl IdHash {
     #[inline]
     pub fn select_secondary_buckets(self, bucket_count: usize) -> [usize; 2] {
         [0x9e37_79b9_7f4a_7c15, 0xbf58_476d_1ce4_e5b9].map(|multiplier| {
-            scale_to_bucket((self.0.wrapping_mul(multiplier) >> 32) as u32, bucket_count)
+            scale_to_bucket((self.mix_bits(multiplier) >> 32) as u32, bucket_count)
         })
+    }
+
+    /// Returns bits of which the upper 48 are nearly independent for each odd `multiplier`.
+    #[inline]
+    pub fn mix_bits(self, multiplier: u64) -> u64 {
+        self.0.wrapping_mul(multiplier)
     }
 
     #[inline]

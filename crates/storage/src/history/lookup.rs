@@ -67,22 +67,14 @@ struct CandidateSearch<'a> {
 
 impl CandidateSearch<'_> {
     fn search_memory_blocks(&mut self, list: &mut QueryList) {
-        let index_range = list.get_bounds().to_index_range();
+        let matches = self.view.unflushed_filter.select_matches(list.get_queries());
         for block in self.memory_blocks {
             let header = &block.encoded.header;
             let filter = block.encoded.get_section(header.filter);
             let queries = list.select_range(header.dense_range);
             self.probe_block(header.block, queries, header.dense_range, filter);
-            // For a short list, probing is cheaper than the range check.
-            if list.get_queries().len() < block.outliers.len()
-                || block.outliers.iter().any(|entry| index_range.contains_key(entry.0))
-            {
-                self.probe_block(
-                    header.block,
-                    list.get_queries(),
-                    KeyRange::FULL,
-                    &block.outlier_filter,
-                );
+            if !block.outliers.is_empty() {
+                self.probe_block(header.block, &matches, KeyRange::FULL, &block.outlier_filter);
             }
         }
     }

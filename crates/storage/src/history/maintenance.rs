@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use mergeledger_types::BlockNumber;
 use parking_lot::Mutex;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::block::OPERATION_BYTES;
 use super::files::{BlockRange, ShardFiles};
@@ -36,7 +36,7 @@ pub(super) fn plan_flush(
     // A new segment ends where a detached one starts, so segments never overlap.
     let gap_end = detached.map(|segment| segment.blocks.first.saturating_sub(1));
     let reachable_gap_end = gap_end.filter(|&end| end <= watermark.min(view.last_block));
-    let threshold_bytes = compute_flush_threshold_bytes(files, first);
+    let threshold_bytes = compute_flush_threshold_bytes(files);
     let mut full_end = None;
     if state.unflushed_bytes >= threshold_bytes {
         let limit = watermark.min(view.last_block.saturating_sub(files.options.recent_block_count));
@@ -50,10 +50,11 @@ pub(super) fn plan_flush(
     Some(FlushStep::WriteSegment(BlockRange { first, last }))
 }
 
-/// Varies by shard and segment, so that the shards of a node do not all flush in the same block.
-fn compute_flush_threshold_bytes(files: &ShardFiles, first_block: BlockNumber) -> usize {
+/// Varies by shard, so that the shards of a node neither flush in the same block, nor start their
+/// largest merges together. The filters of a merge's inputs and output are cached at the same time.
+fn compute_flush_threshold_bytes(files: &ShardFiles) -> usize {
     let half_bytes = files.options.flush_operation_count.saturating_mul(OPERATION_BYTES) / 2;
-    let hash = xxh3_64_with_seed(&first_block.0.to_le_bytes(), files.shard.0.into());
+    let hash = xxh3_64(&files.shard.0.to_le_bytes());
     half_bytes + hash as usize % (half_bytes + 1)
 }
 

@@ -30,6 +30,7 @@ mod scrub;
 mod segment;
 mod shard;
 mod snapshot;
+mod sort;
 mod state;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -70,7 +71,7 @@ impl Default for HistoryOptions {
             cache_bytes: 512 << 20,
             recent_file_bytes: 512 << 20,
             recent_block_count: 8,
-            index_partition_entry_count: 1 << 14,
+            index_partition_entry_count: 1 << 16,
             snapshot_chunk_bytes: 1 << 20,
         }
     }

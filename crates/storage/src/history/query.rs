@@ -5,6 +5,7 @@ use mergeledger_types::{BlockNumber, PaymentId};
 use super::dense_range::find_densest_window;
 use super::filter::visit_filter_matches;
 use super::key::{IdHash, KeyRange, compute_index_key};
+use super::sort::sort_by_key;
 
 #[derive(Clone, Copy)]
 pub(super) struct Query {
@@ -55,7 +56,7 @@ impl QueryList {
 
     fn new(mut queries: Vec<Query>, remaining_scan_count: u32) -> Self {
         if remaining_scan_count == 0 {
-            queries.sort_unstable_by_key(|query| query.key);
+            sort_by_key(&mut queries, |query| query.key);
         }
         let mut bounds = KeyRange::EMPTY;
         queries.iter().for_each(|query| bounds.include_key(query.key));

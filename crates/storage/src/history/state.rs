@@ -9,7 +9,7 @@ use mergeledger_types::BlockNumber;
 
 use super::block::MemoryBlock;
 use super::dense_range::RecentRanges;
-use super::index::Run;
+use super::index::{Run, UnflushedFilter};
 use super::segment::{Segment, SegmentList};
 use crate::StorageError;
 
@@ -22,12 +22,22 @@ pub(super) struct View {
     pub runs: Arc<Vec<Arc<Run>>>,
     /// The non-empty blocks after the last segment, in order.
     pub memory_blocks: Arc<Vec<Arc<MemoryBlock>>>,
+    /// Contains every outlier of `memory_blocks`.
+    pub unflushed_filter: Arc<UnflushedFilter>,
 }
 
 impl View {
     pub fn get_memory_blocks_through(&self, last_block: BlockNumber) -> &[Arc<MemoryBlock>] {
         let blocks = &self.memory_blocks;
         &blocks[..blocks.partition_point(|block| block.get_block() <= last_block)]
+    }
+
+    fn push_memory_block(&mut self, block: MemoryBlock) {
+        let has_outliers = !block.outliers.is_empty();
+        Arc::make_mut(&mut self.memory_blocks).push(Arc::new(block));
+        if has_outliers {
+            Arc::make_mut(&mut self.unflushed_filter).insert_last_block(&self.memory_blocks);
+        }
     }
 }
 
@@ -60,7 +70,7 @@ impl ShardState {
             if block.get_block() > self.view.last_block {
                 self.unflushed_bytes += block.get_memory_bytes();
                 self.recent_ranges.record_range(block.encoded.header.dense_range);
-                Arc::make_mut(&mut self.view.memory_blocks).push(Arc::new(block));
+                self.view.push_memory_block(block);
             }
         }
         self.view.last_block = self.view.last_block.max(last_block);
@@ -73,6 +83,10 @@ impl ShardState {
         let flushed_count = view.get_memory_blocks_through(segment.blocks.last).len();
         for block in Arc::make_mut(&mut view.memory_blocks).drain(..flushed_count) {
             self.unflushed_bytes -= block.get_memory_bytes();
+        }
+        // Otherwise time-ordered IDs would go on probing it.
+        if view.memory_blocks.iter().all(|block| block.outliers.is_empty()) {
+            view.unflushed_filter = Arc::default();
         }
         Arc::make_mut(&mut view.segments).push_segment(segment);
         view.last_block = view.last_block.max(segment.blocks.last);

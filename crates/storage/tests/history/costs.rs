@@ -123,3 +123,21 @@ fn unused_cache_entries_are_replaced_by_filters() {
     assert!(count_lookup_operations() > 0);
     assert!(count_lookup_operations() < 10);
 }
+
+#[test]
+fn filters_of_new_runs_replace_unused_cache_entries() {
+    let (mut chain, mut replica) = fill_replica(&[IdKind::TimeOrdered], 200, 400_000);
+    replica.verify_lookups(&chain).unwrap();
+    let cached_bytes = replica.store.get_cached_bytes();
+    assert!(cached_bytes > 360_000, "cached_bytes is {cached_bytes}");
+
+    let mut operation_count = 0;
+    for _ in 0..40 {
+        let ids = list_ids(chain.push_block(1_000, &[IdKind::Random]));
+        let initial_count = replica.disk.get_operation_count();
+        assert_eq!(replica.history.find_operations(&ids, replica.applied_block).unwrap(), []);
+        operation_count += replica.disk.get_operation_count() - initial_count;
+        replica.apply_through(&chain, chain.get_last_block()).unwrap();
+    }
+    assert!(operation_count <= 4, "operation_count is {operation_count}");
+}

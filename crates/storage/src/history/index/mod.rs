@@ -4,10 +4,14 @@
 //! segments, and has an entry for every outlier in them. Every attached segment with outliers is
 //! covered by exactly one run.
 
+mod filter;
 mod merge;
+mod page;
 mod run;
+mod unflushed;
 mod writer;
 
 pub(super) use merge::{Merge, choose_merge_inputs};
 pub(super) use run::{Fence, Partition, Run};
+pub(super) use unflushed::UnflushedFilter;
 pub(super) use writer::create_run;

@@ -6,18 +6,17 @@
 
 use std::sync::Arc;
 
-use mergeledger_protocol::column::{Column, encode_column};
-use mergeledger_protocol::{DecodeError, decode, decode_prefix, encode_into};
+use mergeledger_protocol::decode;
 use serde::{Deserialize, Serialize};
 
+use super::filter::{compute_filter_bytes, visit_filter_matches};
+use super::page::{IndexPage, PAGE_ENTRY_COUNT};
 use crate::StorageError;
 use crate::history::cache::FileId;
 use crate::history::container::{ContainerReader, Extent};
 use crate::history::files::{BlockRange, FileKind, ShardFiles};
 use crate::history::key::{IndexEntry, KeyRange};
-use crate::history::query::{Candidate, Query, QueryList, probe_filter};
-
-pub(super) const PAGE_ENTRY_COUNT: usize = 256;
+use crate::history::query::{Candidate, Query, QueryList};
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(in crate::history) struct Partition {
@@ -26,6 +25,12 @@ pub(in crate::history) struct Partition {
     pub entry_count: u32,
     pub fences: Extent,
     pub filter: Extent,
+}
+
+impl Partition {
+    fn has_valid_filter_length(&self) -> bool {
+        self.filter.length as usize == compute_filter_bytes(self.entry_count as usize)
+    }
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -55,7 +60,10 @@ impl Run {
 
     pub fn open(files: &ShardFiles, blocks: BlockRange) -> Result<Self, StorageError> {
         let reader = files.create_reader(FileKind::IndexRun(blocks));
-        let partitions = reader.read_directory()?;
+        let partitions: Vec<Partition> = reader.read_directory()?;
+        if !partitions.iter().all(Partition::has_valid_filter_length) {
+            return Err(reader.create_corruption_error("filter length does not match entry_count"));
+        }
         Ok(Self::new(blocks, files.cache.allocate_file_id(), reader.get_length()?, partitions))
     }
 
@@ -113,7 +121,8 @@ impl RunReader<'_> {
             let filter = self.load_filter(partition, queries.len())?;
             matches.clear();
             let filter: &[u8] = filter.as_ref().map_or(&[], |bytes| bytes);
-            probe_filter(queries, partition.keys, filter, |query| matches.push(*query));
+            visit_filter_matches(filter, queries, |query| query.hash, |query| matches.push(*query));
+            matches.retain(|query| partition.keys.contains_key(query.key));
             if !matches.is_empty() {
                 matches.sort_unstable_by_key(|query| query.key);
                 self.resolve_matches(partition, &matches, candidates)?;
@@ -155,14 +164,11 @@ impl RunReader<'_> {
                 page_queries.push(queries);
             }
         }
-        let mut entries = Vec::new();
         self.file.visit_sections(&pages, |index, page| {
-            entries.clear();
-            self.decode_page(page, &mut entries)?;
+            let page = self.parse_page(page)?;
             for query in page_queries[index] {
-                let found = select_entries(&entries, KeyRange::from_key(query.key));
-                candidates
-                    .extend(found.iter().map(|entry| query.create_candidate(entry.get_block())));
+                let found = page.find_entries(query.key);
+                candidates.extend(found.map(|entry| query.create_candidate(entry.get_block())));
             }
             Ok(())
         })
@@ -191,12 +197,14 @@ impl RunReader<'_> {
 
     fn read_pages(&self, pages: &[Extent]) -> Result<Vec<IndexEntry>, StorageError> {
         let mut entries = Vec::with_capacity(pages.len() * PAGE_ENTRY_COUNT);
-        self.file.visit_sections(pages, |_, page| self.decode_page(page, &mut entries))?;
+        self.file.visit_sections(pages, |_, page| {
+            self.parse_page(page).map(|page| entries.extend(page.iter_entries_from(0)))
+        })?;
         Ok(entries)
     }
 
-    fn decode_page(&self, page: &[u8], entries: &mut Vec<IndexEntry>) -> Result<(), StorageError> {
-        decode_index_page(page, entries).map_err(|error| self.file.create_corruption_error(error))
+    fn parse_page<'b>(&self, page: &'b [u8]) -> Result<IndexPage<'b>, StorageError> {
+        IndexPage::parse(page).map_err(|error| self.file.create_corruption_error(error))
     }
 }
 
@@ -210,55 +218,20 @@ fn select_entries(entries: &[IndexEntry], range: KeyRange) -> &[IndexEntry] {
     select_intersecting(entries, range, |entry| KeyRange::from_key(entry.get_key()))
 }
 
-/// A page is its entry count (a varint) and three columns.
-pub(super) fn encode_index_page(entries: &[IndexEntry], output: &mut Vec<u8>) {
-    encode_into(&entries.len(), output);
-    encode_column(entries.iter().map(|entry| entry.to_columns()[0]), output);
-    encode_column(entries.iter().map(|entry| entry.to_columns()[1]), output);
-    encode_column(entries.iter().map(|entry| entry.to_columns()[2]), output);
-}
-
-fn decode_index_page(mut page: &[u8], entries: &mut Vec<IndexEntry>) -> Result<(), DecodeError> {
-    let entry_count: usize = decode_prefix(&mut page)?;
-    if entry_count > PAGE_ENTRY_COUNT {
-        return Err(DecodeError::Malformed("index page entry count is out of range"));
-    }
-    let mut decode_column = || Column::decode(&mut page, entry_count);
-    let (high, middle, block) = (decode_column()?, decode_column()?, decode_column()?);
-    let get_entry = |index| {
-        IndexEntry::from_columns([
-            high.get_value(index),
-            middle.get_value(index),
-            block.get_value(index),
-        ])
-    };
-    entries.extend((0..entry_count).map(get_entry));
-    Ok(())
-}
-
 #[cfg(test)]
 mod tests {
-    use proptest::prelude::*;
-
     use super::*;
+    use crate::history::filter as block_filter;
 
-    proptest! {
-        #[test]
-        fn index_page_round_trips(values in prop::collection::vec(any::<u128>(), 0..=PAGE_ENTRY_COUNT)) {
-            let entries: Vec<IndexEntry> = values.into_iter().map(IndexEntry).collect();
-            let (mut page, mut decoded) = (Vec::new(), Vec::new());
-            encode_index_page(&entries, &mut page);
-            decode_index_page(&page, &mut decoded).unwrap();
-            prop_assert_eq!(decoded, entries);
-        }
-
-        #[test]
-        fn garbage_index_page_decodes_to_bounded_output(
-            page in prop::collection::vec(prop_oneof![0..9_u8, any::<u8>()], 0..100),
-        ) {
-            let mut entries = Vec::new();
-            let result = decode_index_page(&page, &mut entries);
-            prop_assert!(entries.len() <= PAGE_ENTRY_COUNT && (result.is_ok() || entries.is_empty()));
+    #[test]
+    fn filter_with_the_length_of_a_block_filter_is_invalid() {
+        for entry_count in 1..100 {
+            let is_valid = |filter_bytes| {
+                let (keys, filter) = (KeyRange::FULL, Extent::new(0, &vec![0; filter_bytes]));
+                Partition { keys, entry_count, fences: filter, filter }.has_valid_filter_length()
+            };
+            assert!(is_valid(compute_filter_bytes(entry_count as usize)));
+            assert!(!is_valid(block_filter::compute_filter_bytes(entry_count as usize)));
         }
     }
 }

@@ -2,12 +2,14 @@
 
 use mergeledger_protocol::encode;
 
-use super::run::{Fence, PAGE_ENTRY_COUNT, Partition, Run, encode_index_page};
+use super::filter::build_filter;
+use super::page::{PAGE_ENTRY_COUNT, encode_index_page};
+use super::run::{Fence, Partition, Run};
 use crate::history::cache::FileId;
 use crate::history::container::{write_directory, write_section};
 use crate::history::files::{BlockRange, FileKind, ShardFiles};
-use crate::history::filter::build_filter;
 use crate::history::key::{IndexEntry, KeyRange};
+use crate::history::sort::sort_by_key;
 use crate::{StorageError, atomic_file::replace_file, disk::SequentialWriter};
 
 /// Durably creates the run of one segment.
@@ -16,7 +18,7 @@ pub(in crate::history) fn create_run(
     blocks: BlockRange,
     mut entries: Vec<IndexEntry>,
 ) -> Result<Run, StorageError> {
-    entries.sort_unstable();
+    sort_by_key(&mut entries, |entry| entry.0);
     let mut builder = RunBuilder::new(files, blocks);
     replace_file(&*files.disk, &files.format_name(FileKind::IndexRun(blocks)), |writer| {
         builder.write_entries(files, writer, &entries)?;
@@ -85,10 +87,8 @@ impl RunBuilder {
             filter: write_section(writer, &filter)?,
         };
         // Otherwise the first lookup after a merge would stall on reading all of the run's filters.
-        if files.cache.has_free_space() {
-            files.cache.insert_value((self.file_id, partition.fences.offset), fences);
-            files.cache.insert_value((self.file_id, partition.filter.offset), filter);
-        }
+        files.cache.preload_value((self.file_id, partition.fences.offset), fences);
+        files.cache.preload_value((self.file_id, partition.filter.offset), filter);
         Ok(partition)
     }
 }
