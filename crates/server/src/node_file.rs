@@ -1,7 +1,7 @@
 //! The one TOML file that a node needs. It contains the node's private key.
 
 use std::net::SocketAddr;
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
 use mergeledger_protocol::config::ClusterConfig;
@@ -23,6 +23,8 @@ pub struct NodeFile {
     pub data_directory: PathBuf,
     /// The number of cores to use. The default is all that are available.
     pub worker_count: Option<NonZeroUsize>,
+    /// The memory for history's filters. The duplicate check slows down once it is full.
+    pub history_cache_mib: Option<NonZeroU32>,
     /// Must be identical on all nodes that found a cluster.
     #[serde(with = "embedded_json")]
     pub genesis: ClusterConfig,
@@ -102,6 +104,7 @@ mod tests {
             http_address: "0.0.0.0:7401".parse().unwrap(),
             data_directory: "data".into(),
             worker_count: None,
+            history_cache_mib: NonZeroU32::new(2048),
             genesis: ClusterConfig::new(
                 cluster_id,
                 nodes,

@@ -69,12 +69,11 @@ pub fn run_node(file: &NodeFile, api_router: Router) -> Result<(), ServerError> 
 }
 
 fn create_node_options(file: &NodeFile) -> NodeOptions {
-    NodeOptions {
-        node: file.id,
-        boot_nonce: rand::random(),
-        genesis: file.genesis.clone(),
-        limits: NodeLimits::default(),
+    let mut limits = NodeLimits::default();
+    if let Some(cache_mib) = file.history_cache_mib {
+        limits.history.cache_bytes = (cache_mib.get() as usize) << 20;
     }
+    NodeOptions { node: file.id, boot_nonce: rand::random(), genesis: file.genesis.clone(), limits }
 }
 
 fn create_thread_pool(name: &str, thread_count: usize) -> io::Result<Runtime> {

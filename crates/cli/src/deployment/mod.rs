@@ -100,6 +100,7 @@ impl Deployment {
             data_directory: (node.data_directory.clone())
                 .unwrap_or_else(|| format!("node-{id}/data").into()),
             worker_count: node.worker_count,
+            history_cache_mib: node.history_cache_mib,
             genesis: genesis.clone(),
             credentials: authority.issue_credentials_for_hosts(&Principal::Node(id), &hosts)?,
         };

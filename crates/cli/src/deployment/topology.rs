@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
-use std::num::{NonZeroU16, NonZeroUsize};
+use std::num::{NonZeroU16, NonZeroU32, NonZeroUsize};
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{bail, ensure};
@@ -52,6 +52,9 @@ pub struct NodeSpecification {
     /// Cores that the node uses [default: all]
     #[arg(long, value_name = "COUNT")]
     pub worker_count: Option<NonZeroUsize>,
+    /// Memory for the duplicate check; 1 MiB serves about 300,000 random payment IDs [default: 512]
+    #[arg(long, value_name = "SIZE")]
+    pub history_cache_mib: Option<NonZeroU32>,
 }
 
 fn get_default_port() -> u16 {

@@ -255,6 +255,7 @@ fn create_topology(layout: &LocalLayout) -> anyhow::Result<Topology> {
         port: ports[0],
         http_port: ports[1],
         worker_count: layout.workers.or(cores_per_node).or(Some(NonZeroUsize::MIN)),
+        history_cache_mib: None,
         ..NodeSpecification::default()
     };
     Ok(Topology {
