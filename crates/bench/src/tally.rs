@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use mergeledger_types::{AccountId, BlockNumber, Body, Leg, OperationTable, Outcome, PaymentId};
+use mergeledger_types::{AccountId, BlockNumber, Body, OperationTable, Outcome, PaymentId};
 use serde::{Deserialize, Serialize};
 
 use crate::accounts::get_account_index;
@@ -92,15 +92,15 @@ impl Tally {
         for (_, row) in
             operations.get_rows().iter().enumerate().filter(|(index, _)| is_committed(*index))
         {
-            let mut add_leg = |leg: &Leg| {
+            let body = operations.get_body(row);
+            for leg in body.get_legs() {
                 add_amount(leg.from, -(leg.amount as i64));
                 add_amount(leg.to, leg.amount as i64);
-            };
-            match (row.get_plain_leg(), operations.get_extended_body(row)) {
-                (Some(leg), _) => add_leg(&leg),
-                (_, Some(Body::Transfer { legs, .. })) => legs.iter().for_each(add_leg),
-                (_, Some(Body::Mint(mint))) => add_amount(mint.account, mint.amount as i64),
-                (_, body) => unreachable!("no workload submits {body:?}"),
+            }
+            match operations.get_other_body(row) {
+                None => {}
+                Some(Body::Mint(mint)) => add_amount(mint.account, mint.amount as i64),
+                Some(body) => unreachable!("no workload submits {body:?}"),
             }
         }
         self.balance_change.merge_from(change);

@@ -1,5 +1,6 @@
-//! Draws the payments, refills and reads of a scenario, without allocation per single-leg payment.
+//! Draws the payments, refills and reads of a scenario, without allocation per payment.
 
+use std::convert::Infallible;
 use std::mem;
 use std::sync::Arc;
 
@@ -47,11 +48,9 @@ impl TrafficGenerator {
                 operations.push_plain_transfer(id, self.generate_leg());
             } else {
                 let extra_leg_count = scale_bits(self.random.next_u32(), max_leg_count);
-                let legs = (0..=extra_leg_count).map(|_| self.generate_leg()).collect();
-                operations.push_operation(Operation {
-                    id,
-                    body: Body::Transfer { legs, code: 0, reference: 0 },
-                });
+                let get_leg = |_| Ok::<_, Infallible>(self.generate_leg());
+                let Ok(()) =
+                    operations.try_push_transfer(id, (0, 0), extra_leg_count as usize + 1, get_leg);
             }
         }
         operations

@@ -3,7 +3,7 @@
 //! An ID executes at most once, at its first position that is not a cancel. History and the
 //! deferred queue precede every position of the input.
 
-use mergeledger_types::{Body, PaymentId, Refusal, RefusalReason, StoredOperation};
+use mergeledger_types::{Body, BodyView, PaymentId, Refusal, RefusalReason, StoredOperation};
 
 use crate::hash::{KeyIndex, hash_key};
 use crate::worklist::{Disposition, Position, Worklist};
@@ -32,13 +32,11 @@ pub fn admit_operations(
         if let Some((_, first)) =
             stored.next_if(|hit| hit.0 + worklist.get_queue_length() == position)
         {
-            dispositions.push((position, compare_with_stored(worklist, position, first)));
-        } else if item.row.get_leg_count() == 0
-            && matches!(item.table.get_extended_body(item.row), Some(Body::Cancel))
-        {
+            dispositions.push((position, compare_with_stored(item.get_body(), first)));
+        } else if matches!(item.get_other_body(), Some(Body::Cancel)) {
             cancels.push(position);
         } else if let Some(first) = first_positions.find_or_insert(item.row.id, position) {
-            let is_repeat = get_body(worklist, first) == get_body(worklist, position);
+            let is_repeat = worklist.get_item(first).get_body() == item.get_body();
             let disposition =
                 if is_repeat { Disposition::Repeats(first) } else { Disposition::IdConflict };
             dispositions.push((position, disposition));
@@ -73,20 +71,12 @@ impl FirstPositions<'_> {
     }
 }
 
-fn compare_with_stored(
-    worklist: Worklist,
-    position: Position,
-    first: &StoredOperation,
-) -> Disposition {
-    let (body, first_body) = (get_body(worklist, position), &first.operation.body);
-    if body == *first_body || body == Body::Cancel || *first_body == Body::Cancel {
+fn compare_with_stored(body: BodyView, first: &StoredOperation) -> Disposition {
+    let (first_body, cancel) =
+        (BodyView::from(&first.operation.body), BodyView::Other(&Body::Cancel));
+    if body == first_body || body == cancel || first_body == cancel {
         Disposition::Replayed(first.outcome)
     } else {
         Disposition::IdConflict
     }
-}
-
-fn get_body(worklist: Worklist, position: Position) -> Body {
-    let (table, index) = worklist.locate_position(position);
-    table.get_operation(index).body
 }

@@ -1,6 +1,6 @@
 //! Round 0 at the requester: combines the deltas of payments into one demand per key and rank.
 
-use mergeledger_types::{AccountId, Body, Leg, ShardCount};
+use mergeledger_types::{AccountId, BodyView, Leg, ShardCount};
 
 use crate::delta::{Delta, Key, collect_deltas, split_leg};
 use crate::demand::{Demand, DemandClass};
@@ -35,7 +35,7 @@ pub fn combine_deltas(
 ) -> CombinedDemands {
     let delta_count = payments
         .clone()
-        .map(|(position, _)| 2 * worklist.get_item(position).row.get_leg_count().max(1))
+        .map(|(position, _)| 2 * worklist.get_item(position).get_body().get_legs().len().max(1))
         .sum();
     let mut combiner = Combiner {
         index: KeyIndex::new(delta_count),
@@ -53,7 +53,7 @@ pub fn combine_deltas(
         let payment = Payment { position, rank, first_link };
         if let Some(leg) = item.row.get_plain_leg() {
             combiner.add_leg(payment, leg);
-        } else if let Some(Body::Transfer { legs, .. }) = item.table.get_extended_body(item.row) {
+        } else if let BodyView::Transfer { legs, .. } = item.get_body() {
             for &leg in legs {
                 combiner.add_leg(payment, leg);
             }

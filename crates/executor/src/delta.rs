@@ -1,6 +1,6 @@
 //! Bounded deltas: what a payment asks of each account, and what an account allows.
 
-use mergeledger_types::{AccountId, AssetId, Body, Leg, Limits, RefusalReason};
+use mergeledger_types::{AccountId, AssetId, Body, BodyView, Leg, Limits, RefusalReason};
 use serde::{Deserialize, Serialize};
 
 use crate::worklist::WorkItem;
@@ -50,16 +50,13 @@ pub fn split_leg(Leg { from, to, amount, asset }: Leg) -> [Delta; 2] {
 #[inline]
 pub fn collect_deltas(item: WorkItem, deltas: &mut Vec<Delta>) {
     deltas.clear();
-    match item.table.get_extended_body(item.row) {
-        None => deltas
-            .extend(split_leg(item.row.get_plain_leg().expect("a row without a body is plain"))),
-        Some(Body::Transfer { legs, .. }) => merge_legs(legs, deltas),
-        Some(body @ (Body::Mint(change) | Body::Burn(change))) => {
+    match item.get_body() {
+        BodyView::Other(body @ (Body::Mint(change) | Body::Burn(change))) => {
             let side = if matches!(body, Body::Mint(_)) { Side::Credit } else { Side::Debit };
             let key = Key { account: change.account, side, asset: change.asset };
             deltas.push(Delta { key, amount: change.amount.into() });
         }
-        Some(Body::CreateAccount { .. } | Body::UpdateAccount { .. } | Body::Cancel) => {}
+        body => merge_legs(body.get_legs(), deltas),
     }
 }
 

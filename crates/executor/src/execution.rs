@@ -111,7 +111,7 @@ impl StagedBlock {
         let Decisions { dispositions, supply_changes, .. } = &mut self.decisions;
         for &position in &self.supply_positions {
             let item = worklist.get_item(position);
-            let (asset, change) = match item.table.get_extended_body(item.row) {
+            let (asset, change) = match item.get_other_body() {
                 _ if find_disposition(dispositions, position).is_some() => continue,
                 Some(Body::Mint(mint)) => {
                     (mint.asset, Supply { minted: mint.amount.into(), burned: 0 })
@@ -142,10 +142,7 @@ fn classify_operations(
     let (mut requests, mut supply_positions) = (Vec::new(), Vec::new());
     for &position in &admission.admitted {
         let item = worklist.get_item(position);
-        if item.row.get_leg_count() > 0 {
-            continue;
-        }
-        let account = match item.table.get_extended_body(item.row) {
+        let account = match item.get_other_body() {
             None | Some(Body::Transfer { .. } | Body::Cancel) => continue,
             Some(Body::Mint(_) | Body::Burn(_)) => {
                 supply_positions.push(position);

@@ -91,8 +91,7 @@ impl Requester {
         sort_by_radix(&mut requests, shard_count.0.into(), |request| request.owner.0.into());
         let get_operation = |request: &AccountRequest| {
             let item = worklist.get_item(request.position);
-            let operation =
-                item.table.get_extended_body(item.row).and_then(AccountOperation::from_body);
+            let operation = item.get_other_body().and_then(AccountOperation::from_body);
             operation.expect("an account request names an account operation")
         };
         let mut unsent = &requests[..];

@@ -1,6 +1,6 @@
 //! The operations that a shard considers in one block, in priority order.
 
-use mergeledger_types::{OperationRow, OperationTable, Outcome, Refusal};
+use mergeledger_types::{Body, BodyView, OperationRow, OperationTable, Outcome, Refusal};
 use serde::{Deserialize, Serialize};
 
 /// An index into the deferred queue followed by the block's input.
@@ -25,6 +25,19 @@ pub struct WorkItem<'a> {
     pub table: &'a OperationTable,
     pub row: &'a OperationRow,
     pub age: u8,
+}
+
+impl<'a> WorkItem<'a> {
+    #[inline(always)]
+    pub fn get_body(self) -> BodyView<'a> {
+        self.table.get_body(self.row)
+    }
+
+    /// Returns `None` for a transfer.
+    #[inline(always)]
+    pub fn get_other_body(self) -> Option<&'a Body> {
+        self.table.get_other_body(self.row)
+    }
 }
 
 /// What a block did with a position, unless it committed it. Part of the disk format.

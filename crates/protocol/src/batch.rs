@@ -5,9 +5,9 @@
 //! there are other operations, a column of their indices and then [their bodies](crate::body).
 //! Batches can be concatenated.
 
-use mergeledger_types::{AccountId, AssetId, Leg, Operation, OperationTable, PaymentId};
+use mergeledger_types::{AccountId, AssetId, Leg, OperationTable, PaymentId};
 
-use crate::body::{decode_body, encode_body};
+use crate::body::{decode_body_into, encode_body};
 use crate::column::{Column, encode_column};
 use crate::{DecodeError, decode_prefix, encode_into};
 
@@ -27,12 +27,12 @@ pub fn encode_batches(operations: &OperationTable, output: &mut Vec<u8>) {
         encode_column(legs.iter().map(|leg| leg.from.0), output);
         encode_column(legs.iter().map(|leg| leg.to.0), output);
         if legs.len() < rows.len() {
-            let (indices, bodies): (Vec<u64>, Vec<_>) = (0..)
-                .zip(rows)
-                .filter_map(|(index, row)| Some((index, operations.get_extended_body(row)?)))
-                .unzip();
-            encode_column(indices.into_iter(), output);
-            bodies.into_iter().for_each(|body| encode_body(body, output));
+            let indices = (0..).zip(rows).filter(|(_, row)| row.get_plain_leg().is_none());
+            let indices: Vec<u32> = indices.map(|(index, _)| index).collect();
+            encode_column(indices.iter().map(|&index| index.into()), output);
+            for index in indices {
+                encode_body(operations.get_body(&rows[index as usize]), output);
+            }
         }
     }
 }
@@ -87,7 +87,7 @@ pub fn decode_batch(input: &mut &[u8], operations: &mut OperationTable) -> Resul
             return Err(DecodeError::Malformed("batch body index is out of order"));
         }
         push_plain_run(operations, next_index, index, extended_count);
-        operations.push_operation(Operation { id: get_id(index), body: decode_body(input)? });
+        decode_body_into(input, get_id(index), operations)?;
         next_index = index + 1;
     }
     push_plain_run(operations, next_index, operation_count, body_count);

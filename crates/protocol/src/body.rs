@@ -5,7 +5,9 @@
 //! then the fields in that many little-endian bytes. Unlike varints, a group is written, read and
 //! skipped without a branch on a value. Any other body is a zero byte and then postcard.
 
-use mergeledger_types::{AccountId, AssetId, Body, Leg, Legs, MAX_LEG_COUNT};
+use mergeledger_types::{
+    AccountId, AssetId, Body, BodyView, Leg, MAX_LEG_COUNT, Operation, OperationTable, PaymentId,
+};
 
 use crate::{DecodeError, decode_prefix, encode_into};
 
@@ -14,6 +16,8 @@ const FIELD_COUNT: usize = 4;
 const WIDTHS_BYTES: usize = 2;
 const WORD_BYTES: usize = 8;
 const MAX_GROUP_BYTES: usize = WIDTHS_BYTES + FIELD_COUNT * WORD_BYTES;
+/// A group whose fields are all 0.
+const EMPTY_GROUP: [u8; WIDTHS_BYTES] = [0; WIDTHS_BYTES];
 
 /// The mask of a field, by width.
 const FIELD_MASKS: [u64; WORD_BYTES + 1] = {
@@ -26,34 +30,75 @@ const FIELD_MASKS: [u64; WORD_BYTES + 1] = {
     masks
 };
 
-pub fn encode_body(body: &Body, output: &mut Vec<u8>) {
-    match *body {
-        Body::Transfer { ref legs, code, reference }
+#[inline]
+pub fn encode_body<'a>(body: impl Into<BodyView<'a>>, output: &mut Vec<u8>) {
+    match body.into() {
+        BodyView::Plain(leg) => encode_transfer(&[leg], 0, 0, output),
+        BodyView::Transfer { legs, code, reference }
             if (1..=MAX_LEG_COUNT).contains(&legs.len()) =>
         {
-            output.push(legs.len() as u8);
-            encode_group([code.into(), reference as u64, (reference >> 64) as u64, 0], output);
-            for &Leg { from, to, amount, asset } in legs {
-                encode_group([from.0, to.0, amount, asset.0.into()], output);
-            }
+            encode_transfer(legs, code, reference, output)
         }
-        _ => encode_into(&(POSTCARD_TAG, body), output),
+        body => encode_into(&(POSTCARD_TAG, body.to_body()), output),
+    }
+}
+
+#[inline]
+fn encode_transfer(legs: &[Leg], code: u16, reference: u128, output: &mut Vec<u8>) {
+    output.push(legs.len() as u8);
+    if (code, reference) == (0, 0) {
+        output.extend_from_slice(&EMPTY_GROUP);
+    } else {
+        encode_group([code.into(), reference as u64, (reference >> 64) as u64, 0], output);
+    }
+    for &Leg { from, to, amount, asset } in legs {
+        encode_group([from.0, to.0, amount, asset.0.into()], output);
     }
 }
 
 /// Decodes one body from the start of `input`, and advances `input` past it.
-#[inline(always)]
 pub fn decode_body(input: &mut &[u8]) -> Result<Body, DecodeError> {
     let Some(leg_count) = decode_leg_count(input)? else { return decode_prefix(input) };
-    let [code, low, high, _] = decode_group(input)?;
-    let reference = u128::from(high) << 64 | u128::from(low);
-    let mut legs = Legs::with_capacity(leg_count);
-    for _ in 0..leg_count {
-        let [from, to, amount, asset] = decode_group(input)?;
-        let asset = AssetId(narrow_field(asset)?);
-        legs.push(Leg { from: AccountId(from), to: AccountId(to), amount, asset });
+    let (code, reference) = decode_code_and_reference(input)?;
+    let legs = (0..leg_count).map(|_| decode_leg(input)).collect::<Result<_, _>>()?;
+    Ok(Body::Transfer { legs, code, reference })
+}
+
+/// Like [`decode_body`], but appends the operation to `operations`, which allocates no legs.
+#[inline(always)]
+pub fn decode_body_into(
+    input: &mut &[u8],
+    id: PaymentId,
+    operations: &mut OperationTable,
+) -> Result<(), DecodeError> {
+    let Some(leg_count) = decode_leg_count(input)? else {
+        return decode_prefix(input).map(|body| operations.push_operation(Operation { id, body }));
+    };
+    let code_and_reference = decode_code_and_reference(input)?;
+    operations.try_push_transfer(
+        id,
+        code_and_reference,
+        leg_count,
+        #[inline(always)]
+        |_| decode_leg(input),
+    )
+}
+
+#[inline(always)]
+fn decode_code_and_reference(input: &mut &[u8]) -> Result<(u16, u128), DecodeError> {
+    if let Some(remainder) = input.strip_prefix(&EMPTY_GROUP) {
+        *input = remainder;
+        return Ok((0, 0));
     }
-    Ok(Body::Transfer { legs, code: narrow_field(code)?, reference })
+    let [code, low, high, _] = decode_group(input)?;
+    Ok((narrow_field(code)?, u128::from(high) << 64 | u128::from(low)))
+}
+
+#[inline(always)]
+fn decode_leg(input: &mut &[u8]) -> Result<Leg, DecodeError> {
+    let [from, to, amount, asset] = decode_group(input)?;
+    let asset = AssetId(narrow_field(asset)?);
+    Ok(Leg { from: AccountId(from), to: AccountId(to), amount, asset })
 }
 
 /// Advances `input` past one body, without validating the fields of a transfer.

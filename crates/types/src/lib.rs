@@ -7,6 +7,7 @@ mod operation;
 mod outcome;
 mod table;
 mod time;
+mod view;
 
 pub use access::{Principal, Role};
 pub use account::{Account, AssetTotals, Limits, LimitsPatch, ShardSummary};
@@ -17,3 +18,4 @@ pub use operation::{
 pub use outcome::{DecidedBlock, Outcome, Refusal, RefusalReason, StoredOperation};
 pub use table::{OperationRow, OperationTable};
 pub use time::{MonotonicTime, PhaseEstimator};
+pub use view::BodyView;

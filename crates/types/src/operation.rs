@@ -1,9 +1,9 @@
-//! Operations and the rules that need no ledger state.
+//! Operations, and the reasons why one is invalid.
 
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
-use crate::{AccountId, AssetId, Limits, LimitsPatch, PaymentId, Role};
+use crate::{AccountId, AssetId, BodyView, Limits, LimitsPatch, PaymentId, Role};
 
 pub const MAX_AMOUNT: u64 = i64::MAX as u64;
 pub const MAX_LEG_COUNT: usize = 16;
@@ -107,47 +107,15 @@ impl Leg {
 
 impl Body {
     pub fn validate(&self) -> Result<(), InvalidOperation> {
-        match self {
-            Self::Transfer { legs, .. } if !(1..=MAX_LEG_COUNT).contains(&legs.len()) => {
-                Err(InvalidOperation::LegCount(legs.len()))
-            }
-            Self::Transfer { legs, .. } => legs.iter().try_for_each(Leg::validate),
-            Self::Mint(change) | Self::Burn(change) => validate_amount(change.amount),
-            Self::CreateAccount { limits, .. } if limits.floor > 0 => {
-                Err(InvalidOperation::Floor(limits.floor))
-            }
-            Self::CreateAccount { limits, .. } if limits.ceiling < 0 => {
-                Err(InvalidOperation::Ceiling(limits.ceiling))
-            }
-            Self::CreateAccount { .. } | Self::UpdateAccount { .. } | Self::Cancel => Ok(()),
-        }
-    }
-
-    /// Returns whether `predicate` holds for an account that the operation names.
-    pub fn names_account(&self, predicate: impl Fn(&AccountId) -> bool) -> bool {
-        match self {
-            Self::Transfer { legs, .. } => {
-                legs.iter().any(|leg| predicate(&leg.from) || predicate(&leg.to))
-            }
-            Self::Mint(change) | Self::Burn(change) => predicate(&change.account),
-            Self::CreateAccount { account, .. } | Self::UpdateAccount { account, .. } => {
-                predicate(account)
-            }
-            Self::Cancel => false,
-        }
+        BodyView::from(self).validate()
     }
 
     pub fn get_required_role(&self) -> Role {
-        match self {
-            Self::Transfer { .. } | Self::Cancel => Role::Pay,
-            Self::CreateAccount { limits, .. } if *limits == Limits::default() => Role::Pay,
-            Self::Mint(_) | Self::Burn(_) => Role::Mint,
-            Self::CreateAccount { .. } | Self::UpdateAccount { .. } => Role::Admin,
-        }
+        BodyView::from(self).get_required_role()
     }
 }
 
 #[inline]
-fn validate_amount(amount: u64) -> Result<(), InvalidOperation> {
+pub(crate) fn validate_amount(amount: u64) -> Result<(), InvalidOperation> {
     if (1..=MAX_AMOUNT).contains(&amount) { Ok(()) } else { Err(InvalidOperation::Amount(amount)) }
 }

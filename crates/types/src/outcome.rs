@@ -115,14 +115,7 @@ impl DecidedBlock {
         let mut selected =
             Self { block: self.block, timestamp_micros: self.timestamp_micros, ..Self::default() };
         for (index, row) in self.operations.get_rows().iter().enumerate() {
-            let is_match = row
-                .get_plain_leg()
-                .is_some_and(|leg| is_selected(&leg.from) || is_selected(&leg.to))
-                || self
-                    .operations
-                    .get_extended_body(row)
-                    .is_some_and(|body| body.names_account(is_selected));
-            if is_match {
+            if self.operations.get_body(row).names_account(is_selected) {
                 let StoredOperation { operation, outcome } = self.get_stored_operation(index);
                 let position = selected.operations.len() as u32;
                 selected.refusals.extend(outcome.get_refusal().map(|refusal| (position, refusal)));

@@ -1,39 +1,41 @@
 //! The flat in-memory form of many operations, used on every hot path.
 
-use crate::{AccountId, AssetId, Body, Leg, Operation, PaymentId};
+use std::convert::Infallible;
 
-/// A list of operations in which a plain transfer (one leg, no code, no reference) is one row.
-/// Any other operation has a row with its ID and a [`Body`] in a side list.
+use crate::{AccountId, AssetId, Body, BodyView, Leg, Operation, PaymentId};
+
+/// A list of operations with one row each. A plain transfer (one leg, no code, no reference) is only
+/// its row. The legs of all other transfers share one array, so no transfer allocates.
 #[derive(Clone, Debug, Default)]
 pub struct OperationTable {
     rows: Vec<OperationRow>,
+    legs: Vec<Leg>,
+    /// The bodies that are not transfers.
     bodies: Vec<Body>,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub struct OperationRow {
     pub id: PaymentId,
-    from: AccountId,
-    to: AccountId,
-    /// In a row with a body, the result of [`Self::get_leg_count`].
-    amount: u64,
-    asset: AssetId,
-    /// 0 for a plain transfer; otherwise 1 + the index of the body.
-    body_number: u32,
+    content: RowContent,
 }
+
+/// The first variant spells out the fields of a [`Leg`], so that the tag takes its padding.
+#[derive(Clone, Copy, Debug)]
+enum RowContent {
+    Plain { from: AccountId, to: AccountId, amount: u64, asset: AssetId },
+    Transfer { first_leg: u32, leg_count: u32, code: u16, reference: u128 },
+    Other { body_index: u32 },
+}
+
+const _: () = assert!(size_of::<OperationRow>() == 48);
 
 impl OperationRow {
     /// Returns the leg of a plain transfer, and `None` for any other operation.
     #[inline]
     pub fn get_plain_leg(&self) -> Option<Leg> {
-        let Self { from, to, amount, asset, .. } = *self;
-        (self.body_number == 0).then_some(Leg { from, to, amount, asset })
-    }
-
-    /// Returns 0 unless the row is a transfer. It does not load the body.
-    #[inline]
-    pub fn get_leg_count(&self) -> usize {
-        if self.body_number == 0 { 1 } else { self.amount as usize }
+        let RowContent::Plain { from, to, amount, asset } = self.content else { return None };
+        Some(Leg { from, to, amount, asset })
     }
 }
 
@@ -49,6 +51,7 @@ impl OperationTable {
 
     pub fn clear(&mut self) {
         self.rows.clear();
+        self.legs.clear();
         self.bodies.clear();
     }
 
@@ -61,24 +64,41 @@ impl OperationTable {
         &self.rows
     }
 
-    /// Returns false only if every row is a plain transfer.
+    /// Returns whether any row is not a plain transfer.
     pub fn has_extended_bodies(&self) -> bool {
-        !self.bodies.is_empty()
+        self.rows.iter().any(|row| row.get_plain_leg().is_none())
     }
 
-    /// Returns the body of a row of this table, unless the row is a plain transfer.
+    /// Returns an upper bound on the number of legs in all transfers.
+    pub fn get_max_leg_count(&self) -> usize {
+        self.rows.len() + self.legs.len()
+    }
+
+    /// Returns the body of a row of this table.
+    #[inline(always)]
+    pub fn get_body(&self, row: &OperationRow) -> BodyView<'_> {
+        match row.content {
+            RowContent::Plain { from, to, amount, asset } => {
+                BodyView::Plain(Leg { from, to, amount, asset })
+            }
+            RowContent::Transfer { first_leg, leg_count, code, reference } => {
+                let legs = &self.legs[first_leg as usize..][..leg_count as usize];
+                BodyView::Transfer { legs, code, reference }
+            }
+            RowContent::Other { body_index } => BodyView::Other(&self.bodies[body_index as usize]),
+        }
+    }
+
+    /// Returns the body of a row of this table, unless the row is a transfer.
     #[inline]
-    pub fn get_extended_body(&self, row: &OperationRow) -> Option<&Body> {
-        row.body_number.checked_sub(1).map(|index| &self.bodies[index as usize])
+    pub fn get_other_body(&self, row: &OperationRow) -> Option<&Body> {
+        let RowContent::Other { body_index } = row.content else { return None };
+        Some(&self.bodies[body_index as usize])
     }
 
     pub fn get_operation(&self, index: usize) -> Operation {
         let row = &self.rows[index];
-        let body = match row.get_plain_leg() {
-            Some(leg) => leg.into(),
-            None => self.bodies[row.body_number as usize - 1].clone(),
-        };
-        Operation { id: row.id, body }
+        Operation { id: row.id, body: self.get_body(row).to_body() }
     }
 
     pub fn iter_operations(&self) -> impl ExactSizeIterator<Item = Operation> + '_ {
@@ -88,37 +108,58 @@ impl OperationTable {
     #[inline]
     pub fn push_plain_transfer(&mut self, id: PaymentId, leg: Leg) {
         let Leg { from, to, amount, asset } = leg;
-        self.rows.push(OperationRow { id, from, to, amount, asset, body_number: 0 });
+        self.rows.push(OperationRow { id, content: RowContent::Plain { from, to, amount, asset } });
+    }
+
+    /// Appends a transfer with `leg_count` results of `get_leg`, or nothing if one is an error.
+    #[inline(always)]
+    pub fn try_push_transfer<E>(
+        &mut self,
+        id: PaymentId,
+        (code, reference): (u16, u128),
+        leg_count: usize,
+        mut get_leg: impl FnMut(usize) -> Result<Leg, E>,
+    ) -> Result<(), E> {
+        if (leg_count, code, reference) == (1, 0, 0) {
+            return get_leg(0).map(|leg| self.push_plain_transfer(id, leg));
+        }
+        let (first_leg, end) = (self.legs.len() as u32, self.legs.len() + leg_count);
+        assert!(u32::try_from(end).is_ok(), "a table must have fewer than 2^32 legs");
+        for index in 0..leg_count {
+            self.legs.push(get_leg(index)?);
+        }
+        let leg_count = leg_count as u32;
+        let content = RowContent::Transfer { first_leg, leg_count, code, reference };
+        self.rows.push(OperationRow { id, content });
+        Ok(())
+    }
+
+    #[inline(always)]
+    pub fn push_body(&mut self, id: PaymentId, body: BodyView) {
+        match body {
+            BodyView::Plain(leg) => self.push_plain_transfer(id, leg),
+            BodyView::Transfer { legs, code, reference } => {
+                let get_leg = |index: usize| Ok::<_, Infallible>(legs[index]);
+                let Ok(()) = self.try_push_transfer(id, (code, reference), legs.len(), get_leg);
+            }
+            BodyView::Other(body) => {
+                let body_index = u32::try_from(self.bodies.len()).expect("fewer than 2^32 bodies");
+                self.bodies.push(body.clone());
+                self.rows.push(OperationRow { id, content: RowContent::Other { body_index } });
+            }
+        }
     }
 
     #[inline]
-    pub fn push_operation(&mut self, Operation { id, body }: Operation) {
-        match body {
-            Body::Transfer { ref legs, code: 0, reference: 0 } if legs.len() == 1 => {
-                self.push_plain_transfer(id, legs[0]);
-            }
-            body => {
-                let amount = match &body {
-                    Body::Transfer { legs, .. } => legs.len() as u64,
-                    _ => 0,
-                };
-                self.bodies.push(body);
-                let body_number = u32::try_from(self.bodies.len()).expect("fewer than 2^32 bodies");
-                let (from, to, asset) = Default::default();
-                self.rows.push(OperationRow { id, from, to, amount, asset, body_number });
-            }
-        }
+    pub fn push_operation(&mut self, operation: Operation) {
+        self.push_body(operation.id, BodyView::from(&operation.body));
     }
 
     /// Appends operation `index` of `source`.
     #[inline]
     pub fn push_from(&mut self, source: &Self, index: usize) {
-        let row = source.rows[index];
-        if row.body_number == 0 {
-            self.rows.push(row);
-        } else {
-            self.push_operation(source.get_operation(index));
-        }
+        let row = &source.rows[index];
+        self.push_body(row.id, source.get_body(row));
     }
 
     /// Keeps the operations for whose index `predicate` holds, in order.

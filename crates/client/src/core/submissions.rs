@@ -188,13 +188,8 @@ fn check_operation(
     operations: &OperationTable,
     row: &OperationRow,
 ) -> Result<(), SubmitResult> {
-    let (validity, required_role) = match row.get_plain_leg() {
-        Some(leg) => (leg.validate(), Role::Pay),
-        None => {
-            let body = operations.get_extended_body(row).expect("a row has a leg or a body");
-            (body.validate(), body.get_required_role())
-        }
-    };
-    validity.map_err(SubmitResult::Invalid)?;
+    let body = operations.get_body(row);
+    body.validate().map_err(SubmitResult::Invalid)?;
+    let required_role = body.get_required_role();
     if role >= required_role { Ok(()) } else { Err(SubmitResult::Forbidden { required_role }) }
 }

@@ -2,8 +2,6 @@
 //!
 //! `cargo run --release -p mergeledger-executor --example execution_benchmark -- --workload peak`
 
-#![expect(clippy::disallowed_types, reason = "a benchmark reads the clock")]
-
 mod worker;
 mod workload;
 

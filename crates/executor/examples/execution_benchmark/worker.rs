@@ -1,11 +1,12 @@
 //! One thread that runs its shards through each step together, as a one-core node does.
 
 use std::sync::{Barrier, RwLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use mergeledger_executor::*;
 use mergeledger_types::*;
+use rustix::time::{ClockId, clock_gettime};
 
 use crate::workload::{ASSET, get_submission_block};
 
@@ -15,7 +16,7 @@ pub struct Exchange {
     pub barrier: Barrier,
 }
 
-/// One worker's figures for one block. Durations cover only calls into the executor.
+/// One worker's figures for one block. Durations are the CPU time of calls into the executor.
 #[derive(Default)]
 pub struct Sample {
     /// By the round that the call sends: demand, grant, release, residual; and then the commit.
@@ -36,10 +37,14 @@ pub struct Worker<'a> {
     pub exchange: &'a Exchange,
 }
 
+fn get_thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
+}
+
 pub fn measure_call<T>(total: &mut Duration, call: impl FnOnce() -> T) -> T {
-    let start = Instant::now();
+    let start = get_thread_cpu_time();
     let result = call();
-    *total += start.elapsed();
+    *total += get_thread_cpu_time() - start;
     result
 }
 

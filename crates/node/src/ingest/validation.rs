@@ -36,14 +36,10 @@ impl BatchValidator {
         let mut required_role = Role::Pay;
         for row in self.operations.get_rows() {
             let id = row.id;
-            let validity = match self.operations.get_extended_body(row) {
-                Some(body) => {
-                    required_role = required_role.max(body.get_required_role());
-                    body.validate()
-                }
-                None => row.get_plain_leg().map_or(Ok(()), |leg| leg.validate()),
-            };
-            validity.map_err(|error| Rejection::Invalid(format!("operation {id}: {error}")))?;
+            let body = self.operations.get_body(row);
+            required_role = required_role.max(body.get_required_role());
+            body.validate()
+                .map_err(|error| Rejection::Invalid(format!("operation {id}: {error}")))?;
             if shard_count.get_payment_shard(id) != shard {
                 return Err(Rejection::Invalid(format!("operation {id} is not of shard {shard}")));
             }

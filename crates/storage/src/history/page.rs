@@ -10,7 +10,7 @@
 //! A row stores each field as its offset from the block's minimum, in as few little-endian bytes
 //! as the block needs. So one operation can be found and read without decoding the others.
 
-use mergeledger_protocol::body::{decode_body, encode_body, skip_body};
+use mergeledger_protocol::body::{decode_body, decode_body_into, encode_body, skip_body};
 use mergeledger_protocol::{DecodeError, decode_prefix, encode_into};
 use mergeledger_types::{AccountId, AssetId, DecidedBlock, Leg, Operation};
 use mergeledger_types::{OperationTable, PaymentId, Refusal};
@@ -129,8 +129,8 @@ impl EncodedBodies {
             offsets.reserve(rows.len() + 1);
             offsets.push(0);
             for row in rows {
-                if let Some(body) = operations.get_extended_body(row) {
-                    encode_body(body, &mut bytes);
+                if row.get_plain_leg().is_none() {
+                    encode_body(operations.get_body(row), &mut bytes);
                 }
                 offsets.push(bytes.len());
             }
@@ -257,10 +257,7 @@ impl<'a> Page<'a> {
         }
         let mut bodies = self.bodies;
         for row in self.iter_extended_rows() {
-            block.operations.push_operation(Operation {
-                id: self.decode_id(row),
-                body: decode_body(&mut bodies)?,
-            });
+            decode_body_into(&mut bodies, self.decode_id(row), &mut block.operations)?;
         }
         Ok(())
     }
