@@ -66,8 +66,8 @@ impl FirstPositions<'_> {
     #[inline(always)]
     fn find_or_insert(&mut self, id: PaymentId, position: Position) -> Option<Position> {
         let hash = hash_key(id.0 as u64, (id.0 >> 64) as u64, self.seed);
-        self.index
-            .find_or_insert(hash, position, |first| self.worklist.get_item(first).row.id == id)
+        let has_id = |first| self.worklist.get_item(first).row.id == id;
+        Some(self.index.get_or_insert(hash, position, has_id)).filter(|&first| first != position)
     }
 }
 

@@ -1,99 +1,125 @@
 //! Round 0 at the requester: combines the deltas of payments into one demand per key and rank.
 
-use mergeledger_types::{AccountId, BodyView, Leg, ShardCount};
+use mergeledger_protocol::DecodeError;
+use mergeledger_types::{BodyView, Leg, ShardCount, ShardId};
 
 use crate::delta::{Delta, Key, collect_deltas, split_leg};
-use crate::demand::{Demand, DemandClass};
+use crate::demand::{DemandAmounts, DemandClass, DemandKey, Demands};
 use crate::hash::{KeyIndex, hash_key};
-use crate::message::EntryOffsets;
+use crate::message::{EntryOffsets, Messages};
 use crate::priority::{Rank, Tier};
-use crate::sort::convert_counts_to_offsets;
+use crate::sort::{convert_counts_to_offsets, sort_by_radix};
 use crate::worklist::{Position, Worklist};
 
+/// Demands are grouped by this many low bits of their asset. Assets that share them only cause
+/// more group headers.
+const SORTED_ASSET_BIT_COUNT: u32 = 5;
+
 /// Links one delta of a payment to its demand.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct DeltaLink {
     pub position: Position,
-    pub entry_number: u32,
+    /// Demands are numbered in order of first use, so a scan of the links reads them in order.
+    pub demand_index: u32,
     /// Saturated.
     pub amount: u64,
 }
 
+/// Where each demand is in the messages. An *entry number* counts demands in message order.
+#[derive(Default)]
+pub struct DemandLayout {
+    offsets: EntryOffsets,
+    /// By entry number.
+    demand_indices: Vec<u32>,
+    /// By demand index.
+    entry_numbers: Vec<u32>,
+    /// By demand index.
+    destinations: Vec<ShardId>,
+}
+
 pub struct CombinedDemands {
-    /// In message order. An index into it is an *entry number*.
-    pub demands: Vec<Demand>,
-    pub offsets: EntryOffsets,
+    pub messages: Messages,
+    pub layout: DemandLayout,
     /// In order of position, and within a payment in the order of [`collect_deltas`].
     pub links: Vec<DeltaLink>,
 }
 
+/// `max_delta_count` bounds the links of `payments`.
 pub fn combine_deltas(
     worklist: Worklist,
-    payments: impl Iterator<Item = (Position, Tier)> + Clone,
+    payments: impl Iterator<Item = (Position, Tier)>,
+    max_delta_count: usize,
     shard_count: ShardCount,
     seed: u64,
 ) -> CombinedDemands {
-    let delta_count = payments
-        .clone()
-        .map(|(position, _)| 2 * worklist.get_item(position).get_body().get_legs().len().max(1))
-        .sum();
+    let (keys, links) = link_deltas(worklist, payments, max_delta_count, seed);
+    let mut amounts = vec![DemandAmounts { total: 0, smallest: u64::MAX }; keys.len()];
+    for link in &links {
+        let amounts = &mut amounts[link.demand_index as usize];
+        amounts.total = amounts.total.saturating_add(link.amount);
+        amounts.smallest = amounts.smallest.min(link.amount);
+    }
+    let layout = DemandLayout::new(&keys, shard_count);
+    let DemandLayout { destinations, demand_indices: order, .. } = &layout;
+    let demands = Demands { keys: &keys, amounts: &amounts, destinations, order };
+    CombinedDemands { messages: demands.encode_messages(shard_count.to_usize()), layout, links }
+}
+
+fn link_deltas(
+    worklist: Worklist,
+    payments: impl Iterator<Item = (Position, Tier)>,
+    max_delta_count: usize,
+    seed: u64,
+) -> (Vec<DemandKey>, Vec<DeltaLink>) {
     let mut combiner = Combiner {
-        index: KeyIndex::new(delta_count),
+        index: KeyIndex::new(max_delta_count),
         seed,
-        used_ranks: 0,
-        demands: Vec::with_capacity(delta_count),
-        links: Vec::with_capacity(delta_count),
+        keys: vec![DemandKey::default(); max_delta_count + 1],
+        key_count: 0,
+        links: Vec::with_capacity(max_delta_count),
     };
     let mut deltas = Vec::new();
     for (position, tier) in payments {
         let item = worklist.get_item(position);
-        let rank = Rank::new(item.age, tier);
-        combiner.used_ranks |= 1 << rank.0;
-        let first_link = combiner.links.len() as u32;
-        let payment = Payment { position, rank, first_link };
-        if let Some(leg) = item.row.get_plain_leg() {
-            combiner.add_leg(payment, leg);
-        } else if let BodyView::Transfer { legs, .. } = item.get_body() {
-            for &leg in legs {
-                combiner.add_leg(payment, leg);
+        let mut payment = Payment { position, rank: Rank::new(item.age, tier), demand_filter: 0 };
+        match item.get_body() {
+            BodyView::Plain(leg) => combiner.add_leg(&mut payment, leg),
+            BodyView::Transfer { legs, .. } => {
+                for &leg in legs {
+                    combiner.add_leg(&mut payment, leg);
+                }
             }
-        } else {
-            collect_deltas(item, &mut deltas);
-            deltas.iter().for_each(|&delta| combiner.add_delta(payment, delta));
+            BodyView::Other(_) => {
+                collect_deltas(item, &mut deltas);
+                for &delta in &deltas {
+                    combiner.add_delta(&mut payment, delta);
+                }
+            }
         }
     }
-    combiner.sort_into_messages(shard_count)
+    combiner.keys.truncate(combiner.key_count as usize);
+    (combiner.keys, combiner.links)
 }
 
-#[derive(Clone, Copy)]
 struct Payment {
     position: Position,
     rank: Rank,
-    /// The links from this index on are the payment's.
-    first_link: u32,
-}
-
-/// A demand before its amounts are summed.
-struct DemandKey {
-    account: AccountId,
-    class: DemandClass,
-    last_link: u32,
+    /// Has bit `demand_index % 64` for each link of the payment so far.
+    demand_filter: u64,
 }
 
 struct Combiner {
     index: KeyIndex,
     seed: u64,
-    /// One bit per rank.
-    used_ranks: u64,
-    /// In order of first use.
-    demands: Vec<DemandKey>,
-    /// Until the demands are sorted, `entry_number` is an index into `demands`.
+    /// By demand index. The element at `key_count` holds the key that is being looked up.
+    keys: Vec<DemandKey>,
+    key_count: u32,
     links: Vec<DeltaLink>,
 }
 
 impl Combiner {
     #[inline(always)]
-    fn add_leg(&mut self, payment: Payment, leg: Leg) {
+    fn add_leg(&mut self, payment: &mut Payment, leg: Leg) {
         let [debit, credit] = split_leg(leg);
         self.add_delta(payment, debit);
         self.add_delta(payment, credit);
@@ -101,97 +127,87 @@ impl Combiner {
 
     /// Adds a link, or adds to the link that `payment` already has for the same key.
     #[inline(always)]
-    fn add_delta(&mut self, Payment { position, rank, first_link }: Payment, delta: Delta) {
+    fn add_delta(&mut self, payment: &mut Payment, delta: Delta) {
         let Key { account, side, asset } = delta.key;
-        let amount = delta.get_saturated_amount();
-        let class = DemandClass::new(rank, asset, side);
-        let hash = hash_key(account.0, class.0, self.seed);
-        let new_index = self.demands.len() as u32;
-        let found_index = self.index.find_or_insert(hash, new_index, |index| {
-            let demand = &self.demands[index as usize];
-            (demand.account, demand.class) == (account, class)
-        });
-        let last_link = self.links.len() as u32;
-        if let Some(index) = found_index {
-            let demand = &mut self.demands[index as usize];
-            if demand.last_link >= first_link {
-                let link = &mut self.links[demand.last_link as usize];
-                link.amount = link.amount.saturating_add(amount);
-                return;
-            }
-            demand.last_link = last_link;
-        } else {
-            self.demands.push(DemandKey { account, class, last_link });
-        }
-        self.links.push(DeltaLink {
-            position,
-            entry_number: found_index.unwrap_or(new_index),
-            amount,
-        });
-    }
-
-    /// Orders the demands by destination, rank, asset, side and first use.
-    fn sort_into_messages(self, shard_count: ShardCount) -> CombinedDemands {
-        let Self { demands, mut links, used_ranks, .. } = self;
-        if demands.is_empty() {
-            return CombinedDemands {
-                demands: Vec::new(),
-                offsets: EntryOffsets::default(),
-                links,
-            };
-        }
-        let (order, offsets) = compute_message_order(&demands, used_ranks, shard_count);
-        let mut entry_numbers = vec![0; demands.len()];
-        for (entry_number, &index) in order.iter().enumerate() {
-            entry_numbers[index as usize] = entry_number as u32;
-        }
-        let create_demand = |&index: &u32| {
-            let DemandKey { account, class, .. } = demands[index as usize];
-            Demand { account, total: 0, smallest: u64::MAX, class }
+        let key = DemandKey { account, class: DemandClass::new(payment.rank, asset, side) };
+        let hash = hash_key(account.0, key.class.0, self.seed);
+        let new_index = self.key_count;
+        self.keys[new_index as usize] = key;
+        let demand_index =
+            self.index.get_or_insert(hash, new_index, |index| self.keys[index as usize] == key);
+        self.key_count += u32::from(demand_index == new_index);
+        let link = DeltaLink {
+            position: payment.position,
+            demand_index,
+            amount: delta.get_saturated_amount(),
         };
-        let mut demands: Vec<_> = order.iter().map(create_demand).collect();
-        for link in &mut links {
-            link.entry_number = entry_numbers[link.entry_number as usize];
-            let demand = &mut demands[link.entry_number as usize];
-            demand.total = demand.total.saturating_add(link.amount);
-            demand.smallest = demand.smallest.min(link.amount);
+        let filter_bit = 1 << (demand_index % u64::BITS);
+        if payment.demand_filter & filter_bit == 0 || !merge_link(&mut self.links, link) {
+            self.links.push(link);
         }
-        CombinedDemands { demands, offsets, links }
+        payment.demand_filter |= filter_bit;
     }
 }
 
-/// Returns the indices of `demands` in message order, by a counting sort that has a bucket for each
-/// destination, used rank and side.
-fn compute_message_order(
-    demands: &[DemandKey],
-    used_ranks: u64,
-    shard_count: ShardCount,
-) -> (Vec<u32>, EntryOffsets) {
-    const { assert!(Rank::COUNT < 64) };
-    let first_buckets: [u32; Rank::COUNT as usize] =
-        std::array::from_fn(|rank| 2 * (used_ranks & ((1 << rank) - 1)).count_ones());
-    let buckets_per_shard = 2 * used_ranks.count_ones();
-    let get_bucket = |&DemandKey { account, class, .. }: &DemandKey| {
-        let bucket = first_buckets[usize::from(class.get_rank().0)] + class.get_side() as u32;
-        u32::from(shard_count.get_account_shard(account).0) * buckets_per_shard + bucket
-    };
-    let buckets: Vec<u32> = demands.iter().map(get_bucket).collect();
-    let mut cursors = vec![0; shard_count.to_usize() * buckets_per_shard as usize];
-    buckets.iter().for_each(|&bucket| cursors[bucket as usize] += 1);
-    convert_counts_to_offsets(&mut cursors);
-    let mut order = vec![0; demands.len()];
-    for (index, &bucket) in buckets.iter().enumerate() {
-        order[cursors[bucket as usize] as usize] = index as u32;
-        cursors[bucket as usize] += 1;
-    }
-    let ends = cursors.chunks(buckets_per_shard as usize).map(|ends| ends[ends.len() - 1]);
-    let offsets = EntryOffsets { ends: ends.collect() };
+/// Adds `new_link` to its payment's link for the same demand. Returns false if there is none.
+#[cold]
+fn merge_link(links: &mut [DeltaLink], new_link: DeltaLink) -> bool {
+    let mut payment_links =
+        links.iter_mut().rev().take_while(|link| link.position == new_link.position);
+    let link = payment_links.find(|link| link.demand_index == new_link.demand_index);
+    link.map(|link| link.amount = link.amount.saturating_add(new_link.amount)).is_some()
+}
 
-    if demands.iter().any(|demand| demand.class.get_asset() != demands[0].class.get_asset()) {
-        for destination in shard_count.iter_shards() {
-            order[offsets.get_range(destination)]
-                .sort_by_key(|&index| demands[index as usize].class);
+impl DemandLayout {
+    /// Orders the demands by destination, rank, asset and first use.
+    fn new(keys: &[DemandKey], shard_count: ShardCount) -> Self {
+        let destinations: Vec<_> =
+            keys.iter().map(|key| shard_count.get_account_shard(key.account)).collect();
+        let mut cursors = vec![0; shard_count.to_usize()];
+        destinations.iter().for_each(|destination| cursors[destination.to_index()] += 1);
+        convert_counts_to_offsets(&mut cursors);
+        let (mut demand_indices, mut entry_numbers) = (vec![0; keys.len()], vec![0; keys.len()]);
+        for index in sort_by_group(keys) {
+            let cursor = &mut cursors[destinations[index as usize].to_index()];
+            (demand_indices[*cursor as usize], entry_numbers[index as usize]) = (index, *cursor);
+            *cursor += 1;
+        }
+        Self {
+            offsets: EntryOffsets { ends: cursors },
+            demand_indices,
+            entry_numbers,
+            destinations,
         }
     }
-    (order, offsets)
+
+    pub fn get_demand_count(&self) -> usize {
+        self.demand_indices.len()
+    }
+
+    /// Returns the index of a demand that a received record names.
+    #[inline]
+    pub fn find_demand(&self, owner: ShardId, entry_index: u32) -> Result<u32, DecodeError> {
+        Ok(self.demand_indices[self.offsets.get_entry_number(owner, entry_index)?])
+    }
+
+    /// Returns the demand's owner, and its index in the message to that owner.
+    #[inline]
+    pub fn locate_demand(&self, demand_index: u32) -> (ShardId, u32) {
+        let owner = self.destinations[demand_index as usize];
+        let first_number = self.offsets.get_range(owner).start as u32;
+        (owner, self.entry_numbers[demand_index as usize] - first_number)
+    }
+}
+
+/// Returns the indices of `keys` by rank and asset. A first pass in one asset is already in order.
+fn sort_by_group(keys: &[DemandKey]) -> Vec<u32> {
+    let mut indices: Vec<u32> = (0..keys.len() as u32).collect();
+    if !keys.is_sorted_by_key(|key| key.class.get_group()) {
+        sort_by_radix(&mut indices, u32::from(Rank::COUNT) << SORTED_ASSET_BIT_COUNT, |&index| {
+            let class = keys[index as usize].class;
+            u32::from(class.get_rank().0) << SORTED_ASSET_BIT_COUNT
+                | (class.get_asset().0 % (1 << SORTED_ASSET_BIT_COUNT))
+        });
+    }
+    indices
 }

@@ -69,6 +69,12 @@ fn merge_legs(legs: &[Leg], deltas: &mut Vec<Delta>) {
     }
 }
 
+/// Returns the distance from `low` up to `high`, or 0 if `high` is lower.
+#[inline(always)]
+pub fn compute_headroom(low: i64, high: i64) -> u64 {
+    high.max(low).abs_diff(low)
+}
+
 /// What a key can still take in a block. The difference of two `i64` values fits in a `u64`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Allowance {
@@ -98,7 +104,7 @@ impl Allowance {
             return Self::Frozen;
         }
         Self::Available {
-            headroom: high.max(low).abs_diff(low) - used_amount,
+            headroom: compute_headroom(low, high) - used_amount,
             cap: cap.map(|cap| cap - used_amount),
         }
     }

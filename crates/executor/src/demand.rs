@@ -1,46 +1,73 @@
 //! The demand message, the only one that carries bulk data.
 //!
-//! A message is a sequence of groups, by ascending rank, and then the account operations, if any. A
-//! group holds the demands of one rank and asset, debits before credits:
+//! A message is a sequence of groups, and then the account operations, if any. A group holds
+//! demands of one rank and asset:
 //!
 //! | Part | Encoding |
 //! | --- | --- |
 //! | rank | one byte |
-//! | asset, debit count, credit count | varints |
-//! | accounts | a column |
-//! | smallest deltas | varints |
-//! | demands that combine several deltas | varints: their count; for each, its row and `total - smallest` |
+//! | asset and account width | a varint of `asset << 3 \| (width - 1)` |
+//! | each demand's amount and flags | a varint of `amount << 2 \| side << 1 \| is_last_of_group` |
+//! | its account | `width` little-endian bytes |
+//! | if `amount` is 0, its smallest delta and `total - smallest` | varints |
+//!
+//! With thousands of shards, a message has about two demands. So a group has a two-byte header and
+//! no counts, and one loop encodes all messages of a shard without a branch on their boundaries.
 
-use mergeledger_protocol::column::{Column, encode_column};
+use std::hint::select_unpredictable;
+
+use bytes::Bytes;
 use mergeledger_protocol::{DecodeError, decode_prefix, encode_into};
 use mergeledger_types::{AccountId, AssetId, Body, Limits, LimitsPatch, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::delta::Side;
-use crate::priority::Rank;
-use crate::varint::{decode_varint, encode_varints};
-use bytes::Bytes;
+use crate::message::{Messages, select_non_empty_sources};
+use crate::priority::{Rank, Tier};
+use crate::table::prefetch_value;
+use crate::varint::{MAX_VARINT_BYTES, decode_varint, load_word, write_varint};
 
 /// Replaces the rank byte before the account operations, which run to the end of the message.
 const ACCOUNT_OPERATIONS_MARKER: u8 = u8::MAX;
 
 /// Sizes buffers. A five-byte account ID and a small amount take about this much.
-pub const TYPICAL_DEMAND_BYTES: usize = 6;
+const TYPICAL_DEMAND_BYTES: usize = 6;
 
-/// The sum of one shard's deltas for one key and rank.
-///
-/// Amounts saturate at `u64::MAX`. No allowance is larger, so grants are still exact, provided
-/// that a saturated demand always counts as short-granted.
-#[derive(Clone, Copy)]
-pub struct Demand {
+/// How many demands ahead the encoder prefetches.
+const PREFETCH_DISTANCE: usize = 12;
+
+const WORD_BYTES: usize = 8;
+
+/// Bounds what the encoder writes for one demand, with a group header.
+const MAX_DEMAND_BYTES: usize = 1 + WORD_BYTES + 4 * MAX_VARINT_BYTES;
+
+/// What one shard's deltas are combined by.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DemandKey {
     pub account: AccountId,
-    pub total: u64,
-    pub smallest: u64,
     pub class: DemandClass,
 }
 
-/// A demand's rank, asset and side in one word, whose order is that of a message.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+impl PartialEq for DemandKey {
+    /// Takes one branch, where a derived comparison takes two.
+    #[inline(always)]
+    fn eq(&self, other: &Self) -> bool {
+        (self.account.0 ^ other.account.0) | (self.class.0 ^ other.class.0) == 0
+    }
+}
+
+/// The sum and the minimum of the deltas of one [`DemandKey`].
+///
+/// Amounts saturate at `u64::MAX`. No allowance is larger, so grants are still exact, provided
+/// that a saturated demand always counts as short-granted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DemandAmounts {
+    pub total: u64,
+    pub smallest: u64,
+}
+
+/// A demand's rank, asset and side in one word.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct DemandClass(pub u64);
 
 impl DemandClass {
@@ -64,9 +91,10 @@ impl DemandClass {
         Side::from_low_bit(self.0)
     }
 
+    /// Returns the rank and the asset, in 38 bits.
     #[inline(always)]
-    fn is_in_same_group(self, other: Self) -> bool {
-        self.0 >> 1 == other.0 >> 1
+    pub fn get_group(self) -> u64 {
+        self.0 >> 1
     }
 }
 
@@ -117,32 +145,79 @@ impl AccountOperation {
     }
 }
 
-/// Appends the groups of one message. `demands` is sorted by class.
-pub fn encode_demands(mut demands: &[Demand], output: &mut Vec<u8>) {
-    while let Some(&Demand { class, .. }) = demands.first() {
-        let group;
-        (group, demands) = demands
-            .split_at(demands.partition_point(|demand| demand.class.is_in_same_group(class)));
-        let debit_count = group.partition_point(|demand| demand.class.get_side() == Side::Debit);
-        output.push(class.get_rank().0);
-        let header =
-            [class.get_asset().0.into(), debit_count as u64, (group.len() - debit_count) as u64];
-        encode_varints(header.into_iter(), output);
-        encode_column(group.iter().map(|demand| demand.account.0), output);
-        encode_varints(group.iter().map(|demand| demand.smallest), output);
-        encode_excesses(group, output);
+/// One shard's demands. The first three fields are parallel.
+pub struct Demands<'a> {
+    pub keys: &'a [DemandKey],
+    pub amounts: &'a [DemandAmounts],
+    pub destinations: &'a [ShardId],
+    /// The indices of the demands, sorted by destination.
+    pub order: &'a [u32],
+}
+
+impl Demands<'_> {
+    /// Encodes the groups of all messages.
+    pub fn encode_messages(&self, shard_count: usize) -> Messages {
+        let widths = self.compute_account_widths(shard_count);
+        let get_group = |&index: &u32| {
+            let destination = self.destinations[index as usize];
+            self.keys[index as usize].class.get_group() << 16 | u64::from(destination.0)
+        };
+        let mut bytes = vec![0; self.order.len() * (TYPICAL_DEMAND_BYTES + 2)];
+        let mut offsets = vec![0; shard_count + 1];
+        let (mut offset, mut is_first) = (0, true);
+        let mut group = self.order.first().map_or(0, get_group);
+        for (entry_number, &index) in self.order.iter().enumerate() {
+            if bytes.len() < offset + MAX_DEMAND_BYTES {
+                bytes.resize(offset + offset / 4 + MAX_DEMAND_BYTES, 0);
+            }
+            if let Some(&later_index) = self.order.get(entry_number + PREFETCH_DISTANCE) {
+                prefetch_value(&self.keys[later_index as usize]);
+                prefetch_value(&self.amounts[later_index as usize]);
+            }
+            let next_group = self.order.get(entry_number + 1).map_or(u64::MAX, get_group);
+            let (destination, is_last) = (usize::from(group as u16), next_group != group);
+            let (key, amounts) = (self.keys[index as usize], self.amounts[index as usize]);
+            let output = &mut bytes[offset..][..MAX_DEMAND_BYTES];
+            offset += write_demand(key, amounts, widths[destination], [is_first, is_last], output);
+            offsets[destination + 1] = offset as u32;
+            (group, is_first) = (next_group, is_last);
+        }
+        bytes.truncate(offset);
+        Messages::from_sparse_offsets(bytes, offsets)
+    }
+
+    /// Returns, for each destination, the bytes of its largest account ID.
+    fn compute_account_widths(&self, shard_count: usize) -> Vec<u8> {
+        let mut account_bits = vec![1u64; shard_count];
+        for (key, destination) in self.keys.iter().zip(self.destinations) {
+            account_bits[destination.to_index()] |= key.account.0;
+        }
+        account_bits.iter().map(|bits| bits.ilog2() as u8 / 8 + 1).collect()
     }
 }
 
-fn encode_excesses(group: &[Demand], output: &mut Vec<u8>) {
-    let is_combined = |demand: &Demand| demand.total != demand.smallest;
-    encode_varints(
-        [group.iter().filter(|demand| is_combined(demand)).count() as u64].into_iter(),
-        output,
-    );
-    for (row, demand) in (0..).zip(group).filter(|(_, demand)| is_combined(demand)) {
-        encode_varints([row, demand.total - demand.smallest].into_iter(), output);
+/// Returns the number of bytes to keep. The demand overwrites the header unless it `is_first`.
+#[inline(always)]
+fn write_demand(
+    DemandKey { account, class }: DemandKey,
+    DemandAmounts { total, smallest }: DemandAmounts,
+    width: u8,
+    [is_first, is_last]: [bool; 2],
+    output: &mut [u8],
+) -> usize {
+    output[0] = class.get_rank().0;
+    let header = u64::from(class.get_asset().0) << 3 | u64::from(width - 1);
+    let mut offset = select_unpredictable(is_first, write_varint(header, output, 1), 0);
+    let amount = if total == smallest && total < 1 << 62 { total } else { 0 };
+    let flags = (class.get_side() as u64) << 1 | u64::from(is_last);
+    offset = write_varint(amount << 2 | flags, output, offset);
+    output[offset..][..WORD_BYTES].copy_from_slice(&account.0.to_le_bytes());
+    offset += usize::from(width);
+    if amount == 0 {
+        offset = write_varint(smallest, output, offset);
+        offset = write_varint(total - smallest, output, offset);
     }
+    offset
 }
 
 /// Appends the account operations of one message, after its groups.
@@ -167,11 +242,16 @@ pub struct ReceivedDemand {
     pub side: Side,
 }
 
-/// The content of one step's demand messages, in priority order.
-pub struct ReceivedDemands<'a> {
+/// The demands of one rank, in priority order. The fields are parallel.
+#[derive(Default)]
+pub struct RankDemands {
     pub accounts: Vec<AccountId>,
-    /// Parallel to `accounts`.
     pub demands: Vec<ReceivedDemand>,
+}
+
+/// The content of one step's demand messages.
+pub struct ReceivedDemands<'a> {
+    pub ranks: [RankDemands; Rank::COUNT as usize],
     /// By source.
     pub entry_counts: Vec<u32>,
     /// Each source's encoded account operations, if it has any.
@@ -184,90 +264,73 @@ impl<'a> ReceivedDemands<'a> {
         inbox: &'a [Bytes],
         sources: impl Iterator<Item = ShardId>,
     ) -> Result<Self, DecodeError> {
-        let mut unread: Vec<_> =
-            sources.map(|source| (source, &inbox[source.to_index()][..])).collect();
-        unread.retain(|(_, input)| !input.is_empty());
-        let estimated_count =
-            unread.iter().map(|(_, input)| input.len()).sum::<usize>() / TYPICAL_DEMAND_BYTES;
         let mut received = Self {
-            accounts: Vec::with_capacity(estimated_count),
-            demands: Vec::with_capacity(estimated_count),
+            ranks: std::array::from_fn(|_| RankDemands::default()),
             entry_counts: vec![0; inbox.len()],
             operations: Vec::new(),
         };
-        while let Some(rank) = find_lowest_rank(&unread) {
-            for (source, input) in &mut unread {
-                while input.first() == Some(&rank) {
-                    *input = received.decode_group(*source, &input[1..])?;
-                }
+        let sources = select_non_empty_sources(inbox, sources);
+        // In one buffer, a load can run past the end of a short message.
+        let bytes =
+            Vec::from_iter(sources.iter().map(|source| &inbox[source.to_index()][..])).concat();
+        let newest = &mut received.ranks[usize::from(Rank::new(0, Tier::FIRST).0)];
+        newest.accounts.reserve(bytes.len() / TYPICAL_DEMAND_BYTES);
+        newest.demands.reserve(bytes.len() / TYPICAL_DEMAND_BYTES);
+        let mut input = &bytes[..];
+        for source in sources {
+            let length = inbox[source.to_index()].len();
+            let later_length = input.len() - length;
+            let mut entry_count = 0;
+            while input.len() > later_length && input[0] != ACCOUNT_OPERATIONS_MARKER {
+                let rank = (received.ranks.get_mut(usize::from(input[0])))
+                    .ok_or(DecodeError::Malformed("demand group's rank is out of range"))?;
+                input = rank.decode_group(source, &mut entry_count, &input[1..])?;
             }
-        }
-        for (source, input) in unread {
-            match input {
-                [] => {}
-                [ACCOUNT_OPERATIONS_MARKER, operations @ ..] => {
-                    received.operations.push((source, operations))
-                }
-                _ => {
-                    return Err(DecodeError::Malformed("demand group's rank is out of range"));
-                }
+            received.entry_counts[source.to_index()] = entry_count;
+            let unread_length =
+                input.len().checked_sub(later_length).ok_or(DecodeError::Truncated)?;
+            if unread_length > 0 {
+                let operations = &inbox[source.to_index()][length - unread_length + 1..];
+                received.operations.push((source, operations));
+                input = &input[unread_length..];
             }
         }
         Ok(received)
     }
-
-    /// Returns the input after the group.
-    fn decode_group(
-        &mut self,
-        source: ShardId,
-        mut input: &'a [u8],
-    ) -> Result<&'a [u8], DecodeError> {
-        const OUT_OF_RANGE: DecodeError =
-            DecodeError::Malformed("demand group's asset or row is out of range");
-        let asset = AssetId(decode_varint(&mut input)?.try_into().map_err(|_| OUT_OF_RANGE)?);
-        let debit_count = decode_varint(&mut input)?;
-        let row_count = debit_count.saturating_add(decode_varint(&mut input)?);
-        // Each row has at least the one byte of its amount.
-        if row_count > input.len() as u64 {
-            return Err(DecodeError::Truncated);
-        }
-        let accounts = Column::decode(&mut input, row_count as usize)?;
-        self.accounts.extend((0..row_count as usize).map(|row| AccountId(accounts.get_value(row))));
-
-        let (first_demand, first_entry_index) =
-            (self.demands.len(), self.entry_counts[source.to_index()]);
-        self.entry_counts[source.to_index()] += row_count as u32;
-        let mut is_truncated = false;
-        self.demands.extend((0..row_count as u32).map(|row| {
-            let smallest = decode_varint(&mut input).unwrap_or_else(|_| {
-                is_truncated = true;
-                0
-            });
-            let side = if u64::from(row) < debit_count { Side::Debit } else { Side::Credit };
-            ReceivedDemand {
-                total: smallest,
-                smallest,
-                asset,
-                entry_index: first_entry_index + row,
-                source,
-                side,
-            }
-        }));
-        if is_truncated {
-            return Err(DecodeError::Truncated);
-        }
-        for _ in 0..decode_varint(&mut input)? {
-            let row = decode_varint(&mut input)? as usize;
-            let demand = self.demands[first_demand..].get_mut(row).ok_or(OUT_OF_RANGE)?;
-            demand.total = demand.total.saturating_add(decode_varint(&mut input)?);
-        }
-        Ok(input)
-    }
 }
 
-fn find_lowest_rank(unread: &[(ShardId, &[u8])]) -> Option<u8> {
-    let first_bytes = unread.iter().filter_map(|(_, input)| input.first().copied());
-    first_bytes.min().filter(|&rank| rank < Rank::COUNT)
+impl RankDemands {
+    /// Takes the input after the rank byte, and returns the input after the group.
+    #[inline(always)]
+    fn decode_group<'a>(
+        &mut self,
+        source: ShardId,
+        entry_count: &mut u32,
+        mut input: &'a [u8],
+    ) -> Result<&'a [u8], DecodeError> {
+        let header = decode_varint(&mut input)?;
+        let asset = u32::try_from(header >> 3)
+            .map(AssetId)
+            .map_err(|_| DecodeError::Malformed("demand group's asset is out of range"))?;
+        let width = (header & 7) as usize + 1;
+        let account_mask = u64::MAX >> (64 - 8 * width);
+        loop {
+            let word = decode_varint(&mut input)?;
+            self.accounts.push(AccountId(load_word(input) & account_mask));
+            input = input.get(width..).ok_or(DecodeError::Truncated)?;
+            let (mut total, mut smallest) = (word >> 2, word >> 2);
+            if total == 0 {
+                smallest = decode_varint(&mut input)?;
+                total = smallest.saturating_add(decode_varint(&mut input)?);
+            }
+            let (side, entry_index) = (Side::from_low_bit(word >> 1), *entry_count);
+            self.demands.push(ReceivedDemand { total, smallest, asset, entry_index, source, side });
+            *entry_count += 1;
+            if word & 1 != 0 {
+                return Ok(input);
+            }
+        }
+    }
 }
 
 /// Replaces `operations` with those of one source.
@@ -280,4 +343,60 @@ pub fn decode_account_operations(
         operations.push(decode_prefix(&mut input)?);
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::Outbox;
+
+    const SHARD_COUNT: u16 = 5;
+
+    /// Covers every width.
+    fn generate_word() -> impl Strategy<Value = u64> {
+        (any::<u64>(), 0..=64u32).prop_map(|(value, shift)| value.unbounded_shr(shift))
+    }
+
+    fn generate_demand() -> impl Strategy<Value = (ShardId, DemandKey, DemandAmounts)> {
+        let asset = prop_oneof![Just(1), any::<u32>()];
+        let class =
+            (Rank::COUNT - 3..Rank::COUNT, asset, 0..2u64).prop_map(|(rank, asset, side)| {
+                DemandClass::new(Rank(rank), AssetId(asset), Side::from_low_bit(side))
+            });
+        let excess = prop_oneof![Just(0), generate_word()];
+        (0..SHARD_COUNT, generate_word(), class, generate_word(), excess).prop_map(
+            |(destination, account, class, smallest, excess)| {
+                let amounts = DemandAmounts { total: smallest.saturating_add(excess), smallest };
+                (ShardId(destination), DemandKey { account: AccountId(account), class }, amounts)
+            },
+        )
+    }
+
+    proptest! {
+        #[test]
+        fn demands_round_trip(mut demands in prop::collection::vec(generate_demand(), 0..40)) {
+            demands.sort_by_key(|demand| demand.0);
+            let (destinations, keys, amounts): (Vec<_>, Vec<_>, Vec<_>) =
+                demands.iter().copied().collect();
+            let order = Vec::from_iter(0..keys.len() as u32);
+            let sent = Demands { keys: &keys, amounts: &amounts, destinations: &destinations, order: &order };
+            let outbox = Outbox::from_messages(sent.encode_messages(SHARD_COUNT.into()));
+            // The message for each destination is read as one from that source.
+            let shards = (0..SHARD_COUNT).map(ShardId);
+            let inbox = Vec::from_iter(shards.clone().map(|shard| Bytes::from(outbox.get_message(shard).to_vec())));
+            let received = ReceivedDemands::decode(&inbox, shards)?;
+            let mut actual = Vec::new();
+            for (rank, RankDemands { accounts, demands }) in (0..).zip(&received.ranks) {
+                for (&account, demand) in accounts.iter().zip(demands) {
+                    let class = DemandClass::new(Rank(rank), demand.asset, demand.side);
+                    let amounts = DemandAmounts { total: demand.total, smallest: demand.smallest };
+                    actual.push((demand.entry_index, (demand.source, DemandKey { account, class }, amounts)));
+                }
+            }
+            actual.sort_by_key(|&(entry_index, (source, ..))| (source, entry_index));
+            prop_assert_eq!(Vec::from_iter(actual.iter().map(|entry| entry.1)), demands);
+        }
+    }
 }

@@ -50,6 +50,7 @@ impl StagedBlock {
         let (requester, outbox) = Requester::send_demands(
             worklist,
             admission.admitted.iter().map(|&position| (position, Tier::FIRST)),
+            2 * (queue.operations.get_max_leg_count() + input.operations.get_max_leg_count()),
             requests,
             options.shard_count,
             options.seed,
@@ -94,6 +95,7 @@ impl StagedBlock {
                 (self.requester, outbox) = Requester::send_demands(
                     worklist,
                     result.undecided.iter().copied(),
+                    result.undecided_link_count,
                     Vec::new(),
                     shard_count,
                     seed,

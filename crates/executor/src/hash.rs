@@ -1,5 +1,7 @@
 //! The multiplicative hash behind the crate's tables and checksums.
 
+use std::hint::select_unpredictable;
+
 const SLOTS_PER_KEY: usize = 3;
 
 /// Mixes two words. Checksums in stored effects depend on this function, so it can never change.
@@ -36,22 +38,23 @@ impl KeyIndex {
         Self { slots: vec![0; slot_count], shift: u64::BITS - slot_count.ilog2() }
     }
 
-    /// Returns the stored index for which `is_match` holds, or else stores `new_index`.
+    /// Returns the stored index for which `is_match` holds, or else stores and returns `new_index`.
+    /// `is_match` must hold for `new_index`, so that only a collision takes a branch.
     #[inline(always)]
-    pub fn find_or_insert(
+    pub fn get_or_insert(
         &mut self,
         hash: u64,
         new_index: u32,
         is_match: impl Fn(u32) -> bool,
-    ) -> Option<u32> {
+    ) -> u32 {
         let mut slot_index = (hash >> self.shift) as usize;
-        while let Some(index) = self.slots[slot_index].checked_sub(1) {
-            if is_match(index) {
-                return Some(index);
+        loop {
+            let slot = &mut self.slots[slot_index];
+            *slot = select_unpredictable(*slot == 0, new_index + 1, *slot);
+            if is_match(*slot - 1) {
+                return *slot - 1;
             }
             slot_index = (slot_index + 1) & (self.slots.len() - 1);
         }
-        self.slots[slot_index] = new_index + 1;
-        None
     }
 }

@@ -11,6 +11,8 @@ use mergeledger_types::{RefusalReason, ShardCount, ShardId};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::delta::Allowance;
+use crate::sort::sort_by_radix;
+use crate::table::prefetch_value;
 
 /// One step's message for each destination shard. Cheap to clone.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -20,18 +22,46 @@ pub struct Outbox {
 }
 
 #[derive(Debug, PartialEq, Eq)]
-struct Messages {
+pub struct Messages {
     bytes: Vec<u8>,
     /// The message for shard `i` is `offsets[i]..offsets[i + 1]`.
     offsets: Vec<u32>,
 }
 
+impl Messages {
+    /// In `offsets`, the end of an empty message may be 0.
+    pub fn from_sparse_offsets(bytes: Vec<u8>, mut offsets: Vec<u32>) -> Self {
+        assert!(u32::try_from(bytes.len()).is_ok(), "an outbox must be smaller than 4 GiB");
+        let mut end = 0;
+        for offset in &mut offsets {
+            end = end.max(*offset);
+            *offset = end;
+        }
+        Self { bytes, offsets }
+    }
+
+    /// Calls `write_suffix` after each message, in order of destination.
+    pub fn append_suffixes(self, mut write_suffix: impl FnMut(ShardId, &mut Vec<u8>)) -> Self {
+        let (mut bytes, mut offsets) = (Vec::with_capacity(self.bytes.len()), vec![0]);
+        for destination in (0..self.offsets.len() - 1).map(|index| ShardId(index as u16)) {
+            bytes.extend_from_slice(self.get_message(destination));
+            write_suffix(destination, &mut bytes);
+            offsets.push(bytes.len() as u32);
+        }
+        Self::from_sparse_offsets(bytes, offsets)
+    }
+
+    #[inline]
+    fn get_message(&self, destination: ShardId) -> &[u8] {
+        let index = destination.to_index();
+        &self.bytes[self.offsets[index] as usize..self.offsets[index + 1] as usize]
+    }
+}
+
 impl Outbox {
     #[inline]
     pub fn get_message(&self, destination: ShardId) -> &[u8] {
-        let Some(messages) = &self.messages else { return &[] };
-        let index = destination.to_index();
-        &messages.bytes[messages.offsets[index] as usize..messages.offsets[index + 1] as usize]
+        self.messages.as_ref().map_or(&[], |messages| messages.get_message(destination))
     }
 
     /// Returns the total length of all messages.
@@ -39,38 +69,52 @@ impl Outbox {
         self.messages.as_ref().map_or(0, |messages| messages.bytes.len())
     }
 
-    /// Calls `write_message` for each destination in order.
-    pub(crate) fn build(
-        shard_count: ShardCount,
-        capacity_bytes: usize,
-        mut write_message: impl FnMut(ShardId, &mut Vec<u8>),
-    ) -> Self {
-        let mut bytes = Vec::with_capacity(capacity_bytes);
-        let mut offsets = Vec::with_capacity(shard_count.to_usize() + 1);
-        offsets.push(0);
-        for destination in shard_count.iter_shards() {
-            write_message(destination, &mut bytes);
-            offsets.push(u32::try_from(bytes.len()).expect("an outbox is smaller than 4 GiB"));
-        }
-        Self { messages: (!bytes.is_empty()).then(|| Arc::new(Messages { bytes, offsets })) }
+    pub(crate) fn from_messages(messages: Messages) -> Self {
+        Self { messages: (!messages.bytes.is_empty()).then(|| Arc::new(messages)) }
     }
 
     /// Encodes each record into the message of its destination, in the given order.
     pub(crate) fn from_records<R: Serialize>(
         shard_count: ShardCount,
-        mut records: Vec<(ShardId, R)>,
+        records: &[(ShardId, R)],
     ) -> Self {
         if records.is_empty() {
             return Self::default();
         }
-        records.sort_by_key(|record| record.0);
-        let mut remaining = records.iter().peekable();
-        Self::build(shard_count, records.len() * 8, |destination, output| {
-            while let Some((_, record)) = remaining.next_if(|record| record.0 == destination) {
-                encode_into(record, output);
-            }
-        })
+        let mut order: Vec<u32> = (0..records.len() as u32).collect();
+        sort_by_radix(&mut order, shard_count.0.into(), |&index| {
+            records[index as usize].0.0.into()
+        });
+        let mut bytes = Vec::with_capacity(records.len() * 8);
+        let mut offsets = vec![0; shard_count.to_usize() + 1];
+        for (destination, record) in order.iter().map(|&index| &records[index as usize]) {
+            encode_into(record, &mut bytes);
+            offsets[destination.to_index() + 1] = bytes.len() as u32;
+        }
+        Self::from_messages(Messages::from_sparse_offsets(bytes, offsets))
     }
+}
+
+/// Returns the `sources` that have a message, and prefetches those messages. It does not branch on
+/// a message's length, which is unpredictable.
+pub fn select_non_empty_sources(
+    inbox: &[Bytes],
+    sources: impl Iterator<Item = ShardId>,
+) -> Vec<ShardId> {
+    let (mut selected, mut count) = (vec![ShardId(0); inbox.len()], 0);
+    for source in sources {
+        selected[count] = source;
+        count += usize::from(!inbox[source.to_index()].is_empty());
+    }
+    selected.truncate(count);
+    selected.iter().for_each(|source| prefetch_value(&inbox[source.to_index()][..]));
+    selected
+}
+
+/// Sizes a buffer for the records of `inbox`.
+pub fn estimate_record_count(inbox: &[Bytes]) -> usize {
+    const TYPICAL_RECORD_BYTES: usize = 3;
+    inbox.iter().map(Bytes::len).sum::<usize>() / TYPICAL_RECORD_BYTES
 }
 
 /// Calls `visit` with the source and the content of each record of `inbox`.
@@ -78,10 +122,11 @@ pub fn visit_records<R: DeserializeOwned>(
     inbox: &[Bytes],
     mut visit: impl FnMut(ShardId, R) -> Result<(), DecodeError>,
 ) -> Result<(), DecodeError> {
-    for (source, message) in inbox.iter().enumerate() {
-        let mut input = &message[..];
+    let sources = (0..inbox.len()).map(|source| ShardId(source as u16));
+    for source in select_non_empty_sources(inbox, sources) {
+        let mut input = &inbox[source.to_index()][..];
         while !input.is_empty() {
-            visit(ShardId(source as u16), decode_prefix(&mut input)?)?;
+            visit(source, decode_prefix(&mut input)?)?;
         }
     }
     Ok(())
@@ -142,11 +187,5 @@ impl EntryOffsets {
     pub fn get_entry_number(&self, shard: ShardId, entry_index: u32) -> Result<usize, DecodeError> {
         let number = self.get_range(shard).nth(entry_index as usize);
         number.ok_or(DecodeError::Malformed("entry index is out of range"))
-    }
-
-    /// The inverse of [`Self::get_entry_number`].
-    pub fn locate_entry(&self, entry_number: u32) -> (ShardId, u32) {
-        let shard = ShardId(self.ends.partition_point(|&end| end <= entry_number) as u16);
-        (shard, entry_number - self.get_range(shard).start as u32)
     }
 }

@@ -4,7 +4,7 @@
 //! snapshot. Until the block commits, the table changes only in ways that readers ignore: created
 //! accounts follow the committed ones, and a record holds the index of its [`Usage`].
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::{cmp::Reverse, collections::BTreeMap, hint::select_unpredictable};
 
 use bytes::Bytes;
 use mergeledger_protocol::{DecodeError, status::HotAccount};
@@ -13,15 +13,18 @@ use mergeledger_types::{
 };
 
 use crate::BlockStatistics;
-use crate::delta::{Allowance, Side};
-use crate::demand::{AccountOperation, ReceivedDemand, ReceivedDemands, decode_account_operations};
+use crate::delta::{Allowance, Side, compute_headroom};
+use crate::demand::{
+    AccountOperation, RankDemands, ReceivedDemand, ReceivedDemands, decode_account_operations,
+};
 use crate::effects::BalanceChange;
 use crate::message::{
-    EntryOffsets, GrantRecord, Outbox, ReleaseRecord, ResidualRecord, visit_records,
+    EntryOffsets, GrantRecord, Outbox, ReleaseRecord, ResidualRecord, estimate_record_count,
+    visit_records,
 };
 use crate::priority::iter_rotated_shards;
 use crate::sort::sort_by_radix;
-use crate::table::{AccountIndex, AccountTable, FoundAccount, prefetch_value};
+use crate::table::{AccountIndex, AccountTable, FoundAccount, Record, prefetch_value};
 
 const HOTTEST_ACCOUNT_COUNT: usize = 4;
 
@@ -36,6 +39,7 @@ pub struct Owner {
 }
 
 /// What the block has taken from one account so far.
+#[derive(Clone, Copy, Default)]
 struct Usage {
     account_index: AccountIndex,
     demand_count: u16,
@@ -87,7 +91,7 @@ impl Owner {
         inbox: &[Bytes],
     ) -> Result<Outbox, DecodeError> {
         let sources = iter_rotated_shards(self.shard_count, self.block);
-        let ReceivedDemands { accounts, demands, entry_counts, operations } =
+        let ReceivedDemands { ranks, entry_counts, operations } =
             ReceivedDemands::decode(inbox, sources)?;
         self.offsets = EntryOffsets::from_counts(entry_counts);
         let mut records = Vec::new();
@@ -107,8 +111,15 @@ impl Owner {
                 }
             }
         }
-        self.grant_demands(table, &accounts, &demands, &mut records);
-        Ok(Outbox::from_records(self.shard_count, records))
+        let demand_count = ranks.iter().map(|rank| rank.demands.len()).sum();
+        self.targets = vec![Target::ACCOUNT_NOT_FOUND; demand_count];
+        self.usages.reserve(demand_count.saturating_sub(self.usages.len()));
+        let ranks = ranks.iter().filter(|rank| !rank.demands.is_empty());
+        if !self.usages.is_empty() {
+            ranks.clone().for_each(|rank| self.prefetch_usages(table, &rank.accounts));
+        }
+        ranks.for_each(|rank| self.grant_demands(table, rank, &mut records));
+        Ok(Outbox::from_records(self.shard_count, &records))
     }
 
     fn apply_account_operation(
@@ -145,16 +156,22 @@ impl Owner {
         }
     }
 
-    /// Walks all demands once. They are in priority order, so each takes from what the others left.
+    /// After the first pass, every account has a usage, which has left the cache.
+    fn prefetch_usages(&self, table: &mut AccountTable, accounts: &[AccountId]) {
+        table.visit_accounts(accounts, |_, account| {
+            if let Some(index) = account.and_then(|account| account.record.get_usage_index()) {
+                prefetch_value(&self.usages[index as usize]);
+            }
+        });
+    }
+
+    /// Walks the demands of one rank. They are in priority order, so each takes from what the others left.
     fn grant_demands(
         &mut self,
         table: &mut AccountTable,
-        accounts: &[AccountId],
-        demands: &[ReceivedDemand],
+        RankDemands { accounts, demands }: &RankDemands,
         records: &mut Vec<(ShardId, GrantRecord)>,
     ) {
-        self.targets = vec![Target::ACCOUNT_NOT_FOUND; demands.len()];
-        self.usages.reserve(demands.len());
         table.visit_accounts(accounts, |position, account| {
             let demand @ &ReceivedDemand { source, entry_index, asset, .. } = &demands[position];
             let (target, short_amount) = match account {
@@ -178,43 +195,56 @@ impl Owner {
         account: FoundAccount,
         demand: &ReceivedDemand,
     ) -> (Target, Option<u64>) {
-        let usage_index = account.record.get_usage_index().unwrap_or_else(|| {
-            let usage_index = self.usages.len() as u32;
-            account.record.set_usage_index(usage_index);
-            self.usages.push(Usage {
-                account_index: account.index,
-                demand_count: 0,
-                exception_count: 0,
-                demanded_amount: 0,
-                used_amounts: [0; 2],
-            });
-            usage_index
-        });
-        let usage = &mut self.usages[usage_index as usize];
+        let is_debit = demand.side == Side::Debit;
+        let stored_index = account.record.get_usage_index();
+        // Works on a copy. Reading a usage that was just pushed stalls until its cache line arrives.
+        let mut usage = match stored_index {
+            Some(index) => self.usages[index as usize],
+            None => Usage { account_index: account.index, ..Usage::default() },
+        };
+        let [debits, credits] = usage.used_amounts;
+        let used_amount = select_unpredictable(is_debit, debits, credits);
+        let remaining = self.compute_remaining_amount(&account, demand.side, used_amount);
+        let short_amount = (demand.total > remaining || demand.total == u64::MAX)
+            .then_some(if demand.smallest <= remaining { remaining } else { 0 });
+        let amount = short_amount.unwrap_or(demand.total);
+        let debited_amount = select_unpredictable(is_debit, amount, 0);
+        usage.used_amounts = [debits + debited_amount, credits + (amount - debited_amount)];
         usage.demand_count = usage.demand_count.saturating_add(1);
         usage.demanded_amount = usage.demanded_amount.saturating_add(demand.total);
-        let used_amount = &mut usage.used_amounts[demand.side as usize];
-        let compute_remaining = |limits: &Limits| {
-            Allowance::compute(account.record.balance, limits, demand.side, *used_amount)
-                .get_amount()
-        };
-        let remaining = match self.staged_limits.get(&account.index) {
-            Some(limits) => compute_remaining(limits),
-            None if account.record.has_extended_limits() => {
-                compute_remaining(&account.get_limits())
-            }
-            None => compute_remaining(&Limits { floor: account.record.floor, ..Limits::default() }),
-        };
+        usage.exception_count = usage.exception_count.saturating_add(short_amount.is_some().into());
 
-        let target = Target::new(usage_index, demand.side);
-        if demand.total <= remaining && demand.total != u64::MAX {
-            *used_amount += demand.total;
-            return (target, None);
+        let usage_index = stored_index.unwrap_or(self.usages.len() as u32);
+        if stored_index.is_some() {
+            self.usages[usage_index as usize] = usage;
+        } else {
+            account.record.set_usage_index(usage_index);
+            self.usages.push(usage);
         }
-        let amount = if demand.smallest <= remaining { remaining } else { 0 };
-        *used_amount += amount;
-        usage.exception_count = usage.exception_count.saturating_add(1);
-        (target, Some(amount))
+        (Target::new(usage_index, demand.side), short_amount)
+    }
+
+    #[inline(always)]
+    fn compute_remaining_amount(
+        &self,
+        account: &FoundAccount,
+        side: Side,
+        used_amount: u64,
+    ) -> u64 {
+        let Record { balance, floor, .. } = *account.record;
+        let limits = match self.staged_limits.get(&account.index) {
+            Some(&limits) => limits,
+            None if account.record.has_extended_limits() => account.get_limits(),
+            None => {
+                let (low, high) = select_unpredictable(
+                    side == Side::Debit,
+                    (floor, balance),
+                    (balance, i64::MAX),
+                );
+                return compute_headroom(low, high) - used_amount;
+            }
+        };
+        Allowance::compute(balance, &limits, side, used_amount).get_amount()
     }
 
     /// Takes back the unused grants, and returns the residual messages.
@@ -224,7 +254,7 @@ impl Owner {
         inbox: &[Bytes],
         is_last_pass: bool,
     ) -> Result<Outbox, DecodeError> {
-        let mut releases = Vec::new();
+        let mut releases = Vec::with_capacity(estimate_record_count(inbox));
         visit_records(inbox, |source, release: ReleaseRecord| {
             let entry_number = self.offsets.get_entry_number(source, release.entry_index)?;
             prefetch_value(&self.targets[entry_number]);
@@ -235,7 +265,7 @@ impl Owner {
             let usage_index = self.targets[entry_number].get_usage_index();
             self.usages.get(usage_index).inspect(|&usage| prefetch_value(usage));
         }
-        let mut short_grants = Vec::new();
+        let mut short_grants = Vec::with_capacity(releases.len());
         for (source, entry_number, release) in releases {
             let target = self.targets[entry_number];
             self.release_grant(target, &release)?;
@@ -258,7 +288,7 @@ impl Owner {
                 self.shard_count.iter_shards().map(|shard| (shard, ResidualRecord::AnotherPass)),
             );
         }
-        Ok(Outbox::from_records(self.shard_count, records))
+        Ok(Outbox::from_records(self.shard_count, &records))
     }
 
     fn release_grant(

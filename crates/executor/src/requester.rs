@@ -9,16 +9,13 @@ use bytes::Bytes;
 use mergeledger_protocol::DecodeError;
 use mergeledger_types::{AccountId, Refusal, ShardCount, ShardId};
 
-use crate::combiner::{CombinedDemands, DeltaLink, combine_deltas};
+use crate::combiner::{CombinedDemands, DeltaLink, DemandLayout, combine_deltas};
 use crate::delta::{Allowance, Delta, collect_deltas};
-use crate::demand::{
-    AccountOperation, TYPICAL_DEMAND_BYTES, encode_account_operations, encode_demands,
-};
-use crate::message::{
-    EntryOffsets, GrantRecord, Outbox, ReleaseRecord, ResidualRecord, visit_records,
-};
+use crate::demand::{AccountOperation, encode_account_operations};
+use crate::message::{GrantRecord, Outbox, ReleaseRecord, ResidualRecord, visit_records};
 use crate::priority::Tier;
 use crate::sort::sort_by_radix;
+use crate::table::prefetch_span;
 use crate::worklist::{Disposition, Position, Worklist};
 
 /// An account operation on its way to the account's owner.
@@ -31,8 +28,7 @@ pub struct AccountRequest {
 
 pub struct Requester {
     shard_count: ShardCount,
-    offsets: EntryOffsets,
-    entry_count: usize,
+    layout: DemandLayout,
     links: Vec<DeltaLink>,
     /// Sorted by owner, and then by position.
     account_requests: Vec<AccountRequest>,
@@ -45,6 +41,7 @@ pub struct Requester {
 pub struct PassResult {
     /// Each with its tier for the next pass.
     pub undecided: Vec<(Position, Tier)>,
+    pub undecided_link_count: usize,
     /// Equal on all shards.
     pub is_another_pass_requested: bool,
 }
@@ -52,12 +49,12 @@ pub struct PassResult {
 #[derive(Default)]
 struct ShortGrants {
     grants: Vec<ShortGrant>,
-    /// By entry number: 0 for a full grant, or 1 + an index into `grants`. Empty if `grants` is.
+    /// By demand index: 0 for a full grant, or 1 + an index into `grants`. Empty if `grants` is.
     numbers: Vec<u32>,
 }
 
 struct ShortGrant {
-    entry_number: u32,
+    demand_index: u32,
     unused_amount: u64,
     smallest_excluded: u64,
     residual: Option<Allowance>,
@@ -65,14 +62,14 @@ struct ShortGrant {
 
 impl ShortGrants {
     #[inline]
-    fn find_grant(&self, entry_number: u32) -> Option<&ShortGrant> {
-        let index = self.numbers.get(entry_number as usize)?.checked_sub(1)?;
+    fn find_grant(&self, demand_index: u32) -> Option<&ShortGrant> {
+        let index = self.numbers.get(demand_index as usize)?.checked_sub(1)?;
         Some(&self.grants[index as usize])
     }
 
     #[inline]
-    fn find_grant_mut(&mut self, entry_number: u32) -> Option<&mut ShortGrant> {
-        let index = self.numbers.get(entry_number as usize)?.checked_sub(1)?;
+    fn find_grant_mut(&mut self, demand_index: u32) -> Option<&mut ShortGrant> {
+        let index = self.numbers.get(demand_index as usize)?.checked_sub(1)?;
         Some(&mut self.grants[index as usize])
     }
 }
@@ -81,13 +78,14 @@ impl Requester {
     /// Starts a pass over `payments`, whose positions ascend, and returns its demand messages.
     pub fn send_demands(
         worklist: Worklist,
-        payments: impl Iterator<Item = (Position, Tier)> + Clone,
+        payments: impl Iterator<Item = (Position, Tier)>,
+        max_delta_count: usize,
         mut requests: Vec<AccountRequest>,
         shard_count: ShardCount,
         seed: u64,
     ) -> (Self, Outbox) {
-        let CombinedDemands { demands, offsets, links } =
-            combine_deltas(worklist, payments, shard_count, seed);
+        let CombinedDemands { mut messages, layout, links } =
+            combine_deltas(worklist, payments, max_delta_count, shard_count, seed);
         sort_by_radix(&mut requests, shard_count.0.into(), |request| request.owner.0.into());
         let get_operation = |request: &AccountRequest| {
             let item = worklist.get_item(request.position);
@@ -95,24 +93,23 @@ impl Requester {
             operation.expect("an account request names an account operation")
         };
         let mut unsent = &requests[..];
-        let capacity_bytes = (demands.len() + 2 * requests.len()) * TYPICAL_DEMAND_BYTES * 3 / 2;
-        let outbox = Outbox::build(shard_count, capacity_bytes, |owner, output| {
-            encode_demands(&demands[offsets.get_range(owner)], output);
-            let message_requests;
-            (message_requests, unsent) =
-                unsent.split_at(unsent.partition_point(|request| request.owner == owner));
-            encode_account_operations(message_requests.iter().map(get_operation), output);
-        });
+        if !requests.is_empty() {
+            messages = messages.append_suffixes(|owner, output| {
+                let message_requests;
+                (message_requests, unsent) =
+                    unsent.split_at(unsent.partition_point(|request| request.owner == owner));
+                encode_account_operations(message_requests.iter().map(get_operation), output);
+            });
+        }
         let requester = Self {
             shard_count,
-            offsets,
-            entry_count: demands.len(),
+            layout,
             links,
             account_requests: requests,
             short_grants: ShortGrants::default(),
             excluded_payments: Vec::new(),
         };
-        (requester, outbox)
+        (requester, Outbox::from_messages(messages))
     }
 
     /// Commits the payments that fit their grants, and returns the release messages.
@@ -148,16 +145,16 @@ impl Requester {
         entry_index: u32,
         amount: u64,
     ) -> Result<(), DecodeError> {
-        let entry_number = self.offsets.get_entry_number(owner, entry_index)?;
+        let demand_index = self.layout.find_demand(owner, entry_index)?;
         let ShortGrants { grants, numbers } = &mut self.short_grants;
         grants.push(ShortGrant {
-            entry_number: entry_number as u32,
+            demand_index,
             unused_amount: amount,
             smallest_excluded: u64::MAX,
             residual: None,
         });
-        numbers.resize(self.entry_count, 0);
-        numbers[entry_number] = grants.len() as u32;
+        numbers.resize(self.layout.get_demand_count(), 0);
+        numbers[demand_index as usize] = grants.len() as u32;
         Ok(())
     }
 
@@ -173,7 +170,7 @@ impl Requester {
         }
     }
 
-    /// Walks the payments that have a short grant; all others commit. Returns the entry number and
+    /// Walks the payments that have a short grant; all others commit. Returns the demand index and
     /// the amount of each excluded delta that had a full grant.
     fn spend_grants(&mut self, worklist: Worklist) -> Vec<(u32, u64)> {
         let mut released_deltas = Vec::new();
@@ -182,18 +179,18 @@ impl Requester {
             next_link = range.end;
             let links = &self.links[range.clone()];
             let is_committed = links.iter().enumerate().all(|(index, link)| {
-                let grant = self.short_grants.find_grant(link.entry_number);
+                let grant = self.short_grants.find_grant(link.demand_index);
                 grant
                     .is_none_or(|grant| is_delta_within(worklist, link, index, grant.unused_amount))
             });
-            for &DeltaLink { entry_number, amount, .. } in links {
-                match (self.short_grants.find_grant_mut(entry_number), is_committed) {
+            for &DeltaLink { demand_index, amount, .. } in links {
+                match (self.short_grants.find_grant_mut(demand_index), is_committed) {
                     (Some(grant), true) => grant.unused_amount -= amount,
                     (Some(grant), false) => {
                         grant.smallest_excluded = grant.smallest_excluded.min(amount)
                     }
                     (None, true) => {}
-                    (None, false) => released_deltas.push((entry_number, amount)),
+                    (None, false) => released_deltas.push((demand_index, amount)),
                 }
             }
             if !is_committed {
@@ -207,7 +204,7 @@ impl Requester {
     #[inline]
     fn find_short_granted_payment(&self, first_link: usize) -> Option<Range<usize>> {
         let is_short =
-            |link: &DeltaLink| self.short_grants.numbers[link.entry_number as usize] != 0;
+            |link: &DeltaLink| self.short_grants.numbers[link.demand_index as usize] != 0;
         let index = first_link + self.links[first_link..].iter().position(is_short)?;
         let is_same_payment = |link: &&DeltaLink| link.position == self.links[index].position;
         let earlier_count = self.links[..index].iter().rev().take_while(is_same_payment).count();
@@ -216,19 +213,19 @@ impl Requester {
     }
 
     fn encode_releases(&self, mut released_deltas: Vec<(u32, u64)>) -> Outbox {
-        let create_record = |entry_number, unused_amount, smallest_excluded| {
-            let (owner, entry_index) = self.offsets.locate_entry(entry_number);
+        let create_record = |demand_index, unused_amount, smallest_excluded| {
+            let (owner, entry_index) = self.layout.locate_demand(demand_index);
             (owner, ReleaseRecord { entry_index, unused_amount, smallest_excluded })
         };
-        sort_by_radix(&mut released_deltas, self.entry_count as u32, |delta| delta.0);
+        sort_by_radix(&mut released_deltas, self.layout.get_demand_count() as u32, |delta| delta.0);
         let full_grants = released_deltas.chunk_by(|left, right| left.0 == right.0).map(|deltas| {
             let total = deltas.iter().fold(0u64, |total, delta| total.saturating_add(delta.1));
             create_record(deltas[0].0, total, None)
         });
         let short_grants = self.short_grants.grants.iter().map(|grant| {
-            create_record(grant.entry_number, grant.unused_amount, Some(grant.smallest_excluded))
+            create_record(grant.demand_index, grant.unused_amount, Some(grant.smallest_excluded))
         });
-        Outbox::from_records(self.shard_count, short_grants.chain(full_grants).collect())
+        Outbox::from_records(self.shard_count, &Vec::from_iter(short_grants.chain(full_grants)))
     }
 
     /// Refuses the excluded payments that exceed an unused allowance.
@@ -239,24 +236,30 @@ impl Requester {
         dispositions: &mut Vec<(Position, Disposition)>,
     ) -> Result<PassResult, DecodeError> {
         let is_another_pass_requested = self.store_residuals(inbox)?;
-        let (mut undecided, mut deltas) = (Vec::new(), Vec::new());
+        let (mut undecided, mut deltas) =
+            (Vec::with_capacity(self.excluded_payments.len()), Vec::new());
+        let mut undecided_link_count = 0;
+        let excluded = self.excluded_payments.iter();
+        excluded.clone().for_each(|range| prefetch_span(&self.links[range.clone()]));
+        worklist.prefetch_items(excluded.map(|range| self.links[range.start].position));
         for range in &self.excluded_payments {
             let links = &self.links[range.clone()];
             let position = links[0].position;
             if let Some(tier) = self.compute_next_tier(worklist, links) {
                 undecided.push((position, tier));
+                undecided_link_count += links.len();
             } else {
                 collect_deltas(worklist.get_item(position), &mut deltas);
                 dispositions
                     .push((position, Disposition::Refused(self.explain_refusal(links, &deltas))));
             }
         }
-        Ok(PassResult { undecided, is_another_pass_requested })
+        Ok(PassResult { undecided, undecided_link_count, is_another_pass_requested })
     }
 
     #[inline]
     fn find_residual(&self, link: &DeltaLink) -> Option<Allowance> {
-        self.short_grants.find_grant(link.entry_number)?.residual
+        self.short_grants.find_grant(link.demand_index)?.residual
     }
 
     /// Returns `None` if a delta of the payment exceeds its residual.
@@ -288,8 +291,8 @@ impl Requester {
             match record {
                 ResidualRecord::AnotherPass => is_another_pass_requested = true,
                 ResidualRecord::Unused { entry_index, allowance } => {
-                    let entry_number = self.offsets.get_entry_number(owner, entry_index)? as u32;
-                    self.short_grants.find_grant_mut(entry_number).ok_or(MISMATCH)?.residual =
+                    let demand_index = self.layout.find_demand(owner, entry_index)?;
+                    self.short_grants.find_grant_mut(demand_index).ok_or(MISMATCH)?.residual =
                         Some(allowance);
                 }
             }

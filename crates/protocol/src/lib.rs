@@ -33,7 +33,36 @@ pub enum DecodeError {
 
 /// Appends the postcard encoding of `value` to `output`.
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, output: &mut Vec<u8>) {
-    postcard::to_io(value, output).expect("writing to a vector cannot fail");
+    postcard::serialize_with_flavor(value, Appender(output))
+        .expect("writing to a vector cannot fail");
+}
+
+/// Appends to a vector. Most writes are varints, for which a call to `memcpy` costs the most.
+struct Appender<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Appender<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        const MAX_VARINT_BYTES: usize = 10;
+        if bytes.len() <= MAX_VARINT_BYTES {
+            bytes.iter().for_each(|&byte| self.0.push(byte));
+        } else {
+            self.0.extend_from_slice(bytes);
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {

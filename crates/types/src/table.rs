@@ -69,9 +69,14 @@ impl OperationTable {
         self.rows.iter().any(|row| row.get_plain_leg().is_none())
     }
 
-    /// Returns an upper bound on the number of legs in all transfers.
+    /// Returns an upper bound on the number of legs, where any other operation counts as one.
     pub fn get_max_leg_count(&self) -> usize {
-        self.rows.len() + self.legs.len()
+        self.legs.len()
+            + self
+                .rows
+                .iter()
+                .filter(|row| !matches!(row.content, RowContent::Transfer { .. }))
+                .count()
     }
 
     /// Returns the body of a row of this table.

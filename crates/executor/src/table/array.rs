@@ -11,9 +11,9 @@ const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// never written take no memory.
 const RESERVATION_FACTOR: usize = 4;
 
-/// Starts loading the cache line of `value`.
+/// Starts loading the first cache line of `value`.
 #[inline(always)]
-pub fn prefetch_value<T>(value: &T) {
+pub fn prefetch_value<T: ?Sized>(value: &T) {
     #[cfg(target_arch = "x86_64")]
     #[allow(unsafe_code)]
     // SAFETY: every x86-64 processor has SSE, and a prefetch does not change program state.
@@ -23,6 +23,13 @@ pub fn prefetch_value<T>(value: &T) {
     }
     #[cfg(not(target_arch = "x86_64"))]
     let _ = value;
+}
+
+/// Starts loading the cache lines at both ends of `values`.
+#[inline(always)]
+pub fn prefetch_span<T>(values: &[T]) {
+    prefetch_value(values);
+    prefetch_value(&values[values.len()..]);
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -11,8 +11,8 @@ mod record;
 
 use mergeledger_types::{Account, AccountId, Limits};
 
-pub use self::array::prefetch_value;
 use self::array::{LargeArray, PageSize};
+pub use self::array::{prefetch_span, prefetch_value};
 pub use self::codec::{decode_signed, encode_signed};
 use self::index::HashIndex;
 pub use self::record::Record;
@@ -94,6 +94,8 @@ impl AccountTable {
     ) {
         let guesses = self.index.guess_indices(ids);
         let (records, details) = (&mut *self.records, &*self.details);
+        let first_guesses = guesses.iter().take(PREFETCH_DISTANCE);
+        first_guesses.filter_map(|&guess| records.get(guess as usize)).for_each(prefetch_value);
         for position in 0..ids.len() {
             let index = resolve_guess(records, &self.index, ids, &guesses, position);
             let account = index.map(|index| FoundAccount {
