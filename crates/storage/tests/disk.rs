@@ -1,6 +1,6 @@
 //! The disk implementations and atomic files.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use mergeledger_storage::*;
 
@@ -23,6 +23,26 @@ fn atomic_files_round_trip_on_both_disks() {
     let directory = tempfile::tempdir().unwrap();
     check_atomic_files(&FileDisk::open(directory.path().join("missing/data")).unwrap());
     check_atomic_files(&MemoryDisk::new(1));
+}
+
+/// Before Linux 6.6, tmpfs has no direct I/O. Since then it accepts the flag and ignores it.
+#[test]
+#[cfg(target_os = "linux")]
+fn atomic_files_and_the_log_work_on_tmpfs() {
+    let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+    let disk = Arc::new(FileDisk::open(directory.path()).unwrap());
+    check_atomic_files(&*disk);
+
+    let options = LogOptions { name_prefix: "log", segment_bytes: 1 };
+    let (mut log, _) = Log::open(disk.clone(), options, |_, _, _| {}).unwrap();
+    for index in 0..4 {
+        let record = LogRecord { header: vec![index], payload: vec![index; 5_000].into() };
+        let location = log.append(&[record]).unwrap()[0];
+        log.remove_segments_before(location.segment - 1).unwrap();
+    }
+    let mut headers = Vec::new();
+    Log::open(disk, options, |_, header, _| headers.push(header[0])).unwrap();
+    assert_eq!(headers, [2, 3]);
 }
 
 #[test]

@@ -1,12 +1,11 @@
 //! Reads of any range from a file that is open for direct I/O, which accepts only whole pages.
 
-#![expect(clippy::disallowed_types, reason = "this module is the boundary to the file system")]
+use std::{io, os::unix::fs::FileExt};
 
-use std::{fs::File, io, os::unix::fs::FileExt};
-
+use super::direct_file::DirectFile;
 use super::{FileReader, PAGE_BYTES};
 
-pub(super) struct DirectReader(pub File);
+pub(super) struct DirectReader(pub DirectFile);
 
 impl FileReader for DirectReader {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
@@ -20,7 +19,9 @@ impl FileReader for DirectReader {
         let mut read_bytes = 0;
         while read_bytes < required_bytes {
             let read_offset = offset - skipped_bytes as u64 + read_bytes as u64;
-            let byte_count = FileExt::read_at(&self.0, &mut pages[read_bytes..], read_offset)?;
+            let byte_count = self.0.run_operation(|file| {
+                FileExt::read_at(file, &mut pages[read_bytes..], read_offset)
+            })?;
             read_bytes += byte_count;
             // Only the end of the file gives a partial page, and no aligned read can follow it.
             let is_at_end = byte_count == 0 || !byte_count.is_multiple_of(PAGE_BYTES);
@@ -33,6 +34,6 @@ impl FileReader for DirectReader {
     }
 
     fn get_length(&self) -> io::Result<u64> {
-        self.0.get_length()
+        self.0.run_operation(FileReader::get_length)
     }
 }

@@ -1,17 +1,18 @@
 //! [`Disk`] over a real directory.
 //!
 //! Writes bypass the page cache where the file system allows it, which takes a fraction of the CPU
-//! time per byte. Reads go through the page cache.
+//! time per byte. Reads go through the page cache. See `journal/library-assumptions.md`.
 
 #![expect(clippy::disallowed_types, reason = "this module is the boundary to the file system")]
 
 use std::fs::{self, File, OpenOptions, TryLockError};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::{io, sync::Arc};
 
+use super::direct_file::DirectFile;
 use super::direct_reader::DirectReader;
-use super::{Disk, FileReader, FileWriter, WriteMode, assert_page_alignment};
+use super::{Disk, FileReader, FileWriter, WriteMode};
 use crate::StorageError;
 
 pub struct FileDisk {
@@ -37,27 +38,18 @@ impl FileDisk {
     }
 }
 
+/// Also syncs an existing directory's ancestors: an operator, or a process that was killed before
+/// its sync, may have created it.
 fn create_directory_durably(path: &Path) -> io::Result<()> {
-    let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
     fs::create_dir_all(path)?;
-    path.ancestors()
-        .skip(1)
-        .take(missing_count)
-        .try_for_each(|parent| File::open(parent)?.sync_all())
-}
-
-#[cfg(target_os = "linux")]
-fn enable_direct_io(file: &File) -> io::Result<()> {
-    use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
-    match fcntl_setfl(file, fcntl_getfl(file)? | OFlags::DIRECT) {
-        // EINVAL means that the file system has no direct I/O, so the file stays buffered.
-        Ok(()) | Err(rustix::io::Errno::INVAL) => Ok(()),
-        Err(error) => Err(error.into()),
+    let device = fs::metadata(path)?.dev();
+    for ancestor in fs::canonicalize(path)?.ancestors().skip(1) {
+        match File::open(ancestor) {
+            Ok(directory) if directory.metadata()?.dev() == device => directory.sync_all()?,
+            Err(error) if error.kind() != io::ErrorKind::PermissionDenied => return Err(error),
+            _ => {}
+        }
     }
-}
-
-#[cfg(not(target_os = "linux"))]
-fn enable_direct_io(_file: &File) -> io::Result<()> {
     Ok(())
 }
 
@@ -66,8 +58,7 @@ impl Disk for FileDisk {
         let is_new = mode == WriteMode::Create;
         let path = self.path.join(name);
         let file = OpenOptions::new().write(true).create(is_new).truncate(is_new).open(path)?;
-        enable_direct_io(&file)?;
-        Ok(Box::new(file))
+        Ok(Box::new(DirectFile::new(file)?))
     }
 
     fn open_reader(&self, name: &str) -> io::Result<Arc<dyn FileReader>> {
@@ -76,8 +67,7 @@ impl Disk for FileDisk {
 
     fn open_uncached_reader(&self, name: &str) -> io::Result<Arc<dyn FileReader>> {
         let file = File::open(self.path.join(name))?;
-        enable_direct_io(&file)?;
-        Ok(Arc::new(DirectReader(file)))
+        Ok(Arc::new(DirectReader(DirectFile::new(file)?)))
     }
 
     fn list_files(&self, prefix: &str) -> io::Result<Vec<String>> {
@@ -108,17 +98,6 @@ impl Disk for FileDisk {
     fn get_free_bytes(&self) -> io::Result<u64> {
         let statistics = rustix::fs::fstatvfs(&self.directory)?;
         Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
-    }
-}
-
-impl FileWriter for File {
-    fn write_pages(&mut self, offset: u64, pages: &[u8]) -> io::Result<()> {
-        assert_page_alignment(offset, pages);
-        self.write_all_at(pages, offset)
-    }
-
-    fn sync_data(&mut self) -> Result<(), StorageError> {
-        File::sync_data(self).map_err(StorageError::Io)
     }
 }
 

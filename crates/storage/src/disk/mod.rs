@@ -1,6 +1,7 @@
 //! The disk interface: one flat directory of files that are written in whole pages.
 
 mod buffer;
+mod direct_file;
 mod direct_reader;
 mod file;
 mod memory;
