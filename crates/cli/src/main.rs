@@ -13,6 +13,8 @@ mod submission;
 use std::process::ExitCode;
 
 use clap::Parser;
+use mergeledger_protocol::WIRE_VERSION;
+use mergeledger_storage::FORMAT_VERSION;
 
 use crate::commands::Command;
 use crate::options::GlobalOptions;
@@ -21,12 +23,19 @@ use crate::options::GlobalOptions;
 ///
 /// Start with `mergeledger demo`, or `mergeledger local start --directory DIR`.
 #[derive(Parser)]
-#[command(name = "mergeledger", version, after_help = exit::EXIT_CODE_HELP)]
+#[command(name = "mergeledger", version, long_version = format_version(), after_help = exit::EXIT_CODE_HELP)]
 struct CommandLine {
     #[command(flatten)]
     options: GlobalOptions,
     #[command(subcommand)]
     command: Command,
+}
+
+fn format_version() -> String {
+    format!(
+        "{} (wire version {WIRE_VERSION}, disk format {FORMAT_VERSION})",
+        env!("CARGO_PKG_VERSION")
+    )
 }
 
 fn main() -> ExitCode {

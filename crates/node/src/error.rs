@@ -14,11 +14,6 @@ pub enum NodeError {
     )]
     ForeignDataDirectory { cluster_id: ClusterId, node: NodeId },
     #[error(
-        "the data directory has format version {found}, but this release reads up to version \
-         {supported}; run a newer release"
-    )]
-    NewerFormat { found: u32, supported: u32 },
-    #[error(
         "shard {shard} disagrees with the majority of its replicas at block {block}; keep the data \
          directory for analysis, and start this node with an empty one"
     )]

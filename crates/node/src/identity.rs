@@ -1,16 +1,15 @@
 //! The file that binds a data directory to one node of one cluster.
 
 use mergeledger_protocol::{decode_prefix, encode};
-use mergeledger_storage::{Disk, StorageError, read_atomic_file, write_atomic_file};
+use mergeledger_storage::{
+    Disk, FORMAT_VERSION, StorageError, check_format_version, read_atomic_file, write_atomic_file,
+};
 use mergeledger_types::{BlockNumber, ClusterId, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::NodeError;
 
 const FILE_NAME: &str = "identity";
-
-/// The version of this file, of the log's record headers and of the checkpoint's header.
-const FORMAT_VERSION: u32 = 1;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Identity {
@@ -29,10 +28,8 @@ impl Identity {
             Err(error) => return Err(error.into()),
         };
         let mut input = bytes.as_slice();
-        if let Ok(found) = decode_prefix(&mut input)
-            && found > FORMAT_VERSION
-        {
-            return Err(NodeError::NewerFormat { found, supported: FORMAT_VERSION });
+        if let Ok(version) = decode_prefix(&mut input) {
+            check_format_version(FILE_NAME, version)?;
         }
         match decode_prefix(&mut input) {
             Ok(Self { cluster_id, node, .. })

@@ -76,6 +76,7 @@ impl Node {
             .claim_disk(disk.as_ref())?;
         let (log, mut shard_logs) = LogWriter::open(Arc::clone(&disk), &limits)?;
         let store = Store::new(Arc::clone(&disk), limits.history);
+        store.check_format_versions()?;
         for shard in store.list_shards()? {
             shard_logs.entry(shard).or_default();
         }

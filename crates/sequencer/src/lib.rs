@@ -22,6 +22,8 @@ mod context;
 mod cuts;
 mod directory;
 mod distribution;
+#[cfg(test)]
+mod fixtures;
 mod follower;
 mod leader;
 mod limits;

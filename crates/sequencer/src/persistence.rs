@@ -10,7 +10,8 @@ use std::{fmt, sync::Arc};
 
 use mergeledger_protocol::{config::NodeRecord, decode, encode};
 use mergeledger_storage::{
-    Disk, Log, LogOptions, LogRecord, StorageError, read_atomic_file, write_atomic_file,
+    Disk, Log, LogOptions, LogRecord, StorageError, check_format_version, read_atomic_file,
+    write_atomic_file,
 };
 use mergeledger_types::{MonotonicTime, NodeId};
 use serde::{Deserialize, Serialize};
@@ -20,7 +21,7 @@ use crate::context::Context;
 use crate::state::{Ballot, Lineage, LogPosition};
 use crate::voter_log::{LogAppend, VoterLog};
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = mergeledger_storage::FORMAT_VERSION as u8;
 const LOG_NAME_PREFIX: &str = "sequencer-log";
 const MARKER_FILE_NAME: &str = "sequencer-marker";
 
@@ -177,7 +178,7 @@ impl WriteQueue {
                 stored.replay_record(record);
             }
         })?;
-        check_format_version(LOG_NAME_PREFIX, newest_version)?;
+        check_format_version(LOG_NAME_PREFIX, newest_version.into())?;
         let queue = Self {
             idle_write: Some(Box::new(Write { disk, log, record: None, marker_file: None })),
             pending_record: None,
@@ -287,18 +288,8 @@ fn read_marker_file(disk: &dyn Disk) -> Result<MarkerFile, StorageError> {
         Err(error) => return Err(error),
     };
     let Some((&version, body)) = bytes.split_first() else { return Ok(corrupt_file) };
-    check_format_version(MARKER_FILE_NAME, version)?;
+    check_format_version(MARKER_FILE_NAME, version.into())?;
     Ok(decode(body).unwrap_or(corrupt_file))
-}
-
-fn check_format_version(file_name: &str, version: u8) -> Result<(), StorageError> {
-    if version > FORMAT_VERSION {
-        return Err(StorageError::NewerFormat {
-            file_name: file_name.into(),
-            version: version.into(),
-        });
-    }
-    Ok(())
 }
 
 #[cfg(test)]

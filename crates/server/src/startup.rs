@@ -50,10 +50,11 @@ pub fn run_node(file: &NodeFile, api_router: Router) -> Result<(), ServerError> 
         // Binding only now makes clients fail over at once while the log is being scanned.
         let _context = network.enter();
         let listener = bind_listener(file.listen_address)?;
+        let address = listener.local_addr()?;
         tokio::spawn(accept_connections(listener, endpoint.clone(), inputs.clone()));
         forward_signals(&inputs)?;
+        tracing::info!(%address, http_address = %file.http_address, "listening");
     }
-    tracing::info!(address = %file.listen_address, http_address = %file.http_address, "listening");
 
     let workers = WorkerPool::start(core_count, &inputs)?;
     let peers = PeerLinks::new(file.id, endpoint, inputs, network.clone());

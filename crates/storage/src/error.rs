@@ -39,7 +39,7 @@ impl From<io::Error> for StorageError {
 
 /// Call only after the checksum that covers `version` has been verified, so that corruption is
 /// never reported as a newer format.
-pub(crate) fn check_format_version(file_name: &str, version: u32) -> Result<(), StorageError> {
+pub fn check_format_version(file_name: &str, version: u32) -> Result<(), StorageError> {
     if version > FORMAT_VERSION {
         return Err(StorageError::NewerFormat { file_name: file_name.to_owned(), version });
     }

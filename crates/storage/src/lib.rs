@@ -11,12 +11,13 @@ mod log;
 
 pub use atomic_file::{read_atomic_file, write_atomic_file};
 pub use disk::{Disk, FileDisk, FileReader, FileWriter, MemoryDisk, PAGE_BYTES, WriteMode};
-pub use error::StorageError;
+pub use error::{StorageError, check_format_version};
 pub use history::{
     Checkpoint, Corruption, HistoryOptions, ScrubPosition, ScrubStep, ShardStore, SnapshotProgress,
     SnapshotReceiver, Store,
 };
 pub use log::{Log, LogLocation, LogOptions, LogReader, LogRecord, LogRecovery};
 
-/// The version in every file. A reader refuses a higher one.
+/// The version in every file, which covers its content too. A reader refuses a higher one.
+/// See `docs/formats.md`.
 pub const FORMAT_VERSION: u32 = 1;

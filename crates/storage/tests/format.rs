@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, fs, path::Path, sync::Arc};
 
+use mergeledger_fixtures::check_samples;
 use mergeledger_storage::*;
 use mergeledger_types::*;
 use proptest::prelude::*;
@@ -83,6 +84,23 @@ fn files_of_version_1_have_fixed_bytes() {
         ("state", 0xada0_03e4_4d4f_483d),
     ];
     assert_eq!(digests, BTreeMap::from(expected));
+}
+
+#[test]
+fn snapshot_messages_match_fixtures() {
+    let directory = tempfile::tempdir().unwrap();
+    write_sample_files(directory.path());
+    let source = create_store(Arc::new(FileDisk::open(directory.path()).unwrap()));
+    let (history, _) = source.open_shard(ShardId(3)).unwrap();
+    let target = create_store(Arc::new(MemoryDisk::new(0)));
+    let mut receiver = SnapshotReceiver::new(&target, ShardId(3)).unwrap();
+    let request = receiver.create_request();
+    let response = history.serve_snapshot_request(&request).unwrap();
+
+    let samples = check_samples("snapshot", [("request", request), ("response", response)]);
+    assert_eq!(receiver.handle_response(&samples[1]).unwrap(), SnapshotProgress::Installed);
+    let expected = Checkpoint { block: BlockNumber(2), bytes: b"ledger".to_vec() };
+    assert_eq!(target.open_shard(ShardId(3)).unwrap().1, Some(expected));
 }
 
 #[test]

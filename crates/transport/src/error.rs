@@ -10,7 +10,10 @@ pub enum TransportError {
     InvalidCredentials(String),
     #[error("the remote belongs to another cluster: its certificate has another issuer")]
     OtherCluster,
-    #[error("the remote uses another wire version")]
+    #[error(
+        "the remote uses another wire version; run releases of one wire version on all nodes and \
+         clients (see `mergeledger --version`)"
+    )]
     OtherVersion,
     #[error("a node certificate is required")]
     NotNode,

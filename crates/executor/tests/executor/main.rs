@@ -2,6 +2,7 @@
 
 mod contention;
 mod decoding;
+mod fixtures;
 mod generators;
 mod operations;
 mod properties;

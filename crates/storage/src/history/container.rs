@@ -106,7 +106,8 @@ impl<'a> ContainerReader<'a> {
         Ok(self.open_file()?.get_length()?)
     }
 
-    pub fn read_directory<T: DeserializeOwned>(&self) -> Result<T, StorageError> {
+    /// Verifies the trailer and the format version, and returns the directory's extent.
+    pub fn read_trailer(&self) -> Result<Extent, StorageError> {
         let trailer_offset = self.get_length()?.saturating_sub(TRAILER_BYTES as u64);
         let mut trailer = &self.read_span(trailer_offset, TRAILER_BYTES as u64)?[..];
         if trailer.get_u64_le() != xxh3_64(trailer) {
@@ -114,8 +115,14 @@ impl<'a> ContainerReader<'a> {
         }
         check_format_version(&self.name, trailer.get_u32_le())?;
         let (offset, length) = (trailer.get_u64_le(), u64::from(trailer.get_u32_le()));
-        let bytes = self.read_span(offset, length.min(trailer_offset))?;
-        if trailer.get_u64_le() != compute_directory_checksum(&self.name, &bytes) {
+        let checksum = trailer.get_u64_le().to_le_bytes();
+        Ok(Extent { offset, length: length.min(trailer_offset) as u32, checksum })
+    }
+
+    pub fn read_directory<T: DeserializeOwned>(&self) -> Result<T, StorageError> {
+        let Extent { offset, length, checksum } = self.read_trailer()?;
+        let bytes = self.read_span(offset, length.into())?;
+        if checksum != compute_directory_checksum(&self.name, &bytes).to_le_bytes() {
             return Err(self.create_corruption_error("directory checksum mismatch"));
         }
         decode(&bytes).map_err(|error| self.create_corruption_error(error))

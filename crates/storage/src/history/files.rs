@@ -1,6 +1,6 @@
 //! The names of a shard's files, and the resources that are needed to read and write them.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use mergeledger_types::{BlockNumber, ShardId};
 use serde::{Deserialize, Serialize};
@@ -90,6 +90,23 @@ impl ShardFiles {
 /// Returns whether lookups read the file, which may still have its temporary name.
 pub(super) fn is_searched_file(name: &str) -> bool {
     name.contains(".segment") || name.contains(".index")
+}
+
+/// Reads only each shard's checkpoint, last segment and last run, so that the time does not grow
+/// with history. Recovery checks the other files, and handles corruption.
+pub(super) fn check_format_versions(disk: &dyn Disk) -> Result<(), StorageError> {
+    let names = disk.list_files(SHARD_PREFIX)?;
+    let last_names = BTreeMap::from_iter(names.iter().filter_map(|name| {
+        let (shard, suffix) = name[SHARD_PREFIX.len()..].split_once('-')?;
+        FileKind::parse_suffix(suffix).map(|_| ((shard, suffix.rsplit('.').next()), name))
+    }));
+    for name in last_names.into_values() {
+        match ContainerReader::new(disk, name.clone()).read_trailer() {
+            Ok(_) | Err(StorageError::Corrupt { .. }) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
 }
 
 pub(super) fn list_shards(disk: &dyn Disk) -> Result<Vec<ShardId>, StorageError> {

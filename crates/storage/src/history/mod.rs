@@ -120,6 +120,11 @@ impl Store {
         self.disk.sync_directory()
     }
 
+    /// Fails if a newer release has written history. Changes no file, unlike [`Self::open_shard`].
+    pub fn check_format_versions(&self) -> Result<(), StorageError> {
+        files::check_format_versions(&*self.disk)
+    }
+
     /// Returns the shards that have any file, sorted.
     pub fn list_shards(&self) -> Result<Vec<ShardId>, StorageError> {
         files::list_shards(&*self.disk)

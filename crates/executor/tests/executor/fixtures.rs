@@ -1,0 +1,42 @@
+//! Replicas of different releases exchange rounds and compare digests, so both have fixed bytes.
+
+use mergeledger_fixtures::check_samples;
+use mergeledger_types::*;
+
+use crate::operations::*;
+use crate::row::Row;
+
+#[test]
+fn messages_and_effects_match_fixtures() {
+    let mut row = Row::with_balances(2, &[10, 0, 0, 300]);
+    let mut bodies = vec![
+        build_creation(0, ASSET, Limits::default()),
+        build_creation(4, OTHER_ASSET, Limits { floor: -5, ..Limits::default() }),
+        build_update(2, |patch| patch.credit_cap_per_block = Some(Some(200))),
+        build_mint(1, 7),
+        build_burn(3, 20),
+        build_payment(3, 9, 1),
+        Body::Cancel,
+    ];
+    // These take the grants of account 0 and then fail, so a second pass follows.
+    bodies.extend(vec![build_transfer(&[(0, 2, 10), (1, 2, 1)]); 3]);
+    bodies.extend((1..=6).map(|amount| build_payment(0, 2, amount)));
+    let report = row.execute_bodies(bodies);
+    assert!(report.outboxes.len() > 4, "the sample must have several passes");
+
+    let mut samples = Vec::new();
+    for (step, outboxes) in report.outboxes.iter().enumerate() {
+        for (source, outbox) in outboxes.iter().enumerate() {
+            samples.extend(row.shard_count.iter_shards().map(|destination| {
+                let label = format!("step-{step}-from-{source}-to-{destination}");
+                (label, outbox.get_message(destination).to_vec())
+            }));
+        }
+    }
+    samples.retain(|(_, bytes)| !bytes.is_empty());
+    for (shard, finished) in report.finished.iter().enumerate() {
+        samples.push((format!("effects-{shard}"), finished.effects.to_vec()));
+        samples.push((format!("digest-{shard}"), finished.digest.to_le_bytes().into()));
+    }
+    check_samples("block", samples);
+}

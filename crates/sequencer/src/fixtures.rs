@@ -1,0 +1,145 @@
+//! The sequencer's messages, entries and state have fixed bytes.
+
+use std::collections::BTreeMap;
+use std::{sync::Arc, time::Duration};
+
+use mergeledger_fixtures::{check_values, check_variants};
+use mergeledger_protocol::config::{AdminCommand, ClusterConfig, NodeRecord, ShardEpoch};
+use mergeledger_protocol::cut::{Cut, StreamId, StreamRange};
+use mergeledger_types::{BlockNumber, ClusterId, NodeId, ShardCount, ShardId};
+
+use crate::membership::MemberId;
+use crate::message::*;
+use crate::persistence::Marker;
+use crate::state::{Ballot, Entry, Lineage, LogPosition, MoveStep, State};
+use crate::voter_log::VoterLog;
+
+const NODE: NodeId = NodeId(1);
+const BALLOT: Ballot = Ballot { round: 2, boot_nonce: 3 };
+const LATER_BALLOT: Ballot = Ballot { round: 4, boot_nonce: 5 };
+const POSITION: LogPosition = LogPosition { generation: BALLOT, index: 6 };
+const REQUEST: RequestId = RequestId { boot_nonce: 7, sequence: 8 };
+const MARKER: Marker = Marker::Present { lineage: Lineage(9), position: POSITION };
+
+fn create_initial_state() -> State {
+    let create_node =
+        |id| NodeRecord { id: NodeId(id), row: 0, address: "a:1".into(), accepts_replicas: true };
+    let (nodes, interval) = ([1, 2, 3].map(create_node).into(), Duration::from_millis(200));
+    let mut state = State::new(ClusterConfig::new(ClusterId(1), nodes, 1, ShardCount(1), interval));
+    state.start_generation(BALLOT, &BTreeMap::from([(NODE, 7)]));
+    state
+}
+
+fn create_entries() -> [Entry; 8] {
+    let stream = StreamId { shard: ShardId(0), epoch: ShardEpoch(1), writer: NODE };
+    let ranges = vec![StreamRange { stream, first_position: 1, last_position: 2, last_hash: 3 }];
+    let cut = Arc::new(Cut { block: BlockNumber(5), timestamp_micros: 1 << 50, ranges });
+    [
+        Entry::Barrier,
+        Entry::Register { node: NODE, boot_nonce: 7 },
+        Entry::Cut { cut, watermark: BlockNumber(4) },
+        Entry::Command { node: NODE, sequence: 8, command: AdminCommand::RemoveNode(NodeId(2)) },
+        Entry::ChangeMembership(create_initial_state().membership),
+        Entry::RaiseBallotFloor(LATER_BALLOT),
+        Entry::Move(ShardId(0), MoveStep::Start { destination: NodeId(2) }),
+        Entry::DropNode(NodeId(3)),
+    ]
+}
+
+fn create_final_state() -> State {
+    let mut state = create_initial_state();
+    create_entries().iter().for_each(|entry| state.apply_entry(entry));
+    state
+}
+
+fn create_recovery_status() -> RecoveryStatus {
+    RecoveryStatus {
+        boot_nonce: 7,
+        is_active: true,
+        is_voting: false,
+        promised_ballot: LATER_BALLOT,
+        marker: MARKER,
+        log: Some(VoterLog::new(create_final_state()).create_summary()),
+        lost_nodes: vec![NodeId(3)],
+        waiting_for: Some("node 3".into()),
+    }
+}
+
+#[test]
+fn entries_and_state_match_fixtures() {
+    let start = MoveStep::Start { destination: NODE };
+    check_variants("sequencer-entry", &create_entries());
+    check_variants("move-step", &[start, MoveStep::Cancel, MoveStep::Switch, MoveStep::Finish]);
+    check_variants("marker", &[Marker::Absent, Marker::Corrupt, MARKER]);
+    check_values("sequencer-state", &[create_final_state()]);
+}
+
+#[test]
+fn feed_matches_fixtures() {
+    let routes = [
+        Route::Direct,
+        Route::ToRelay { is_primary: true, recipients: vec![NodeId(2)] },
+        Route::FromRelay { is_primary: false },
+    ];
+    let contents = [
+        FeedContent::Entries { base: POSITION, entries: vec![Entry::DropNode(NODE).encode()] },
+        FeedContent::Snapshot(Arc::new(create_initial_state())),
+    ];
+    let push = Push {
+        leadership: Leadership { generation: BALLOT, term: 4, node: NODE },
+        sequence: 5,
+        time_to_next_cut: Duration::from_millis(150),
+        route: Route::Direct,
+    };
+    check_variants("feed-route", &routes);
+    check_variants("feed-content", &contents);
+    check_values("feed", &[Feed { content: contents[0].clone(), push: Some(push) }]);
+}
+
+#[test]
+fn messages_match_fixtures() {
+    let voters = create_initial_state().membership.voters;
+    let envelope = RaftEnvelope {
+        generation: BALLOT,
+        ballot_floor: LATER_BALLOT,
+        from: voters[0],
+        to: voters[1],
+        payload: "protobuf".into(),
+    };
+    let content = FeedContent::Entries { base: POSITION, entries: Vec::new() };
+    let report = NodeReport {
+        node: NODE,
+        id: REQUEST,
+        replicas: Vec::new(),
+        voter: VoterStatus {
+            promised_ballot: LATER_BALLOT,
+            retired_member: Some((BALLOT, MemberId(6))),
+            is_disk_stalled: true,
+        },
+        stalled_push_sequence: Some(9),
+    };
+    let probe = ProbeId { boot_nonce: 7, send_time: Duration::from_millis(1500) };
+    let promise = Promise {
+        ballot: LATER_BALLOT,
+        is_durable: true,
+        status: create_recovery_status(),
+        final_state: Some(create_final_state()),
+    };
+    let messages = [
+        Message::Raft(envelope),
+        Message::Feed(Feed { content, push: None }),
+        Message::FetchFeed(Some(POSITION)),
+        Message::RelayReport(report.clone()),
+        Message::Reports(vec![report]),
+        Message::Register { boot_nonce: 7, previous_count: 1 },
+        Message::Command { id: REQUEST, command: AdminCommand::RemoveNode(NODE) },
+        Message::FetchCurrentBlock(REQUEST),
+        Message::CurrentBlock { id: REQUEST, block: BlockNumber(300) },
+        Message::Removed,
+        Message::Probe(probe),
+        Message::ProbeResponse(probe, Box::new(create_recovery_status())),
+        Message::Fence { ballot: BALLOT, boot_nonce: 7, is_founding: true },
+        Message::Promise(Box::new(promise)),
+    ];
+    check_variants("sequencer-message", &messages);
+}
