@@ -40,10 +40,8 @@ sample_nodes() {
         awk 'NR == 1 { ticks = $14 + $15; pages = $24 }
              /^write_bytes/ { print "[" ticks "," pages "," $2 "]" }' "/proc/$pid/"{stat,io}
     done | jq --slurp --argjson ticks_per_second "$(getconf CLK_TCK)" \
-        --argjson page_bytes "$(getconf PAGESIZE)" \
-        --argjson loopback_bytes "$(awk '$1 == "lo:" { print $2 }' /proc/net/dev)" '
-        {time: now, loopback_bytes: $loopback_bytes,
-         node_cpu_seconds: map(.[0] / $ticks_per_second),
+        --argjson page_bytes "$(getconf PAGESIZE)" '
+        {time: now,
          cpu_seconds: (map(.[0]) | add / $ticks_per_second),
          resident_megabytes: map(.[1] * $page_bytes / 1e6 | round),
          written_bytes: (map(.[2]) | add)}'
@@ -56,9 +54,6 @@ readonly FORMAT_USAGE='
         def round_to_hundredths: . * 100 | round / 100;
         ([1, $payment_count] | max) as $count
         | "  \(get_delta(.cpu_seconds) * 1e6 / $count | round_to_hundredths) CPU-s/M, "
-          + "by node \([range($after.node_cpu_seconds | length) as $index
-                        | get_delta(.node_cpu_seconds[$index]) * 1e9 / $count | round]) ns, "
-          + "loopback \(get_delta(.loopback_bytes) / $count | round_to_hundredths) B per payment, "
           + "\(get_delta(.cpu_seconds) / get_delta(.time) | round_to_hundredths) cores busy, "
           + "disk \(get_delta(.written_bytes) / get_delta(.time) / 1e6 | round) MB/s and "
           + "\(get_delta(.written_bytes) / $count | round) B per payment, "

@@ -13,7 +13,6 @@ Usage: scripts/benchmark-local.sh [OPTIONS] [-- BENCH_ARGUMENTS]
   --block-interval DURATION  Time between blocks [default: 200ms]
   --pin                      Pin each node to its own core, and the generator to the other cores
   --node-cores COUNT         Like --pin, with COUNT cores per node
-  --pause                    Stop node 1, as a sequencer follower, from 3 s to 7 s of the first step
   --runs COUNT               Successive runs on the same cluster, each with a new seed [default: 1]
   --binary FILE              [default: target/release/mergeledger]
 
@@ -25,7 +24,6 @@ USAGE
 node_count=3
 block_interval=200ms
 node_core_count=
-is_pause_enabled=false
 run_count=1
 binary=$(dirname "$0")/../target/release/mergeledger
 while (($#)); do
@@ -36,7 +34,6 @@ while (($#)); do
     --binary) binary=${2:?--binary needs a value} && shift ;;
     --node-cores) node_core_count=${2:?--node-cores needs a value} && shift ;;
     --pin) node_core_count=1 ;;
-    --pause) is_pause_enabled=true ;;
     --help) print_usage && exit 0 ;;
     --) shift && break ;;
     *) print_usage >&2 && exit 2 ;;
@@ -61,30 +58,12 @@ remove_cluster() {
     rm -rf "$work_directory"
 }
 
-pause_first_node() {
-    kill -STOP "${node_pids[0]}"
-    sleep "$1"
-    kill -CONT "${node_pids[0]}"
-}
-
-# An election would add its own gap to the measured pause.
-move_leader_from_first_node() {
-    while [[ $("$binary" status --json | jq '.nodes[1].status.sequencer.leader') != [2-9] ]]; do
-        pause_first_node 1.5
-        sleep 1
-    done
-}
-
 # Reads the progress lines of `bench`, and samples the nodes before the first step and after each
 # step. The CPU time therefore excludes account creation and verification.
 sample_step_boundaries() {
     local line
     while IFS= read -r line; do
         echo "$line" >&2
-        if $is_pause_enabled && [[ $line == *"] running "* ]]; then
-            is_pause_enabled=false
-            (sleep 3 && pause_first_node 4) &
-        fi
         case $line in *"] running "* | *" committed/s, "*) sample_nodes ;; esac
     done
 }
@@ -125,7 +104,6 @@ trap remove_cluster EXIT
 
 start_cluster
 if [[ $node_core_count ]]; then pin_processes; fi
-if $is_pause_enabled; then move_leader_from_first_node; fi
 for ((run = 0; run < run_count; run++)); do
     run_benchmark
 done

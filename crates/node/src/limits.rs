@@ -37,13 +37,6 @@ pub struct NodeLimits {
     /// Further replicas wait for their turn to receive a snapshot.
     pub max_snapshot_transfer_count: usize,
 
-    /// The replicas of later rows copy effects instead of executing. At least 1, and equal on all
-    /// nodes. Copying saves CPU on those rows, but is off because their digests no longer verify
-    /// execution. Lower it only for experiments (`journal/executing-replicas.md`).
-    pub executing_row_count: usize,
-    /// A copying replica executes after a block interval plus this time without effects.
-    pub takeover_timeout: Duration,
-
     /// A row of more nodes than this exchanges its rounds through relays.
     pub relay_row_size: usize,
     /// Such a row relays the large demand round too if it has more nodes than this.
@@ -87,8 +80,6 @@ impl Default for NodeLimits {
             max_execution_lag: Duration::from_millis(600),
             catch_up_bytes: 8 << 20,
             max_snapshot_transfer_count: 4,
-            executing_row_count: usize::MAX,
-            takeover_timeout: Duration::from_millis(150),
             relay_row_size: 20,
             demand_relay_row_size: 64,
             log_segment_bytes: 64 << 20,

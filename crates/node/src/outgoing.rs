@@ -126,7 +126,6 @@ fn estimate_message_bytes(message: &PeerMessage) -> usize {
                     block.effects.len() + entry_bytes.sum::<usize>()
                 })
                 .sum(),
-            ReplicaMessage::Effects(block) => block.effects.len(),
             ReplicaMessage::SnapshotChunk(bytes) => bytes.len(),
             _ => 0,
         },

@@ -89,8 +89,6 @@ pub enum ReplicaMessage {
         block: BlockNumber,
         digest: u128,
     },
-    /// A block that the sender has just executed, without its entries, for a copying replica.
-    Effects(CopiedBlock),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -70,18 +70,11 @@ pub fn run_node(file: &NodeFile, api_router: Router) -> Result<(), ServerError> 
 }
 
 fn create_node_options(file: &NodeFile) -> NodeOptions {
-    let mut limits =
-        NodeLimits { executing_row_count: read_executing_row_count(), ..NodeLimits::default() };
+    let mut limits = NodeLimits::default();
     if let Some(cache_mib) = file.history_cache_mib {
         limits.history.cache_bytes = (cache_mib.get() as usize) << 20;
     }
     NodeOptions { node: file.id, boot_nonce: rand::random(), genesis: file.genesis.clone(), limits }
-}
-
-/// Every row executes unless the variable holds a positive integer.
-fn read_executing_row_count() -> usize {
-    let value = std::env::var("MERGELEDGER_EXECUTING_ROW_COUNT").unwrap_or_default();
-    value.parse().map_or(usize::MAX, std::num::NonZeroUsize::get)
 }
 
 fn create_thread_pool(name: &str, thread_count: usize) -> io::Result<Runtime> {

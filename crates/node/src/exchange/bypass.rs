@@ -187,14 +187,7 @@ fn choose_providers(
 ) -> impl Iterator<Item = NodeId> + use<> {
     let home = find_home(source, context);
     let replicas = &context.feed.config.get_placement(source).replicas;
-    let list_providers = |row_count| -> Vec<_> {
-        replicas.iter().copied().take(row_count).filter(|&node| Some(node) != home).collect()
-    };
-    // A copying replica has messages only while its source is silent, so the first attempt skips it.
-    let mut providers = list_providers(context.limits.executing_row_count);
-    if attempt_count > 1 || providers.is_empty() {
-        providers = list_providers(replicas.len());
-    }
+    let providers: Vec<_> = replicas.iter().copied().filter(|&node| Some(node) != home).collect();
     let index = (context.node.0 as usize + attempt_count).checked_rem(providers.len());
     let provider = index.map(|index| providers[index]);
     // The source's own row may have lost only a frame or a relay, or be the only one left.

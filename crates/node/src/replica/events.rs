@@ -9,7 +9,6 @@ use mergeledger_protocol::peer::{ReplicaMessage, RoundId};
 use mergeledger_storage::{ScrubStep, StorageError};
 use mergeledger_types::NodeId;
 
-use super::effects_source::send_effects;
 use super::open_shard::OpenShard;
 use super::shard::{CheckpointExtent, CompletedBlock, Shard, ShardError, StepResult};
 use super::snapshot::SnapshotResult;
@@ -75,7 +74,6 @@ impl Replica {
                         open.record_block(&mut completed, context);
                         // The cut has fixed the outcomes, so the reply need not wait for the effects' fsync.
                         self.streams.replies.answer_block(&completed, context);
-                        send_effects(self.id, &completed, context);
                         let CompletedBlock { block, ranges, effects, .. } = *completed;
                         self.log.append_block((self.id, block), ranges, effects, &mut context.log);
                         context.counters.executed_block_count += 1;

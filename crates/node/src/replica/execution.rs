@@ -2,8 +2,7 @@
 //! effects at or below it.
 //!
 //! Blocks above the watermark are always executed, even if their effects are logged, because other
-//! shards may still need this shard's messages for them. The exception is a copying replica, which
-//! relies on the executing rows for those messages.
+//! shards may still need this shard's messages for them.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +10,6 @@ use std::time::Duration;
 use mergeledger_protocol::peer::RoundId;
 use mergeledger_types::{BlockNumber, MonotonicTime, ShardId};
 
-use super::effects_source::EffectsSource;
 use super::shard::{Shard, StepResult};
 use super::{ReplicaEvent, Work};
 use crate::context::Context;
@@ -24,9 +22,6 @@ pub(super) struct Execution {
     stage: Stage,
     /// The total wait for messages in the finished rounds of the staged block.
     block_wait: Duration,
-    pub effects_source: EffectsSource,
-    /// The last block that was applied from effects.
-    applied_block: BlockNumber,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -43,14 +38,7 @@ enum Stage {
 
 impl Execution {
     pub fn new(id: ShardId, finished_block: BlockNumber) -> Self {
-        Self {
-            id,
-            finished_block,
-            stage: Stage::Idle,
-            block_wait: Duration::ZERO,
-            effects_source: EffectsSource::default(),
-            applied_block: BlockNumber(0),
-        }
+        Self { id, finished_block, stage: Stage::Idle, block_wait: Duration::ZERO }
     }
 
     pub fn get_finished_block(&self) -> BlockNumber {
@@ -74,22 +62,7 @@ impl Execution {
     }
 
     pub fn can_apply_next_block(&self, log: &ShardLog, context: &Context) -> bool {
-        self.get_next_block() <= self.get_last_applicable_block(context)
-            && log.has_block(self.get_next_block())
-    }
-
-    /// Returns whether the watermark has stalled at a block whose messages perhaps no live replica
-    /// of this shard can supply. Only reopening the shard lets this replica execute that block.
-    pub fn is_reexecution_required(&self, context: &Context) -> bool {
-        const STALL_TIMEOUT: Duration = Duration::from_secs(2);
-        let feed = &context.feed;
-        context.limits.executing_row_count < feed.config.get_quorum_size()
-            && self.applied_block > feed.watermark
-            && feed.get_block_age(feed.watermark + 1, context.now) >= STALL_TIMEOUT
-    }
-
-    fn get_last_applicable_block(&self, context: &Context) -> BlockNumber {
-        self.effects_source.get_last_block().clamp(context.feed.watermark, context.feed.last_block)
+        self.get_next_block() <= context.feed.watermark && log.has_block(self.get_next_block())
     }
 
     pub fn get_waiter(&self, context: &Context) -> Option<Waiter> {
@@ -116,7 +89,6 @@ impl Execution {
             return None;
         }
         let work: Work = match self.stage {
-            Stage::Idle if self.effects_source.is_block_expected(block, context) => return None,
             Stage::Idle if !self.is_far_behind(context) => {
                 let cut = Arc::clone(context.feed.find_cut(block)?);
                 let entries = log.find_entries(cut.get_shard_ranges(self.id))?;
@@ -158,9 +130,7 @@ impl Execution {
             return None;
         }
         self.stage = Stage::Running;
-        let last_block = self.get_last_applicable_block(context);
-        let sources = log.find_blocks(self.get_next_block(), last_block, byte_limit);
-        self.applied_block = sources.last().map_or(self.applied_block, |source| source.block);
+        let sources = log.find_blocks(self.get_next_block(), context.feed.watermark, byte_limit);
         let (shard, now) = (Arc::clone(shard), context.now);
         Some(Box::new(move || {
             let mut blocks = Vec::with_capacity(sources.len());

@@ -5,7 +5,6 @@
 
 mod catch_up;
 mod digests;
-mod effects_source;
 mod events;
 mod execution;
 mod maintenance;
@@ -22,7 +21,7 @@ use std::time::Duration;
 
 use mergeledger_protocol::client::Rejection;
 use mergeledger_protocol::cut::{Cut, ReplicaReport};
-use mergeledger_protocol::peer::{BlockRequest, CopiedBlock, ReplicaMessage, StreamEntry};
+use mergeledger_protocol::peer::{BlockRequest, ReplicaMessage, StreamEntry};
 use mergeledger_protocol::status::NodeStatus;
 use mergeledger_storage::LogLocation;
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
@@ -112,7 +111,6 @@ impl Replica {
             (ReplicaMessage::Acknowledge { epoch, position }, _) => {
                 self.streams.writer.record_vote(from, epoch, position, context);
             }
-            (ReplicaMessage::Effects(block), _) => self.handle_effects(block, context),
             (ReplicaMessage::FetchEntries(ids), _) => {
                 self.sibling_requests.queue_entry_request(from, &ids, &self.log);
             }
@@ -188,10 +186,6 @@ impl Replica {
 
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.streams.writer.retransmit_entries(context);
-        if self.get_open_shard().is_some_and(|open| open.execution.is_reexecution_required(context))
-        {
-            self.enter_phase(Phase::Closed(context.now), context);
-        }
         if let Phase::Open(open) = &mut self.phase
             && let Some(arrival_limit) = context.now.0.checked_sub(context.limits.query_timeout)
         {
@@ -465,17 +459,6 @@ impl Replica {
             }
             self.log.append_entry(entry, &mut context.log);
             context.log.request_write();
-        }
-    }
-
-    fn handle_effects(&mut self, copied: CopiedBlock, context: &mut Context) {
-        let CopiedBlock { block, ranges, effects, .. } = copied;
-        let is_needed = self.is_block_in_window(block, context) && !self.log.has_block(block);
-        let Phase::Open(open) = &mut self.phase else { return };
-        open.execution.effects_source.record_block(block, context.now);
-        if is_needed && !context.log.is_blocked() {
-            self.log.append_block((self.id, block), ranges, effects, &mut context.log);
-            context.counters.copied_block_count += 1;
         }
     }
 
