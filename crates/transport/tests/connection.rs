@@ -84,6 +84,33 @@ async fn other_cluster_is_reported_on_both_sides() {
     assert!(matches!(results.1, Err(TransportError::OtherCluster)));
 }
 
+/// The issuer's name alone must not be enough.
+#[tokio::test]
+async fn certificate_of_another_authority_with_the_same_name_is_rejected() {
+    let [authority, namesake] = [1, 1].map(create_authority);
+    let node = create_endpoint(&authority, &NODE);
+    let credentials = Credentials {
+        authority_pem: authority.certificate_pem.clone(),
+        ..namesake.issue_credentials(&NODE).unwrap()
+    };
+    let stranger = Endpoint::new(&credentials, 1, MAX_FRAME_BYTES).unwrap();
+    assert!(connect_pair(&node, &stranger, Purpose::Peer).await.0.is_err());
+
+    // In TLS 1.3 the dialler's handshake ends before its certificate is verified.
+    let (dialed, accepted) = connect_pair(&stranger, &node, Purpose::Peer).await;
+    assert!(accepted.is_err());
+    assert!(dialed.unwrap().reader.read_frame().await.is_err());
+}
+
+#[test]
+fn key_of_another_certificate_is_rejected() {
+    let authority = create_authority(1);
+    let [first, second] = [(); 2].map(|()| authority.issue_credentials(&NODE).unwrap());
+    let credentials = Credentials { private_key_pem: second.private_key_pem, ..first };
+    let result = Endpoint::new(&credentials, 1, MAX_FRAME_BYTES);
+    assert!(matches!(result, Err(TransportError::InvalidCredentials(_))));
+}
+
 #[tokio::test]
 async fn other_version_is_reported_on_both_sides() {
     let credentials = create_authority(1).issue_credentials(&NODE).unwrap();
