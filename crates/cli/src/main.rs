@@ -1,8 +1,10 @@
 //! The `mergeledger` binary: argument parsing, logging, and dispatch to one module per command.
 
 mod allocator;
+mod assets;
 mod commands;
 mod deployment;
+mod durable_file;
 mod exit;
 mod health;
 mod local_cluster;

@@ -4,8 +4,6 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::Context;
 use mergeledger_client::{Client, ClientOptions, Profile};
-use mergeledger_schema::response::get_role_name;
-use mergeledger_types::Role;
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Global options")]
@@ -37,9 +35,4 @@ impl GlobalOptions {
         let options = ClientOptions { timeout: self.timeout, ..ClientOptions::default() };
         Ok(Client::connect(&self.load_profile()?, options).await?)
     }
-}
-
-pub fn parse_role(text: &str) -> Result<Role, &'static str> {
-    let mut roles = [Role::Read, Role::Pay, Role::Mint, Role::Admin].into_iter();
-    roles.find(|&role| get_role_name(role) == text).ok_or("expected read, pay, mint or admin")
 }

@@ -1,10 +1,10 @@
-//! What the commands that submit one operation share: its ID, its asset, and the result's output.
+//! What the commands that submit one operation share: its ID, and the result's output.
 
-use anyhow::{Context, anyhow, bail};
-use mergeledger_client::{Client, Consistency, SubmitResult, generate_payment_id};
-use mergeledger_schema::response::{ResultResponse, get_role_name};
-use mergeledger_schema::{OperationId, find_asset, parse_integer};
-use mergeledger_types::{AccountId, AssetId, Body, Operation, Outcome, RefusalReason};
+use anyhow::bail;
+use mergeledger_client::{Client, SubmitResult, generate_payment_id};
+use mergeledger_schema::OperationId;
+use mergeledger_schema::response::ResultResponse;
+use mergeledger_types::{Body, Operation, Outcome, RefusalReason};
 
 use crate::exit::{CommandResult, ExitStatus};
 use crate::options::GlobalOptions;
@@ -21,31 +21,6 @@ impl From<OperationId> for IdArgument {
     fn from(id: OperationId) -> Self {
         Self { id: Some(id) }
     }
-}
-
-pub fn parse_account_id(text: &str) -> Result<AccountId, String> {
-    parse_integer(text).map(AccountId)
-}
-
-pub fn parse_asset(client: &Client, text: &str) -> anyhow::Result<AssetId> {
-    let config = client.get_cached_config();
-    Ok(find_asset(&config.assets, text).map_err(|message| anyhow!("asset: {message}"))?.id)
-}
-
-/// Returns the named asset, or else that of `account`.
-pub async fn resolve_asset(
-    client: &Client,
-    text: Option<&str>,
-    account: AccountId,
-) -> anyhow::Result<AssetId> {
-    if let Some(text) = text {
-        return parse_asset(client, text);
-    }
-    let mut answer = client.read_accounts(&[account], Consistency::Session).await?;
-    let found = answer.accounts.pop().flatten().with_context(|| {
-        format!("account {account} does not exist; create it with `mergeledger account create`")
-    })?;
-    Ok(found.asset)
 }
 
 pub async fn submit_operation(
@@ -77,8 +52,9 @@ pub async fn submit_operation(
         }
         SubmitResult::Invalid(error) => (ExitStatus::Usage, format!("invalid: {error}")),
         SubmitResult::Forbidden { required_role } => {
-            let role = get_role_name(*required_role);
-            bail!("this operation needs a profile with the role {role}; nothing was applied")
+            bail!(
+                "this operation needs a profile with the role {required_role}; nothing was applied"
+            )
         }
         SubmitResult::Unknown => {
             let advice = "repeat the command with this --id, or run `mergeledger payment cancel`";
@@ -97,18 +73,5 @@ pub fn format_outcome(outcome: &Outcome) -> String {
             let account = refusal.account.map(|account| format!(" at account {account}"));
             format!("refused in block {block}: {}{}", refusal.reason, account.unwrap_or_default())
         }
-    }
-}
-
-/// Formats an amount as `1250 (12.50 XTS)`.
-pub fn format_amount(client: &Client, amount: i128, asset: AssetId) -> String {
-    match client.get_cached_config().assets.iter().find(|known| known.id == asset) {
-        Some(asset) => {
-            format!(
-                "{amount} ({})",
-                mergeledger_schema::format_major_units(amount, &asset.code, asset.scale)
-            )
-        }
-        None => format!("{amount} (asset {asset})"),
     }
 }

@@ -8,7 +8,7 @@ use mergeledger_schema::request::{AccountPatch, parse_account_patch, parse_new_a
 use mergeledger_schema::response::{
     AccountListResponse, AccountResponse, AssetResponse, ResultResponse,
 };
-use mergeledger_schema::{FieldError, parse_integer};
+use mergeledger_schema::{FieldError, parse_account_id};
 use mergeledger_types::{AccountId, Role};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -66,7 +66,7 @@ pub(crate) async fn update_account(
     key: IdempotencyKey,
     request: RequestText,
 ) -> SubmitResponse {
-    let body = parse_account_patch(&request.text, parse_account_id("id", &path?)?)?;
+    let body = parse_account_patch(&request.text, parse_account_field("id", &path?)?)?;
     submit_operation(&gateway, role, key.unwrap_or_generate(), body).await
 }
 
@@ -83,7 +83,7 @@ pub(crate) async fn get_account(
     path: Result<Path<String>, PathRejection>,
     ReadConsistency(consistency): ReadConsistency,
 ) -> Result<Json<AccountResponse>, Problem> {
-    let id = parse_account_id("id", &path?)?;
+    let id = parse_account_field("id", &path?)?;
     let mut answer = gateway.client.read_accounts(&[id], consistency).await?;
     match answer.accounts.pop().flatten() {
         Some(account) => Ok(Json(AccountResponse::new(&account, answer.block))),
@@ -120,7 +120,7 @@ pub(crate) async fn list_accounts(
     if query.ids.split(',').count() > MAX_READ_ACCOUNT_COUNT {
         return Err(Problem::from_exceeded_limit(MAX_READ_ACCOUNT_COUNT, "account IDs"));
     }
-    let ids = query.ids.split(',').map(|text| parse_account_id("ids", text));
+    let ids = query.ids.split(',').map(|text| parse_account_field("ids", text));
     let ids = ids.collect::<Result<Vec<_>, _>>()?;
     let answer = gateway.client.read_accounts(&ids, consistency).await?;
     Ok(Json(AccountListResponse::new(&ids, &answer.accounts, answer.block)))
@@ -145,6 +145,6 @@ pub(crate) async fn list_assets(
     Ok(Json(AssetListResponse { assets: config.assets.iter().map(AssetResponse::from).collect() }))
 }
 
-fn parse_account_id(field: &str, text: &str) -> Result<AccountId, FieldError> {
-    parse_integer(text).map(AccountId).map_err(|message| FieldError::new(field, message))
+fn parse_account_field(field: &str, text: &str) -> Result<AccountId, FieldError> {
+    parse_account_id(text).map_err(|message| FieldError::new(field, message))
 }

@@ -1,31 +1,15 @@
 //! Maps a bearer token to a role.
-//!
-//! Tokens are part of the cluster configuration. The gateway trusts a copy of them for one
-//! [`TOKEN_LEASE`], which bounds the delay of a revocation, and fails closed without a fresh copy.
-//! It fetches on demand, so an idle gateway sends nothing.
-
-use std::collections::HashMap;
-use std::sync::{Arc, RwLock};
-use std::time::{Duration, Instant};
 
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use mergeledger_client::{Client, ClientError};
-use mergeledger_schema::response::get_role_name;
 use mergeledger_types::Role;
-use tokio::{sync::Mutex, time::timeout};
 
 use crate::body::discard_body;
-use crate::limits::TOKEN_LEASE;
 use crate::problem::Problem;
+use crate::token_cache::TokenCache;
 use crate::{SharedGateway, token::hash_secret};
-
-/// Bounds the load that requests with unknown tokens can put on the cluster.
-const MIN_FETCH_INTERVAL: Duration = Duration::from_millis(50);
-
-const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Rejects the request, or adds its [`Role`] as an extension. Every role may read, and the role
 /// read may do nothing else, so it cannot occupy the memory for request bodies.
@@ -62,84 +46,7 @@ pub(crate) fn require_role(role: Role, required_role: Role, action: &str) -> Res
     if role >= required_role {
         return Ok(());
     }
-    let (actual, required) = (get_role_name(role), get_role_name(required_role));
-    let detail = format!("{action} needs the role {required}, but the token has the role {actual}");
+    let detail =
+        format!("{action} needs the role {required_role}, but the token has the role {role}");
     Err(Problem::new(StatusCode::FORBIDDEN, "forbidden", detail))
-}
-
-#[derive(Clone)]
-pub(crate) struct TokenCache {
-    client: Client,
-    snapshot: Arc<RwLock<TokenSnapshot>>,
-    /// Held during a fetch, so that concurrent requests share it.
-    fetch_lock: Arc<Mutex<()>>,
-}
-
-#[derive(Default)]
-struct TokenSnapshot {
-    /// When the fetch started.
-    fetch_time: Option<Instant>,
-    roles: HashMap<[u8; 32], Role>,
-}
-
-impl TokenCache {
-    pub fn new(client: Client) -> Self {
-        Self { client, snapshot: Arc::default(), fetch_lock: Arc::default() }
-    }
-
-    async fn find_role(&self, secret_hash: &[u8; 32]) -> Result<Option<Role>, ClientError> {
-        let arrival_time = Instant::now();
-        if let (Some(fetch_time), Some(role)) = self.read_snapshot(secret_hash) {
-            let age = arrival_time.saturating_duration_since(fetch_time);
-            if age < TOKEN_LEASE {
-                if age > TOKEN_LEASE / 2 {
-                    self.renew_in_background();
-                }
-                return Ok(Some(role));
-            }
-        }
-        // The token may be newer than the snapshot, so only a later fetch can reject it.
-        let fetch = timeout(FETCH_TIMEOUT, self.fetch_after(arrival_time));
-        fetch.await.map_err(|_| ClientError::Timeout)??;
-        Ok(self.read_snapshot(secret_hash).1)
-    }
-
-    fn read_snapshot(&self, secret_hash: &[u8; 32]) -> (Option<Instant>, Option<Role>) {
-        let snapshot = self.snapshot.read().expect("no holder of the lock panics");
-        (snapshot.fetch_time, snapshot.roles.get(secret_hash).copied())
-    }
-
-    fn renew_in_background(&self) {
-        if let Ok(guard) = self.fetch_lock.clone().try_lock_owned() {
-            let cache = self.clone();
-            tokio::spawn(async move {
-                // After a failure the lease expires, and the next request reports the error.
-                let _ = timeout(TOKEN_LEASE / 2, cache.fetch_snapshot()).await;
-                drop(guard);
-            });
-        }
-    }
-
-    async fn fetch_after(&self, earliest_time: Instant) -> Result<(), ClientError> {
-        let _guard = self.fetch_lock.lock().await;
-        match self.read_snapshot(&[0; 32]).0 {
-            Some(fetch_time) if fetch_time >= earliest_time => return Ok(()),
-            Some(fetch_time) => {
-                tokio::time::sleep(MIN_FETCH_INTERVAL.saturating_sub(fetch_time.elapsed())).await;
-            }
-            None => {}
-        }
-        self.fetch_snapshot().await
-    }
-
-    async fn fetch_snapshot(&self) -> Result<(), ClientError> {
-        let fetch_time = Some(Instant::now());
-        // The barrier keeps a lagging or isolated node from renewing the lease with old tokens.
-        self.client.get_current_block().await?;
-        let config = self.client.get_config().await?;
-        let roles = config.tokens.iter().map(|token| (token.secret_hash, token.role)).collect();
-        *self.snapshot.write().expect("no holder of the lock panics") =
-            TokenSnapshot { fetch_time, roles };
-        Ok(())
-    }
 }

@@ -53,7 +53,7 @@ struct BatchResponse {
 pub(crate) async fn submit_operations(
     State(gateway): State<SharedGateway>,
     Extension(role): Extension<Role>,
-    RequestText { text, _budget }: RequestText<MAX_BATCH_BODY_BYTES>,
+    RequestText { text, memory_permit: _permit }: RequestText<MAX_BATCH_BODY_BYTES>,
 ) -> Result<Response, Problem> {
     let is_large = text.len() > MAX_INLINE_BODY_BYTES;
     let (operations, entries) = run_conversion(is_large, move || parse_batch(&text, role)).await?;

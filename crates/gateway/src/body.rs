@@ -18,7 +18,7 @@ const REQUEST_OVERHEAD_BYTES: usize = 4 << 10;
 pub(crate) struct RequestText<const MAX_BYTES: usize = MAX_SINGLE_BODY_BYTES> {
     pub text: String,
     /// The handler keeps this until it has answered.
-    pub _budget: OwnedSemaphorePermit,
+    pub memory_permit: OwnedSemaphorePermit,
 }
 
 impl<const MAX_BYTES: usize> FromRequest<SharedGateway> for RequestText<MAX_BYTES> {
@@ -47,7 +47,7 @@ impl<const MAX_BYTES: usize> FromRequest<SharedGateway> for RequestText<MAX_BYTE
         if text.starts_with('\u{feff}') {
             text.remove(0);
         }
-        Ok(Self { text, _budget: budget })
+        Ok(Self { text, memory_permit: budget })
     }
 }
 

@@ -7,6 +7,7 @@ mod accounts;
 mod authentication;
 mod batch;
 mod body;
+mod lazy_router;
 pub mod limits;
 mod openapi;
 mod payments;
@@ -14,6 +15,7 @@ mod problem;
 mod reads;
 mod submission;
 mod token;
+mod token_cache;
 
 use std::sync::Arc;
 
@@ -24,9 +26,11 @@ use tokio::sync::Semaphore;
 use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use crate::authentication::{TokenCache, authenticate_request};
+use crate::authentication::authenticate_request;
 use crate::problem::Problem;
+use crate::token_cache::TokenCache;
 
+pub use lazy_router::create_router;
 pub use token::generate_token;
 
 struct Gateway {
@@ -38,8 +42,7 @@ struct Gateway {
 
 type SharedGateway = Arc<Gateway>;
 
-/// Creates all `/v1` routes, `/openapi.json`, and the fallback for unknown paths.
-pub fn create_router(client: Client) -> Router {
+fn create_connected_router(client: Client) -> Router {
     let gateway = Arc::new(Gateway {
         tokens: TokenCache::new(client.clone()),
         body_budget: Arc::new(Semaphore::new(limits::MAX_PENDING_BODY_BYTES)),

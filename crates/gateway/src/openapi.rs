@@ -7,7 +7,7 @@ use mergeledger_schema::request::{
     AccountPatch, AccountSettings, AccountTarget, BurnRequest, DecimalInput, MintRequest,
     TransferRequest,
 };
-use mergeledger_schema::{MAX_ID_BYTES, response::OperationType};
+use mergeledger_schema::{MAX_ID_BYTES, OperationType};
 use utoipa::openapi::schema::{AllOfBuilder, ObjectBuilder, OneOfBuilder, Schema, Type};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, RefOr, Response, ResponseBuilder};

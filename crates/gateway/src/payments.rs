@@ -5,8 +5,8 @@ use axum::extract::rejection::PathRejection;
 use axum::extract::{Extension, Path, State};
 use axum::http::StatusCode;
 use mergeledger_schema::request::Envelope;
-use mergeledger_schema::response::{OperationType, PaymentResponse, ResultResponse};
-use mergeledger_schema::{FieldError, OperationId};
+use mergeledger_schema::response::{PaymentResponse, ResultResponse};
+use mergeledger_schema::{FieldError, OperationId, OperationType};
 use mergeledger_types::{Body, Role};
 
 use crate::body::RequestText;

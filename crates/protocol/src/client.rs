@@ -155,7 +155,7 @@ pub enum Rejection {
     WrongNode,
     #[error("the block is no longer readable; the replica is at block {newest_block}")]
     BlockTooOld { newest_block: BlockNumber },
-    #[error("the request needs the role {required_role:?}")]
+    #[error("the request needs the role {required_role}")]
     Forbidden { required_role: Role },
     #[error("the client certificate is revoked")]
     Revoked,

@@ -1,9 +1,11 @@
-//! The mapping from a caller's string to the 128-bit ID that the ledger stores.
+//! The mapping from a caller's strings to the IDs that the ledger stores.
 
 use std::str::FromStr;
 
-use mergeledger_types::PaymentId;
+use mergeledger_types::{AccountId, PaymentId};
 use uuid::{Uuid, fmt::Hyphenated, uuid};
+
+use crate::parse_integer;
 
 pub const MAX_ID_BYTES: usize = 255;
 
@@ -43,6 +45,10 @@ impl From<PaymentId> for OperationId {
     fn from(id: PaymentId) -> Self {
         Self { id, text: id.to_string() }
     }
+}
+
+pub fn parse_account_id(text: &str) -> Result<AccountId, String> {
+    parse_integer(text).map(AccountId)
 }
 
 #[cfg(test)]

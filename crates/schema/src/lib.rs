@@ -6,12 +6,14 @@
 mod asset;
 mod id;
 mod integer;
+mod operation_type;
 pub mod request;
 pub mod response;
 
 pub use asset::{find_asset, format_major_units};
-pub use id::{MAX_ID_BYTES, OperationId};
+pub use id::{MAX_ID_BYTES, OperationId, parse_account_id};
 pub use integer::{Decimal, Integer, parse_integer};
+pub use operation_type::OperationType;
 
 /// Why one value was rejected.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -5,7 +5,7 @@
 
 use std::fmt;
 
-use mergeledger_types::{ClusterId, NodeId, Principal, Role};
+use mergeledger_types::{ClusterId, NodeId, Principal};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
     Issuer, KeyPair, KeyUsagePurpose, SanType,
@@ -17,9 +17,6 @@ use crate::TransportError;
 
 /// Every node certificate, and no client certificate, is valid for this name.
 pub(crate) const NODE_SERVER_NAME: &str = "node.mergeledger.invalid";
-
-const ROLE_NAMES: [(Role, &str); 4] =
-    [(Role::Read, "read"), (Role::Pay, "pay"), (Role::Mint, "mint"), (Role::Admin, "admin")];
 
 /// Issues the certificates of one cluster. Its serialized form contains the private key.
 #[derive(Clone, Serialize, Deserialize)]
@@ -145,8 +142,7 @@ fn encode_principal(principal: &Principal) -> Result<String, TransportError> {
                     "name must be 1 to 64 letters, digits or characters of \"-_.@\", got {name:?}"
                 )));
             }
-            let entry = ROLE_NAMES.iter().find(|entry| entry.0 == *role);
-            Ok(format!("mergeledger:client/{}/{name}", entry.expect("every role has a name").1))
+            Ok(format!("mergeledger:client/{role}/{name}"))
         }
     }
 }
@@ -156,8 +152,7 @@ fn decode_principal(uri: &str) -> Option<Principal> {
         ("node", id) => id.parse::<NodeId>().ok().map(Principal::Node),
         ("client", path) => {
             let (role_name, name) = path.split_once('/')?;
-            let role = ROLE_NAMES.iter().find(|entry| entry.1 == role_name)?.0;
-            Some(Principal::Client { name: name.to_owned(), role })
+            Some(Principal::Client { name: name.to_owned(), role: role_name.parse().ok()? })
         }
         _ => None,
     }
@@ -179,6 +174,7 @@ mod cluster_id_text {
 
 #[cfg(test)]
 mod tests {
+    use mergeledger_types::Role;
     use proptest::prelude::*;
 
     use super::*;
@@ -186,7 +182,7 @@ mod tests {
     proptest! {
         #[test]
         fn principal_round_trips(id: u32, name in "[a-zA-Z0-9_.@-]{1,64}", role_index in 0..4usize) {
-            let role = ROLE_NAMES[role_index].0;
+            let role = Role::ALL[role_index];
             for principal in [Principal::Node(NodeId(id)), Principal::Client { name, role }] {
                 let uri = encode_principal(&principal).unwrap();
                 prop_assert_eq!(decode_principal(&uri), Some(principal));

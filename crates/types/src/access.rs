@@ -1,5 +1,7 @@
 //! Who is calling, and what they may do.
 
+use std::{fmt, str::FromStr};
+
 use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
@@ -16,6 +18,35 @@ pub enum Role {
     Mint,
     /// Limits, freezes, assets, credentials and nodes.
     Admin,
+}
+
+impl Role {
+    pub const ALL: [Self; 4] = [Self::Read, Self::Pay, Self::Mint, Self::Admin];
+
+    /// Certificates contain these names, so they can never change.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Read => "read",
+            Self::Pay => "pay",
+            Self::Mint => "mint",
+            Self::Admin => "admin",
+        }
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(self.as_str())
+    }
+}
+
+impl FromStr for Role {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let role = Self::ALL.into_iter().find(|role| role.as_str() == text);
+        role.ok_or("expected read, pay, mint or admin")
+    }
 }
 
 /// The identity in a verified certificate.

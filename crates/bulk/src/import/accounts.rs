@@ -6,9 +6,8 @@
 //! Refusals are final too, so the check rejects every row that the ledger would refuse for its
 //! own content.
 
-use mergeledger_client::Asset;
-use mergeledger_client::{Client, Consistency, SubmitResult};
-use mergeledger_schema::{FieldError, find_asset, parse_integer, quote_text};
+use mergeledger_client::{Asset, Client, Consistency, SubmitResult};
+use mergeledger_schema::{FieldError, find_asset, parse_account_id, quote_text};
 use mergeledger_types::{
     AccountId, AssetId, Body, Limits, MAX_AMOUNT, Operation, Outcome, PaymentId, Refusal,
     RefusalReason, SupplyChange,
@@ -104,7 +103,7 @@ impl Record for AccountRecord {
     const CONCURRENT_WINDOW_COUNT: usize = 16;
 
     fn parse_key(text: &str) -> Result<AccountId, String> {
-        parse_integer(text).map(AccountId)
+        parse_account_id(text)
     }
 
     fn parse_row(account: AccountId, row: &Row, assets: &[Asset]) -> Result<Self, FieldError> {

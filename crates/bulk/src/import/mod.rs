@@ -5,23 +5,25 @@
 //! are wrong.
 
 mod accounts;
-mod entries;
+mod entry;
+mod input_file;
 mod payments;
 mod report;
 mod results;
+mod stage;
 
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use futures_util::{StreamExt, stream};
-use mergeledger_client::Asset;
-use mergeledger_client::{Client, SubmitResult};
+use mergeledger_client::{Asset, Client, SubmitResult};
 use mergeledger_schema::FieldError;
-use mergeledger_types::{Operation, OperationTable};
 use tokio::task::spawn_blocking;
 
-use self::entries::{Entry, Source};
+use self::entry::Entry;
+use self::input_file::InputFile;
 use self::results::{ResultsFile, RowResult};
+use self::stage::Stage;
 use crate::rows::Row;
 use crate::{BulkError, join_task};
 
@@ -95,41 +97,41 @@ async fn import_records<R: Record>(
     options: ImportOptions,
     on_progress: impl Fn(ImportProgress) + Clone + Send + 'static,
 ) -> Result<ImportReport, BulkError> {
-    let mut source = Source::<R>::new(options, client.get_config().await?.assets.clone());
+    let mut input = InputFile::<R>::new(options, client.get_config().await?.assets.clone());
     let on_check_progress = on_progress.clone();
     let check = spawn_blocking(move || {
-        let report = source
-            .check_file(|row_count| on_check_progress(ImportProgress::Checking { row_count }));
-        report.map(|report| (Arc::new(source), report))
+        let report =
+            input.check_file(|row_count| on_check_progress(ImportProgress::Checking { row_count }));
+        report.map(|report| (Arc::new(input), report))
     });
-    let (source, check_report) = join_task(check).await?;
-    let options = &source.options;
+    let (input, check_report) = join_task(check).await?;
+    let options = &input.options;
     let is_applied =
         !options.is_dry_run && (check_report.invalid == 0 || options.skips_invalid_rows);
     let mut report = if !options.is_dry_run || options.results_path.is_some() {
         let total_row_count = check_report.rows;
         let on_progress =
             |row_count| on_progress(ImportProgress::Applying { row_count, total_row_count });
-        process_windows(is_applied.then_some(client), &source, on_progress).await?
+        process_windows(is_applied.then_some(client), &input, on_progress).await?
     } else {
         check_report
     };
-    report.finish_report(options, &source.assets);
+    report.finish_report(options, &input.assets);
     Ok(report)
 }
 
 /// The second pass. Without a client it only writes the results of the check.
 async fn process_windows<R: Record>(
     client: Option<&Client>,
-    source: &Arc<Source<R>>,
+    input: &Arc<InputFile<R>>,
     on_progress: impl Fn(u64),
 ) -> Result<ImportReport, BulkError> {
-    let mut results_file = ResultsFile::create(&source.options).await?;
+    let mut results_file = ResultsFile::create(&input.options).await?;
     let (sender, mut receiver) = tokio::sync::mpsc::channel(1);
-    let reader = source.spawn_window_reader(sender);
+    let reader = input.spawn_window_reader(sender);
     let mut windows = stream::poll_fn(move |context| receiver.poll_recv(context))
         .map(|entries| {
-            join_task(tokio::spawn(process_window(client.cloned(), source.clone(), entries)))
+            join_task(tokio::spawn(process_window(client.cloned(), input.clone(), entries)))
         })
         .buffered(R::CONCURRENT_WINDOW_COUNT);
     let mut report = ImportReport::default();
@@ -137,7 +139,7 @@ async fn process_windows<R: Record>(
         results_file.write_rows(&results).await?;
         if window_report.unknown > 0 || window_report.is_forbidden {
             // Each further window would wait for the timeout, or depend on rows without an outcome.
-            source.stop_applying();
+            input.stop_applying();
         }
         report.merge_report(window_report);
         on_progress(report.rows);
@@ -149,12 +151,12 @@ async fn process_windows<R: Record>(
 /// Returns the window's counts and its encoded results.
 async fn process_window<R: Record>(
     client: Option<Client>,
-    source: Arc<Source<R>>,
+    input: Arc<InputFile<R>>,
     entries: Vec<Entry<R>>,
 ) -> (ImportReport, Vec<u8>) {
-    let options = &source.options;
+    let options = &input.options;
     let mut results = Vec::new().into_iter();
-    if let Some(client) = client.filter(|_| !source.is_stopped()) {
+    if let Some(client) = client.filter(|_| !input.is_stopped()) {
         let records: Vec<&R> =
             entries.iter().filter_map(|entry| entry.record.as_ref().ok()).collect();
         results = R::apply_window(&client, &records, options).await.into_iter();
@@ -171,27 +173,4 @@ async fn process_window<R: Record>(
         encoder.encode_entry(entry, &result);
     }
     (report, encoder.into_bytes())
-}
-
-/// Operations that are submitted together, each for the record with the same position in `indices`.
-#[derive(Default)]
-struct Stage {
-    indices: Vec<usize>,
-    operations: OperationTable,
-}
-
-impl Stage {
-    fn push_operation(&mut self, record_index: usize, operation: Operation) {
-        self.indices.push(record_index);
-        self.operations.push_operation(operation);
-    }
-
-    /// Overwrites the results of this stage's records, and returns whether all have an outcome.
-    async fn submit_stage(self, client: &Client, results: &mut [Option<SubmitResult>]) -> bool {
-        let stage_results = client.submit_batch(self.operations).await;
-        for (index, result) in self.indices.into_iter().zip(stage_results.iter_results()) {
-            results[index] = Some(result);
-        }
-        stage_results.iter_results().all(|result| result.get_outcome().is_some())
-    }
 }

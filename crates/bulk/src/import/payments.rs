@@ -5,9 +5,10 @@
 //! an account which it debits, unless that account's balance already covers its debits.
 
 use foldhash::{HashMap, HashSet};
-use mergeledger_client::Asset;
-use mergeledger_client::{Client, Consistency, SubmitResult};
-use mergeledger_schema::{FieldError, OperationId, find_asset, parse_integer, quote_text};
+use mergeledger_client::{Asset, Client, Consistency, SubmitResult};
+use mergeledger_schema::{
+    FieldError, OperationId, find_asset, parse_account_id, parse_integer, quote_text,
+};
 use mergeledger_types::{AccountId, Body, Leg, Operation, PaymentId, SupplyChange};
 use smallvec::smallvec;
 
@@ -41,7 +42,7 @@ impl Record for PaymentRecord {
     }
 
     fn parse_row(id: PaymentId, row: &Row, assets: &[Asset]) -> Result<Self, FieldError> {
-        let parse_account = |column| row.parse_required(column, parse_integer).map(AccountId);
+        let parse_account = |column| row.parse_required(column, parse_account_id);
         let amount = row.parse_required(AMOUNT, parse_integer)?;
         let asset = row.parse_required(ASSET, |text| find_asset(assets, text))?.id;
         let code = row.parse_integer(CODE)?.unwrap_or(0);

@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use mergeledger_client::Asset;
-use mergeledger_client::SubmitResult;
+use mergeledger_client::{Asset, SubmitResult};
 use mergeledger_schema::{Decimal, FieldError};
 use mergeledger_types::AssetId;
 use serde::Serialize;

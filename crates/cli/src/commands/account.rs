@@ -2,16 +2,15 @@
 
 use anyhow::bail;
 use mergeledger_client::{AccountsAtBlock, Client, Consistency};
-use mergeledger_schema::parse_integer;
 use mergeledger_schema::response::AccountListResponse;
+use mergeledger_schema::{parse_account_id, parse_integer};
 use mergeledger_types::{AccountId, BlockNumber, Body, Limits, LimitsPatch};
 
+use crate::assets::{format_amount, parse_asset};
 use crate::exit::{CommandResult, ExitStatus};
 use crate::options::GlobalOptions;
-use crate::output::{Table, print_result};
-use crate::submission::{
-    IdArgument, format_amount, parse_account_id, parse_asset, submit_operation,
-};
+use crate::output::{Table, join_items, print_result};
+use crate::submission::{IdArgument, submit_operation};
 
 #[derive(clap::Subcommand)]
 pub enum Arguments {
@@ -144,8 +143,7 @@ async fn print_accounts(
         _ => print_result(options, &response, table)?,
     }
     if !response.missing.is_empty() {
-        let missing: Vec<_> = response.missing.iter().map(ToString::to_string).collect();
-        bail!("no account at block {} has the ID {}", answer.block, missing.join(", "));
+        bail!("no account at block {} has the ID {}", answer.block, join_items(&response.missing));
     }
     Ok(ExitStatus::Success)
 }

@@ -9,7 +9,7 @@ use serde_json::json;
 
 use crate::deployment::{DeploymentOption, create_profile, write_secret_toml};
 use crate::exit::{CommandResult, ExitStatus};
-use crate::options::{GlobalOptions, parse_role};
+use crate::options::GlobalOptions;
 use crate::output::print_result;
 
 #[derive(clap::Subcommand)]
@@ -20,7 +20,7 @@ pub enum Arguments {
         #[arg(long)]
         name: String,
         /// read, pay, mint or admin; each includes those before it
-        #[arg(long, value_parser = parse_role)]
+        #[arg(long)]
         role: Role,
         /// The profile to create [default: NAME.toml in the deployment]
         #[arg(long, value_name = "FILE")]

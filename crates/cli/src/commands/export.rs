@@ -12,13 +12,14 @@ use mergeledger_bulk::export::{
 };
 use mergeledger_bulk::{BulkError, Format};
 use mergeledger_client::Client;
+use mergeledger_schema::parse_account_id;
 use mergeledger_types::{AccountId, BlockNumber};
 use tokio::task::block_in_place;
 
+use crate::durable_file::{replace_file, sync_stdout};
 use crate::exit::{CommandResult, ExitStatus};
 use crate::options::GlobalOptions;
 use crate::output::create_progress_bar;
-use crate::submission::parse_account_id;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -141,10 +142,11 @@ fn read_cursor(path: &Path) -> anyhow::Result<Option<BlockNumber>> {
     }
 }
 
-/// Follows the output and is replaced atomically, so a killed export repeats rows but loses none.
+/// The rows are durable before the cursor is, so a kill or a power loss repeats rows but loses none.
 fn write_cursor(path: &Path, block: BlockNumber) -> anyhow::Result<()> {
-    let temporary_path = path.with_added_extension("tmp");
-    fs::write(&temporary_path, format!("{block}\n"))
-        .and_then(|()| fs::rename(&temporary_path, path))
-        .with_context(|| format!("cannot write the cursor {}", path.display()))
+    block_in_place(|| {
+        sync_stdout().context("cannot sync the output")?;
+        replace_file(path, &format!("{block}\n"))
+            .with_context(|| format!("cannot write the cursor {}", path.display()))
+    })
 }

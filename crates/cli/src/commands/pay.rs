@@ -1,11 +1,12 @@
 //! `mergeledger pay`, `mint` and `burn`.
 
-use mergeledger_schema::parse_integer;
+use mergeledger_schema::{parse_account_id, parse_integer};
 use mergeledger_types::{AccountId, Body, Leg, SupplyChange};
 
+use crate::assets::resolve_asset;
 use crate::exit::CommandResult;
 use crate::options::GlobalOptions;
-use crate::submission::{IdArgument, parse_account_id, resolve_asset, submit_operation};
+use crate::submission::{IdArgument, submit_operation};
 
 #[derive(clap::Args)]
 pub struct PayArguments {

@@ -5,10 +5,11 @@ use mergeledger_schema::OperationId;
 use mergeledger_schema::response::{PaymentResponse, ResultResponse, Status};
 use mergeledger_types::{Body, StoredOperation};
 
+use crate::assets::format_amount;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::options::GlobalOptions;
 use crate::output::print_result;
-use crate::submission::{format_amount, format_outcome, submit_operation};
+use crate::submission::{format_outcome, submit_operation};
 
 #[derive(clap::Subcommand)]
 pub enum Arguments {

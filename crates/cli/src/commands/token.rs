@@ -1,15 +1,13 @@
 //! `mergeledger token`.
 
 use anyhow::ensure;
-use mergeledger_client::AdminCommand;
-use mergeledger_client::Client;
+use mergeledger_client::{AdminCommand, Client};
 use mergeledger_gateway::{generate_token, limits::TOKEN_LEASE};
-use mergeledger_schema::response::get_role_name;
 use mergeledger_types::Role;
 use serde_json::json;
 
 use crate::exit::{CommandResult, ExitStatus};
-use crate::options::{GlobalOptions, parse_role};
+use crate::options::GlobalOptions;
 use crate::output::{Table, print_result};
 
 #[derive(clap::Subcommand)]
@@ -20,7 +18,7 @@ pub enum Arguments {
         #[arg(long)]
         name: String,
         /// read, pay, mint or admin; each includes those before it
-        #[arg(long, value_parser = parse_role)]
+        #[arg(long)]
         role: Role,
     },
     /// List the names and roles of the tokens
@@ -54,7 +52,7 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
 fn print_tokens(options: &GlobalOptions, client: &Client) -> anyhow::Result<()> {
     let (mut table, mut tokens) = (Table::new(["NAME", "ROLE"]), Vec::new());
     for token in &client.get_cached_config().tokens {
-        table.add_row([&token.name.escape_debug(), &get_role_name(token.role)]);
+        table.add_row([&token.name.escape_debug(), &token.role]);
         tokens.push(json!({"name": token.name, "role": token.role}));
     }
     print_result(options, &json!({"tokens": tokens}), table)

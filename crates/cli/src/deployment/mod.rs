@@ -4,18 +4,17 @@
 
 mod topology;
 
-use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
 use mergeledger_client::{ClusterConfig, Profile};
-use mergeledger_schema::response::get_role_name;
 use mergeledger_server::NodeFile;
 use mergeledger_transport::CertificateAuthority;
 use mergeledger_types::{ClusterId, NodeId, Principal, Role};
 use serde::Serialize;
 
 pub use self::topology::{NodeSpecification, Topology};
+use crate::durable_file::create_file;
 use crate::options::GlobalOptions;
 
 const SEEDS_PER_ROW: usize = 5;
@@ -74,8 +73,8 @@ impl Deployment {
         write_secret_toml(&self.get_authority_path(), &authority)?;
         std::fs::write(self.get_root_certificate_path(), &authority.certificate_pem)?;
         write_secret_file(&self.get_token_path(), &format!("{token}\n"))?;
-        for role in [Role::Read, Role::Pay, Role::Mint, Role::Admin] {
-            let name = get_role_name(role);
+        for role in Role::ALL {
+            let name = role.as_str();
             let profile = create_profile(&authority, &genesis, name, role)?;
             write_secret_toml(&self.get_profile_path(name), &profile)?;
         }
@@ -141,12 +140,5 @@ pub fn write_secret_toml(path: &Path, value: &impl Serialize) -> anyhow::Result<
 }
 
 fn write_secret_file(path: &Path, text: &str) -> anyhow::Result<()> {
-    let write_file = || -> std::io::Result<()> {
-        // A temporary file has mode 0600.
-        let mut file = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
-        file.write_all(text.as_bytes())?;
-        file.as_file().sync_all()?;
-        file.persist_noclobber(path).map(drop).map_err(|error| error.error)
-    };
-    write_file().with_context(|| format!("cannot create {}", path.display()))
+    create_file(path, text).with_context(|| format!("cannot create {}", path.display()))
 }

@@ -1,22 +1,23 @@
 //! A cluster of node processes on loopback, in one directory.
 
+mod layout;
 mod ports;
 mod process;
 
-use std::net::Ipv4Addr;
-use std::num::{NonZeroU16, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use mergeledger_client::{AdminCommand, Client, ClientOptions, Profile};
-use mergeledger_server::{NodeFile, count_available_cores};
+use mergeledger_server::NodeFile;
 use mergeledger_types::{AssetId, NodeId};
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 
+pub use self::layout::LocalLayout;
 use self::process::NodeProcess;
-use crate::deployment::{Deployment, NodeSpecification, Topology};
+use crate::deployment::Deployment;
+use crate::durable_file::replace_file;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
@@ -44,26 +45,6 @@ pub struct LocalNode {
     pub log_file: PathBuf,
 }
 
-/// Settings that are fixed when the cluster is created.
-#[derive(Clone, Debug, Default, clap::Args)]
-pub struct LocalLayout {
-    /// Number of node processes; fewer than 3 have no replication [default: 3]
-    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1000))]
-    pub nodes: Option<u16>,
-    /// Time between blocks [default: 200ms]
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
-    pub block_interval: Option<Duration>,
-    /// Number of full copies of the ledger: 1, 3 or 5 [default: 3]
-    #[arg(long, value_name = "COUNT")]
-    pub rows: Option<u8>,
-    /// Number of shards [default: 120]
-    #[arg(long, value_name = "COUNT")]
-    pub shards: Option<NonZeroU16>,
-    /// Cores per node [default: this machine's cores divided by the nodes]
-    #[arg(long, value_name = "COUNT")]
-    pub workers: Option<NonZeroUsize>,
-}
-
 impl LocalCluster {
     pub fn open(directory: &Path) -> anyhow::Result<Self> {
         let path = get_manifest_path(directory);
@@ -76,11 +57,12 @@ impl LocalCluster {
     pub fn open_or_create(directory: &Path, layout: &LocalLayout) -> anyhow::Result<Self> {
         if get_manifest_path(directory).exists() {
             let cluster = Self::open(directory)?;
-            cluster.check_layout(layout)?;
+            let file = NodeFile::load(&cluster.deployment.get_node_file_path(NodeId(1)))?;
+            layout.check_existing_cluster(&file)?;
             return Ok(cluster);
         }
         let genesis = Deployment { directory: directory.to_owned() }
-            .create_cluster(&create_topology(layout)?)?;
+            .create_cluster(&layout.create_topology()?)?;
         let deployment = Deployment { directory: directory.canonicalize()? };
         let describe_node = |id| {
             let file = NodeFile::load(&deployment.get_node_file_path(id))?;
@@ -207,63 +189,14 @@ impl LocalCluster {
         Ok(())
     }
 
-    fn check_layout(&self, layout: &LocalLayout) -> anyhow::Result<()> {
-        let file = NodeFile::load(&self.deployment.get_node_file_path(NodeId(1)))?;
-        let genesis = &file.genesis;
-        for (option, is_different) in [
-            (
-                "--nodes",
-                layout.nodes.is_some_and(|count| usize::from(count) != genesis.nodes.len()),
-            ),
-            (
-                "--block-interval",
-                layout.block_interval.is_some_and(|time| time != genesis.block_interval),
-            ),
-            ("--rows", layout.rows.is_some_and(|count| count != genesis.row_count)),
-            (
-                "--shards",
-                layout.shards.is_some_and(|count| count.get() != genesis.get_shard_count().0),
-            ),
-            ("--workers", layout.workers.is_some_and(|count| Some(count) != file.worker_count)),
-        ] {
-            ensure!(
-                !is_different,
-                "{option} differs from the existing cluster; use a new directory"
-            );
-        }
-        Ok(())
-    }
-
     fn save_manifest(&self) -> anyhow::Result<()> {
-        // A temporary file has mode 0600, which the token needs.
-        let file = tempfile::NamedTempFile::new_in(&self.deployment.directory)?;
-        std::fs::write(file.path(), serde_json::to_string_pretty(&self.manifest)? + "\n")?;
-        file.persist(get_manifest_path(&self.deployment.directory))?;
-        Ok(())
+        let text = serde_json::to_string_pretty(&self.manifest)? + "\n";
+        Ok(replace_file(&get_manifest_path(&self.deployment.directory), &text)?)
     }
 }
 
 fn get_manifest_path(directory: &Path) -> PathBuf {
     directory.join("cluster.json")
-}
-
-fn create_topology(layout: &LocalLayout) -> anyhow::Result<Topology> {
-    let node_count = usize::from(layout.nodes.unwrap_or(3));
-    let cores_per_node = NonZeroUsize::new(count_available_cores().get() / node_count);
-    let create_node = |ports: &[u16]| NodeSpecification {
-        host: Ipv4Addr::LOCALHOST.to_string(),
-        port: ports[0],
-        http_port: ports[1],
-        worker_count: layout.workers.or(cores_per_node).or(Some(NonZeroUsize::MIN)),
-        history_cache_mib: None,
-        ..NodeSpecification::default()
-    };
-    Ok(Topology {
-        row_count: layout.rows,
-        shard_count: layout.shards,
-        block_interval: layout.block_interval,
-        nodes: ports::reserve_ports(2 * node_count)?.chunks(2).map(create_node).collect(),
-    })
 }
 
 async fn register_test_asset(profile: &Profile, timeout: Duration) -> anyhow::Result<()> {

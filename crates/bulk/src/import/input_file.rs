@@ -1,4 +1,4 @@
-//! Groups rows into entries, and finds IDs that repeat anywhere in the file.
+//! Reads a file as entries, and finds IDs that repeat anywhere in the file.
 
 use std::fs::File;
 use std::sync::Arc;
@@ -7,55 +7,18 @@ use std::{mem, ops::ControlFlow};
 
 use mergeledger_client::Asset;
 use mergeledger_schema::{FieldError, quote_text};
-use smallvec::{SmallVec, smallvec};
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use super::results::RowResult;
-use super::{ImportOptions, ImportReport, Record, RowError};
+use super::{Entry, ImportOptions, ImportReport, Record, RowError};
 use crate::BulkError;
-use crate::rows::{Columns, Row, RowReader};
+use crate::rows::{Columns, RowReader};
 
-const ID_COLUMN: usize = 0;
-const PROGRESS_INTERVAL: u64 = 1 << 16;
-
-/// Consecutive rows with one ID. If any of them is invalid, all are.
-pub(super) struct Entry<R: Record> {
-    pub lines: SmallVec<[u64; 2]>,
-    /// The file's spelling.
-    pub id: String,
-    pub record: Result<R, Box<RowError>>,
-    key: Option<R::Key>,
-}
-
-impl<R: Record> Entry<R> {
-    fn parse_row(row: &Row, assets: &[Asset]) -> Self {
-        let key = row.parse_required(ID_COLUMN, R::parse_key);
-        let record = match (&row.error, &key) {
-            (Some(error), _) | (None, Err(error)) => Err(error.clone()),
-            (None, Ok(key)) => R::parse_row(*key, row, assets),
-        };
-        Self {
-            lines: smallvec![row.line],
-            id: row.get_text(ID_COLUMN).unwrap_or_default().to_owned(),
-            record: record.map_err(|error| RowError::new(row.line, error)),
-            key: key.ok(),
-        }
-    }
-
-    fn append_entry(&mut self, next: Self) {
-        let line = next.lines[0];
-        self.lines.push(line);
-        let Ok(record) = &mut self.record else { return };
-        let append_row = |next| record.append_row(next).map_err(|error| RowError::new(line, error));
-        if let Err(error) = next.record.and_then(append_row) {
-            self.record = Err(error);
-        }
-    }
-}
+const PROGRESS_RECORD_COUNT: u64 = 1 << 16;
 
 /// An input file that can be read several times.
-pub(super) struct Source<R: Record> {
+pub(super) struct InputFile<R: Record> {
     pub options: ImportOptions,
     pub assets: Vec<Asset>,
     /// Sorted. Every entry with such a key is invalid, because none is more right than another.
@@ -63,7 +26,7 @@ pub(super) struct Source<R: Record> {
     is_stopped: AtomicBool,
 }
 
-impl<R: Record> Source<R> {
+impl<R: Record> InputFile<R> {
     pub fn new(options: ImportOptions, assets: Vec<Asset>) -> Self {
         Self { options, assets, repeated_keys: Vec::new(), is_stopped: AtomicBool::new(false) }
     }
@@ -94,7 +57,7 @@ impl<R: Record> Source<R> {
                 .map_or_else(|error| RowResult::Invalid(error), |_| RowResult::Valid);
             report.count_entry(&entry, &result);
             keys.extend(entry.key);
-            if report.records % PROGRESS_INTERVAL == 0 {
+            if report.records % PROGRESS_RECORD_COUNT == 0 {
                 on_progress(report.rows);
             }
             ControlFlow::Continue(())
@@ -106,10 +69,10 @@ impl<R: Record> Source<R> {
         self: &Arc<Self>,
         sender: mpsc::Sender<Vec<Entry<R>>>,
     ) -> JoinHandle<Result<(), BulkError>> {
-        let source = self.clone();
+        let input = self.clone();
         spawn_blocking(move || {
             let mut window = Vec::new();
-            source.visit_entries(|entry| {
+            input.visit_entries(|entry| {
                 if window.len() == R::WINDOW_SIZE {
                     let full_window = mem::replace(&mut window, Vec::with_capacity(R::WINDOW_SIZE));
                     if sender.blocking_send(full_window).is_err() {

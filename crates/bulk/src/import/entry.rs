@@ -1,0 +1,44 @@
+//! The rows of one account or payment.
+
+use mergeledger_client::Asset;
+use smallvec::{SmallVec, smallvec};
+
+use super::{Record, RowError};
+use crate::rows::Row;
+
+const ID_COLUMN: usize = 0;
+
+/// Consecutive rows with one ID. If any of them is invalid, all are.
+pub(super) struct Entry<R: Record> {
+    pub lines: SmallVec<[u64; 2]>,
+    /// The file's spelling.
+    pub id: String,
+    pub record: Result<R, Box<RowError>>,
+    pub key: Option<R::Key>,
+}
+
+impl<R: Record> Entry<R> {
+    pub fn parse_row(row: &Row, assets: &[Asset]) -> Self {
+        let key = row.parse_required(ID_COLUMN, R::parse_key);
+        let record = match (&row.error, &key) {
+            (Some(error), _) | (None, Err(error)) => Err(error.clone()),
+            (None, Ok(key)) => R::parse_row(*key, row, assets),
+        };
+        Self {
+            lines: smallvec![row.line],
+            id: row.get_text(ID_COLUMN).unwrap_or_default().to_owned(),
+            record: record.map_err(|error| RowError::new(row.line, error)),
+            key: key.ok(),
+        }
+    }
+
+    pub fn append_entry(&mut self, next: Self) {
+        let line = next.lines[0];
+        self.lines.push(line);
+        let Ok(record) = &mut self.record else { return };
+        let append_row = |next| record.append_row(next).map_err(|error| RowError::new(line, error));
+        if let Err(error) = next.record.and_then(append_row) {
+            self.record = Err(error);
+        }
+    }
+}

@@ -1,0 +1,27 @@
+//! One submission of an import, whose outcomes the next one may depend on.
+
+use mergeledger_client::{Client, SubmitResult};
+use mergeledger_types::{Operation, OperationTable};
+
+/// Operations that are submitted together, each for the record with the same position in `indices`.
+#[derive(Default)]
+pub(super) struct Stage {
+    pub indices: Vec<usize>,
+    operations: OperationTable,
+}
+
+impl Stage {
+    pub fn push_operation(&mut self, record_index: usize, operation: Operation) {
+        self.indices.push(record_index);
+        self.operations.push_operation(operation);
+    }
+
+    /// Overwrites the results of this stage's records, and returns whether all have an outcome.
+    pub async fn submit_stage(self, client: &Client, results: &mut [Option<SubmitResult>]) -> bool {
+        let stage_results = client.submit_batch(self.operations).await;
+        for (index, result) in self.indices.into_iter().zip(stage_results.iter_results()) {
+            results[index] = Some(result);
+        }
+        stage_results.iter_results().all(|result| result.get_outcome().is_some())
+    }
+}

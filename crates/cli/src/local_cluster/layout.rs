@@ -1,0 +1,68 @@
+//! The options that shape a local cluster.
+
+use std::net::Ipv4Addr;
+use std::num::{NonZeroU16, NonZeroUsize};
+use std::time::Duration;
+
+use anyhow::ensure;
+use mergeledger_server::{NodeFile, count_available_cores};
+
+use super::ports::reserve_ports;
+use crate::deployment::{NodeSpecification, Topology};
+
+/// Settings that are fixed when the cluster is created.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct LocalLayout {
+    /// Number of node processes; fewer than 3 have no replication [default: 3]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1000))]
+    pub nodes: Option<u16>,
+    /// Time between blocks [default: 200ms]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    pub block_interval: Option<Duration>,
+    /// Number of full copies of the ledger: 1, 3 or 5 [default: 3]
+    #[arg(long, value_name = "COUNT")]
+    pub rows: Option<u8>,
+    /// Number of shards [default: 120]
+    #[arg(long, value_name = "COUNT")]
+    pub shards: Option<NonZeroU16>,
+    /// Cores per node [default: this machine's cores divided by the nodes]
+    #[arg(long, value_name = "COUNT")]
+    pub workers: Option<NonZeroUsize>,
+}
+
+impl LocalLayout {
+    pub(super) fn create_topology(&self) -> anyhow::Result<Topology> {
+        let node_count = usize::from(self.nodes.unwrap_or(3));
+        let cores_per_node = NonZeroUsize::new(count_available_cores().get() / node_count);
+        let create_node = |ports: &[u16]| NodeSpecification {
+            host: Ipv4Addr::LOCALHOST.to_string(),
+            port: ports[0],
+            http_port: ports[1],
+            worker_count: self.workers.or(cores_per_node).or(Some(NonZeroUsize::MIN)),
+            history_cache_mib: None,
+            ..NodeSpecification::default()
+        };
+        Ok(Topology {
+            row_count: self.rows,
+            shard_count: self.shards,
+            block_interval: self.block_interval,
+            nodes: reserve_ports(2 * node_count)?.chunks(2).map(create_node).collect(),
+        })
+    }
+
+    /// Fails if a given option differs from the existing cluster that `file` belongs to.
+    pub(super) fn check_existing_cluster(&self, file: &NodeFile) -> anyhow::Result<()> {
+        let NodeFile { genesis, worker_count, .. } = file;
+        check_option("--nodes", self.nodes.map(usize::from), genesis.nodes.len())?;
+        check_option("--block-interval", self.block_interval, genesis.block_interval)?;
+        check_option("--rows", self.rows, genesis.row_count)?;
+        check_option("--shards", self.shards.map(u16::from), genesis.get_shard_count().0)?;
+        check_option("--workers", self.workers.map(Some), *worker_count)
+    }
+}
+
+fn check_option<T: PartialEq>(name: &str, requested: Option<T>, actual: T) -> anyhow::Result<()> {
+    let is_compatible = requested.is_none_or(|requested| requested == actual);
+    ensure!(is_compatible, "{name} differs from the existing cluster; use a new directory");
+    Ok(())
+}

@@ -1,0 +1,140 @@
+//! The creation and the update of an account.
+
+use mergeledger_types::{AccountId, AssetId, Body, Limits, LimitsPatch};
+use serde::{Deserialize, Deserializer};
+use utoipa::ToSchema;
+
+use super::DecimalInput;
+use super::json::{parse_known_fields, parse_object};
+use crate::{Decimal, FieldError};
+
+/// Parses the body of `POST /v1/accounts`, in which `id` or `account` is the account's ID.
+pub fn parse_new_account(json: &str) -> Result<Body, FieldError> {
+    #[derive(Deserialize)]
+    struct Target {
+        #[serde(alias = "account")]
+        id: Decimal<u64>,
+    }
+
+    let settings: AccountSettings = parse_object(json, &["id", "account"])?;
+    let body = settings.into_body(AccountId(parse_known_fields::<Target>(json)?.id.0));
+    body.validate()?;
+    Ok(body)
+}
+
+pub fn parse_account_patch(json: &str, account: AccountId) -> Result<Body, FieldError> {
+    Ok(parse_object::<AccountPatch>(json, &[])?.into_body(account))
+}
+
+pub(super) fn parse_target_account(json: &str) -> Result<AccountId, FieldError> {
+    Ok(AccountId(parse_known_fields::<AccountTarget>(json)?.account.0))
+}
+
+#[derive(Deserialize, ToSchema)]
+pub struct AccountTarget {
+    #[schema(value_type = DecimalInput)]
+    account: Decimal<u64>,
+}
+
+/// A new account has balance 0. Any limit other than the default needs the role admin.
+#[derive(Deserialize, ToSchema)]
+pub struct AccountSettings {
+    #[schema(value_type = u32)]
+    asset: Decimal<u32>,
+    /// At most 0. Default 0.
+    #[schema(value_type = Option<DecimalInput>)]
+    floor: Option<Decimal<i64>>,
+    /// At least 0. Default 2^63 - 1.
+    #[schema(value_type = Option<DecimalInput>)]
+    ceiling: Option<Decimal<i64>>,
+    #[schema(value_type = Option<DecimalInput>)]
+    debit_cap_per_block: Option<Decimal<u64>>,
+    #[schema(value_type = Option<DecimalInput>)]
+    credit_cap_per_block: Option<Decimal<u64>>,
+    #[serde(default)]
+    debits_frozen: bool,
+    #[serde(default)]
+    credits_frozen: bool,
+    /// Opaque caller data, 128 bits.
+    #[serde(default)]
+    #[schema(value_type = DecimalInput)]
+    reference: Decimal<u128>,
+}
+
+impl AccountSettings {
+    pub(super) fn into_body(self, account: AccountId) -> Body {
+        let defaults = Limits::default();
+        let limits = Limits {
+            floor: self.floor.map_or(defaults.floor, |floor| floor.0),
+            ceiling: self.ceiling.map_or(defaults.ceiling, |ceiling| ceiling.0),
+            debit_cap_per_block: self.debit_cap_per_block.map(|cap| cap.0),
+            credit_cap_per_block: self.credit_cap_per_block.map(|cap| cap.0),
+            debits_frozen: self.debits_frozen,
+            credits_frozen: self.credits_frozen,
+        };
+        let (asset, reference) = (AssetId(self.asset.0), self.reference.0);
+        Body::CreateAccount { account, asset, limits, reference }
+    }
+}
+
+/// An absent field keeps its value. `null` removes a cap.
+#[derive(Clone, Debug, Deserialize, serde::Serialize, ToSchema)]
+pub struct AccountPatch {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<DecimalInput>)]
+    floor: Option<Decimal<i64>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<DecimalInput>)]
+    ceiling: Option<Decimal<i64>>,
+    #[serde(default, deserialize_with = "parse_present", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<DecimalInput>)]
+    debit_cap_per_block: Option<Option<Decimal<u64>>>,
+    #[serde(default, deserialize_with = "parse_present", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<DecimalInput>)]
+    credit_cap_per_block: Option<Option<Decimal<u64>>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    debits_frozen: Option<bool>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    credits_frozen: Option<bool>,
+}
+
+/// Distinguishes `null` from an absent field.
+fn parse_present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<Option<T>, D::Error> {
+    T::deserialize(deserializer).map(Some)
+}
+
+impl AccountPatch {
+    pub(super) fn into_body(self, account: AccountId) -> Body {
+        let unwrap_cap = |cap: Option<Decimal<u64>>| cap.map(|cap| cap.0);
+        let patch = LimitsPatch {
+            floor: self.floor.map(|floor| floor.0),
+            ceiling: self.ceiling.map(|ceiling| ceiling.0),
+            debit_cap_per_block: self.debit_cap_per_block.map(unwrap_cap),
+            credit_cap_per_block: self.credit_cap_per_block.map(unwrap_cap),
+            debits_frozen: self.debits_frozen,
+            credits_frozen: self.credits_frozen,
+        };
+        Body::UpdateAccount { account, patch }
+    }
+}
+
+impl From<LimitsPatch> for AccountPatch {
+    fn from(patch: LimitsPatch) -> Self {
+        Self {
+            floor: patch.floor.map(Decimal),
+            ceiling: patch.ceiling.map(Decimal),
+            debit_cap_per_block: patch.debit_cap_per_block.map(|cap| cap.map(Decimal)),
+            credit_cap_per_block: patch.credit_cap_per_block.map(|cap| cap.map(Decimal)),
+            debits_frozen: patch.debits_frozen,
+            credits_frozen: patch.credits_frozen,
+        }
+    }
+}
+
+impl From<Limits> for AccountPatch {
+    fn from(limits: Limits) -> Self {
+        LimitsPatch::from(limits).into()
+    }
+}

@@ -1,0 +1,54 @@
+//! Parses a JSON object into a struct, with errors that name the field.
+
+use serde::de::DeserializeOwned;
+use serde_ignored::Path;
+
+use crate::{FieldError, quote_text};
+
+pub(super) fn require_object(json: &str) -> Result<(), FieldError> {
+    // serde would also accept an array, by position.
+    let is_object = json.trim_ascii_start().starts_with('{');
+    if is_object { Ok(()) } else { Err(FieldError::new(".", "expected a JSON object")) }
+}
+
+/// Rejects every field that is neither in `T` nor, at the top level, in `other_fields`.
+pub(super) fn parse_object<T: DeserializeOwned>(
+    json: &str,
+    other_fields: &[&str],
+) -> Result<T, FieldError> {
+    require_object(json)?;
+    let mut unknown_field = None;
+    let mut deserializer = serde_json::Deserializer::from_str(json);
+    let parsed = serde_ignored::deserialize(&mut deserializer, |path| match &path {
+        Path::Map { parent: Path::Root, key } if other_fields.contains(&key.as_str()) => {}
+        Path::Map { key, .. } => unknown_field = Some(key.clone()),
+        _ => {}
+    });
+    if let Some(field) = unknown_field {
+        let message = format!("unknown field {} for this type of operation", quote_text(&field));
+        return Err(FieldError::new(quote_text(&field).trim_matches('"'), message));
+    }
+    // Tracking the path is slow, so only a failed parse is repeated with it.
+    let value = parsed.or_else(|_| parse_known_fields(json))?;
+    deserializer.end().map_err(|error| convert_error(".", &error))?;
+    Ok(value)
+}
+
+pub(super) fn parse_known_fields<T: DeserializeOwned>(json: &str) -> Result<T, FieldError> {
+    serde_path_to_error::deserialize(&mut serde_json::Deserializer::from_str(json))
+        .map_err(|error| convert_error(&error.path().to_string(), error.inner()))
+}
+
+pub(super) fn convert_error(path: &str, error: &serde_json::Error) -> FieldError {
+    let message = error.to_string();
+    if !error.is_data() {
+        return FieldError::new(path, message);
+    }
+    // The position is relative to the operation, not to the request, so it would mislead.
+    let message = message.rsplit_once(" at line ").map_or(message.as_str(), |parts| parts.0);
+    match message.strip_prefix("missing field `").and_then(|name| name.strip_suffix('`')) {
+        Some(name) if path == "." => FieldError::new(name, "missing field"),
+        Some(name) => FieldError::new(format!("{path}.{name}"), "missing field"),
+        None => FieldError::new(path, message),
+    }
+}

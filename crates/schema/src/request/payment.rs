@@ -1,0 +1,124 @@
+//! Transfers, mints and burns.
+
+use mergeledger_types::{AccountId, AssetId, Body, Leg, SupplyChange};
+use serde::Deserialize;
+use smallvec::smallvec;
+use utoipa::ToSchema;
+
+use super::DecimalInput;
+use crate::{Decimal, FieldError};
+
+#[derive(Deserialize, ToSchema)]
+pub struct LegRequest {
+    #[schema(value_type = DecimalInput)]
+    from: Decimal<u64>,
+    #[schema(value_type = DecimalInput)]
+    to: Decimal<u64>,
+    /// Minor units, from 1 to 2^63 - 1.
+    #[schema(value_type = DecimalInput)]
+    amount: Decimal<u64>,
+    #[schema(value_type = u32)]
+    asset: Decimal<u32>,
+}
+
+impl From<LegRequest> for Leg {
+    fn from(LegRequest { from, to, amount, asset }: LegRequest) -> Self {
+        Self {
+            from: AccountId(from.0),
+            to: AccountId(to.0),
+            amount: amount.0,
+            asset: AssetId(asset.0),
+        }
+    }
+}
+
+/// Has either `legs`, or the `from`, `to`, `amount` and `asset` of its only leg.
+#[derive(Deserialize, ToSchema)]
+pub struct TransferRequest {
+    /// All legs apply, or none does.
+    #[schema(min_items = 1, max_items = 16)]
+    legs: Option<Vec<LegRequest>>,
+    #[schema(value_type = Option<DecimalInput>)]
+    from: Option<Decimal<u64>>,
+    #[schema(value_type = Option<DecimalInput>)]
+    to: Option<Decimal<u64>>,
+    #[schema(value_type = Option<DecimalInput>)]
+    amount: Option<Decimal<u64>>,
+    #[schema(value_type = Option<u32>)]
+    asset: Option<Decimal<u32>>,
+    /// Opaque caller data, 16 bits.
+    #[serde(default)]
+    #[schema(value_type = u16)]
+    code: Decimal<u16>,
+    /// Opaque caller data, 128 bits.
+    #[serde(default)]
+    #[schema(value_type = DecimalInput)]
+    reference: Decimal<u128>,
+}
+
+impl TransferRequest {
+    pub(super) fn into_body(self) -> Result<Body, FieldError> {
+        fn require_field<T>(name: &str, value: Option<T>) -> Result<T, FieldError> {
+            value.ok_or_else(|| FieldError::new(name, "missing field, and there is no field legs"))
+        }
+
+        let Self { legs, from, to, amount, asset, code, reference } = self;
+        let has_leg_field = from.or(to).or(amount).is_some() || asset.is_some();
+        let legs = match legs {
+            Some(_) if has_leg_field => {
+                return Err(FieldError::new("legs", "excludes from, to, amount and asset"));
+            }
+            Some(legs) => legs.into_iter().map(Leg::from).collect(),
+            None => smallvec![Leg::from(LegRequest {
+                from: require_field("from", from)?,
+                to: require_field("to", to)?,
+                amount: require_field("amount", amount)?,
+                asset: require_field("asset", asset)?,
+            })],
+        };
+        Ok(Body::Transfer { legs, code: code.0, reference: reference.0 })
+    }
+}
+
+macro_rules! define_supply_request {
+    ($(#[$documentation:meta])* $name:ident, $account:ident, $variant:path) => {
+        $(#[$documentation])*
+        #[derive(Deserialize, ToSchema)]
+        pub struct $name {
+            #[schema(value_type = DecimalInput)]
+            $account: Decimal<u64>,
+            /// Minor units, from 1 to 2^63 - 1.
+            #[schema(value_type = DecimalInput)]
+            amount: Decimal<u64>,
+            #[schema(value_type = u32)]
+            asset: Decimal<u32>,
+            #[serde(default)]
+            #[schema(value_type = u16)]
+            code: Decimal<u16>,
+            #[serde(default)]
+            #[schema(value_type = DecimalInput)]
+            reference: Decimal<u128>,
+        }
+
+        impl From<$name> for Body {
+            fn from(request: $name) -> Self {
+                $variant(SupplyChange {
+                    account: AccountId(request.$account.0),
+                    amount: request.amount.0,
+                    asset: AssetId(request.asset.0),
+                    code: request.code.0,
+                    reference: request.reference.0,
+                })
+            }
+        }
+    };
+}
+
+define_supply_request! {
+    /// Credits one account and increases the asset's supply.
+    MintRequest, to, Body::Mint
+}
+define_supply_request! {
+    /// Debits one account and decreases the asset's supply.
+    BurnRequest, from, Body::Burn
+}

@@ -1,0 +1,147 @@
+//! A stored operation with its outcome.
+
+use mergeledger_types::{Body, Leg, StoredOperation, SupplyChange};
+use serde::Serialize;
+use smallvec::SmallVec;
+use utoipa::ToSchema;
+
+use super::{ResultResponse, Status};
+use crate::request::AccountPatch;
+use crate::{Decimal, OperationType};
+
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct LegResponse {
+    #[schema(value_type = String)]
+    pub from: Decimal<u64>,
+    #[schema(value_type = String)]
+    pub to: Decimal<u64>,
+    #[schema(value_type = String)]
+    pub amount: Decimal<u64>,
+    pub asset: u32,
+}
+
+impl From<&Leg> for LegResponse {
+    fn from(leg: &Leg) -> Self {
+        let (from, to) = (Decimal(leg.from.0), Decimal(leg.to.0));
+        Self { from, to, amount: Decimal(leg.amount), asset: leg.asset.0 }
+    }
+}
+
+/// A stored operation with its outcome. An ID that was cancelled unseen has the type `cancel`.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct PaymentResponse {
+    /// The caller's string in a lookup; the UUID in an export.
+    pub id: String,
+    /// The stored ID. Absent if it equals `id`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub uuid: Option<String>,
+    #[serde(rename = "type")]
+    pub operation_type: OperationType,
+    pub status: Status,
+    pub block: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reason: Option<&'static str>,
+    /// The account that is created or updated, or else the one that caused the refusal.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub account: Option<Decimal<u64>>,
+    /// The legs of a transfer.
+    #[serde(skip_serializing_if = "SmallVec::is_empty")]
+    #[schema(value_type = Vec<LegResponse>)]
+    pub legs: SmallVec<[LegResponse; 1]>,
+    /// The account of a burn.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub from: Option<Decimal<u64>>,
+    /// The account of a mint.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub to: Option<Decimal<u64>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub amount: Option<Decimal<u64>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub asset: Option<u32>,
+    /// The limits that an account operation sets.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub limits: Option<Box<AccountPatch>>,
+    /// Absent if 0.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub code: Option<u16>,
+    /// Absent if 0.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub reference: Option<Decimal<u128>>,
+    /// The block's time in RFC 3339. Present in exports.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub timestamp: Option<String>,
+}
+
+impl PaymentResponse {
+    /// `caller_id` is the string by which the caller asked for the operation, if any.
+    pub fn new(caller_id: Option<String>, stored: &StoredOperation) -> Self {
+        let StoredOperation { operation, outcome } = stored;
+        let uuid = operation.id.to_string();
+        let (id, uuid) = match caller_id {
+            Some(id) if id != uuid => (id, Some(uuid)),
+            _ => (uuid, None),
+        };
+        let ResultResponse { status, reason, account, .. } =
+            ResultResponse::from_outcome(None, outcome);
+        let (legs, from, to, amount, asset, limits, code, reference, timestamp) =
+            Default::default();
+        let mut response = Self {
+            id,
+            uuid,
+            operation_type: OperationType::from_body(&operation.body),
+            status,
+            block: outcome.get_block().0,
+            reason,
+            account,
+            legs,
+            from,
+            to,
+            amount,
+            asset,
+            limits,
+            code,
+            reference,
+            timestamp,
+        };
+        response.set_body(&operation.body);
+        response
+    }
+
+    fn set_body(&mut self, body: &Body) {
+        match body {
+            Body::Transfer { legs, code, reference } => {
+                self.legs = legs.iter().map(LegResponse::from).collect();
+                self.set_caller_data(*code, *reference);
+            }
+            Body::Mint(change) => self.to = self.set_supply_change(change),
+            Body::Burn(change) => self.from = self.set_supply_change(change),
+            Body::CreateAccount { account, asset, limits, reference } => {
+                (self.account, self.asset) = (Some(Decimal(account.0)), Some(asset.0));
+                self.limits = Some(Box::new((*limits).into()));
+                self.set_caller_data(0, *reference);
+            }
+            Body::UpdateAccount { account, patch } => {
+                self.account = Some(Decimal(account.0));
+                self.limits = Some(Box::new((*patch).into()));
+            }
+            Body::Cancel => {}
+        }
+    }
+
+    /// Returns the account, whose field depends on the direction.
+    fn set_supply_change(&mut self, change: &SupplyChange) -> Option<Decimal<u64>> {
+        (self.amount, self.asset) = (Some(Decimal(change.amount)), Some(change.asset.0));
+        self.set_caller_data(change.code, change.reference);
+        Some(Decimal(change.account.0))
+    }
+
+    fn set_caller_data(&mut self, code: u16, reference: u128) {
+        self.code = (code != 0).then_some(code);
+        self.reference = (reference != 0).then_some(Decimal(reference));
+    }
+}
