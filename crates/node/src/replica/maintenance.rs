@@ -79,7 +79,8 @@ impl Maintenance {
                 let shard = Arc::clone(shard);
                 Some(Box::new(move || {
                     let result = shard.store.write_checkpoint(extent.block, &bytes);
-                    ReplicaEvent::CheckpointWritten(result.map(|()| extent))
+                    let result = result.map(|byte_count| CheckpointExtent { byte_count, ..extent });
+                    ReplicaEvent::CheckpointWritten(result)
                 }))
             }
             stage => {

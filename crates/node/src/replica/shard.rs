@@ -67,6 +67,7 @@ pub(crate) struct CompletedBlock {
 pub(crate) struct CheckpointExtent {
     pub block: BlockNumber,
     pub frontier: Frontier,
+    /// Includes the unflushed history in the file, if this process wrote it.
     pub byte_count: u64,
 }
 

@@ -52,12 +52,13 @@ pub(super) struct LoadedCheckpoint {
     pub tail: Vec<MemoryBlock>,
 }
 
+/// Returns the size of the state and the tail.
 pub(super) fn write_checkpoint_file(
     files: &ShardFiles,
     view: &View,
     block: BlockNumber,
     bytes: &[u8],
-) -> Result<(), StorageError> {
+) -> Result<u64, StorageError> {
     assert!(
         block <= view.last_block,
         "checkpoint block {block} exceeds last_block {}",
@@ -72,7 +73,8 @@ pub(super) fn write_checkpoint_file(
             segment_block: view.segments.get_last_block().min(block),
             tail: write_blocks(writer, view.get_memory_blocks_through(block))?,
         };
-        write_directory(writer, &name, &directory).map(drop)
+        let byte_count = writer.get_offset();
+        write_directory(writer, &name, &directory).map(|_| byte_count)
     })
 }
 

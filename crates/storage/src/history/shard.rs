@@ -116,15 +116,16 @@ impl ShardStore {
     }
 
     /// Makes history durable through `block`, and replaces the checkpoint atomically. `block` must
-    /// have been appended, and must not exceed the watermark.
-    pub fn write_checkpoint(&self, block: BlockNumber, bytes: &[u8]) -> Result<(), StorageError> {
+    /// have been appended, and must not exceed the watermark. Returns the checkpoint's size: `bytes`
+    /// and the history that no segment holds yet.
+    pub fn write_checkpoint(&self, block: BlockNumber, bytes: &[u8]) -> Result<u64, StorageError> {
         let Shard { files, state, .. } = &*self.0;
         self.complete_flushes(block)?;
         self.write_files(|_| {
             let view = state.lock().view.clone();
-            write_checkpoint_file(files, &view, block, bytes)?;
+            let byte_count = write_checkpoint_file(files, &view, block, bytes)?;
             state.lock().checkpoint_block = Some(block);
-            Ok(())
+            Ok(byte_count)
         })
     }
 
@@ -168,10 +169,10 @@ impl ShardStore {
         read(&self.0.files, &view).map_err(|error| self.handle_error(error))
     }
 
-    fn write_files(
+    fn write_files<T>(
         &self,
-        write: impl FnOnce(&mut Maintenance) -> Result<(), StorageError>,
-    ) -> Result<(), StorageError> {
+        write: impl FnOnce(&mut Maintenance) -> Result<T, StorageError>,
+    ) -> Result<T, StorageError> {
         let mut maintenance = self.0.maintenance.lock();
         let state = self.0.state.lock();
         state.check_intact()?;

@@ -79,6 +79,17 @@ fn payment_takes_at_most_48_bytes() {
 }
 
 #[test]
+fn checkpoint_size_includes_unflushed_history() {
+    let (mut chain, mut replica) = (Chain::new(1), Replica::new(1, HistoryOptions::default()));
+    (0..10).for_each(|_| _ = chain.push_block(1_000, &[IdKind::TimeOrdered]));
+    replica.apply_through(&chain, chain.get_last_block()).unwrap();
+    let byte_count = replica.write_checkpoint().unwrap();
+    assert_eq!(replica.list_files(""), ["shard-00007-checkpoint"]);
+    let overhead_bytes = replica.disk.get_used_bytes() - byte_count;
+    assert!(overhead_bytes <= 2 * PAGE_BYTES as u64, "overhead_bytes is {overhead_bytes}");
+}
+
+#[test]
 fn cache_stays_within_its_bound() {
     let cache_bytes = 100_000;
     let (chain, replica) = fill_replica(&[IdKind::Random], 100, cache_bytes);

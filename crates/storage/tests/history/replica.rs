@@ -94,7 +94,7 @@ impl Replica {
         Ok(())
     }
 
-    pub fn write_checkpoint(&self) -> Result<(), StorageError> {
+    pub fn write_checkpoint(&self) -> Result<u64, StorageError> {
         self.history
             .write_checkpoint(self.applied_block, &create_checkpoint_bytes(self.applied_block))
     }
