@@ -16,13 +16,13 @@
 
 use std::hint::select_unpredictable;
 
-use bytes::Bytes;
 use mergeledger_protocol::{DecodeError, decode_prefix, encode_into};
-use mergeledger_types::{AccountId, AssetId, Body, Limits, LimitsPatch, ShardId};
+use mergeledger_types::{AccountId, AssetId, Body, Limits, LimitsPatch, ShardCount, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::delta::Side;
-use crate::message::{Messages, select_non_empty_sources};
+use crate::inbox::{Inbox, Message};
+use crate::message::Messages;
 use crate::priority::{Rank, Tier};
 use crate::table::prefetch_value;
 use crate::varint::{MAX_VARINT_BYTES, decode_varint, load_word, write_varint};
@@ -259,26 +259,22 @@ pub struct ReceivedDemands<'a> {
 }
 
 impl<'a> ReceivedDemands<'a> {
-    /// `sources` yields every index of `inbox` in priority order.
+    /// `first_source` has the highest priority.
     pub fn decode(
-        inbox: &'a [Bytes],
-        sources: impl Iterator<Item = ShardId>,
+        inbox: &'a Inbox,
+        shard_count: ShardCount,
+        first_source: ShardId,
     ) -> Result<Self, DecodeError> {
         let mut received = Self {
             ranks: std::array::from_fn(|_| RankDemands::default()),
-            entry_counts: vec![0; inbox.len()],
+            entry_counts: vec![0; shard_count.to_usize()],
             operations: Vec::new(),
         };
-        let sources = select_non_empty_sources(inbox, sources);
-        // In one buffer, a load can run past the end of a short message.
-        let bytes =
-            Vec::from_iter(sources.iter().map(|source| &inbox[source.to_index()][..])).concat();
         let newest = &mut received.ranks[usize::from(Rank::new(0, Tier::FIRST).0)];
-        newest.accounts.reserve(bytes.len() / TYPICAL_DEMAND_BYTES);
-        newest.demands.reserve(bytes.len() / TYPICAL_DEMAND_BYTES);
-        let mut input = &bytes[..];
-        for source in sources {
-            let length = inbox[source.to_index()].len();
+        newest.accounts.reserve(inbox.get_byte_count() / TYPICAL_DEMAND_BYTES);
+        newest.demands.reserve(inbox.get_byte_count() / TYPICAL_DEMAND_BYTES);
+        for Message { source, padded_bytes: mut input, length } in inbox.iter_messages(first_source)
+        {
             let later_length = input.len() - length;
             let mut entry_count = 0;
             while input.len() > later_length && input[0] != ACCOUNT_OPERATIONS_MARKER {
@@ -290,9 +286,7 @@ impl<'a> ReceivedDemands<'a> {
             let unread_length =
                 input.len().checked_sub(later_length).ok_or(DecodeError::Truncated)?;
             if unread_length > 0 {
-                let operations = &inbox[source.to_index()][length - unread_length + 1..];
-                received.operations.push((source, operations));
-                input = &input[unread_length..];
+                received.operations.push((source, &input[1..unread_length]));
             }
         }
         Ok(received)
@@ -384,9 +378,8 @@ mod tests {
             let sent = Demands { keys: &keys, amounts: &amounts, destinations: &destinations, order: &order };
             let outbox = Outbox::from_messages(sent.encode_messages(SHARD_COUNT.into()));
             // The message for each destination is read as one from that source.
-            let shards = (0..SHARD_COUNT).map(ShardId);
-            let inbox = Vec::from_iter(shards.clone().map(|shard| Bytes::from(outbox.get_message(shard).to_vec())));
-            let received = ReceivedDemands::decode(&inbox, shards)?;
+            let inbox = (0..SHARD_COUNT).map(|shard| outbox.get_message(ShardId(shard))).collect();
+            let received = ReceivedDemands::decode(&inbox, ShardCount(SHARD_COUNT), ShardId(0))?;
             let mut actual = Vec::new();
             for (rank, RankDemands { accounts, demands }) in (0..).zip(&received.ranks) {
                 for (&account, demand) in accounts.iter().zip(demands) {

@@ -1,11 +1,11 @@
 //! A staged block: steps the requester and the owner through the rounds of each pass.
 
-use bytes::Bytes;
 use mergeledger_protocol::DecodeError;
 use mergeledger_types::{AssetId, Body, OperationTable, Refusal, RefusalReason, ShardCount};
 
 use crate::admission::{Admission, admit_operations};
 use crate::effects::{Decisions, Supply, SupplyByAsset, compute_input_checksum};
+use crate::inbox::Inbox;
 use crate::message::Outbox;
 use crate::owner::Owner;
 use crate::priority::Tier;
@@ -74,7 +74,7 @@ impl StagedBlock {
         &mut self,
         table: &mut AccountTable,
         queue: &DeferredQueue,
-        inbox: &[Bytes],
+        inbox: &Inbox,
     ) -> Result<Option<Outbox>, DecodeError> {
         let worklist = Worklist { queue, input: &self.operations };
         let dispositions = &mut self.decisions.dispositions;

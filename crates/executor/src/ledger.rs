@@ -17,7 +17,7 @@ use crate::state::ShardState;
 use crate::versions::{BeforeImage, Snapshot};
 use crate::worklist::Worklist;
 use crate::{
-    BlockInput, BlockStatistics, FinishedBlock, MAX_PASS_COUNT, Outbox, Progress,
+    BlockInput, BlockStatistics, FinishedBlock, Inbox, MAX_PASS_COUNT, Outbox, Progress,
     READABLE_BLOCK_COUNT, ROUND_COUNT,
 };
 
@@ -114,16 +114,16 @@ impl ShardLedger {
         outbox
     }
 
-    /// Handles the step last sent; `inbox[source]` is that shard's message. All shards finish after
-    /// the same step. An error drops the staged block.
+    /// Handles the step last sent, given the messages of all shards. All shards finish after the
+    /// same step. An error drops the staged block.
     ///
     /// # Panics
-    /// If no block is staged, or `inbox` does not have one message per shard.
-    pub fn advance(&mut self, inbox: &[Bytes]) -> Result<Progress, DecodeError> {
-        assert_eq!(
-            inbox.len(),
-            self.state.shard_count.to_usize(),
-            "inbox must have one message per shard"
+    /// If no block is staged, or `inbox` has a message from a shard that does not exist.
+    pub fn advance(&mut self, inbox: &Inbox) -> Result<Progress, DecodeError> {
+        let shard_count = self.state.shard_count.0;
+        assert!(
+            inbox.get_source_limit() <= shard_count.into(),
+            "inbox sources must be below shard_count {shard_count}"
         );
         let staged_block = self.staged_block.as_mut().expect("advance requires a staged block");
         match staged_block.advance_step(&mut self.state.table, &self.state.queue, inbox) {

@@ -20,6 +20,7 @@ mod demand;
 mod effects;
 mod execution;
 mod hash;
+mod inbox;
 mod ledger;
 mod message;
 mod owner;
@@ -41,6 +42,7 @@ use mergeledger_types::{
     AssetId, BlockNumber, DecidedBlock, OperationTable, Outcome, PaymentId, StoredOperation,
 };
 
+pub use inbox::Inbox;
 pub use ledger::ShardLedger;
 pub use message::Outbox;
 

@@ -5,14 +5,12 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use mergeledger_protocol::{DecodeError, decode_prefix, encode_into};
+use mergeledger_protocol::{DecodeError, encode_into};
 use mergeledger_types::{RefusalReason, ShardCount, ShardId};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize};
 
 use crate::delta::Allowance;
 use crate::sort::sort_by_radix;
-use crate::table::prefetch_value;
 
 /// One step's message for each destination shard. Cheap to clone.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -93,43 +91,6 @@ impl Outbox {
         }
         Self::from_messages(Messages::from_sparse_offsets(bytes, offsets))
     }
-}
-
-/// Returns the `sources` that have a message, and prefetches those messages. It does not branch on
-/// a message's length, which is unpredictable.
-pub fn select_non_empty_sources(
-    inbox: &[Bytes],
-    sources: impl Iterator<Item = ShardId>,
-) -> Vec<ShardId> {
-    let (mut selected, mut count) = (vec![ShardId(0); inbox.len()], 0);
-    for source in sources {
-        selected[count] = source;
-        count += usize::from(!inbox[source.to_index()].is_empty());
-    }
-    selected.truncate(count);
-    selected.iter().for_each(|source| prefetch_value(&inbox[source.to_index()][..]));
-    selected
-}
-
-/// Sizes a buffer for the records of `inbox`.
-pub fn estimate_record_count(inbox: &[Bytes]) -> usize {
-    const TYPICAL_RECORD_BYTES: usize = 3;
-    inbox.iter().map(Bytes::len).sum::<usize>() / TYPICAL_RECORD_BYTES
-}
-
-/// Calls `visit` with the source and the content of each record of `inbox`.
-pub fn visit_records<R: DeserializeOwned>(
-    inbox: &[Bytes],
-    mut visit: impl FnMut(ShardId, R) -> Result<(), DecodeError>,
-) -> Result<(), DecodeError> {
-    let sources = (0..inbox.len()).map(|source| ShardId(source as u16));
-    for source in select_non_empty_sources(inbox, sources) {
-        let mut input = &inbox[source.to_index()][..];
-        while !input.is_empty() {
-            visit(source, decode_prefix(&mut input)?)?;
-        }
-    }
-    Ok(())
 }
 
 /// A demand without a record is granted in full; an account operation without one committed.

@@ -6,7 +6,6 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, hint::select_unpredictable};
 
-use bytes::Bytes;
 use mergeledger_protocol::{DecodeError, status::HotAccount};
 use mergeledger_types::{
     Account, AccountId, BlockNumber, Limits, RefusalReason, ShardCount, ShardId,
@@ -18,15 +17,14 @@ use crate::demand::{
     AccountOperation, RankDemands, ReceivedDemand, ReceivedDemands, decode_account_operations,
 };
 use crate::effects::BalanceChange;
-use crate::message::{
-    EntryOffsets, GrantRecord, Outbox, ReleaseRecord, ResidualRecord, estimate_record_count,
-    visit_records,
-};
-use crate::priority::iter_rotated_shards;
+use crate::inbox::Inbox;
+use crate::message::{EntryOffsets, GrantRecord, Outbox, ReleaseRecord, ResidualRecord};
+use crate::priority::compute_first_shard;
 use crate::sort::sort_by_radix;
 use crate::table::{AccountIndex, AccountTable, FoundAccount, Record, prefetch_value};
 
 const HOTTEST_ACCOUNT_COUNT: usize = 4;
+const MIN_RELEASE_BYTES: usize = 3;
 
 pub struct Owner {
     shard_count: ShardCount,
@@ -88,11 +86,11 @@ impl Owner {
     pub fn handle_demands(
         &mut self,
         table: &mut AccountTable,
-        inbox: &[Bytes],
+        inbox: &Inbox,
     ) -> Result<Outbox, DecodeError> {
-        let sources = iter_rotated_shards(self.shard_count, self.block);
+        let first_source = compute_first_shard(self.shard_count, self.block);
         let ReceivedDemands { ranks, entry_counts, operations } =
-            ReceivedDemands::decode(inbox, sources)?;
+            ReceivedDemands::decode(inbox, self.shard_count, first_source)?;
         self.offsets = EntryOffsets::from_counts(entry_counts);
         let mut records = Vec::new();
         let mut source_operations = Vec::new();
@@ -251,11 +249,11 @@ impl Owner {
     pub fn handle_releases(
         &mut self,
         table: &AccountTable,
-        inbox: &[Bytes],
+        inbox: &Inbox,
         is_last_pass: bool,
     ) -> Result<Outbox, DecodeError> {
-        let mut releases = Vec::with_capacity(estimate_record_count(inbox));
-        visit_records(inbox, |source, release: ReleaseRecord| {
+        let mut releases = Vec::with_capacity(inbox.get_byte_count() / MIN_RELEASE_BYTES);
+        inbox.visit_records(|source, release: ReleaseRecord| {
             let entry_number = self.offsets.get_entry_number(source, release.entry_index)?;
             prefetch_value(&self.targets[entry_number]);
             releases.push((source, entry_number, release));

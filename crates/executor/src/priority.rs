@@ -39,12 +39,8 @@ impl Rank {
     }
 }
 
-/// Iterates over all shards in the order of their priority in `block`. The first shard comes from
-/// a hash, so that no shard is last for many consecutive blocks.
-pub fn iter_rotated_shards(
-    shard_count: ShardCount,
-    block: BlockNumber,
-) -> impl Iterator<Item = ShardId> {
-    let first_shard = (xxh3_64(&block.0.to_le_bytes()) % u64::from(shard_count.0)) as u16;
-    (first_shard..shard_count.0).chain(0..first_shard).map(ShardId)
+/// Returns the shard with the highest priority in `block`; the others follow it cyclically. It comes
+/// from a hash, so that no shard is last for many consecutive blocks.
+pub fn compute_first_shard(shard_count: ShardCount, block: BlockNumber) -> ShardId {
+    ShardId((xxh3_64(&block.0.to_le_bytes()) % u64::from(shard_count.0)) as u16)
 }

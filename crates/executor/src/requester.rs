@@ -5,14 +5,14 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
 use mergeledger_protocol::DecodeError;
 use mergeledger_types::{AccountId, Refusal, ShardCount, ShardId};
 
 use crate::combiner::{CombinedDemands, DeltaLink, DemandLayout, combine_deltas};
 use crate::delta::{Allowance, Delta, collect_deltas};
 use crate::demand::{AccountOperation, encode_account_operations};
-use crate::message::{GrantRecord, Outbox, ReleaseRecord, ResidualRecord, visit_records};
+use crate::inbox::Inbox;
+use crate::message::{GrantRecord, Outbox, ReleaseRecord, ResidualRecord};
 use crate::priority::Tier;
 use crate::sort::sort_by_radix;
 use crate::table::prefetch_span;
@@ -116,10 +116,10 @@ impl Requester {
     pub fn handle_grants(
         &mut self,
         worklist: Worklist,
-        inbox: &[Bytes],
+        inbox: &Inbox,
         dispositions: &mut Vec<(Position, Disposition)>,
     ) -> Result<Outbox, DecodeError> {
-        visit_records(inbox, |owner, record| match record {
+        inbox.visit_records(|owner, record| match record {
             GrantRecord::ShortGrant { entry_index, amount } => {
                 self.add_short_grant(owner, entry_index, amount)
             }
@@ -232,7 +232,7 @@ impl Requester {
     pub fn handle_residuals(
         &mut self,
         worklist: Worklist,
-        inbox: &[Bytes],
+        inbox: &Inbox,
         dispositions: &mut Vec<(Position, Disposition)>,
     ) -> Result<PassResult, DecodeError> {
         let is_another_pass_requested = self.store_residuals(inbox)?;
@@ -283,11 +283,11 @@ impl Requester {
     }
 
     /// Returns whether any owner requested another pass.
-    fn store_residuals(&mut self, inbox: &[Bytes]) -> Result<bool, DecodeError> {
+    fn store_residuals(&mut self, inbox: &Inbox) -> Result<bool, DecodeError> {
         const MISMATCH: DecodeError =
             DecodeError::Malformed("residuals do not match the short grants");
         let mut is_another_pass_requested = false;
-        visit_records(inbox, |owner, record| {
+        inbox.visit_records(|owner, record| {
             match record {
                 ResidualRecord::AnotherPass => is_another_pass_requested = true,
                 ResidualRecord::Unused { entry_index, allowance } => {

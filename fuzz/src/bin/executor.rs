@@ -5,7 +5,7 @@
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use mergeledger_executor::{BlockInput, MAX_STEP_COUNT, Outbox, Progress, ShardLedger};
+use mergeledger_executor::{BlockInput, Inbox, MAX_STEP_COUNT, Outbox, Progress, ShardLedger};
 use mergeledger_fuzz::{define_target, prepend_selector, samples::*, split_selector};
 use mergeledger_types::{AccountId, ShardId};
 use xxhash_rust::xxh3::xxh3_128;
@@ -52,7 +52,7 @@ fn execute_block(ledgers: &mut [ShardLedger]) -> Fixture {
         fixture.inboxes.push(collect_inbox(&outboxes, SHARD));
         let sent_outboxes = std::mem::take(&mut outboxes);
         for (shard, ledger) in SHARD_COUNT.iter_shards().zip(&mut *ledgers) {
-            match ledger.advance(&collect_inbox(&sent_outboxes, shard)).unwrap() {
+            match ledger.advance(&Inbox::from_iter(collect_inbox(&sent_outboxes, shard))).unwrap() {
                 Progress::Send(outbox) => outboxes.push(outbox),
                 Progress::Finished(block) if shard == SHARD => fixture.effects = block.effects,
                 Progress::Finished(_) => {}
@@ -78,7 +78,7 @@ fn run_rounds(ledger: &mut ShardLedger, replaced_step: usize, message: &[u8]) {
         if step == replaced_step {
             inbox[1] = Bytes::copy_from_slice(message);
         }
-        if !matches!(ledger.advance(&inbox), Ok(Progress::Send(_))) {
+        if !matches!(ledger.advance(&Inbox::from_iter(inbox)), Ok(Progress::Send(_))) {
             return;
         }
     }

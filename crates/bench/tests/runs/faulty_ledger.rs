@@ -169,7 +169,7 @@ impl FaultyLedger {
             stored,
         });
         loop {
-            match self.ledger.advance(&[outbox.get_message(SHARD).to_vec().into()]).unwrap() {
+            match self.ledger.advance(&[outbox.get_message(SHARD)].iter().collect()).unwrap() {
                 Progress::Send(next_outbox) => outbox = next_outbox,
                 Progress::Finished(finished) => return finished,
             }

@@ -3,7 +3,6 @@
 use std::sync::{Barrier, RwLock};
 use std::time::Duration;
 
-use bytes::Bytes;
 use mergeledger_executor::*;
 use mergeledger_types::*;
 use rustix::time::{ClockId, clock_gettime};
@@ -96,24 +95,16 @@ impl Worker<'_> {
         sample
     }
 
-    /// Copies the messages into one buffer, in the order of a frame: by source, then destination.
-    fn exchange_messages(&self, outboxes: Vec<Outbox>) -> Vec<Vec<Bytes>> {
+    fn exchange_messages(&self, outboxes: Vec<Outbox>) -> Vec<Inbox> {
         for ((shard, _), outbox) in self.ledgers.iter().zip(outboxes) {
             self.exchange.outboxes.write().expect("no worker panics")[shard.to_index()] = outbox;
         }
         self.exchange.barrier.wait();
         let outboxes = self.exchange.outboxes.read().expect("no worker panics").clone();
         self.exchange.barrier.wait();
-        let messages: Vec<&[u8]> = outboxes
-            .iter()
-            .flat_map(|outbox| self.ledgers.iter().map(|(shard, _)| outbox.get_message(*shard)))
-            .collect();
-        let mut frame = Bytes::from(messages.concat());
-        let mut inboxes = vec![Vec::new(); self.ledgers.len()];
-        for (index, message) in messages.iter().enumerate() {
-            inboxes[index % self.ledgers.len()].push(frame.split_to(message.len()));
-        }
-        inboxes
+        let collect_inbox =
+            |shard| outboxes.iter().map(|outbox| outbox.get_message(shard)).collect();
+        self.ledgers.iter().map(|&(shard, _)| collect_inbox(shard)).collect()
     }
 }
 

@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 use crate::generators::generate_scenario;
 use crate::operations::*;
 use crate::properties::stage_block;
-use crate::row::{BlockReport, Row, collect_inbox};
+use crate::row::{BlockReport, Row, collect_inbox, collect_messages};
 
 /// Shard 0 before a block, and that block's correct execution.
 struct Fixture {
@@ -63,11 +63,11 @@ proptest! {
         let Fixture { mut ledger, checkpoint, input, report, .. } = create_fixture(seed);
         let step = step.index(report.outboxes.len());
         stage_block(&mut ledger, 0, input.clone(), &report, step);
-        let mut inboxes: Vec<_> = report.outboxes[step..].iter().map(|outboxes| collect_inbox(outboxes, 0)).collect();
+        let mut inboxes: Vec<_> = report.outboxes[step..].iter().map(|outboxes| collect_messages(outboxes, 0)).collect();
         let message = source.get_mut(&mut inboxes[0]);
         *message = apply_edits(message, &edits).into();
         for inbox in &inboxes {
-            match ledger.advance(inbox) {
+            match ledger.advance(&Inbox::from_iter(inbox)) {
                 Ok(Progress::Send(_)) => {}
                 Ok(Progress::Finished(_)) => return Ok(()),
                 Err(_) => break,
@@ -112,7 +112,7 @@ fn account_operation_after_the_first_pass_is_rejected() {
     };
     let update = begin_block(build_update(0, |patch| patch.debit_cap_per_block = Some(Some(1))));
     let demand = begin_block(build_payment(0, 1, 50));
-    let (empty, another_pass) = (vec![Bytes::new()], vec![Bytes::from_static(&[1])]);
+    let (empty, another_pass) = (Inbox::default(), Inbox::from_iter([[1]]));
     for inbox in [&demand, &empty, &empty, &another_pass] {
         assert!(matches!(row.ledgers[0].advance(inbox), Ok(Progress::Send(_))));
     }
@@ -175,7 +175,7 @@ fn formats_are_stable() {
     ]);
     let outboxes = report.outboxes.iter();
     let messages: Vec<_> = outboxes
-        .flat_map(|outboxes| [0, 1].map(|shard| collect_inbox(outboxes, shard).concat()))
+        .flat_map(|outboxes| [0, 1].map(|shard| collect_messages(outboxes, shard).concat()))
         .collect();
     let effects: Vec<_> = report.finished.iter().map(|block| &block.effects[..]).collect();
     let checkpoints: Vec<_> = row.ledgers.iter().map(ShardLedger::encode_checkpoint).collect();

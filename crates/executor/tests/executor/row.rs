@@ -25,7 +25,11 @@ pub struct BlockReport {
     pub outboxes: Vec<Vec<Outbox>>,
 }
 
-pub fn collect_inbox(outboxes: &[Outbox], destination: usize) -> Vec<Bytes> {
+pub fn collect_inbox(outboxes: &[Outbox], destination: usize) -> Inbox {
+    Inbox::from_iter(collect_messages(outboxes, destination))
+}
+
+pub fn collect_messages(outboxes: &[Outbox], destination: usize) -> Vec<Bytes> {
     let destination = ShardId(destination as u16);
     outboxes.iter().map(|outbox| Bytes::copy_from_slice(outbox.get_message(destination))).collect()
 }

@@ -1,6 +1,5 @@
 //! Packs the messages of many shard pairs into bundles, and unpacks them.
 
-use bytes::Bytes;
 use mergeledger_executor::{MAX_STEP_COUNT, Outbox};
 use mergeledger_protocol::DecodeError;
 use mergeledger_protocol::peer::{ExchangeBundle, RoundId};
@@ -77,12 +76,12 @@ pub(super) fn validate_bundle(
 /// validated bundle.
 pub(super) fn unpack_bundle(
     bundle: &ExchangeBundle,
-) -> impl Iterator<Item = (usize, usize, Bytes)> + '_ {
+) -> impl Iterator<Item = (usize, usize, &[u8])> {
     let destination_count = bundle.destinations.len();
     let (mut next_pair_index, mut offset) = (0, 0);
     bundle.layout.iter().map(move |&(empty_count, length)| {
         let pair_index = next_pair_index + empty_count as usize;
-        let message = bundle.payload.slice(offset..offset + length as usize);
+        let message = &bundle.payload[offset..offset + length as usize];
         next_pair_index = pair_index + 1;
         offset += length as usize;
         (pair_index / destination_count, pair_index % destination_count, message)

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
+use mergeledger_executor::Inbox;
 use mergeledger_protocol::peer::{ExchangeBundle, RoundId};
 use mergeledger_types::{BlockNumber, ShardCount, ShardId};
 
@@ -12,12 +12,12 @@ use super::get_first_round;
 
 #[derive(Default)]
 pub(super) struct Inboxes {
-    inboxes: BTreeMap<(RoundId, ShardId), Inbox>,
+    inboxes: BTreeMap<(RoundId, ShardId), PartialInbox>,
 }
 
-struct Inbox {
+struct PartialInbox {
+    messages: Inbox,
     /// Indexed by source.
-    messages: Vec<Bytes>,
     is_covered: Vec<bool>,
     missing_count: usize,
 }
@@ -30,19 +30,19 @@ impl Inboxes {
         is_needed: impl Fn(ShardId, BlockNumber) -> bool,
     ) {
         let round = bundle.round;
-        let mut inboxes: Vec<Option<Inbox>> = (bundle.destinations.iter())
+        let mut inboxes: Vec<Option<PartialInbox>> = (bundle.destinations.iter())
             .map(|&destination| {
                 let inbox = self.inboxes.remove(&(round, destination));
                 is_needed(destination, round.block)
-                    .then(|| inbox.unwrap_or_else(|| Inbox::new(shard_count)))
+                    .then(|| inbox.unwrap_or_else(|| PartialInbox::new(shard_count)))
             })
             .collect();
         for (source_index, destination_index, message) in unpack_bundle(bundle) {
-            let source = bundle.sources[source_index].to_index();
+            let source = bundle.sources[source_index];
             if let Some(inbox) = &mut inboxes[destination_index]
-                && !inbox.is_covered[source]
+                && !inbox.is_covered[source.to_index()]
             {
-                inbox.messages[source] = message;
+                inbox.messages.insert_message(source, message);
             }
         }
         for (&destination, inbox) in bundle.destinations.iter().zip(inboxes) {
@@ -55,7 +55,7 @@ impl Inboxes {
         }
     }
 
-    pub fn take_inbox(&mut self, destination: ShardId, round: RoundId) -> Option<Vec<Bytes>> {
+    pub fn take_inbox(&mut self, destination: ShardId, round: RoundId) -> Option<Inbox> {
         let key = (round, destination);
         if self.inboxes.get(&key)?.missing_count > 0 {
             return None;
@@ -80,11 +80,11 @@ impl Inboxes {
     }
 }
 
-impl Inbox {
+impl PartialInbox {
     fn new(shard_count: ShardCount) -> Self {
         let source_count = shard_count.to_usize();
         Self {
-            messages: vec![Bytes::new(); source_count],
+            messages: Inbox::default(),
             is_covered: vec![false; source_count],
             missing_count: source_count,
         }

@@ -14,8 +14,7 @@ mod routes;
 
 use std::time::Duration;
 
-use bytes::Bytes;
-use mergeledger_executor::Outbox;
+use mergeledger_executor::{Inbox, Outbox};
 use mergeledger_protocol::peer::{ExchangeBundle, PeerMessage, RoundId, Subscription};
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
 
@@ -109,8 +108,8 @@ impl Exchange {
         self.publisher.handle_subscription(from, subscription, &self.routes, context);
     }
 
-    /// Returns the messages of `round` for `shard`, indexed by source, once all have arrived.
-    pub fn take_inbox(&mut self, shard: ShardId, round: RoundId) -> Option<Vec<Bytes>> {
+    /// Returns the messages of `round` for `shard`, once all have arrived.
+    pub fn take_inbox(&mut self, shard: ShardId, round: RoundId) -> Option<Inbox> {
         self.inboxes.take_inbox(shard, round)
     }
 

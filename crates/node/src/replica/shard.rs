@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
 use mergeledger_executor::{
-    BlockInput, BlockStatistics, FinishedBlock, Outbox, Progress, ShardLedger,
+    BlockInput, BlockStatistics, FinishedBlock, Inbox, Outbox, Progress, ShardLedger,
 };
 use mergeledger_protocol::batch::decode_batches;
 use mergeledger_protocol::client::OperationResult;
@@ -168,7 +168,7 @@ impl Shard {
 
     pub fn advance_block(
         &self,
-        inbox: &[Bytes],
+        inbox: &Inbox,
         now: MonotonicTime,
     ) -> Result<StepResult, ShardError> {
         let mut state = self.lock_state();

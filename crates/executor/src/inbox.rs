@@ -1,0 +1,113 @@
+//! The messages of one step for one shard.
+
+use mergeledger_protocol::{DecodeError, decode_prefix};
+use mergeledger_types::ShardId;
+use serde::de::DeserializeOwned;
+
+use crate::sort::sort_by_radix;
+use crate::table::prefetch_value;
+
+const CACHE_LINE_BYTES: usize = 64;
+
+/// Holds only the non-empty messages, in one buffer, so its cost does not grow with the number of
+/// shards. The order of insertion never affects an output.
+#[derive(Clone, Debug, Default)]
+pub struct Inbox {
+    bytes: Vec<u8>,
+    spans: Vec<Span>,
+    /// Exceeds every source in `spans`.
+    source_limit: u32,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Span {
+    source: ShardId,
+    start: usize,
+    length: usize,
+}
+
+#[derive(Clone, Copy)]
+pub struct Message<'a> {
+    pub source: ShardId,
+    /// Runs to the end of the inbox, so that most loads can read a whole word.
+    pub padded_bytes: &'a [u8],
+    pub length: usize,
+}
+
+impl Inbox {
+    /// Only the first non-empty message of each source counts.
+    #[inline]
+    pub fn insert_message(&mut self, source: ShardId, message: &[u8]) {
+        if !message.is_empty() {
+            self.spans.push(Span { source, start: self.bytes.len(), length: message.len() });
+            self.bytes.extend_from_slice(message);
+            self.source_limit = self.source_limit.max(u32::from(source.0) + 1);
+        }
+    }
+
+    pub(crate) fn get_byte_count(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub(crate) fn get_source_limit(&self) -> u32 {
+        self.source_limit
+    }
+
+    /// Iterates by ascending source from `first_source` on, and then over the lower sources.
+    pub(crate) fn iter_messages(&self, first_source: ShardId) -> impl Iterator<Item = Message<'_>> {
+        // The buffer was filled a while ago, and is read out of order.
+        self.bytes.chunks(CACHE_LINE_BYTES).for_each(prefetch_value);
+        let mut spans = self.spans.clone();
+        sort_by_radix(&mut spans, self.source_limit, |span| span.source.0.into());
+        spans.dedup_by_key(|span| span.source);
+        let lower_count = spans.partition_point(|span| span.source < first_source);
+        spans.rotate_left(lower_count);
+        spans.into_iter().map(|Span { source, start, length }| Message {
+            source,
+            padded_bytes: &self.bytes[start..],
+            length,
+        })
+    }
+
+    /// Calls `visit` with the source and the content of each postcard record, by ascending source.
+    pub(crate) fn visit_records<R: DeserializeOwned>(
+        &self,
+        mut visit: impl FnMut(ShardId, R) -> Result<(), DecodeError>,
+    ) -> Result<(), DecodeError> {
+        for Message { source, padded_bytes, length } in self.iter_messages(ShardId(0)) {
+            let mut input = &padded_bytes[..length];
+            while !input.is_empty() {
+                visit(source, decode_prefix(&mut input)?)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Takes the message of each source in order, from shard 0 on.
+impl<M: AsRef<[u8]>> FromIterator<M> for Inbox {
+    fn from_iter<I: IntoIterator<Item = M>>(messages: I) -> Self {
+        let mut inbox = Self::default();
+        for (source, message) in (0..=u16::MAX).zip(messages) {
+            inbox.insert_message(ShardId(source), message.as_ref());
+        }
+        inbox
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn messages_are_in_rotated_order_without_empty_or_repeated_ones() {
+        let mut inbox = Inbox::default();
+        for (source, message) in [(7, "g"), (1, "aa"), (5, ""), (9, "i"), (1, "x"), (3, "c")] {
+            inbox.insert_message(ShardId(source), message.as_bytes());
+        }
+        let actual: Vec<_> = (inbox.iter_messages(ShardId(4)))
+            .map(|message| (message.source.0, &message.padded_bytes[..message.length]))
+            .collect();
+        assert_eq!(actual, [(7, &b"g"[..]), (9, b"i"), (1, b"aa"), (3, b"c")]);
+    }
+}
