@@ -78,5 +78,47 @@ What failed:
 - Two relays with the same gap in the feed asked only each other to repair it (2 of 40,000 seeds). A
   repeated request now goes to the leader.
 
-Bytes still grow with the cluster, because every node gets the whole cut: at 999 nodes the leader sends
-730 kB per block. Current-block requests are not relayed.
+## What still grows with the cluster
+
+Every node gets the whole cut, 15 kB at 999 nodes with every stream active, twice, and applies one map
+update per stream. The leader sends 46 copies and four appends, 730 kB per block, and a relay 630 kB.
+At the target machines' 275 us per frame and 9 ns per byte, split between the two ends, the leader spends
+about 17 ms per block on its 125 messages and 3 ms on their bytes.
+
+Sending a node only its own shards' ranges was not built. It would save those 3 ms, but a relay could no
+longer repair a gap or supply a snapshot, because it would lack the other shards' state.
+
+## When every node addresses one
+
+The counts above are for the steady state, and messages were free. With a CPU cost per message
+(`tests/simulation/saturation.rs`), 999 nodes did not even start: after 22 s at 150 us per message and
+end, no leader existed. Each node probed each voter four times a second, which alone takes 120% of a core.
+Answers expired in the queue, and two nodes that lacked each other's status provoked each other's probes
+without end. A pause of the leader for 150 ms cost 800 ms, because every node then reported directly, and
+was served directly.
+
+Such requests are now spread over 2 ms per node less 250 ms, so nothing is delayed up to 125 nodes.
+
+| Traffic | Bound |
+| --- | --- |
+| Probes from and to nodes that are not voters | The first at the node's offset in the spread, then one per three spreads. Only the coordinator probes back, once per round. |
+| Reports of a missing push | The first at the node's offset, then one per two spreads. |
+| A repeated request for the feed | Goes to the leader only after the node's offset. |
+| Repeated registrations and current-block requests | One per spread. |
+| Direct pushes | 64 per push, in turns. |
+| Current-block answers | 64 per barrier and 1,000 per second, oldest first. |
+
+| 999 nodes, 300 us per message and end, simulated time | Result |
+| --- | --- |
+| All nodes start at once, until the watermark advances everywhere | 2.1 s |
+| All voters restart after 3 s, until the same | 0.4 s |
+| Every node asks for the current block every 100 ms | 20 of 20 cuts in 4 s |
+
+At 600 us, the start took under 7 s, and a pause of 150 ms gave a gap of 397 ms. The model has no TLS
+handshakes, and charges a backlog on one connection per message, although it would share system calls.
+
+What failed: pacing barriers by the number of requesters, while answering all at once, kept the nodes in
+step. The leader's bursts then cost 7 of 20 cuts.
+
+The price at 999 nodes: default reads through all nodes at once wait about a second, and a group that
+loses both relays is found by the leader's report timeout of 750 ms instead of after 300 ms.

@@ -47,7 +47,9 @@ Two more causes came from a run of 100,000 seeds:
   800 ms. Suspecting it in the client after four such probes changed nothing, because the client probes
   only while requests are late. The node now tolerates that lag for 300 ms only.
 
-Left alone: a leader that is already slow when it is elected keeps its role.
+A leader that was already slow when it was elected first kept its role, because its own fastest commit
+was its only reference. Each push now carries that figure, and a successor uses the lower of its own and
+its predecessor's.
 
 ## Failures that were the simulator's own
 

@@ -1,7 +1,8 @@
 //! Detects that the leader has become slow without being silent, which no election would end.
 //!
-//! Commits are compared with the fastest one of the same leader. If the whole group is slow, the
-//! leadership therefore moves once, and stays with the successor.
+//! Commits are compared with the fastest one of this leader or its predecessor, so a leader that is
+//! slow from the start hands over too. A leader passes on only its own figure. If the whole group is
+//! slow, the leadership therefore moves twice, and then stays.
 
 use std::time::Duration;
 
@@ -11,16 +12,26 @@ use mergeledger_types::MonotonicTime;
 const SLOW_COMMIT_MARGIN: Duration = Duration::from_millis(50);
 const MAX_SLOW_COMMIT_COUNT: u32 = 3;
 
-#[derive(Default)]
 pub(crate) struct CommitTimer {
     /// The index and the proposal time of the one entry that is being timed.
     sample: Option<(u64, MonotonicTime)>,
     min_duration: Option<Duration>,
+    /// Zero if unknown, so a slow first leader lets another voter try.
+    predecessor_min_duration: Duration,
     /// Consecutive.
     slow_commit_count: u32,
 }
 
 impl CommitTimer {
+    pub fn new(predecessor_min_duration: Option<Duration>) -> Self {
+        let predecessor_min_duration = predecessor_min_duration.unwrap_or_default();
+        Self { sample: None, min_duration: None, predecessor_min_duration, slow_commit_count: 0 }
+    }
+
+    pub fn get_min_duration(&self) -> Option<Duration> {
+        self.min_duration
+    }
+
     pub fn record_proposal(&mut self, now: MonotonicTime, index: u64) {
         self.sample.get_or_insert((index, now));
     }
@@ -30,7 +41,8 @@ impl CommitTimer {
         let Some(duration) = sample.map(|(_, proposal_time)| now - proposal_time) else { return };
         let min_duration =
             *self.min_duration.insert(self.min_duration.unwrap_or(duration).min(duration));
-        let is_slow = duration > min_duration * 2 + SLOW_COMMIT_MARGIN;
+        let is_slow =
+            duration > min_duration.min(self.predecessor_min_duration) * 2 + SLOW_COMMIT_MARGIN;
         self.slow_commit_count = if is_slow { self.slow_commit_count + 1 } else { 0 };
     }
 

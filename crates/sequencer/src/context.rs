@@ -17,6 +17,7 @@ pub(crate) struct Context {
     pub limits: SequencerLimits,
     pub now: MonotonicTime,
     pub unix_micros: u64,
+    pub node_count: usize,
     /// The earliest deadline that a role has registered during the current poll.
     pub next_deadline: MonotonicTime,
     pub outputs: Vec<SequencerOutput>,
@@ -34,6 +35,7 @@ impl Context {
             limits,
             now,
             unix_micros: 0,
+            node_count: 0,
             next_deadline: now,
             outputs: Vec::new(),
             loopback: VecDeque::new(),
@@ -81,6 +83,19 @@ impl Context {
         self.random_draw_count += 1;
         let random = xxh3_64_with_seed(&self.random_draw_count.to_le_bytes(), self.boot_nonce);
         Duration::from_micros(random % (bound.as_micros() as u64).max(1))
+    }
+
+    /// Returns the time over which the requests of all nodes to one node are spread, so that they
+    /// cannot saturate it. Zero in a small cluster. See `journal/sequencer-messages.md`.
+    pub fn get_request_spread(&self) -> Duration {
+        let total = self.limits.request_spread_per_node * self.node_count as u32;
+        total.saturating_sub(self.limits.keepalive_interval)
+    }
+
+    /// Returns this process's fixed offset within the request spread.
+    pub fn get_request_offset(&self) -> Duration {
+        let spread_micros = self.get_request_spread().as_micros() as u64;
+        Duration::from_micros(xxh3_64_with_seed(&[], self.boot_nonce) % spread_micros.max(1))
     }
 
     pub fn stop_process(&mut self, reason: String) {

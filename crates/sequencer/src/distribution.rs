@@ -2,7 +2,7 @@
 //!
 //! In a large cluster, nodes form groups of about `sqrt(2 * node_count)`. Two relays per group each
 //! forward every push, so the failure of one delays nothing. A node that neither relay reaches, or
-//! whose reports do not arrive, is also served directly.
+//! whose reports do not arrive, is also served directly, but only a bounded number per push.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -24,6 +24,7 @@ const DOWN_NODE_PUSH_DIVISOR: u64 = 16;
 
 pub(crate) struct FeedDistributor {
     leadership: Leadership,
+    pub min_commit_duration: Option<Duration>,
     push_count: u64,
     last_push_time: MonotonicTime,
     direct_deadlines: BTreeMap<NodeId, MonotonicTime>,
@@ -33,6 +34,7 @@ impl FeedDistributor {
     pub fn new(leadership: Leadership) -> Self {
         Self {
             leadership,
+            min_commit_duration: None,
             push_count: 0,
             last_push_time: MonotonicTime::default(),
             direct_deadlines: BTreeMap::new(),
@@ -57,6 +59,7 @@ impl FeedDistributor {
             leadership: self.leadership,
             sequence: self.push_count,
             time_to_next_cut: Duration::ZERO,
+            min_commit_duration: self.min_commit_duration,
             route: Route::Direct,
         };
         let content = FeedContent::Entries { base, entries: Vec::new() };
@@ -75,9 +78,9 @@ impl FeedDistributor {
         self.push_count += 1;
         self.last_push_time = context.now;
         self.direct_deadlines.retain(|_, deadline| *deadline > context.now);
-        let (leadership, sequence) = (self.leadership, self.push_count);
+        let Self { leadership, push_count: sequence, min_commit_duration, .. } = *self;
         let create_message = |route| {
-            let push = Push { leadership, sequence, time_to_next_cut, route };
+            let push = Push { leadership, sequence, time_to_next_cut, min_commit_duration, route };
             Message::Feed(Feed { content: content.clone(), push: Some(push) })
         };
         // A group within one row keeps its traffic in one zone, and has one replica of a shard at most.
@@ -120,6 +123,13 @@ impl FeedDistributor {
             if is_selected && self.direct_deadlines.contains_key(&node) {
                 direct_nodes.push(node);
             }
+        }
+        // After a stall of the leader itself, every node is overdue. The excess take turns.
+        let max_count = context.limits.max_fan_out_count;
+        if direct_nodes.len() > max_count {
+            let first_index = self.push_count as usize * max_count % direct_nodes.len();
+            direct_nodes.rotate_left(first_index);
+            direct_nodes.truncate(max_count);
         }
         direct_nodes
     }

@@ -23,8 +23,8 @@ pub(crate) struct Follower {
     /// A node that has reached a position beyond the state's.
     repair_source: Option<(NodeId, LogPosition)>,
     repair_timer: MonotonicTime,
-    /// The position in the last repair request.
-    requested_position: Option<Option<LogPosition>>,
+    /// The position in the last repair request, and when it was first requested.
+    first_request: Option<(Option<LogPosition>, MonotonicTime)>,
     has_registered: bool,
     /// The configuration version and the last block of the previous update.
     delivered: Option<(u64, BlockNumber)>,
@@ -38,7 +38,7 @@ impl Follower {
             recent_entries: VecDeque::new(),
             repair_source: None,
             repair_timer: MonotonicTime::default(),
-            requested_position: None,
+            first_request: None,
             has_registered: false,
             delivered: None,
         }
@@ -176,7 +176,9 @@ impl Follower {
         {
             self.repair_source = None;
             self.repair_timer = context.now + context.limits.retry_interval / 4;
-            let is_repeated = self.requested_position.replace(position) == Some(position);
+            self.first_request.take_if(|(requested, _)| *requested != position);
+            let (_, first_time) = *self.first_request.get_or_insert((position, context.now));
+            let is_repeated = context.now > first_time + context.get_request_offset();
             context.send(
                 leader.filter(|_| is_repeated).unwrap_or(source),
                 Message::FetchFeed(position),

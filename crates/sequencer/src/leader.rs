@@ -5,11 +5,12 @@
 //! It then applies each proposal at once to a private copy of the state. Raft commits a prefix of
 //! one term's proposals, so every decision holds at its index without waiting for earlier ones.
 
-use std::collections::BTreeMap;
+use std::time::Duration;
 
 use mergeledger_protocol::config::AdminCommand;
 use mergeledger_types::{MonotonicTime, NodeId};
 
+use crate::barriers::Barriers;
 use crate::commands::validate_command;
 use crate::commit_timer::CommitTimer;
 use crate::consensus::RaftMember;
@@ -48,17 +49,13 @@ pub(crate) struct Leader {
     rebalancing_time: MonotonicTime,
 }
 
-/// Current-block requests, at most one per process and stage.
-#[derive(Default)]
-struct Barriers {
-    waiting: BTreeMap<(NodeId, u64), RequestId>,
-    /// Answered once the entry at `proposed_index`, which was proposed after them, has committed.
-    proposed: BTreeMap<(NodeId, u64), RequestId>,
-    proposed_index: u64,
-}
-
 impl Leader {
-    pub fn new(context: &Context, leadership: Leadership, state: State) -> Self {
+    pub fn new(
+        context: &Context,
+        leadership: Leadership,
+        state: State,
+        predecessor_commit_duration: Option<Duration>,
+    ) -> Self {
         tracing::info!(term = leadership.term, block = %state.last_block, "leading the sequencer");
         let mut reports = ReportTable::default();
         reports.synchronize_nodes(context.now, &state);
@@ -68,7 +65,7 @@ impl Leader {
             proposals: Vec::new(),
             reports,
             cuts: CutScheduler::new(context.now),
-            commit_timer: CommitTimer::default(),
+            commit_timer: CommitTimer::new(predecessor_commit_duration),
             barriers: Barriers::default(),
             distributor: FeedDistributor::new(leadership),
             pushed_position: LogPosition { index, ..state.position },
@@ -107,7 +104,7 @@ impl Leader {
                 self.handle_registration(from, boot_nonce, previous_count);
             }
             Message::Command { id, command } => self.handle_command(context, from, id, command),
-            Message::FetchCurrentBlock(id) => self.handle_current_block_request(from, id),
+            Message::FetchCurrentBlock(id) => self.barriers.queue_request(from, id),
             _ => {}
         }
     }
@@ -159,11 +156,6 @@ impl Leader {
         }
     }
 
-    fn handle_current_block_request(&mut self, from: NodeId, id: RequestId) {
-        let waiting = self.barriers.waiting.entry((from, id.boot_nonce)).or_insert(id);
-        waiting.sequence = waiting.sequence.max(id.sequence);
-    }
-
     /// Makes the decisions that are due, and hands all proposals to `member` as one batch.
     pub fn poll_decisions(&mut self, context: &mut Context, member: &mut RaftMember) {
         if self.commit_timer.is_leader_slow() {
@@ -187,13 +179,11 @@ impl Leader {
                 should_transfer = self.run_maintenance(context, member);
             }
         }
-        let barriers = &mut self.barriers;
-        if barriers.proposed.is_empty() && !barriers.waiting.is_empty() {
-            barriers.proposed = std::mem::take(&mut barriers.waiting);
+        if self.poll_waiting_barrier(context) {
             if self.proposals.is_empty() {
                 self.propose_entry(Entry::Barrier);
             }
-            self.barriers.proposed_index = self.state.position.index;
+            self.barriers.assign_requests(context, self.state.position.index);
         }
         if !self.proposals.is_empty() {
             member.propose_entries(&std::mem::take(&mut self.proposals));
@@ -239,11 +229,7 @@ impl Leader {
         let committed = follower.get_state().expect("the leader follows its own log");
         let committed_index = committed.position.index;
         self.commit_timer.record_commit(context.now, committed_index);
-        if self.barriers.proposed_index <= committed_index {
-            for ((node, _), id) in std::mem::take(&mut self.barriers.proposed) {
-                context.send(node, Message::CurrentBlock { id, block: committed.last_block });
-            }
-        }
+        self.barriers.answer_requests(context, committed);
         let removed_nodes =
             self.dropped_nodes.extract_if(.., |node| committed.removed_nodes.contains(node));
         context.broadcast(removed_nodes, &Message::Removed);
@@ -262,12 +248,13 @@ impl Leader {
         let content = follower.create_content(Some(base)).expect("the follower has a state");
         let nodes = &committed.config.nodes;
         let time_to_cut = self.cuts.get_time_to_next_cut(context.now);
+        self.distributor.min_commit_duration = self.commit_timer.get_min_duration();
         self.distributor.push_feed(context, nodes, &self.reports, &content, time_to_cut);
         true
     }
 
     /// Returns whether requests wait for a barrier that can be proposed now.
-    pub fn has_waiting_barrier(&self) -> bool {
-        self.barriers.proposed.is_empty() && !self.barriers.waiting.is_empty()
+    pub fn poll_waiting_barrier(&self, context: &mut Context) -> bool {
+        self.barriers.poll_due(context)
     }
 }

@@ -15,6 +15,7 @@
 //! on disk serves only to start a new Raft group, called a *generation*, after the previous one has
 //! lost its quorum. A disk that is empty, rolled back or corrupt therefore never casts a vote.
 
+mod barriers;
 mod commands;
 mod commit_timer;
 mod consensus;

@@ -34,6 +34,12 @@ pub struct SequencerLimits {
     pub max_move_count_per_node: usize,
     /// Larger clusters relay the feed and the reports.
     pub max_direct_node_count: usize,
+    /// Where every node may address the same one, as in an outage, the requests are spread over this
+    /// time per node, less `keepalive_interval`. Up to 125 nodes, the default delays nothing.
+    pub request_spread_per_node: Duration,
+    /// The most nodes that get one push directly, besides through their relays, or the answer of
+    /// one barrier.
+    pub max_fan_out_count: usize,
     /// Applied entries kept in memory. A node that lags by more receives a snapshot.
     pub retained_entry_count: usize,
     /// Entries between two snapshots on a voter's disk.
@@ -61,6 +67,8 @@ impl Default for SequencerLimits {
             cut_window_duration: Duration::from_millis(1600),
             max_move_count_per_node: 2,
             max_direct_node_count: 24,
+            request_spread_per_node: Duration::from_millis(2),
+            max_fan_out_count: 64,
             retained_entry_count: 64,
             snapshot_entry_count: 512,
             log_segment_bytes: 1 << 20,

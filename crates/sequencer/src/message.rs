@@ -97,6 +97,8 @@ pub(crate) struct Push {
     /// Counts the pushes of this leadership.
     pub sequence: u64,
     pub time_to_next_cut: Duration,
+    /// The fastest commit of this leadership, with which a successor compares its own.
+    pub min_commit_duration: Option<Duration>,
     pub route: Route,
 }
 

@@ -25,6 +25,8 @@ pub(crate) struct Router {
     next_cut_time: MonotonicTime,
     collected_reports: BTreeMap<NodeId, NodeReport>,
     flush_time: Option<MonotonicTime>,
+    /// Of the last other leader that has pushed one.
+    min_commit_duration: Option<Duration>,
 }
 
 impl Router {
@@ -37,10 +39,15 @@ impl Router {
         self.last_push_time
     }
 
+    pub fn get_min_commit_duration(&self) -> Option<Duration> {
+        self.min_commit_duration
+    }
+
     /// Records a sign of life from `leadership`. Returns false if a later leader is known.
     pub fn observe_leader(&mut self, now: MonotonicTime, leadership: Leadership) -> bool {
         if self.leadership < Some(leadership) {
-            *self = Self { leadership: Some(leadership), ..Self::default() };
+            let min_commit_duration = self.min_commit_duration;
+            *self = Self { leadership: Some(leadership), min_commit_duration, ..Self::default() };
         }
         let is_current = self.leadership == Some(leadership);
         if is_current {
@@ -59,6 +66,7 @@ impl Router {
         if !self.observe_leader(context.now, push.leadership) {
             return;
         }
+        self.min_commit_duration = push.min_commit_duration.or(self.min_commit_duration);
         let (relay, is_primary) = match &push.route {
             Route::Direct => {
                 self.last_direct_push_time = Some(context.now);
@@ -82,7 +90,8 @@ impl Router {
 
     /// Returns the sequence number of the last push if the next one is overdue.
     pub fn poll_stall(&self, context: &mut Context) -> Option<u64> {
-        let deadline = self.last_push_time? + get_push_timeout(context);
+        let deadline =
+            self.last_push_time? + get_push_timeout(context) + context.get_request_offset();
         context.poll_deadline(deadline).then_some(self.last_push_sequence)
     }
 

@@ -51,18 +51,22 @@ impl Reporter {
         let Some(leadership) = router.get_leadership() else { return };
         let (node, boot_nonce) = (context.node, context.boot_nonce);
         if state.find_registration(node, boot_nonce).is_none() {
-            if context.poll_timer(&mut self.registration_timer, context.limits.retry_interval) {
+            let retry_delay = context.limits.retry_interval + context.get_request_spread();
+            if context.poll_timer(&mut self.registration_timer, retry_delay) {
                 let previous_count = state.get_registration_count(node);
                 context.send(leadership.node, Message::Register { boot_nonce, previous_count });
             }
             return;
         }
         let stalled_push_sequence = router.poll_stall(context);
-        if voter != self.voter || stalled_push_sequence > self.stalled_push_sequence {
+        if voter != self.voter || stalled_push_sequence != self.stalled_push_sequence {
             self.expire_timers();
         }
         (self.voter, self.stalled_push_sequence) = (voter, stalled_push_sequence);
-        if context.poll_timer(&mut self.report_timer, context.limits.keepalive_interval) {
+        // Such a report bypasses the relays, and every node sends one if the leader is silent.
+        let extra_delay = stalled_push_sequence.map(|_| context.get_request_spread() * 2);
+        let report_interval = context.limits.keepalive_interval + extra_delay.unwrap_or_default();
+        if context.poll_timer(&mut self.report_timer, report_interval) {
             self.sequence += 1;
             let report = NodeReport {
                 node,
@@ -191,7 +195,8 @@ impl CurrentBlockQueue {
             }
             self.expire_timer();
         }
-        if context.poll_timer(&mut self.retry_timer, context.limits.retry_interval) {
+        let retry_delay = context.limits.retry_interval + context.get_request_spread();
+        if context.poll_timer(&mut self.retry_timer, retry_delay) {
             self.last_sequence += 1;
             let (sequence, deadline) =
                 (self.last_sequence, context.now + context.limits.request_timeout);

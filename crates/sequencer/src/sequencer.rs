@@ -284,6 +284,7 @@ impl Sequencer {
         if self.context.stop_reason.is_some() {
             return;
         }
+        self.context.node_count = self.directory.get_nodes().len();
         self.poll_consensus();
         self.directory.follow_state(&self.follower, &mut self.voter.writes);
         self.follower.poll(&mut self.context, self.voter.writes.is_lineage_durable());
@@ -310,7 +311,7 @@ impl Sequencer {
             if leader.publish_commits(&mut self.context, &self.follower) {
                 self.router.observe_leader(self.context.now, leader.get_leadership());
             }
-            if leader.has_waiting_barrier() {
+            if leader.poll_waiting_barrier(&mut self.context) {
                 self.schedule_poll();
             }
         }
@@ -327,7 +328,12 @@ impl Sequencer {
             && let Some(state) =
                 member.get_applied_state().filter(|_| member.has_applied_whole_log())
         {
-            self.leader = Some(Leader::new(&self.context, leadership, state.clone()));
+            self.leader = Some(Leader::new(
+                &self.context,
+                leadership,
+                state.clone(),
+                self.router.get_min_commit_duration(),
+            ));
             self.schedule_poll();
         }
     }

@@ -145,4 +145,6 @@ fn distort_timing(limits: &mut NodeLimits, random: &mut Random) {
     limits.max_execution_lag = random.draw_millis(50..=2000);
     limits.sequencer.min_cut_window_block_count = random.draw_integer(4..=8);
     limits.sequencer.cut_window_duration = random.draw_millis(400..=1600);
+    limits.sequencer.request_spread_per_node = random.draw_millis(2..=50);
+    limits.sequencer.max_fan_out_count = random.draw_log_uniform(1..=64) as usize;
 }

@@ -10,6 +10,7 @@
 //! data without knowing it.
 
 mod plan;
+mod prober;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -18,6 +19,7 @@ use mergeledger_protocol::config::{ClusterConfig, NodeRecord};
 use mergeledger_types::{MonotonicTime, NodeId};
 
 use self::plan::{RecoveryPlan, Statuses, VoterView, plan_recovery};
+use self::prober::{Prober, get_full_round_delay};
 use crate::context::Context;
 use crate::directory::Directory;
 use crate::membership::is_majority;
@@ -72,10 +74,7 @@ pub(crate) struct Recovery {
     statuses: BTreeMap<NodeId, (MonotonicTime, RecoveryStatus)>,
     /// With the time at which each declaration expires.
     lost_nodes: BTreeMap<NodeId, MonotonicTime>,
-    probe_timer: MonotonicTime,
-    probe_count: usize,
-    /// The nodes that the latest round of probes has covered.
-    probed_nodes: BTreeSet<NodeId>,
+    prober: Prober,
     /// Since when a recovery has been possible without interruption.
     plan_time: Option<MonotonicTime>,
     attempt: Option<Attempt>,
@@ -100,7 +99,7 @@ impl Recovery {
     pub fn declare_node_lost(&mut self, now: MonotonicTime, node: NodeId) {
         self.lost_nodes.insert(node, now + LOSS_DECLARATION_LIFETIME);
         // Declarations reach the plan in probe responses, also this node's own.
-        self.probe_timer = now;
+        self.prober.start_round();
     }
 
     pub fn list_lost_nodes(&self) -> Vec<NodeId> {
@@ -113,10 +112,9 @@ impl Recovery {
         logs.flat_map(|log| &log.voter_records)
     }
 
-    /// Probes a node that has just started without waiting for the next round.
     pub fn handle_probe(&mut self, context: &mut Context, from: NodeId) {
         if !self.statuses.contains_key(&from) {
-            send_probes(context, [from]);
+            self.prober.probe_new_node(context, from);
         }
     }
 
@@ -153,7 +151,8 @@ impl Recovery {
         genesis: &ClusterConfig,
         directory: &Directory,
     ) -> Option<RecoveredState> {
-        let (now, status_lifetime) = (context.now, context.limits.recovery_timeout);
+        let (now, status_lifetime) =
+            (context.now, context.limits.recovery_timeout + get_full_round_delay(context));
         self.statuses.retain(|_, (request_time, _)| now - *request_time < status_lifetime);
         self.lost_nodes.retain(|_, expiry_time| now < *expiry_time);
 
@@ -169,7 +168,7 @@ impl Recovery {
         };
         let mut targets: BTreeSet<_> = view.voter_sets.into_iter().flatten().collect();
         targets.extend(view.newest_log.map(|(node, _)| node));
-        self.probe_nodes(context, directory, targets, is_coordinator);
+        self.prober.probe_nodes(context, directory, targets, is_coordinator);
 
         match plan {
             Ok(plan) => self.execute_plan(context, &plan),
@@ -188,30 +187,6 @@ impl Recovery {
         let mut statuses = Statuses::new();
         statuses.extend(responses.chain(promises.map(|(&node, promise)| (node, &promise.status))));
         statuses
-    }
-
-    fn probe_nodes(
-        &mut self,
-        context: &mut Context,
-        directory: &Directory,
-        mut targets: BTreeSet<NodeId>,
-        is_coordinator: bool,
-    ) {
-        if context.poll_timer(&mut self.probe_timer, context.limits.keepalive_interval) {
-            self.probed_nodes.clear();
-            self.probe_count += 1;
-        }
-        targets.extend(directory.get_voters().iter().chain([&context.node]));
-        let nodes = directory.get_nodes().iter().map(|record| record.id);
-        if is_coordinator {
-            targets.extend(nodes);
-        } else {
-            // The known voters may all have been replaced, so try one further node per round.
-            let index = self.probe_count.wrapping_add(context.boot_nonce as usize);
-            targets.extend(nodes.skip(index % directory.get_nodes().len().max(1)).take(1));
-        }
-        targets.retain(|&node| self.probed_nodes.insert(node));
-        send_probes(context, targets);
     }
 
     fn execute_plan(
@@ -266,9 +241,4 @@ impl Recovery {
         self.attempt =
             Some(Attempt { ballot, promises: BTreeMap::new(), fence_timer: context.now });
     }
-}
-
-fn send_probes(context: &mut Context, nodes: impl IntoIterator<Item = NodeId>) {
-    let id = ProbeId { boot_nonce: context.boot_nonce, send_time: context.now.0 };
-    context.broadcast(nodes, &Message::Probe(id));
 }

@@ -20,6 +20,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::{checker::Checker, process::Process};
 
 const UNIX_ORIGIN_MICROS: i64 = 1_800_000_000_000_000;
+/// On the target machines, a frame costs 275 us and a byte 9 ns.
+const BYTES_PER_MESSAGE_COST: f64 = 30_000.0;
 
 pub const fn from_millis(millis: u64) -> Duration {
     Duration::from_millis(millis)
@@ -79,6 +81,20 @@ pub struct Machine {
     pub poll_count: u64,
     pub write_count: u64,
     pub longest_cut_gap: Duration,
+    /// The CPU time of sending or receiving one message. Each `BYTES_PER_MESSAGE_COST` add as much.
+    pub message_cost: Duration,
+    busy_until: MonotonicTime,
+    /// `Some` from the first input until the machine is idle, if messages have a cost.
+    queued_inputs: Option<Vec<Input>>,
+}
+
+impl Machine {
+    /// Returns when the CPU has finished `message`.
+    fn charge_message(&mut self, now: MonotonicTime, message: &[u8]) -> MonotonicTime {
+        let cost = self.message_cost.mul_f64(1.0 + message.len() as f64 / BYTES_PER_MESSAGE_COST);
+        self.busy_until = self.busy_until.max(now) + cost;
+        self.busy_until
+    }
 }
 
 /// All inputs but messages name the process that they are for.
@@ -88,6 +104,10 @@ enum Input {
     RunWrite(u64, WriteJob),
     FinishWrite(u64, WriteResult),
     Report(u64),
+    /// Inputs whose cost has been paid. As in the server, one poll follows them all.
+    Batch(Vec<Input>),
+    /// The CPU has sent the messages of the last poll.
+    Idle,
 }
 
 pub struct Cluster {
@@ -152,6 +172,9 @@ impl Cluster {
             poll_count: 0,
             write_count: 0,
             longest_cut_gap: Duration::ZERO,
+            message_cost: Duration::ZERO,
+            busy_until: self.now,
+            queued_inputs: None,
         };
         self.machines.insert(node, machine);
     }
@@ -214,6 +237,7 @@ impl Cluster {
     pub fn crash_machine(&mut self, node: NodeId) {
         let machine = self.get_machine(node);
         (machine.process, machine.paused_inputs) = (None, None);
+        machine.queued_inputs = None;
         machine.disk.crash();
     }
 
@@ -356,12 +380,57 @@ impl Cluster {
     }
 
     fn handle_input(&mut self, node: NodeId, input: Input) {
-        let now = self.now;
         let Some(machine) = self.machines.get_mut(&node) else { return };
-        let Some(process) = &mut machine.process else { return };
+        if machine.process.is_none() {
+            return;
+        }
         if let Some(inputs) = &mut machine.paused_inputs {
             return inputs.push(input);
         }
+        match (input, &mut machine.queued_inputs) {
+            (Input::Batch(inputs), _) => {
+                self.apply_inputs(node, inputs);
+                let idle_time = self.machines[&node].busy_until.max(self.now);
+                self.schedule_input(idle_time, node, Input::Idle);
+            }
+            (Input::Idle, queue) => {
+                let inputs = queue.take().unwrap_or_default();
+                self.start_batch(node, inputs);
+            }
+            (input, Some(queue)) => queue.push(input),
+            (input, None) if machine.message_cost.is_zero() => self.apply_inputs(node, [input]),
+            (input, None) => self.start_batch(node, vec![input]),
+        }
+    }
+
+    fn start_batch(&mut self, node: NodeId, inputs: Vec<Input>) {
+        if inputs.is_empty() {
+            return;
+        }
+        let (now, machine) = (self.now, self.get_machine(node));
+        machine.queued_inputs = Some(Vec::new());
+        for input in &inputs {
+            if let Input::Message(_, message) = input {
+                machine.charge_message(now, message);
+            }
+        }
+        let end_time = machine.busy_until.max(now);
+        self.schedule_input(end_time, node, Input::Batch(inputs));
+    }
+
+    fn apply_inputs(&mut self, node: NodeId, inputs: impl IntoIterator<Item = Input>) {
+        let mut is_poll_due = false;
+        inputs.into_iter().for_each(|input| is_poll_due |= self.apply_input(node, input));
+        if is_poll_due {
+            self.poll_process(node);
+        }
+    }
+
+    /// Returns whether the process has received the input.
+    fn apply_input(&mut self, node: NodeId, input: Input) -> bool {
+        let now = self.now;
+        let machine = self.machines.get_mut(&node).expect("the machine exists");
+        let Some(process) = &mut machine.process else { return false };
         match input {
             Input::Message(from, message) => {
                 machine.message_count += 1;
@@ -373,10 +442,12 @@ impl Cluster {
             Input::RunWrite(boot_nonce, job) if boot_nonce == process.boot_nonce => {
                 let result = job.run();
                 if machine.disk.has_failed() {
-                    return self.crash_machine(node);
+                    self.crash_machine(node);
+                    return false;
                 }
                 let time = self.draw_time(0..200);
-                return self.schedule_input(time, node, Input::FinishWrite(boot_nonce, result));
+                self.schedule_input(time, node, Input::FinishWrite(boot_nonce, result));
+                return false;
             }
             Input::FinishWrite(boot_nonce, result) if boot_nonce == process.boot_nonce => {
                 process.has_outstanding_write = false;
@@ -386,13 +457,13 @@ impl Cluster {
                 if boot_nonce == process.boot_nonce && machine.is_reporting =>
             {
                 let reports = process.create_reports(node);
-                let Some(update) = &process.last_update else { return };
+                let Some(update) = &process.last_update else { return false };
                 self.checker.record_reports(node, &update.config, &reports);
                 process.sequencer.set_reports(reports);
             }
-            _ => return,
+            _ => return false,
         }
-        self.poll_process(node);
+        true
     }
 
     pub fn send_report(&mut self, node: NodeId) {
@@ -479,7 +550,8 @@ impl Cluster {
         assert_ne!(from, to, "a node sends to itself");
         let seed = self.trace_hash ^ self.now.0.as_nanos() as u64 ^ (u64::from(to.0) << 48);
         self.trace_hash = xxh3_64_with_seed(&message, seed);
-        let machine = self.get_machine(from);
+        let (now, machine) = (self.now, self.get_machine(from));
+        let send_delay = machine.charge_message(now, &message) - now;
         machine.message_count += 1;
         machine.sent_bytes += message.len() as u64;
         if self.conditions.blocked_links.contains(&(from, to))
@@ -491,7 +563,7 @@ impl Cluster {
             let is_delayed = self.random.random_bool(self.conditions.long_delay_probability);
             let latency =
                 if is_delayed { 0..3_000_000 } else { self.conditions.latency_micros.clone() };
-            let time = self.draw_time(latency);
+            let time = self.draw_time(latency) + send_delay;
             self.schedule_input(time, to, Input::Message(from, message.clone()));
         }
     }

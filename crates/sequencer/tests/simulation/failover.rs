@@ -170,3 +170,35 @@ fn a_closed_cut_window_admits_registrations_and_reopens_at_once() {
     cluster.send_report(NodeId(2));
     cluster.wait_until("a cut", from_millis(6), |cluster| cluster.checker.get_last_block() > block);
 }
+
+#[test]
+fn a_leader_that_is_slow_when_it_is_elected_hands_over() {
+    let mut cluster = Cluster::launch(&create_genesis(9, 3, 12));
+    cluster.run_for(from_secs(1));
+    let (first_leader, voters) = (cluster.get_leader(), cluster.list_voters());
+    let followers: Vec<_> = voters.into_iter().filter(|&voter| voter != first_leader).collect();
+    let (slow_node, fast_nodes) = (followers[0], &followers[1..]);
+    // Only the slow node can reach a majority, so it wins the election.
+    for &from in fast_nodes {
+        cluster.conditions.blocked_links.extend(fast_nodes.iter().map(|&to| (from, to)));
+    }
+    cluster.get_machine(slow_node).message_cost = from_millis(8);
+    cluster.crash_machine(first_leader);
+    let is_leading = |cluster: &Cluster| cluster.find_leader() == Some(slow_node);
+    cluster.wait_until("the slow node to lead", from_secs(2), is_leading);
+    cluster.conditions.blocked_links.clear();
+    cluster.run_for(from_secs(3));
+    assert_ne!(cluster.get_leader(), slow_node);
+}
+
+#[test]
+fn the_leadership_settles_if_the_whole_group_is_slow() {
+    let mut cluster = Cluster::launch(&create_genesis(9, 3, 12));
+    cluster.conditions.write_latency_micros = 80_000..90_000;
+    cluster.run_for(from_secs(5));
+    let leader = cluster.get_leader();
+    for _ in 0..100 {
+        cluster.run_for(from_millis(200));
+        assert_eq!(cluster.find_leader(), Some(leader));
+    }
+}

@@ -11,4 +11,5 @@ mod process;
 mod random_faults;
 mod recovery;
 mod requests;
+mod saturation;
 mod scale;

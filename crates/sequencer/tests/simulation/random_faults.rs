@@ -45,6 +45,8 @@ fn draw_limits(random: &mut StdRng) -> SequencerLimits {
         limits.cut_window_duration = from_millis(random.random_range(0..500));
         limits.max_move_count_per_node = random.random_range(1..4);
         limits.max_direct_node_count = *[2, 6, 24].choose(random).unwrap();
+        limits.request_spread_per_node = from_millis(*[2, 2, 40].choose(random).unwrap());
+        limits.max_fan_out_count = *[2, 64].choose(random).unwrap();
         limits.retained_entry_count = random.random_range(0..16);
         limits.snapshot_entry_count = random.random_range(1..32);
         limits.log_segment_bytes = 4096 << random.random_range(0..4);
