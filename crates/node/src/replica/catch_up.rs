@@ -11,6 +11,10 @@ use super::execution::Execution;
 use crate::context::Context;
 use crate::log::ShardLog;
 
+/// A joining replica that trails the watermark by more copies effects. Within the execution slack it
+/// could keep pace forever without coming close enough for the sequencer to finish its move.
+const MAX_JOINING_LAG_BLOCK_COUNT: u64 = 2;
+
 pub(super) struct CatchUp {
     shard: ShardId,
     /// Selects the sibling to ask. It advances only when one fails to help.
@@ -75,8 +79,11 @@ impl CatchUp {
         }
         // A replica that lags slightly keeps executing, unless that makes no progress.
         let overtaken_time = *self.progress.overtaken_time.get_or_insert(context.now);
-        self.is_copying |=
-            is_far_behind || context.has_elapsed(overtaken_time, context.limits.max_execution_lag);
+        let is_joining =
+            context.feed.config.get_placement(self.shard).joining == Some(context.node);
+        self.is_copying |= is_far_behind
+            || (is_joining && block + MAX_JOINING_LAG_BLOCK_COUNT <= context.feed.watermark)
+            || context.has_elapsed(overtaken_time, context.limits.max_execution_lag);
         if !self.is_copying {
             return None;
         }

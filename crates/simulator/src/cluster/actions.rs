@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use mergeledger_node::Lane;
 use mergeledger_protocol::config::{ClusterConfig, NodeRecord};
+use mergeledger_protocol::{encode, peer::PeerFrame};
 use mergeledger_storage::MemoryDisk;
 use mergeledger_types::NodeId;
 
 use super::{Cluster, KEEPALIVE_TIMEOUT};
+use crate::environment::Event;
 use crate::parameters::create_node_record;
 use crate::{Action, FrameFaults, NodeAction, Probe};
 
@@ -91,6 +93,12 @@ impl Cluster {
                 }
             }
         }
+    }
+
+    /// Delivers `frame` at once, like a delayed duplicate of one that `from` sent earlier.
+    pub fn inject_frame(&mut self, from: NodeId, to: NodeId, frame: &PeerFrame) {
+        let event = Event::PeerFrame { from, to, bytes: encode(frame) };
+        self.environment.scheduler.schedule_after(Duration::ZERO, event);
     }
 
     /// Ends every fault except clock offsets, and starts every node that is down.

@@ -10,3 +10,4 @@ mod failures;
 mod malformed;
 mod relay;
 mod scrub;
+mod votes;

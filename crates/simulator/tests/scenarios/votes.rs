@@ -1,0 +1,73 @@
+//! Acknowledgements that must not certify an entry.
+//!
+//! Nodes 1 to 3 hold the only shard. The sequencer's five voters keep their quorum without two of them.
+
+use std::time::Duration;
+
+use mergeledger_client::SubmitResult;
+use mergeledger_node::Lane;
+use mergeledger_protocol::peer::{PeerFrame, PeerMessage, ReplicaMessage};
+use mergeledger_simulator::{Call, ClusterParameters, NodeAction};
+use mergeledger_types::{NodeId, ShardId};
+
+use crate::ledger::{Ledger, run_custom_scenario};
+
+const SHARD: ShardId = ShardId(0);
+const WRITER: NodeId = NodeId(1);
+const SIBLINGS: [NodeId; 2] = [NodeId(2), NodeId(3)];
+/// Shorter than the cut window, so a certified entry would be cut and answered within it.
+const SUBMIT_TIMEOUT: Duration = Duration::from_millis(900);
+
+fn run_vote_scenario(scenario: impl Fn(&mut Ledger) + Sync) {
+    run_custom_scenario(|seed| ClusterParameters::new(9, 3, 1, seed), scenario);
+}
+
+fn restart_node(ledger: &mut Ledger, node: NodeId) {
+    ledger.cluster.apply_to_node(node, NodeAction::Kill);
+    ledger.cluster.apply_to_node(node, NodeAction::Start);
+}
+
+/// Requires that a payment through the writer gets no outcome while `act` runs every 10 ms.
+fn assert_payment_stays_undecided(ledger: &mut Ledger, mut act: impl FnMut(&mut Ledger)) {
+    let client = ledger.add_client(0, SUBMIT_TIMEOUT);
+    let submission = Call::Submit(vec![ledger.create_payment()]);
+    let call = ledger.cluster.start_call(client, submission);
+    for _ in 0..SUBMIT_TIMEOUT.as_millis() / 10 {
+        act(ledger);
+        ledger.cluster.run_for(Duration::from_millis(10));
+    }
+    assert_eq!(ledger.cluster.wait_for_call(call).results[&0], SubmitResult::Unknown);
+}
+
+#[test]
+fn acknowledgement_from_an_earlier_epoch_certifies_nothing() {
+    run_vote_scenario(|ledger| {
+        let epoch = ledger.cluster.get_config().get_placement(SHARD).epoch;
+        restart_node(ledger, SIBLINGS[0]);
+        ledger.cluster.wait_until_healthy();
+        for sibling in SIBLINGS {
+            ledger.cluster.apply_to_node(sibling, NodeAction::Kill);
+        }
+        // The new epoch's stream starts at position 1 again.
+        let message = ReplicaMessage::Acknowledge { epoch, position: 1 };
+        let frame = PeerFrame { messages: vec![PeerMessage::Replica { shard: SHARD, message }] };
+        assert_payment_stays_undecided(ledger, |ledger| {
+            ledger.cluster.inject_frame(SIBLINGS[0], WRITER, &frame);
+        });
+    });
+}
+
+#[test]
+fn restarted_replica_certifies_nothing_before_it_has_caught_up() {
+    run_vote_scenario(|ledger| {
+        let [restarted, stopped] = SIBLINGS;
+        // The node can log entries, but cannot open its shard.
+        let delay = NodeAction::SetLaneDelay(Lane::Recovery, Duration::from_secs(3600));
+        ledger.cluster.apply_to_node(restarted, delay);
+        restart_node(ledger, restarted);
+        ledger.cluster.run_for(Duration::from_millis(600));
+        ledger.cluster.apply_to_node(stopped, NodeAction::Kill);
+        assert_payment_stays_undecided(ledger, |_| {});
+        assert_eq!(ledger.cluster.get_status(restarted).unwrap().serving_replica_count, 0);
+    });
+}
