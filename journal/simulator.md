@@ -37,6 +37,10 @@ payment, a double application, a fork or a wrong read.
 | 3 in 100,000 | A node never served again, or payments took 3 s after a move (50 ms blocks). | A node's replicas copied up to the watermark at different times, lacked each other's messages, and fell behind in turn. | When one replica copies, all lagging ones do. |
 | 1 in 100,000 | The backlog grew while one node was slow (50 ms blocks). | The wait allowed per block was longer than the block interval. | It shrinks with intervals below 200 ms. |
 
+A later run found, in 1 of 4,000 seeds, a move that never finished. The joining replica executed at the
+cluster's pace, ten blocks behind: within the execution slack, but outside the lag at which the sequencer
+switches. A joining replica now copies as soon as it trails by more than two blocks.
+
 Two more causes came from a run of 100,000 seeds:
 
 - **2 in 100,000.** With 50 ms blocks and 6 to 8 ms of latency, rounds take about as long as the
@@ -90,5 +94,5 @@ Eight further mutations were tried, on up to 3,000 seeds each:
 | The watermark needs one replica | 750 |
 | A leaving replica is dropped at once | 1,060 |
 | A checkpoint closes older epochs too early | 1,260 |
-| A restarted replica acknowledges before it has caught up | Not caught. Acknowledgements are per entry and reports name the true durable block, so this rule seems to be redundant. |
-| An acknowledgement of an older epoch counts | Not caught. It needs a frame that is delayed across an epoch change, names the same position, and precedes a crash. |
+| A restarted replica acknowledges before it has caught up | Not caught by random seeds. Acknowledgements are per entry and reports name the true durable block, so no loss is known to follow. A scenario in `votes.rs` checks the rule itself. |
+| An acknowledgement of an older epoch counts | Not caught by random seeds: it needs a frame that is delayed across an epoch change, names the same position, and precedes a crash. A scenario in `votes.rs` injects such a frame. |

@@ -89,6 +89,7 @@ fn feed_matches_fixtures() {
         leadership: Leadership { generation: BALLOT, term: 4, node: NODE },
         sequence: 5,
         time_to_next_cut: Duration::from_millis(150),
+        min_commit_duration: Some(Duration::from_millis(3)),
         route: Route::Direct,
     };
     check_variants("feed-route", &routes);

@@ -171,12 +171,12 @@ impl Follower {
     pub fn request_repair(&mut self, context: &mut Context, leader: Option<NodeId>) {
         let position = self.get_position();
         self.repair_source.take_if(|(_, source_position)| Some(*source_position) <= position);
+        self.first_request.take_if(|(requested, _)| *requested != position);
         if let Some((source, _)) = self.repair_source
-            && context.poll_deadline(self.repair_timer)
+            && (self.first_request.is_none() || context.poll_deadline(self.repair_timer))
         {
             self.repair_source = None;
             self.repair_timer = context.now + context.limits.retry_interval / 4;
-            self.first_request.take_if(|(requested, _)| *requested != position);
             let (_, first_time) = *self.first_request.get_or_insert((position, context.now));
             let is_repeated = context.now > first_time + context.get_request_offset();
             context.send(
