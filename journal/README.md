@@ -20,6 +20,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [replica-placement](replica-placement.md) | Which replicas move when nodes change? |
 | Storage | [write-ahead-log](write-ahead-log.md) | How are records synced, recovered and removed? |
 | | [history-store](history-store.md) | How does the duplicate check stay cheap as history grows? |
+| | [random-ids](random-ids.md) | What does the duplicate check of random IDs wait for? |
 | | [late-ids](late-ids.md) | What does the duplicate check cost for IDs that arrive late? |
 | | [scrub](scrub.md) | How is corruption found before a second replica has it too? |
 | Client | [client-batching](client-batching.md) | When does a client flush? |

@@ -79,6 +79,7 @@ With random IDs, these did not help:
 
 ## Results as history grows tenfold
 
+The figures for random IDs predate the changes in [`random-ids.md`](random-ids.md).
 One run each, at a load average of 60 to 75. Each column is an interval of one tenth of the run.
 
 | IDs | History | 1 | 2 | 4 | 6 | 8 | 10 | Bytes per payment | Resident MiB |
@@ -163,6 +164,5 @@ space, and a single lookup took 9 to 12 µs, with its files in the page cache. I
   block the total exceeds 48 bytes per payment.
 - A lost segment discards the runs that extend past it, and they are rebuilt from the segments.
   With a large random history that reads most of it. A corrupt run is rebuilt inside `open_shard`.
-- Corruption is found when the data is read. No background scrub exists.
 - A snapshot response holds at least one whole block, so a block of more than about 35,000 payments
   in one shard exceeds 1 MiB.
