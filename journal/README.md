@@ -31,4 +31,5 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [simulator](simulator.md) | How are rare interleavings tested, and which bugs did that find? |
 | | [independent-check](independent-check.md) | Do the guarantees hold under faults, by a second checker? |
 | | [history-checker](history-checker.md) | How are the guarantees checked from what clients saw? |
+| | [library-assumptions](library-assumptions.md) | Do raft-rs, rustls and Linux behave as the code assumes? |
 | | [fuzzing](fuzzing.md) | What did coverage-guided fuzzing of the decoders find? |

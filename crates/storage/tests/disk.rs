@@ -25,7 +25,7 @@ fn atomic_files_round_trip_on_both_disks() {
     check_atomic_files(&MemoryDisk::new(1));
 }
 
-/// Before Linux 6.6, tmpfs has no direct I/O. Since then it accepts the flag and ignores it.
+/// tmpfs has no device, and depending on the kernel it rejects or ignores the flag for direct I/O.
 #[test]
 #[cfg(target_os = "linux")]
 fn atomic_files_and_the_log_work_on_tmpfs() {
