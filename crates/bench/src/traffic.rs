@@ -42,6 +42,9 @@ impl TrafficGenerator {
         operations.reserve_rows(payment_count);
         self.ids.refresh_time();
         let max_leg_count = self.scenario.max_leg_count.into();
+        if max_leg_count > 1 {
+            operations.reserve_legs(payment_count * max_leg_count as usize);
+        }
         for _ in 0..payment_count {
             let id = self.ids.generate_id();
             if max_leg_count == 1 {

@@ -14,6 +14,9 @@ use crate::{DecodeError, decode_prefix, encode_into};
 /// A decoder rejects a batch with more operations, so that a short input cannot expand without bound.
 pub const MAX_BATCH_OPERATION_COUNT: usize = 1 << 14;
 
+/// Sizes the leg array, so that it is rarely copied while it grows.
+const TYPICAL_LEG_BYTES: usize = 16;
+
 /// Appends `operations` as one batch, or as several if they exceed [`MAX_BATCH_OPERATION_COUNT`].
 pub fn encode_batches(operations: &OperationTable, output: &mut Vec<u8>) {
     for rows in operations.get_rows().chunks(MAX_BATCH_OPERATION_COUNT) {
@@ -63,17 +66,11 @@ pub fn decode_batch(input: &mut &[u8], operations: &mut OperationTable) -> Resul
     let get_id = |index| {
         PaymentId(u128::from(id_high.get_value(index)) << 64 | u128::from(id_low.get_value(index)))
     };
-    let push_plain_run = |operations: &mut OperationTable, start, end, extended_count: usize| {
-        for index in start..end {
-            let plain_index = index - extended_count;
-            let leg = Leg {
-                from: AccountId(from.get_value(plain_index)),
-                to: AccountId(to.get_value(plain_index)),
-                amount: amount.get_value(plain_index),
-                asset: AssetId(asset.get_value(plain_index) as u32),
-            };
-            operations.push_plain_transfer(get_id(index), leg);
-        }
+    let get_leg = |plain_index| Leg {
+        from: AccountId(from.get_value(plain_index)),
+        to: AccountId(to.get_value(plain_index)),
+        amount: amount.get_value(plain_index),
+        asset: AssetId(asset.get_value(plain_index) as u32),
     };
 
     operations.reserve_rows(operation_count);
@@ -81,15 +78,21 @@ pub fn decode_batch(input: &mut &[u8], operations: &mut OperationTable) -> Resul
     let body_count = operation_count - plain_count;
     let indices =
         if body_count > 0 { Column::decode(input, body_count)? } else { Column::default() };
+    if body_count > 0 {
+        operations.reserve_legs(input.len() / TYPICAL_LEG_BYTES);
+    }
     for extended_count in 0..body_count {
         let index = indices.get_value(extended_count) as usize;
         if !(next_index..=plain_count + extended_count).contains(&index) {
             return Err(DecodeError::Malformed("batch body index is out of order"));
         }
-        push_plain_run(operations, next_index, index, extended_count);
+        for index in next_index..index {
+            operations.push_plain_transfer(get_id(index), get_leg(index - extended_count));
+        }
         decode_body_into(input, get_id(index), operations)?;
         next_index = index + 1;
     }
-    push_plain_run(operations, next_index, operation_count, body_count);
+    let get_transfer = |index| (get_id(index), get_leg(index - body_count));
+    operations.extend_plain_transfers((next_index..operation_count).map(get_transfer));
     Ok(())
 }

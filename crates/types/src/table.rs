@@ -31,6 +31,11 @@ enum RowContent {
 const _: () = assert!(size_of::<OperationRow>() == 48);
 
 impl OperationRow {
+    #[inline(always)]
+    fn from_leg(id: PaymentId, Leg { from, to, amount, asset }: Leg) -> Self {
+        Self { id, content: RowContent::Plain { from, to, amount, asset } }
+    }
+
     /// Returns the leg of a plain transfer, and `None` for any other operation.
     #[inline]
     pub fn get_plain_leg(&self) -> Option<Leg> {
@@ -57,6 +62,10 @@ impl OperationTable {
 
     pub fn reserve_rows(&mut self, additional_count: usize) {
         self.rows.reserve(additional_count);
+    }
+
+    pub fn reserve_legs(&mut self, additional_count: usize) {
+        self.legs.reserve(additional_count);
     }
 
     #[inline]
@@ -112,8 +121,12 @@ impl OperationTable {
 
     #[inline]
     pub fn push_plain_transfer(&mut self, id: PaymentId, leg: Leg) {
-        let Leg { from, to, amount, asset } = leg;
-        self.rows.push(OperationRow { id, content: RowContent::Plain { from, to, amount, asset } });
+        self.rows.push(OperationRow::from_leg(id, leg));
+    }
+
+    #[inline]
+    pub fn extend_plain_transfers(&mut self, transfers: impl Iterator<Item = (PaymentId, Leg)>) {
+        self.rows.extend(transfers.map(|(id, leg)| OperationRow::from_leg(id, leg)));
     }
 
     /// Appends a transfer with `leg_count` results of `get_leg`, or nothing if one is an error.
@@ -169,8 +182,12 @@ impl OperationTable {
 
     /// Keeps the operations for whose index `predicate` holds, in order.
     pub fn retain_indices(&mut self, mut predicate: impl FnMut(usize) -> bool) {
-        let mut indices = 0..;
-        self.rows.retain(|_| indices.next().is_some_and(&mut predicate));
+        let mut kept_count = 0;
+        for index in 0..self.rows.len() {
+            self.rows[kept_count] = self.rows[index];
+            kept_count += usize::from(predicate(index));
+        }
+        self.rows.truncate(kept_count);
     }
 }
 

@@ -86,20 +86,35 @@ impl HashIndex {
         prefetch_value(&self.buckets[self.layout.locate_id(id).0]);
     }
 
-    /// Returns a candidate index for each ID, without reading a record or branching on a slot. The
-    /// candidate is arbitrary if the account is missing, overflowed its bucket or shares its tag.
+    /// Returns a candidate index for each ID, without reading a record. The candidate is arbitrary
+    /// if the account is missing, overflowed two buckets or shares its tag.
     pub fn guess_indices(&self, ids: &[AccountId]) -> Vec<AccountIndex> {
         let (buckets, layout) = (&*self.buckets, self.layout);
         ids.iter().take(PREFETCH_DISTANCE).for_each(|&id| self.prefetch_bucket(id));
+        let guess_in_bucket = |bucket: usize, tag| {
+            let slot = buckets[bucket].merge_matching_slots(tag, layout.tag_mask);
+            (slot & !layout.tag_mask).wrapping_sub(1)
+        };
+        let mut overflows = Vec::new();
         let guess_index = |(position, &id): (usize, &AccountId)| {
             if let Some(&later_id) = ids.get(position + PREFETCH_DISTANCE) {
                 prefetch_value(&buckets[layout.locate_id(later_id).0]);
             }
             let (bucket, tag) = layout.locate_id(id);
-            let slot = buckets[bucket].merge_matching_slots(tag, layout.tag_mask);
-            (slot & !layout.tag_mask).wrapping_sub(1)
+            let guess = guess_in_bucket(bucket, tag);
+            if guess == AccountIndex::MAX {
+                let next_bucket = layout.get_next_bucket(bucket);
+                prefetch_value(&buckets[next_bucket]);
+                overflows.push((position, next_bucket, tag));
+            }
+            guess
         };
-        ids.iter().enumerate().map(guess_index).collect()
+        let mut guesses: Vec<_> = ids.iter().enumerate().map(guess_index).collect();
+        // About 1% of accounts are in the next bucket. A search for one waits for two cache misses.
+        for (position, bucket, tag) in overflows {
+            guesses[position] = guess_in_bucket(bucket, tag);
+        }
+        guesses
     }
 
     pub fn find_account(&self, records: &[Record], id: AccountId) -> Option<AccountIndex> {

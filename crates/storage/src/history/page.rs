@@ -115,6 +115,9 @@ fn load_partial_word(bytes: &[u8]) -> u64 {
     bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte))
 }
 
+/// With its share of the body's header, rounded up.
+const TYPICAL_LEG_BYTES: usize = 20;
+
 /// The bodies of a block, encoded in row order. In page order, each would cause two cache misses.
 pub(super) struct EncodedBodies {
     bytes: Vec<u8>,
@@ -127,6 +130,7 @@ impl EncodedBodies {
         let (rows, mut bytes, mut offsets) = (operations.get_rows(), Vec::new(), Vec::new());
         if operations.has_extended_bodies() {
             offsets.reserve(rows.len() + 1);
+            bytes.reserve(operations.get_max_leg_count() * TYPICAL_LEG_BYTES);
             offsets.push(0);
             for row in rows {
                 if row.get_plain_leg().is_none() {
@@ -233,6 +237,7 @@ impl<'a> Page<'a> {
     }
 
     fn find_body(&mut self, index: usize) -> Result<&'a [u8], DecodeError> {
+        self.later_bodies.reserve(index.saturating_sub(self.later_bodies.len()));
         while self.later_bodies.len() < index {
             let mut bodies = self.later_bodies.last().copied().unwrap_or(self.bodies);
             skip_body(&mut bodies)?;
