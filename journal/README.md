@@ -8,6 +8,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | Execution | [merge-rule](merge-rule.md) | How do shards share an account's allowance? |
 | | [pass-count](pass-count.md) | How many passes does a block need, and in what order do they grant? |
 | | [executor-speed](executor-speed.md) | Which data layout and encodings make execution cheap? |
+| | [executing-replicas](executing-replicas.md) | Should every replica execute, or should some copy effects? |
 | Network | [exchange-layout](exchange-layout.md) | How do a block's rounds travel between nodes? |
 | | [exchange-relay](exchange-relay.md) | How do large rows keep their frame count low? |
 | | [connections-and-threads](connections-and-threads.md) | How does a node use its sockets and cores? |
