@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::message::{Feed, FeedContent, Leadership, Message, NodeReport, Push, Route};
 
 /// A relay flushes at these fractions of the block interval before each cut.
-const FLUSH_LEAD_DIVISORS: [u32; 4] = [2, 8, 20, 50];
+const FLUSH_LEAD_DIVISORS: [u32; 4] = [4, 8, 20, 50];
 
 #[derive(Default)]
 pub(crate) struct Router {

@@ -378,7 +378,7 @@ impl ClientCore {
         let config = self.get_config();
         let default_count = match config.nodes.len() / usize::from(config.row_count) {
             0..=8 => 4,
-            9..=32 => 2,
+            9..=128 => 2,
             _ => 1,
         };
         let flushes_per_block = self.options.flushes_per_block.unwrap_or(default_count).max(1);

@@ -1,13 +1,16 @@
 //! Decides when the next frame goes to one node.
 //!
 //! A frame costs a node far more than an operation does. A busy client therefore flushes in a few
-//! evenly spaced slots per block interval, one of them just before the node's submit deadline. An
-//! idle client flushes at once. See `journal/client-batching.md`.
+//! slots per block interval, the last of them just before the node's submit deadline. An idle
+//! client flushes at once. See `journal/client-batching.md`.
 
 use std::time::Duration;
 
 use mergeledger_types::{MonotonicTime, PhaseEstimator};
 
+/// Slots are at most this fraction of the block interval apart. The last slot then carries few
+/// operations, which the node certifies in time, and the earlier one follows the block's execution.
+const MAX_SLOT_SPACING_DIVISOR: u32 = 4;
 /// Frames with operations that an idle client may send outside the slots.
 const BURST_FRAME_COUNT: u32 = 4;
 /// Each key read delays the next read frame by this much, up to the next slot. A sequential caller
@@ -91,10 +94,12 @@ impl Pacer {
         // The estimate is late by one network delay, and the frame needs another. The rest of the
         // lead covers encoding, timer granularity and the node's input queue.
         let lead = round_trip + schedule.block_interval / 25;
-        let slot_micros = schedule.get_slot_length().as_micros() as u64;
-        let elapsed_time =
-            self.deadline_phase.get_elapsed_time(now + lead, schedule.block_interval);
-        let elapsed_micros = elapsed_time.as_micros() as u64 % slot_micros;
-        now + Duration::from_micros(slot_micros - elapsed_micros)
+        let Schedule { block_interval, flushes_per_block } = schedule;
+        let last_slot_delay =
+            block_interval - self.deadline_phase.get_elapsed_time(now + lead, block_interval);
+        let spacing = block_interval / flushes_per_block.max(MAX_SLOT_SPACING_DIVISOR);
+        let delays =
+            (0..flushes_per_block).map(|index| last_slot_delay.saturating_sub(spacing * index));
+        now + delays.take_while(|delay| !delay.is_zero()).last().unwrap_or(block_interval)
     }
 }
