@@ -24,6 +24,8 @@ use super::{ClientOutput, ClientStatistics};
 use crate::ClientError;
 
 const MAX_DEFERRAL_BLOCK_COUNT: u32 = 4;
+/// More late nodes than this show a backlog of the cluster, which probes to all of them would prolong.
+const MAX_ISOLATED_LATE_NODE_COUNT: usize = 8;
 
 pub struct Dispatcher {
     pub router: Router,
@@ -151,7 +153,7 @@ impl Dispatcher {
         }
     }
 
-    /// Expires tasks, ends backoffs and resends lost attempts. Returns the nodes that are late.
+    /// Expires tasks, ends backoffs and resends lost attempts. Returns the late nodes to probe.
     pub fn check_tasks(&mut self, now: MonotonicTime) -> Vec<NodeId> {
         for id in self.list_tasks(|tracked| tracked.is_expired(now, self.min_remaining_time)) {
             self.fail_task(id, ClientError::Timeout);
@@ -174,6 +176,11 @@ impl Dispatcher {
         }
         late_nodes.sort_unstable();
         late_nodes.dedup();
+        if late_nodes.len() > MAX_ISOLATED_LATE_NODE_COUNT {
+            let silence_timeout = self.get_block_interval() * 3 / 2;
+            late_nodes
+                .retain(|&node| self.router.get_link(node).health.is_silent(now, silence_timeout));
+        }
         late_nodes
     }
 

@@ -140,6 +140,10 @@ impl Health {
         self.condition == Condition::Healthy && self.probe.as_ref().is_some_and(is_late)
     }
 
+    pub fn is_silent(&self, now: MonotonicTime, timeout: Duration) -> bool {
+        now - self.last_frame_time > timeout
+    }
+
     pub fn record_frame(&mut self, now: MonotonicTime) {
         self.last_frame_time = now;
     }
@@ -180,7 +184,7 @@ impl Health {
         let timeout = progress.get_probe_timeout();
         // A frame from the second half of the wait shows that this process was not itself paused.
         if now - send_time > timeout && progress.last_frame_time > send_time + timeout / 2 {
-            let is_silent = now - self.last_frame_time > timeout;
+            let is_silent = self.is_silent(now, timeout);
             let condition = if is_silent { Condition::Unreachable } else { Condition::Slow };
             self.degrade_condition(now, condition);
         }
