@@ -81,7 +81,7 @@ impl Default for NodeLimits {
             catch_up_bytes: 8 << 20,
             max_snapshot_transfer_count: 4,
             relay_row_size: 20,
-            demand_relay_row_size: 64,
+            demand_relay_row_size: 32,
             log_segment_bytes: 64 << 20,
             max_log_queue_bytes: 256 << 20,
             checkpoint_log_bytes: 512 << 20,

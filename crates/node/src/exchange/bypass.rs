@@ -1,7 +1,7 @@
 //! Takes the messages of late source shards from another row, until their own row is on time again.
 //!
 //! A wrong suspicion costs only bandwidth. To keep that from growing at saturation, a source is
-//! late only after it has also taken twice as long as this node's own longest round.
+//! late only after it has also taken as long as this node's own longest round.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -16,6 +16,9 @@ use crate::context::Context;
 
 /// A subscription reaches this many blocks past the block that caused it.
 const SUBSCRIPTION_BLOCK_COUNT: u64 = 2;
+/// In a larger row, the timeout grows in proportion. Some node of such a row is briefly late in most
+/// blocks, and the whole row would subscribe to it. See `journal/scaling.md`.
+const BASE_TIMEOUT_ROW_SIZE: u32 = 12;
 /// One bit for each round of the first pass.
 const ALL_ROUNDS_MASK: u8 = 0b1111;
 
@@ -27,6 +30,8 @@ pub(super) struct Bypass {
     own_send_times: BTreeMap<RoundId, MonotonicTime>,
     /// A slowly decaying maximum of the duration of this node's compute jobs.
     compute_time: Duration,
+    /// The number of nodes in this node's row.
+    pub row_size: usize,
 }
 
 struct Redirect {
@@ -175,7 +180,8 @@ impl Bypass {
 
     pub fn get_timeout(&self, context: &Context) -> Duration {
         let base_timeout = context.limits.bypass_timeout;
-        self.compute_time.clamp(base_timeout, base_timeout * 3)
+        let row_timeout = base_timeout * self.row_size as u32 / BASE_TIMEOUT_ROW_SIZE;
+        self.compute_time.max(row_timeout).clamp(base_timeout, base_timeout * 3)
     }
 }
 

@@ -46,6 +46,7 @@ pub(crate) struct Waiter {
 impl Exchange {
     pub fn update_routes(&mut self, context: &Context) {
         self.routes = Routes::new(context);
+        self.bypass.row_size = self.routes.iter_targets().count();
         self.relay.set_sources(self.routes.list_relayed_sources(context));
     }
 
