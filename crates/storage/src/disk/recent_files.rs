@@ -7,6 +7,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::{io, sync::Arc};
 
+use bytes::Bytes;
+use memmap2::MmapMut;
 use parking_lot::Mutex;
 
 use super::{Disk, FileReader, FileWriter, WriteMode};
@@ -14,6 +16,8 @@ use crate::StorageError;
 
 /// A file above this share of the capacity is not kept, so that it cannot evict all others.
 const MAX_FILE_SHARE: usize = 8;
+/// Smaller writes are not worth a mapping of their own.
+const MIN_MAPPED_WRITE_BYTES: usize = 64 << 10;
 
 /// Keeps a copy of each selected file that was written sequentially, synced and closed.
 pub(crate) struct RecentFileCache {
@@ -33,7 +37,7 @@ struct RecentFiles {
 
 /// The offset and the bytes of each write, without gaps.
 #[derive(Default)]
-struct FileContent(Vec<(usize, Vec<u8>)>);
+struct FileContent(Vec<(usize, Bytes)>);
 
 struct CopyingWriter {
     writer: Box<dyn FileWriter>,
@@ -157,7 +161,7 @@ impl FileWriter for CopyingWriter {
             content.count_bytes() == offset && offset + pages.len() <= self.max_file_bytes
         });
         if let Some(content) = &mut self.content {
-            content.0.push((offset, pages.to_vec()));
+            content.0.push((offset, copy_pages(pages)?));
         }
         Ok(())
     }
@@ -167,6 +171,17 @@ impl FileWriter for CopyingWriter {
         self.is_synced = true;
         Ok(())
     }
+}
+
+/// Keeps the copy outside the heap. While the cache fills, it would otherwise take the buffers that
+/// execution has freed, and each round would risk the page fault of a new huge page.
+fn copy_pages(pages: &[u8]) -> io::Result<Bytes> {
+    if pages.len() < MIN_MAPPED_WRITE_BYTES {
+        return Ok(Bytes::copy_from_slice(pages));
+    }
+    let mut mapping = MmapMut::map_anon(pages.len())?;
+    mapping.copy_from_slice(pages);
+    Ok(Bytes::from_owner(mapping))
 }
 
 impl Drop for CopyingWriter {
@@ -206,7 +221,11 @@ mod tests {
 
     #[test]
     fn reads_span_writes_and_stop_at_the_end() {
-        let content = FileContent(vec![(0, vec![0, 1, 2]), (3, vec![3]), (4, vec![4, 5])]);
+        let content = FileContent(vec![
+            (0, vec![0, 1, 2].into()),
+            (3, vec![3].into()),
+            (4, vec![4, 5].into()),
+        ]);
         let mut buffer = [0; 4];
         content.read_at(1, &mut buffer).unwrap();
         assert_eq!(buffer, [1, 2, 3, 4]);
