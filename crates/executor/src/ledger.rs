@@ -12,6 +12,7 @@ use crate::effects::{
     AppliedEffects, ChainLink, ReceivedEffects, apply_and_encode, compute_input_checksum,
 };
 use crate::execution::{ExecutionOptions, StagedBlock};
+use crate::preparation::{BlockPreparer, PreparedBlock};
 use crate::settlement::{Settlement, settle_block, validate_dispositions};
 use crate::state::ShardState;
 use crate::versions::{BeforeImage, Snapshot};
@@ -103,15 +104,25 @@ impl ShardLedger {
     pub fn begin_block(&mut self, input: BlockInput) -> Outbox {
         assert_eq!(input.block, self.state.block + 1, "input.block must follow the newest block");
         self.abort_block();
-        let options = ExecutionOptions {
-            shard_count: self.state.shard_count,
-            max_pass_count: self.max_pass_count,
-            // Clients cannot predict the digest, so they cannot choose keys that collide.
-            seed: self.state.digest as u64,
-        };
-        let (staged_block, outbox) = StagedBlock::begin(input, &self.state.queue, options);
+        let (staged_block, outbox) =
+            StagedBlock::begin(input, &self.state.queue, self.get_execution_options());
         self.staged_block = Some(staged_block);
         outbox
+    }
+
+    pub fn create_preparer(&self) -> BlockPreparer {
+        BlockPreparer(self.get_execution_options())
+    }
+
+    /// Like [`Self::begin_block`]. The caller must have checked that the newest block decided none
+    /// of the IDs in `prepared`. Returns `None`, and changes nothing, if that block deferred any.
+    pub fn begin_prepared_block(&mut self, prepared: PreparedBlock) -> Option<Outbox> {
+        assert_eq!(prepared.block, self.state.block + 1, "prepared must follow the newest block");
+        (self.get_deferred_count() == 0).then(|| {
+            self.abort_block();
+            self.staged_block = Some(prepared.staged_block);
+            prepared.outbox
+        })
     }
 
     /// Handles the step last sent, given the messages of all shards. All shards finish after the
@@ -165,6 +176,15 @@ impl ShardLedger {
         let applied =
             received.apply_to_table(&mut self.state.table).inspect_err(|_| self.abort_block())?;
         Ok(self.commit_effects(operations, applied, BlockStatistics::default()))
+    }
+
+    fn get_execution_options(&self) -> ExecutionOptions {
+        ExecutionOptions {
+            shard_count: self.state.shard_count,
+            max_pass_count: self.max_pass_count,
+            // Clients cannot predict the digest, so they cannot choose keys that collide.
+            seed: self.state.digest as u64,
+        }
     }
 
     fn get_next_link(&self) -> ChainLink {

@@ -24,6 +24,7 @@ mod inbox;
 mod ledger;
 mod message;
 mod owner;
+mod preparation;
 mod priority;
 mod requester;
 mod settlement;
@@ -45,6 +46,7 @@ use mergeledger_types::{
 pub use inbox::Inbox;
 pub use ledger::ShardLedger;
 pub use message::Outbox;
+pub use preparation::{BlockPreparer, PreparedBlock};
 
 const ROUND_COUNT: u8 = 4;
 

@@ -10,6 +10,8 @@ use crate::replica::ReplicaEvent;
 pub enum Lane {
     /// One round of the current block, for each shard that is ready.
     Compute,
+    /// The first round of the next block, while the current one waits.
+    Preparation,
     /// Reads for clients and for siblings.
     Query,
     /// Opening shards, applying effects and writing snapshots.
@@ -23,8 +25,15 @@ pub enum Lane {
 }
 
 impl Lane {
-    pub const ALL: [Self; 6] =
-        [Self::Compute, Self::Query, Self::Recovery, Self::Log, Self::Sequencer, Self::Background];
+    pub const ALL: [Self; 7] = [
+        Self::Compute,
+        Self::Preparation,
+        Self::Query,
+        Self::Recovery,
+        Self::Log,
+        Self::Sequencer,
+        Self::Background,
+    ];
 }
 
 /// Independent tasks, which may run in parallel.

@@ -174,6 +174,7 @@ impl Node {
             }
         }
         for (round, outboxes) in outboxes_by_round {
+            tracing::trace!(block = %round.block, round.step, "finished a round");
             self.exchange.publish_round(round, outboxes, &mut self.context);
         }
     }

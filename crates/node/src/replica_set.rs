@@ -95,6 +95,9 @@ impl ReplicaSet {
             Lane::Compute if !context.log.is_blocked() => replicas
                 .filter_map(|replica| replica.create_compute_task(exchange, context))
                 .collect(),
+            Lane::Preparation => {
+                replicas.filter_map(|replica| replica.create_preparation_task(context)).collect()
+            }
             Lane::Query => self.create_query_tasks(context),
             Lane::Recovery => replicas
                 .filter_map(|replica| replica.create_recovery_task(byte_limit, context))

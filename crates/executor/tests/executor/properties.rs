@@ -90,6 +90,24 @@ proptest! {
         prop_assert!(scenario.blocks.iter().flatten().all(|operation| row.history.contains_key(&operation.id)));
     }
 
+    #[test]
+    fn prepared_block_sends_the_same_demands_or_is_rejected(seed: u64) {
+        let scenario = generate_scenario(seed);
+        let mut row = scenario.create_row();
+        let mut preparers: Vec<_> = row.ledgers.iter().map(ShardLedger::create_preparer).collect();
+        for operations in &scenario.blocks {
+            let next_preparers = row.ledgers.iter().map(ShardLedger::create_preparer).collect();
+            let inputs = row.build_inputs(operations);
+            for ((ledger, preparer), input) in row.ledgers.iter_mut().zip(preparers).zip(inputs) {
+                let outbox = ledger.begin_prepared_block(preparer.prepare_block(input.clone()));
+                let is_usable = ledger.get_deferred_count() == 0;
+                prop_assert_eq!(outbox, is_usable.then(|| ledger.begin_block(input)));
+            }
+            row.execute_block(operations);
+            preparers = next_preparers;
+        }
+    }
+
     /// A replica that mixes every way to advance sends and reports the same bytes as one that executes.
     #[test]
     fn replicas_agree_whatever_their_history(seed: u64, choices in prop::collection::vec((0..8usize, any::<[bool; 3]>()), 64)) {

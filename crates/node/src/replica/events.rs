@@ -25,6 +25,7 @@ pub(crate) enum ReplicaEvent {
     Opened(Result<(Arc<Shard>, CheckpointExtent), ShardError>),
     /// If the step sent messages, they belong to this round.
     Stepped(RoundId, Result<StepResult, ShardError>),
+    Prepared,
     /// The blocks that were applied before any error.
     Applied(Vec<CompletedBlock>, Result<(), ShardError>),
     Answered(Vec<(ReplyAddress, Result<Response, StorageError>)>),
@@ -80,6 +81,7 @@ impl Replica {
                     }
                 }
             }
+            (ReplicaEvent::Prepared, _) => {}
             (ReplicaEvent::Applied(blocks, result), Phase::Open(open)) => {
                 open.execution.become_idle();
                 for mut completed in blocks {

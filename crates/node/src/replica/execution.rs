@@ -10,7 +10,7 @@ use std::time::Duration;
 use mergeledger_protocol::peer::RoundId;
 use mergeledger_types::{BlockNumber, MonotonicTime, ShardId};
 
-use super::shard::{Shard, StepResult};
+use super::shard::{CutSource, Shard, StepResult};
 use super::{ReplicaEvent, Work};
 use crate::context::Context;
 use crate::exchange::{Exchange, Waiter};
@@ -19,6 +19,8 @@ use crate::log::ShardLog;
 pub(super) struct Execution {
     id: ShardId,
     finished_block: BlockNumber,
+    /// The newest block whose preparation has started.
+    prepared_block: BlockNumber,
     stage: Stage,
     /// The total wait for messages in the finished rounds of the staged block.
     block_wait: Duration,
@@ -38,7 +40,13 @@ enum Stage {
 
 impl Execution {
     pub fn new(id: ShardId, finished_block: BlockNumber) -> Self {
-        Self { id, finished_block, stage: Stage::Idle, block_wait: Duration::ZERO }
+        Self {
+            id,
+            finished_block,
+            prepared_block: finished_block,
+            stage: Stage::Idle,
+            block_wait: Duration::ZERO,
+        }
     }
 
     pub fn get_finished_block(&self) -> BlockNumber {
@@ -90,12 +98,11 @@ impl Execution {
         }
         let work: Work = match self.stage {
             Stage::Idle if !self.is_far_behind(context) => {
-                let cut = Arc::clone(context.feed.find_cut(block)?);
-                let entries = log.find_entries(cut.get_shard_ranges(self.id))?;
+                let (source, shard) =
+                    (self.find_cut_source(block, log, context)?, Arc::clone(shard));
                 self.block_wait = Duration::ZERO;
-                let (shard, assets) = (Arc::clone(shard), context.feed.get_assets(block));
                 Box::new(move || {
-                    let result = shard.begin_block(&cut, entries, assets).map(StepResult::Sent);
+                    let result = shard.begin_block(source).map(StepResult::Sent);
                     ReplicaEvent::Stepped(RoundId { block, step: 0 }, result)
                 })
             }
@@ -116,6 +123,26 @@ impl Execution {
         };
         self.stage = Stage::Running;
         Some(work)
+    }
+
+    /// Returns work that prepares the block after the staged one, once that is cut. This takes a
+    /// block's longest job out of the chain of barriers during a backlog (`journal/pipelining.md`).
+    pub fn create_preparation_work(
+        &mut self,
+        shard: &Arc<Shard>,
+        log: &ShardLog,
+        context: &Context,
+    ) -> Option<Work> {
+        let block = self.get_next_block() + 1;
+        if !matches!(self.stage, Stage::Waiting { .. }) || self.prepared_block >= block {
+            return None;
+        }
+        let (source, shard) = (self.find_cut_source(block, log, context)?, Arc::clone(shard));
+        self.prepared_block = block;
+        Some(Box::new(move || {
+            shard.prepare_block(source);
+            ReplicaEvent::Prepared
+        }))
     }
 
     /// Returns work that applies about `byte_limit` bytes of logged blocks, if there are any.
@@ -153,5 +180,16 @@ impl Execution {
     /// Records that no block is staged and no task runs.
     pub fn become_idle(&mut self) {
         self.stage = Stage::Idle;
+    }
+
+    fn find_cut_source(
+        &self,
+        block: BlockNumber,
+        log: &ShardLog,
+        context: &Context,
+    ) -> Option<CutSource> {
+        let cut = Arc::clone(context.feed.find_cut(block)?);
+        let entries = log.find_entries(cut.get_shard_ranges(self.id))?;
+        Some(CutSource { cut, entries, assets: context.feed.get_assets(block) })
     }
 }

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
 use mergeledger_executor::{
-    BlockInput, BlockStatistics, FinishedBlock, Inbox, Outbox, Progress, ShardLedger,
+    BlockInput, BlockStatistics, FinishedBlock, Inbox, Outbox, PreparedBlock, Progress, ShardLedger,
 };
 use mergeledger_protocol::batch::decode_batches;
 use mergeledger_protocol::client::OperationResult;
@@ -27,6 +27,8 @@ use crate::planted_bugs::{PlantedBug, is_planted};
 pub(crate) struct Shard {
     id: ShardId,
     state: Mutex<ShardState>,
+    /// Locked before `state`.
+    preparation: Mutex<Option<Preparation>>,
     pub store: ShardStore,
     pub log_reader: LogReader,
 }
@@ -38,6 +40,29 @@ pub(crate) struct ShardState {
     max_pin_block_count: u64,
     frontier: Frontier,
     staged_layout: BlockLayout,
+    /// The last staged block depended on nothing in its predecessor. If it did, the next one
+    /// probably does too, and its preparation would be discarded.
+    is_staged_block_independent: bool,
+}
+
+/// The input of a block that is to be executed.
+pub(crate) struct CutSource {
+    pub cut: Arc<Cut>,
+    pub entries: Vec<EntrySource>,
+    pub assets: Arc<[AssetId]>,
+}
+
+struct LoadedBlock {
+    input: BlockInput,
+    ids: Vec<PaymentId>,
+    layout: BlockLayout,
+}
+
+struct Preparation {
+    block: BlockNumber,
+    ids: Vec<PaymentId>,
+    layout: BlockLayout,
+    prepared: PreparedBlock,
 }
 
 /// Where a block's operations came from.
@@ -131,39 +156,57 @@ impl Shard {
             max_pin_block_count,
             frontier: extent.frontier.clone(),
             staged_layout: BlockLayout::default(),
+            is_staged_block_independent: false,
         };
-        Ok((Self { id, state: Mutex::new(state), store, log_reader }, extent))
+        let (state, preparation) = (Mutex::new(state), Mutex::new(None));
+        Ok((Self { id, state, preparation, store, log_reader }, extent))
     }
 
     pub fn lock_state(&self) -> MutexGuard<'_, ShardState> {
         self.state.lock().expect("a panic in a task stops the process")
     }
 
-    /// Stages the block of `cut`, and returns its demands.
-    pub fn begin_block(
-        &self,
-        cut: &Cut,
-        entries: Vec<EntrySource>,
-        assets: Arc<[AssetId]>,
-    ) -> Result<Outbox, ShardError> {
-        let (operations, layout) =
-            self.load_operations(cut.get_shard_ranges(self.id).to_vec(), entries)?;
-        let ids: Vec<_> = operations.get_rows().iter().map(|row| row.id).collect();
-        // After a restart, history can be ahead of the ledger; the check sees only earlier blocks.
-        let stored = self.store.find_operations(&ids, cut.block.saturating_sub(1))?;
-        #[cfg(feature = "planted-bugs")]
-        let stored =
-            if is_planted(PlantedBug::DuplicateCheckSkipsHistory) { Vec::new() } else { stored };
-        let (block, timestamp_micros) = (cut.block, cut.timestamp_micros);
+    /// Computes the demands of the block after the staged one, for `begin_block` to use. It ignores
+    /// an error, because `begin_block` then repeats the work and reports it.
+    pub fn prepare_block(&self, source: CutSource) {
+        let mut preparation = self.lock_preparation();
+        let state = self.lock_state();
+        let (finished_block, preparer) = (state.ledger.get_block(), state.ledger.create_preparer());
+        let is_useful = state.is_staged_block_independent && finished_block + 2 == source.cut.block;
+        drop(state);
+        if is_useful
+            && let Ok(LoadedBlock { input, ids, layout }) = self.load_block(source, finished_block)
+        {
+            *preparation = Some(Preparation {
+                block: input.block,
+                ids,
+                layout,
+                prepared: preparer.prepare_block(input),
+            });
+        }
+    }
+
+    /// Stages the block of `source`, and returns its demands.
+    pub fn begin_block(&self, source: CutSource) -> Result<Outbox, ShardError> {
+        let (block, previous_block) = (source.cut.block, source.cut.block.saturating_sub(1));
+        // This waits for a preparation that is running, which is faster than repeating it.
+        let preparation = self.lock_preparation().take();
+        if let Some(Preparation { ids, layout, prepared, .. }) =
+            preparation.filter(|preparation| preparation.block == block)
+            && !self.store.has_any_operation(&ids, previous_block)?
+        {
+            let mut state = self.lock_state();
+            if let Some(outbox) = state.ledger.begin_prepared_block(prepared) {
+                state.staged_layout = layout;
+                return Ok(outbox);
+            }
+        }
+        let LoadedBlock { input, layout, .. } = self.load_block(source, previous_block)?;
         let mut state = self.lock_state();
         state.staged_layout = layout;
-        Ok(state.ledger.begin_block(BlockInput {
-            block,
-            timestamp_micros,
-            assets,
-            operations,
-            stored,
-        }))
+        state.is_staged_block_independent = state.ledger.get_deferred_count() == 0
+            && input.stored.iter().all(|(_, stored)| stored.outcome.get_block() < previous_block);
+        Ok(state.ledger.begin_block(input))
     }
 
     pub fn advance_block(
@@ -216,6 +259,29 @@ impl Shard {
         encode_into(&frontier, &mut bytes);
         bytes.extend_from_slice(&ledger_bytes);
         (CheckpointExtent { block, frontier, byte_count: bytes.len() as u64 }, bytes)
+    }
+
+    fn lock_preparation(&self) -> MutexGuard<'_, Option<Preparation>> {
+        self.preparation.lock().expect("a panic in a task stops the process")
+    }
+
+    /// Decodes a block, and checks its IDs against history up to `last_stored_block`. After a
+    /// restart, history can be ahead of the ledger.
+    fn load_block(
+        &self,
+        CutSource { cut, entries, assets }: CutSource,
+        last_stored_block: BlockNumber,
+    ) -> Result<LoadedBlock, ShardError> {
+        let (operations, layout) =
+            self.load_operations(cut.get_shard_ranges(self.id).to_vec(), entries)?;
+        let ids: Vec<_> = operations.get_rows().iter().map(|row| row.id).collect();
+        let stored = self.store.find_operations(&ids, last_stored_block)?;
+        #[cfg(feature = "planted-bugs")]
+        let stored =
+            if is_planted(PlantedBug::DuplicateCheckSkipsHistory) { Vec::new() } else { stored };
+        let (block, timestamp_micros) = (cut.block, cut.timestamp_micros);
+        let input = BlockInput { block, timestamp_micros, assets, operations, stored };
+        Ok(LoadedBlock { input, ids, layout })
     }
 
     fn load_operations(

@@ -4,7 +4,7 @@
 //! searched. No stored ID is missed, because it is either in its block's dense range and filter, or
 //! among its block's outliers, which are in memory or in a run. An unreadable section is an error.
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
 use mergeledger_protocol::DecodeError;
 use mergeledger_types::{BlockNumber, Outcome, PaymentId, StoredOperation};
@@ -28,19 +28,24 @@ pub(super) fn find_operations(
     files: &ShardFiles,
     view: &View,
     ids: &[PaymentId],
-    last_block: BlockNumber,
+    blocks: RangeInclusive<BlockNumber>,
 ) -> Result<Hits, StorageError> {
-    let memory_blocks = view.get_memory_blocks_through(last_block);
+    let mut memory_blocks = view.get_memory_blocks_through(*blocks.end());
+    let earlier_count = memory_blocks.partition_point(|block| block.get_block() < *blocks.start());
+    memory_blocks = &memory_blocks[earlier_count..];
+    let has_flushed_blocks = !view.segments.get_segments_from(*blocks.start()).is_empty();
     let mut search = CandidateSearch { files, view, memory_blocks, candidates: Vec::new() };
     for mut list in QueryList::split_ids(ids) {
         if !list.get_queries().is_empty() {
             search.search_memory_blocks(&mut list);
-            search.search_segments(&mut list)?;
-            search.search_index(list)?;
+            if has_flushed_blocks {
+                search.search_segments(&mut list)?;
+                search.search_index(list)?;
+            }
         }
     }
     let mut candidates = search.candidates;
-    candidates.retain(|candidate| candidate.block <= last_block);
+    candidates.retain(|candidate| blocks.contains(&candidate.block));
     candidates.sort_unstable();
     candidates.dedup();
 

@@ -68,7 +68,18 @@ impl ShardStore {
         ids: &[PaymentId],
         last_block: BlockNumber,
     ) -> Result<Vec<(u32, StoredOperation)>, StorageError> {
-        self.read_view(|files, view| lookup::find_operations(files, view, ids, last_block))
+        let blocks = BlockNumber(0)..=last_block;
+        self.read_view(|files, view| lookup::find_operations(files, view, ids, blocks.clone()))
+    }
+
+    /// Returns whether `block` decided any of `ids`.
+    pub fn has_any_operation(
+        &self,
+        ids: &[PaymentId],
+        block: BlockNumber,
+    ) -> Result<bool, StorageError> {
+        self.read_view(|files, view| lookup::find_operations(files, view, ids, block..=block))
+            .map(|hits| !hits.is_empty())
     }
 
     /// Returns the non-empty blocks from `first_block` on, and the last block covered. It stops at

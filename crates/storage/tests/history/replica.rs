@@ -128,6 +128,11 @@ impl Replica {
         let mut expected: Vec<_> = (0..).zip(records.iter().cloned()).collect();
         expected.retain(|(_, record)| record.outcome.get_block() <= last_block);
         assert_eq!(self.history.find_operations(&ids, last_block)?, expected);
+        let first_block = records.first().map_or(last_block, |record| record.outcome.get_block());
+        for block in [first_block, first_block + 1, last_block].map(|block| block.min(last_block)) {
+            let is_expected = records.iter().any(|record| record.outcome.get_block() == block);
+            assert_eq!(self.history.has_any_operation(&ids, block)?, is_expected, "block {block}");
+        }
         Ok(())
     }
 
