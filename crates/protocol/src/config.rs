@@ -5,6 +5,9 @@ use std::time::Duration;
 use mergeledger_types::{AssetId, BlockNumber, ClusterId, NodeId, Role, ShardCount, ShardId};
 use serde::{Deserialize, Serialize};
 
+/// Also the interval for which the timeouts are tuned. Shorter intervals scale some of them.
+pub const DEFAULT_BLOCK_INTERVAL: Duration = Duration::from_millis(200);
+
 /// Increases whenever a replica of the shard restarts or moves, which closes its streams and
 /// discards its reports.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -1,7 +1,13 @@
 //! A node's view of its own health, for `status` and for metrics.
 
+use std::time::Duration;
+
 use mergeledger_types::{AccountId, BlockNumber, NodeId, RefusalReason};
 use serde::{Deserialize, Serialize};
+
+/// A node that finishes blocks more than this later than others takes no requests, and clients
+/// avoid it.
+pub const MAX_SERVING_LAG: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {

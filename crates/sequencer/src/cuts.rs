@@ -5,6 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use mergeledger_protocol::config::DEFAULT_BLOCK_INTERVAL;
 use mergeledger_protocol::cut::{Cut, ReplicaReport, StreamId, StreamRange};
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId};
 
@@ -18,7 +19,7 @@ const FIRST_CUT_DELAY: Duration = Duration::from_millis(15);
 /// With more blocks above the watermark, a short block interval stretches to `BACKLOG_CUT_INTERVAL`.
 /// A block has a fixed cost of several round trips, so only fewer, larger blocks drain the backlog.
 const MAX_UNSTRETCHED_BLOCK_COUNT: u64 = 4;
-const BACKLOG_CUT_INTERVAL: Duration = Duration::from_millis(200);
+const BACKLOG_CUT_INTERVAL: Duration = DEFAULT_BLOCK_INTERVAL;
 
 pub(crate) struct CutScheduler {
     last_cut_time: Option<MonotonicTime>,

@@ -7,12 +7,12 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{bail, ensure};
 use mergeledger_client::{ClusterConfig, NodeRecord};
+use mergeledger_protocol::config::DEFAULT_BLOCK_INTERVAL;
 use mergeledger_types::{ClusterId, NodeId, ShardCount};
 use serde::Deserialize;
 
 const DEFAULT_PORT: u16 = 7400;
 const DEFAULT_HTTP_PORT: u16 = 7401;
-const DEFAULT_BLOCK_INTERVAL: Duration = Duration::from_millis(200);
 const MIN_DEFAULT_SHARD_COUNT: usize = 120;
 
 #[derive(Debug, Default, Deserialize)]

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use mergeledger_protocol::status::NodeStatus;
+use mergeledger_protocol::status::{MAX_SERVING_LAG, NodeStatus};
 use mergeledger_types::{BlockNumber, MonotonicTime};
 
 pub const PROBE_INTERVAL: Duration = Duration::from_millis(150);
@@ -20,8 +20,6 @@ const RECONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Good probes must span this long before traffic returns. A relapse doubles it.
 const MIN_RECOVERY_DURATION: Duration = Duration::from_secs(2);
 const MAX_RECOVERY_DURATION: Duration = Duration::from_secs(16);
-/// A node may finish blocks this much later than the fastest node.
-const MAX_LAG: Duration = Duration::from_millis(200);
 
 /// In order of preference for routing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -161,7 +159,8 @@ impl Health {
             Some(progress.min_round_trip.map_or(round_trip, |min| min.min(round_trip)));
         progress.round_trip_sample_count += 1;
         let is_late = round_trip > progress.get_probe_timeout();
-        let slack_count = MAX_LAG.as_micros().div_ceil(block_interval.as_micros().max(1)) as u64;
+        let slack_count =
+            MAX_SERVING_LAG.as_micros().div_ceil(block_interval.as_micros().max(1)) as u64;
         if !status.is_serving || status.finished_block + slack_count < probe.reference_block {
             return self.set_condition(now, Condition::Failing);
         }

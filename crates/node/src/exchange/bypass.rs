@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use mergeledger_protocol::config::DEFAULT_BLOCK_INTERVAL;
 use mergeledger_protocol::peer::{ExchangeBundle, PeerMessage, RoundId, Subscription};
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
 
@@ -113,8 +114,9 @@ impl Bypass {
         // A relay may buffer the bundles of timely sources for a third of `timeout`.
         let min_wait = if routes.has_relays() { timeout / 2 } else { timeout / 4 };
         // A source that stays just within the timeout in every round delays a block far beyond it.
-        let interval_millis = context.feed.config.block_interval.as_millis().min(200) as u32;
-        let block_timeout = timeout * 3 / 2 * interval_millis / 200;
+        let interval = context.feed.config.block_interval.min(DEFAULT_BLOCK_INTERVAL);
+        let block_timeout = timeout * 3 / 2 * interval.as_millis() as u32
+            / DEFAULT_BLOCK_INTERVAL.as_millis() as u32;
         let is_overdue = |waiter: &Waiter| {
             let remaining_wait = block_timeout.saturating_sub(waiter.earlier_wait);
             context.has_elapsed(waiter.since, remaining_wait.clamp(min_wait, timeout))

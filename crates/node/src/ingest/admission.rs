@@ -6,10 +6,14 @@
 
 use std::time::Duration;
 
+use mergeledger_protocol::config::DEFAULT_BLOCK_INTERVAL;
+
 use crate::context::Context;
 
+/// Without a backlog, the watermark trails the newest cut by up to this many blocks.
+const NORMAL_WATERMARK_LAG_BLOCK_COUNT: u64 = 2;
 /// The backlog is measured in this unit, or in block intervals if those are longer.
-const BACKLOG_STEP: Duration = Duration::from_millis(200);
+const BACKLOG_STEP: Duration = DEFAULT_BLOCK_INTERVAL;
 /// The budget as a percentage of the reply rate, for a backlog of 1, 2, ... steps.
 const BUDGET_PERCENTAGES: [usize; 5] = [125, 110, 100, 90, 70];
 
@@ -48,9 +52,10 @@ impl Admission {
         self.reply_rate = (self.reply_rate * (weight - 1) + answered_count).div_ceil(weight);
 
         // The watermark shows the backlog of the rows that the ledger depends on, so all nodes see
-        // the same. Without a backlog, it trails the newest cut by up to two blocks.
+        // the same.
         let interval = context.feed.config.block_interval;
-        let backlog = context.feed.get_block_age(context.feed.watermark + 3, context.now);
+        let first_excess_block = context.feed.watermark + NORMAL_WATERMARK_LAG_BLOCK_COUNT + 1;
+        let backlog = context.feed.get_block_age(first_excess_block, context.now);
         let backlog_step_count =
             (backlog + interval / 2).as_micros() / BACKLOG_STEP.max(interval).as_micros();
         let initial_budget = context.limits.initial_admission_budget;

@@ -7,6 +7,7 @@ mod catch_up;
 mod digests;
 mod events;
 mod execution;
+mod lag;
 mod maintenance;
 mod membership;
 mod open_shard;
@@ -15,6 +16,7 @@ mod shard;
 mod sibling_requests;
 mod snapshot;
 mod streams;
+mod tasks;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,18 +29,18 @@ use mergeledger_storage::LogLocation;
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
 
 pub(crate) use self::events::ReplicaEvent;
+use self::lag::Lag;
 use self::membership::Membership;
 use self::open_shard::OpenShard;
 pub(crate) use self::queries::PendingQuery;
+use self::shard::CheckpointExtent;
 pub(crate) use self::shard::CompletedBlock;
-use self::shard::{CheckpointExtent, Shard};
 use self::sibling_requests::SiblingRequests;
 use self::snapshot::SnapshotTransfer;
 use self::streams::Streams;
 use crate::context::Context;
-use crate::exchange::{Exchange, Waiter};
+use crate::exchange::Waiter;
 use crate::ingest::AcceptedBatch;
-use crate::job::{Completion, Task};
 use crate::log::{RecordHeader, ShardLog};
 
 /// Blocking work whose result returns to the replica.
@@ -50,8 +52,7 @@ pub(crate) struct Replica {
     /// Files change owner between phases, so a phase's work waits for all earlier tasks to end.
     task_count: usize,
     membership: Membership,
-    /// Since then, every feed update has found the replica behind the watermark.
-    trailing_time: Option<MonotonicTime>,
+    lag: Lag,
     log: ShardLog,
     checkpoint: CheckpointExtent,
     streams: Streams,
@@ -76,7 +77,7 @@ impl Replica {
             phase: Phase::Closed(context.now),
             task_count: 0,
             membership: Membership::default(),
-            trailing_time: None,
+            lag: Lag::default(),
             log,
             checkpoint: CheckpointExtent::default(),
             streams: Streams::new(id, context),
@@ -88,8 +89,7 @@ impl Replica {
         for range in cuts.iter().flat_map(|cut| cut.get_shard_ranges(self.id)) {
             self.streams.replies.mark_cut(range);
         }
-        let is_trailing = self.get_finished_block() < context.feed.watermark;
-        self.trailing_time = is_trailing.then(|| self.trailing_time.unwrap_or(context.now));
+        self.lag.handle_feed_update(self.get_finished_block(), context);
         self.streams.update_epoch(context);
         self.membership.update_placement(self.id, context);
         let is_held = context
@@ -226,81 +226,6 @@ impl Replica {
         }
     }
 
-    pub fn create_compute_task(
-        &mut self,
-        exchange: &mut Exchange,
-        context: &mut Context,
-    ) -> Option<Task> {
-        let Phase::Open(open) = &mut self.phase else { return None };
-        let work = open.execution.create_round_work(&open.shard, &self.log, exchange, context)?;
-        Some(self.create_task(work))
-    }
-
-    pub fn create_preparation_task(&mut self, context: &Context) -> Option<Task> {
-        let Phase::Open(open) = &mut self.phase else { return None };
-        let work = open.execution.create_preparation_work(&open.shard, &self.log, context)?;
-        Some(self.create_task(work))
-    }
-
-    pub fn create_query_task(
-        &mut self,
-        cost_budget: &mut usize,
-        context: &Context,
-    ) -> Option<Task> {
-        let Phase::Open(open) = &mut self.phase else { return None };
-        let finished_block = open.execution.get_finished_block();
-        let work = open.queries.create_work(&open.shard, finished_block, cost_budget, context)?;
-        Some(self.create_task(work))
-    }
-
-    pub fn create_sibling_task(&mut self, context: &Context) -> Option<Task> {
-        let work = self.sibling_requests.create_work(context)?;
-        Some(self.create_task(work))
-    }
-
-    pub fn create_recovery_task(&mut self, byte_limit: usize, context: &Context) -> Option<Task> {
-        let id = self.id;
-        let work: Work = match &mut self.phase {
-            Phase::Open(open) => {
-                open.execution.create_apply_work(&open.shard, &self.log, byte_limit, context)?
-            }
-            _ if self.task_count > 0 => return None,
-            Phase::Closed(open_time) if context.now >= *open_time => {
-                self.phase = Phase::Opening;
-                let (store, reader) = (context.store.clone(), context.log.get_reader());
-                let shard_count = context.feed.config.get_shard_count();
-                let max_pin_block_count = context.limits.max_pin_block_count;
-                Box::new(move || {
-                    let result =
-                        Shard::open(&store, reader, (id, shard_count), max_pin_block_count);
-                    ReplicaEvent::Opened(
-                        result.map(|(shard, checkpoint)| (Arc::new(shard), checkpoint)),
-                    )
-                })
-            }
-            Phase::Receiving(transfer) => transfer.create_work(context)?,
-            Phase::Removing => {
-                let store = context.store.clone();
-                Box::new(move || ReplicaEvent::Removed(store.remove_shard(id)))
-            }
-            Phase::Closed(_) | Phase::Opening | Phase::Removed => return None,
-        };
-        Some(self.create_task(work))
-    }
-
-    pub fn create_background_task(&mut self, context: &Context) -> Option<Task> {
-        let Phase::Open(open) = &mut self.phase else { return None };
-        let work =
-            open.maintenance.create_work(&open.shard, &self.membership, &open.digests, context)?;
-        Some(self.create_task(work))
-    }
-
-    pub fn create_scrub_task(&mut self, context: &mut Context) -> Option<Task> {
-        let open = self.get_open_shard().filter(|_| self.is_current(context))?;
-        let work = maintenance::create_scrub_work(self.id, &open.shard, context);
-        Some(self.create_task(work))
-    }
-
     /// A replica that is joining reports too, so that the sequencer learns when it has caught up.
     pub fn create_report(&self, context: &Context) -> Option<ReplicaReport> {
         let durable_block = self.get_open_shard()?.durable_block;
@@ -348,15 +273,8 @@ impl Replica {
 
     /// Returns whether the replica votes and is not behind.
     fn is_current(&self, context: &Context) -> bool {
-        /// A healthy replica can briefly trail the watermark, and turning clients away makes them resend.
-        const TOLERATED_LAG: Duration = Duration::from_millis(200);
-        const TOLERATED_DURATION: Duration = Duration::from_millis(300);
-        let is_brief =
-            self.trailing_time.is_none_or(|time| !context.has_elapsed(time, TOLERATED_DURATION));
-        let tolerated_block_count =
-            context.feed.convert_to_block_count(TOLERATED_LAG) - u64::from(!is_brief);
         self.can_vote()
-            && self.get_finished_block() + tolerated_block_count >= context.feed.watermark
+            && self.lag.is_tolerable(self.get_finished_block(), context)
             && context.feed.is_live(context.now)
             && !context.log.is_blocked()
     }
@@ -434,12 +352,6 @@ impl Replica {
 
     fn get_open_shard(&self) -> Option<&OpenShard> {
         if let Phase::Open(open) = &self.phase { Some(open) } else { None }
-    }
-
-    fn create_task(&mut self, work: Work) -> Task {
-        self.task_count += 1;
-        let id = self.id;
-        Task::new(move || Completion::Replica(id, work()))
     }
 
     /// Leaves the current phase for one without a ledger, and ends all requests.

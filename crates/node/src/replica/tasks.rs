@@ -1,0 +1,92 @@
+//! The task that a replica has for each lane. `events` handles the results.
+
+use std::sync::Arc;
+
+use super::shard::Shard;
+use super::{Phase, Replica, ReplicaEvent, Work, maintenance};
+use crate::context::Context;
+use crate::exchange::Exchange;
+use crate::job::{Completion, Task};
+
+impl Replica {
+    pub fn create_compute_task(
+        &mut self,
+        exchange: &mut Exchange,
+        context: &mut Context,
+    ) -> Option<Task> {
+        let Phase::Open(open) = &mut self.phase else { return None };
+        let work = open.execution.create_round_work(&open.shard, &self.log, exchange, context)?;
+        Some(self.create_task(work))
+    }
+
+    pub fn create_preparation_task(&mut self, context: &Context) -> Option<Task> {
+        let Phase::Open(open) = &mut self.phase else { return None };
+        let work = open.execution.create_preparation_work(&open.shard, &self.log, context)?;
+        Some(self.create_task(work))
+    }
+
+    pub fn create_query_task(
+        &mut self,
+        cost_budget: &mut usize,
+        context: &Context,
+    ) -> Option<Task> {
+        let Phase::Open(open) = &mut self.phase else { return None };
+        let finished_block = open.execution.get_finished_block();
+        let work = open.queries.create_work(&open.shard, finished_block, cost_budget, context)?;
+        Some(self.create_task(work))
+    }
+
+    pub fn create_sibling_task(&mut self, context: &Context) -> Option<Task> {
+        let work = self.sibling_requests.create_work(context)?;
+        Some(self.create_task(work))
+    }
+
+    pub fn create_recovery_task(&mut self, byte_limit: usize, context: &Context) -> Option<Task> {
+        let id = self.id;
+        let work: Work = match &mut self.phase {
+            Phase::Open(open) => {
+                open.execution.create_apply_work(&open.shard, &self.log, byte_limit, context)?
+            }
+            _ if self.task_count > 0 => return None,
+            Phase::Closed(open_time) if context.now >= *open_time => {
+                self.phase = Phase::Opening;
+                let (store, reader) = (context.store.clone(), context.log.get_reader());
+                let shard_count = context.feed.config.get_shard_count();
+                let max_pin_block_count = context.limits.max_pin_block_count;
+                Box::new(move || {
+                    let result =
+                        Shard::open(&store, reader, (id, shard_count), max_pin_block_count);
+                    ReplicaEvent::Opened(
+                        result.map(|(shard, checkpoint)| (Arc::new(shard), checkpoint)),
+                    )
+                })
+            }
+            Phase::Receiving(transfer) => transfer.create_work(context)?,
+            Phase::Removing => {
+                let store = context.store.clone();
+                Box::new(move || ReplicaEvent::Removed(store.remove_shard(id)))
+            }
+            Phase::Closed(_) | Phase::Opening | Phase::Removed => return None,
+        };
+        Some(self.create_task(work))
+    }
+
+    pub fn create_background_task(&mut self, context: &Context) -> Option<Task> {
+        let Phase::Open(open) = &mut self.phase else { return None };
+        let work =
+            open.maintenance.create_work(&open.shard, &self.membership, &open.digests, context)?;
+        Some(self.create_task(work))
+    }
+
+    pub fn create_scrub_task(&mut self, context: &mut Context) -> Option<Task> {
+        let open = self.get_open_shard().filter(|_| self.is_current(context))?;
+        let work = maintenance::create_scrub_work(self.id, &open.shard, context);
+        Some(self.create_task(work))
+    }
+
+    fn create_task(&mut self, work: Work) -> Task {
+        self.task_count += 1;
+        let id = self.id;
+        Task::new(move || Completion::Replica(id, work()))
+    }
+}
