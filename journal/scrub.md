@@ -19,14 +19,20 @@ read old segments. Without a scrub, the time in which a second replica can fail 
 
 ## Cost
 
-One node with 160 MB of history and no load, `dev` profile, ext4 on a virtual disk of a busy machine.
+One node with 160 or 270 MB of history and no load, `dev` profile, ext4 on a virtual disk of a busy machine.
 The figure is the background thread's CPU time over 15 s, in three runs.
 
 | Limit | Rate reached | Share of one core |
 | --- | --- | --- |
 | 4 MiB/s | 3.5 to 3.6 MiB/s | 0.53 to 0.56% |
+| **2 MiB/s** | 1.9 MiB/s | 0.24 to 0.26% |
 
-The default is half of that rate. The effect on latency under load was not measured.
+The effect on latency under load was not measured.
+
+## Tests
+
+Without the scrub, its five scenarios in the simulator and its two tests on real processes all fail.
+Without the saved cursor, the scenario with frequent restarts fails.
 
 ## Not covered
 

@@ -67,6 +67,12 @@ its predecessor's.
   probes other rows as soon as its first probe is late, instead of waiting for a late request.
 - A provisioned node's first configuration had an invented version, which hid the real one.
 
+The rollback test on real processes failed under CPU oversubscription for a reason of its own. It needed
+4,000 commits after a restart, from a load that lasted 12 s whatever the machine. With eight copies of the
+test on one core, the load had ended first in all 15 runs. The test now takes its backup under one load, and
+rolls back under a second. It passed 12 of 12 runs at eight processes per core. At 32 per core it passed 3
+of 8: four nodes did not catch up within 120 s, and one audit found no replica that could serve its block.
+
 ## Can it fail?
 
 The planted bugs are behind the feature `planted-bugs`, and `tests/planted_bugs.rs` requires that each

@@ -88,10 +88,12 @@ fn emptied_data_directory_is_restored() {
 #[test]
 fn rolled_back_data_directory_catches_up() {
     let cluster = TestCluster::start("");
-    let mut load = RecordedLoad::start(&cluster, "peak", 12);
+    let load = RecordedLoad::start(&cluster, "peak", 6);
     let (node, backup) = (cluster.find_leader(), cluster.get_directory().join("backup"));
     restart_with_damage(&cluster, node, |directory| copy_files(directory, &backup));
-    load.wait_for_commits(4000);
+    load.assert_promises_hold();
+    // A restart can outlast any load on a slow machine, so a new one's commits outdate the backup.
+    let load = RecordedLoad::start(&cluster, "peak", 12);
     restart_with_damage(&cluster, node, |directory| {
         fs::remove_dir_all(directory).unwrap();
         fs::rename(&backup, directory).unwrap();
