@@ -11,7 +11,7 @@
 //! | its account | `width` little-endian bytes |
 //! | if `amount` is 0, its smallest delta and `total - smallest` | varints |
 //!
-//! With thousands of shards, a message has about two demands. So a group has a two-byte header and
+//! With thousands of shards, a message has about two demands. So a group has a short header and
 //! no counts, and one loop encodes all messages of a shard without a branch on their boundaries.
 
 use std::hint::select_unpredictable;
