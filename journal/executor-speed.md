@@ -82,7 +82,52 @@ History pages are in hash order, so encoding each body into its page missed the 
 its legs. Encoding all bodies in row order first, and copying their bytes, took `MemoryBlock::encode` from
 306 to 74 ns per transfer of 1 to 4 legs (blocks of 3,333, not in the cache). Plain blocks are unchanged.
 
+### One leg array, and thousands of shards
+
+Two problems: `contended` reached a quarter of `peak`'s rate on one-core machines, and the cost per payment
+grew with the shard count, because at 2,048 shards a demand message has about two demands.
+
+Three alternating runs of `0b14329` and `7648bf3` on an otherwise idle 32-core AMD EPYC VM. The four
+configurations ran at the same time, on four threads each, with 40M accounts (16M at 2,048 shards). The older
+build reads the wall clock and the newer one the thread's CPU time; the host took the most time from the first run.
+
+| Workload | Shards | Payments per shard | ns per payment before | After | Demand bytes before | After |
+| --- | --- | --- | --- | --- | --- | --- |
+| `contended` | 120 | 3,333 | 847, 783, 756 | 670, 725, 707 | 24.8 | 24.4 |
+| `peak` | 120 | 5,000 | 244, 243, 224 | 234, 237, 237 | 9.0 | 9.0 |
+| `peak` | 512 | 2,000 | 272, 281, 265 | 232, 232, 237 | 12.2 | 10.0 |
+| `peak` | 2,048 | 2,000 | 368, 377, 396 | 229, 243, 237 | 16.3 | 11.0 |
+
+So the cost no longer depends on the shard count, and `peak` at 120 shards is unchanged. On the same machine, three
+pinned one-core nodes ran `contended` at 400,000 payments/s (8M accounts, 12 s): p99 fell from 369, 369 and
+367 ms to 340, 334 and 328 ms, and p50 from 246, 258 and 255 ms to 233, 224 and 210 ms. Those builds also
+differ outside the executor.
+
+Each change was measured on the shared machine, at a load average of 35 to 70, as CPU time of builds that ran at
+the same time. Differences under 3% are noise, and figures of different rows are not comparable.
+
+| Change | Measure | Before | After | Kept |
+| --- | --- | --- | --- | --- |
+| One leg array in `OperationTable`, read through `BodyView` | `contended`, demand step, 24 shards | 285 ns | 227 ns | yes |
+| The same | Load generator with its client, whole process (separate runs at 200,000 and 300,000/s) | 1,690 ns | 790 ns | yes |
+| Demands as rows with a short group header, encoded by one loop and decoded once for all ranks | `contended`, 120 shards | 606 ns | 615 ns | yes, for many shards |
+| Prefetching in that loop, and of excluded payments; updating a usage in a copy; postcard without `memcpy` calls (against the columns) | `contended`, 120 shards | 620 ns | 579 ns | yes |
+| Combining without a branch on "new key" | `contended`, demand step | 193 ns | 186 ns | yes |
+| The last three together, with prefetching of usages in later passes | `peak`, 512 and 2,048 shards | 254, 327 ns | 197, 213 ns | yes |
+| An `Inbox` of non-empty messages in one buffer, not a `Bytes` per shard | `peak`, 2,048 shards | 209 ns | 177 ns | yes |
+| Guessing in the next bucket when the first has no match | `contended`, grant step | 133 ns | 124 ns | yes |
+| 16-bit slots in the temporary indexes | `contended` | 469 ns | 463 ns | no |
+| Hashing and prefetching 128 deltas before looking them up; also with twice the slots | `contended` | 476 ns | 481, 479 ns | no |
+| Prefetching whole retained arrays (links, usages, entry numbers) at the start of a step | `contended` | 454 ns | 451 ns | no |
+| Choosing a leg's route in the generator without a branch | `generate_leg` | 156 ns | 173 ns | no: it waits for the route table |
+
+The `Inbox` figures exclude filling it, which is now a copy of each message in place of a reference count.
+The row format dropped the column's minimum, so account IDs that share high bytes, such as 10^18 + n, now
+take their full width in a demand.
+
 ## Result
+
+Before the changes of the last two sections:
 
 | Workload | ns per payment | Demand | Grant | Release and residual | Commit | Message bytes | Effects bytes |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -94,9 +139,6 @@ its legs. Encoding all bodies in row order first, and copying their bytes, took 
 An account takes 44 bytes of memory, before-images included, and 8 bytes of checkpoint. Per shard, a
 checkpoint takes 3 to 5 ms to encode and 13 to 24 ms to load. A creation takes about 600 ns, much of it
 the kernel clearing new pages, and a mint 170 ns. A read five blocks back takes 350 to 500 ns.
-
-Small blocks pay for the header of each of the 14,400 messages: at 500 payments per shard a payment
-takes 13 bytes of demands, and at 50 it takes 23 (4M accounts).
 
 A table is rounded up to a whole huge page. With floors alone it stays under 100 bytes per account at every
 size tested, from 2,049 accounts up; with caps on every account, from 100,000 accounts up.
@@ -113,6 +155,7 @@ The largest known gaps:
 
 - The commit's second miss, about 16 ns. Writing balances at the grant would remove it, but every
   reader of committed state would then have to undo the staged block.
-- Multi-leg payments cost twice as much per leg as plain ones. Their legs are behind two pointers,
-  which inline legs show to cost about 37 ns, and a block's demands probably no longer fit in L2. One flat
-  array of legs in `OperationTable` would remove the pointers and the allocation without enlarging `Body`.
+- A `contended` payment has 2.5 legs and costs three times a `peak` payment, so per leg it is within a fifth,
+  later passes included. What remains is spread over many loops: in a node's profile no function takes more than
+  an eighth of the compute thread. Half of `peak`'s rate is therefore 1.5 times its executor time per block, over
+  twelve rounds instead of four.
