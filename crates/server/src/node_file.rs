@@ -9,7 +9,7 @@ use mergeledger_transport::Credentials;
 use mergeledger_types::{NodeId, Principal};
 use serde::{Deserialize, Serialize};
 
-use crate::ServerError;
+use crate::{RereplicationTimeout, ServerError};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -25,6 +25,8 @@ pub struct NodeFile {
     pub worker_count: Option<NonZeroUsize>,
     /// The memory for history's filters. The duplicate check slows down once it is full.
     pub history_cache_mib: Option<NonZeroU32>,
+    /// Applies to the whole cluster while this node leads the sequencer.
+    pub rereplication_timeout: Option<RereplicationTimeout>,
     /// Must be identical on all nodes that found a cluster.
     #[serde(with = "embedded_json")]
     pub genesis: ClusterConfig,
@@ -105,6 +107,7 @@ mod tests {
             data_directory: "data".into(),
             worker_count: None,
             history_cache_mib: NonZeroU32::new(2048),
+            rereplication_timeout: Some("90s".parse().unwrap()),
             genesis: ClusterConfig::new(
                 cluster_id,
                 nodes,
@@ -130,6 +133,18 @@ mod tests {
         let text = toml::to_string(&NodeFile { id: NodeId(2), ..create_node_file() }).unwrap();
         let message = NodeFile::parse_text(&text).unwrap_err();
         assert_eq!(message, "id is 2, but the certificate names Node(1)");
+    }
+
+    #[test]
+    fn invalid_rereplication_timeout_names_key_and_value() {
+        for value in ["999ms", "300", "-5m", ""] {
+            let text = format!("id = 1\nrereplication_timeout = {value:?}");
+            let expected = format!(
+                "line 2: rereplication_timeout must be a duration of at least 1s, such as \"5m\", \
+                 got {value:?}"
+            );
+            assert_eq!(NodeFile::parse_text(&text).unwrap_err(), expected);
+        }
     }
 
     #[test]

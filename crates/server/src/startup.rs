@@ -74,6 +74,9 @@ fn create_node_options(file: &NodeFile) -> NodeOptions {
     if let Some(cache_mib) = file.history_cache_mib {
         limits.history.cache_bytes = (cache_mib.get() as usize) << 20;
     }
+    if let Some(timeout) = file.rereplication_timeout {
+        limits.sequencer.rereplication_timeout = timeout.into();
+    }
     NodeOptions { node: file.id, boot_nonce: rand::random(), genesis: file.genesis.clone(), limits }
 }
 

@@ -100,6 +100,7 @@ impl Deployment {
                 .unwrap_or_else(|| format!("node-{id}/data").into()),
             worker_count: node.worker_count,
             history_cache_mib: node.history_cache_mib,
+            rereplication_timeout: node.rereplication_timeout,
             genesis: genesis.clone(),
             credentials: authority.issue_credentials_for_hosts(&Principal::Node(id), &hosts)?,
         };

@@ -8,6 +8,7 @@ use std::{path::PathBuf, time::Duration};
 use anyhow::{bail, ensure};
 use mergeledger_client::{ClusterConfig, NodeRecord};
 use mergeledger_protocol::config::DEFAULT_BLOCK_INTERVAL;
+use mergeledger_server::RereplicationTimeout;
 use mergeledger_types::{ClusterId, NodeId, ShardCount};
 use serde::Deserialize;
 
@@ -55,6 +56,9 @@ pub struct NodeSpecification {
     /// Memory for the duplicate check; 1 MiB serves about 300,000 random payment IDs [default: 512]
     #[arg(long, value_name = "SIZE")]
     pub history_cache_mib: Option<NonZeroU32>,
+    /// Downtime after which a node's replicas are re-created; use one value on all nodes [default: 5m]
+    #[arg(long, value_name = "DURATION")]
+    pub rereplication_timeout: Option<RereplicationTimeout>,
 }
 
 fn get_default_port() -> u16 {
@@ -222,6 +226,7 @@ mod tests {
             ("row_count = 3\nnodes = [{host = 'a'}]", "needs a node"),
             ("block_interval = '0s'\nnodes = [{host = 'a'}]", "block_interval"),
             ("shard_count = 0\nnodes = [{host = 'a'}]", "nonzero"),
+            ("nodes = [{host = 'a', rereplication_timeout = '0s'}]", "at least 1s"),
             ("nodes = [{hostname = 'a'}]", "unknown field"),
         ] {
             let message = create_genesis(text).unwrap_err().to_string();

@@ -5,7 +5,7 @@ use std::num::{NonZeroU16, NonZeroUsize};
 use std::time::Duration;
 
 use anyhow::ensure;
-use mergeledger_server::{NodeFile, count_available_cores};
+use mergeledger_server::{NodeFile, RereplicationTimeout, count_available_cores};
 
 use super::ports::reserve_ports;
 use crate::deployment::{NodeSpecification, Topology};
@@ -28,6 +28,9 @@ pub struct LocalLayout {
     /// Cores per node [default: this machine's cores divided by the nodes]
     #[arg(long, value_name = "COUNT")]
     pub workers: Option<NonZeroUsize>,
+    /// Downtime after which a node's replicas are re-created in its row [default: 5m]
+    #[arg(long, value_name = "DURATION")]
+    pub rereplication_timeout: Option<RereplicationTimeout>,
 }
 
 impl LocalLayout {
@@ -40,6 +43,7 @@ impl LocalLayout {
             http_port: ports[1],
             worker_count: self.workers.or(cores_per_node).or(Some(NonZeroUsize::MIN)),
             history_cache_mib: None,
+            rereplication_timeout: self.rereplication_timeout,
             ..NodeSpecification::default()
         };
         Ok(Topology {
@@ -52,11 +56,13 @@ impl LocalLayout {
 
     /// Fails if a given option differs from the existing cluster that `file` belongs to.
     pub(super) fn check_existing_cluster(&self, file: &NodeFile) -> anyhow::Result<()> {
-        let NodeFile { genesis, worker_count, .. } = file;
+        let NodeFile { genesis, worker_count, rereplication_timeout, .. } = file;
         check_option("--nodes", self.nodes.map(usize::from), genesis.nodes.len())?;
         check_option("--block-interval", self.block_interval, genesis.block_interval)?;
         check_option("--rows", self.rows, genesis.row_count)?;
         check_option("--shards", self.shards.map(u16::from), genesis.get_shard_count().0)?;
+        let requested_timeout = self.rereplication_timeout.map(Some);
+        check_option("--rereplication-timeout", requested_timeout, *rereplication_timeout)?;
         check_option("--workers", self.workers.map(Some), *worker_count)
     }
 }

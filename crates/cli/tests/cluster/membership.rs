@@ -1,38 +1,50 @@
-//! `mergeledger node`.
+//! `mergeledger node`, and re-replication.
 
 use std::fs::{self, File};
 use std::net::TcpListener;
 
 use mergeledger_types::NodeId;
 use rustix::process::Signal;
+use serde_json::Value;
 
 use crate::harness::{BackgroundProcess, RecordedLoad, TestCluster, get_stderr, wait_until};
+
+/// Adds a node on free ports, and returns the output of `node add`.
+fn add_node(cluster: &TestCluster) -> Value {
+    let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let [port, http_port] = listeners.each_ref().map(|socket| socket.local_addr().unwrap().port());
+    cluster.run_json(&format!(
+        "node add --host 127.0.0.1 --port {port} --http-port {http_port} --worker-count 1"
+    ))
+}
+
+fn start_node(cluster: &TestCluster, id: u32) -> BackgroundProcess {
+    let log = File::create(cluster.get_directory().join(format!("node-{id}.log"))).unwrap();
+    BackgroundProcess::spawn(cluster.create_command(&format!("start node-{id}.toml")).stderr(log))
+}
+
+/// Returns the ID and the serving replica count of each reachable node.
+fn get_replica_counts(cluster: &TestCluster) -> Vec<(u32, u32)> {
+    let statuses = cluster.get_node_statuses();
+    statuses.iter().map(|status| (status.node.0, status.serving_replica_count)).collect()
+}
 
 #[test]
 fn node_is_added_and_another_removed_under_load() {
     let cluster = TestCluster::start("--shards 12");
     let load = RecordedLoad::start(&cluster, "peak", 12);
-    let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-    let [port, http_port] = listeners.each_ref().map(|socket| socket.local_addr().unwrap().port());
-    let added = cluster.run_json(&format!(
-        "node add --host 127.0.0.1 --port {port} --http-port {http_port} --worker-count 1"
-    ));
+    let added = add_node(&cluster);
     assert_eq!((&added["id"], &added["row"]), (&4.into(), &0.into()));
-    drop(listeners);
-    let log = File::create(cluster.get_directory().join("node-4.log")).unwrap();
-    let new_node =
-        BackgroundProcess::spawn(cluster.create_command("start node-4.toml").stderr(log));
+    let new_node = start_node(&cluster, 4);
 
-    let get_replica_counts = || -> Vec<_> {
-        let statuses = cluster.get_node_statuses();
-        statuses.iter().map(|status| (status.node.0, status.serving_replica_count)).collect()
-    };
     wait_until("replicas are balanced", || {
-        get_replica_counts() == [(1, 6), (2, 12), (3, 12), (4, 6)]
+        get_replica_counts(&cluster) == [(1, 6), (2, 12), (3, 12), (4, 6)]
     });
     cluster.run_json("node wait");
     cluster.run_json("node remove 1");
-    wait_until("node 4 serves its row", || get_replica_counts() == [(2, 12), (3, 12), (4, 12)]);
+    wait_until("node 4 serves its row", || {
+        get_replica_counts(&cluster) == [(2, 12), (3, 12), (4, 12)]
+    });
     load.assert_promises_hold();
 
     let error = get_stderr(&cluster.run_command("node remove 1"));
@@ -48,12 +60,7 @@ fn recovery_without_quorum_waits_until_node_is_declared_lost() {
     cluster.run_json("mint --to 7 --amount 500");
     cluster.run_json("local stop --directory .");
     fs::remove_dir_all(cluster.get_data_directory(NodeId(3))).unwrap();
-    let _nodes = [1, 2].map(|id| {
-        let log = File::create(cluster.get_directory().join(format!("node-{id}.log"))).unwrap();
-        BackgroundProcess::spawn(
-            cluster.create_command(&format!("start node-{id}.toml")).stderr(log),
-        )
-    });
+    let _nodes = [1, 2].map(|id| start_node(&cluster, id));
     wait_until("status names the missing node", || {
         let health = cluster.get_health();
         health["state"] == "unavailable" && health["waiting_for"].to_string().contains('3')
@@ -61,4 +68,29 @@ fn recovery_without_quorum_waits_until_node_is_declared_lost() {
     cluster.run_json("node declare-lost 3");
     wait_until("the ledger serves", || cluster.get_health()["state"] == "degraded");
     assert_eq!(cluster.run_json("audit")["assets"][0]["balance_sum"], "500");
+}
+
+#[test]
+fn replicas_of_killed_node_are_restored_before_another_row_loses_a_node() {
+    let cluster = TestCluster::start("--nodes 6 --shards 12 --rereplication-timeout 3s");
+    RecordedLoad::start(&cluster, "peak", 3).assert_promises_hold();
+    let totals = cluster.run_json("audit")["assets"].take();
+
+    // Nodes 1 and 2 share shards, which lose their majority unless node 4 takes over from node 1.
+    cluster.kill_node(NodeId(1));
+    wait_until("node 4 serves its row, and node 1 is no voter", || {
+        get_replica_counts(&cluster) == [(2, 6), (3, 6), (4, 12), (5, 6), (6, 6)]
+            && cluster.get_node_statuses().iter().all(|status| {
+                let sequencer = &status.sequencer;
+                !sequencer.voters.contains(&NodeId(1)) && sequencer.waiting_for.is_none()
+            })
+    });
+    cluster.kill_node(NodeId(2));
+    assert_eq!(cluster.run_json("audit")["assets"], totals);
+    cluster.run_json("account create 7 --asset 1");
+    cluster.run_json("mint --to 7 --amount 500");
+    wait_until("node 5 serves its row", || {
+        get_replica_counts(&cluster) == [(3, 6), (4, 12), (5, 12), (6, 6)]
+    });
+    assert_eq!(cluster.run_json("audit")["ok"], true);
 }
