@@ -66,6 +66,12 @@ acknowledgement, and `waiting_for` is set until the vote is back.
 - That change broke founding in 4 of 8,000 seeds. A founder that never wrote the genesis later counted
   as emptied, and with one really emptied voter made a majority. Founding needs every promise on disk.
 - An interrupted founding resumed as an ordinary recovery, with the same effect (1 of 40,000 seeds).
+- An emptied voter knows only the nodes of its node file. When all of those had been removed and every
+  machine lost power, it answered the other voters' probes but never probed them, while they waited for it
+  to coordinate (seed 2819). A node now returns the probe of any node that it does not know, at most once
+  per round. The probe uses the connection that the other node dialled, and the answer has the voters'
+  addresses. Choosing another coordinator was rejected: the emptied voter is a valid one, and nodes that
+  disagree on the coordinator abort each other's attempts.
 
 ## What the tests detect
 

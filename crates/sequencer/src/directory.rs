@@ -29,6 +29,10 @@ impl Directory {
         &self.known.nodes
     }
 
+    pub fn contains_node(&self, node: NodeId) -> bool {
+        self.known.nodes.binary_search_by_key(&node, |record| record.id).is_ok()
+    }
+
     pub fn get_voters(&self) -> &[NodeId] {
         &self.known.voters
     }

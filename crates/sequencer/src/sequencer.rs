@@ -241,7 +241,7 @@ impl Sequencer {
                 if let Some(leader) = &mut self.leader {
                     leader.handle_request(context, from, message);
                 } else if !is_active && from != context.node {
-                    self.recovery.handle_probe(context, from);
+                    self.recovery.handle_probe(context, &self.directory, from);
                 }
                 let status = Box::new(self.create_recovery_status());
                 self.context.send(from, Message::ProbeResponse(id, status));
@@ -359,7 +359,7 @@ impl Sequencer {
 
     fn accept_loss_declarations(&mut self) {
         for (request, node) in self.commands.take_loss_declarations() {
-            let is_known = self.get_known_nodes().iter().any(|record| record.id == node);
+            let is_known = self.directory.contains_node(node);
             if is_known {
                 self.recovery.declare_node_lost(self.context.now, node);
             }

@@ -94,3 +94,29 @@ fn replicas_of_killed_node_are_restored_before_another_row_loses_a_node() {
     });
     assert_eq!(cluster.run_json("audit")["ok"], true);
 }
+
+#[test]
+fn emptied_voter_that_knows_only_removed_nodes_recovers_with_the_others() {
+    let cluster = TestCluster::start("--shards 12");
+    cluster.run_json("account create 7 --asset 1");
+    cluster.run_json("mint --to 7 --amount 500");
+    let nodes = [4, 5, 6].map(|id| {
+        assert_eq!(add_node(&cluster)["id"], id);
+        start_node(&cluster, id)
+    });
+    // The node file of node 4 predates nodes 5 and 6, and the profile predates all three.
+    cluster.run_json("certificate issue --name successor --role admin");
+    let directory = cluster.get_directory();
+    fs::rename(directory.join("successor.toml"), directory.join("admin.toml")).unwrap();
+    for id in 1..=3 {
+        cluster.run_json(&format!("node remove {id}"));
+    }
+    cluster.wait_until_healthy();
+
+    drop(nodes);
+    cluster.run_json("local stop --directory .");
+    fs::remove_dir_all(directory.join("node-4/data")).unwrap();
+    let _nodes = [4, 5, 6].map(|id| start_node(&cluster, id));
+    cluster.assert_audit_passes();
+    assert_eq!(cluster.run_json("audit")["assets"][0]["balance_sum"], "500");
+}

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use mergeledger_client::core::Reply;
 use mergeledger_client::{ClientError, Consistency, SubmitResult};
+use mergeledger_protocol::config::AdminCommand;
 use mergeledger_simulator::{
     Action, Call, ClusterParameters, MAX_OUTAGE_LATENCY, NORMAL_LATENCY, NodeAction,
     list_partition_links,
@@ -99,6 +100,44 @@ fn power_loss_of_all_machines_with_one_old_disk_loses_nothing() {
         let damage = [NodeAction::EmptyDisk, NodeAction::RestoreBackup][ledger.seed as usize % 2];
         ledger.cluster.apply_to_node(victim, damage);
         ledger.apply_to_all_nodes(NodeAction::Start);
+        assert_eq!(ledger.read_balance(0), OPENING_BALANCE - 1);
+    });
+}
+
+/// The first successor coordinates the recovery. Without its disk, it knows only the nodes that
+/// existed when it was added.
+#[test]
+fn recovery_succeeds_although_its_coordinator_knows_only_removed_nodes() {
+    run_scenario(3, |ledger| {
+        let founders = ledger.cluster.list_nodes();
+        let successors = [0, 1, 2].map(|row| {
+            let record = ledger.cluster.provision_node(row);
+            ledger.cluster.run_command(ledger.client, AdminCommand::AddNode(record.clone()));
+            if row == 0 {
+                ledger.cluster.wait_until_healthy();
+                ledger.cluster.apply_to_node(record.id, NodeAction::SaveBackup);
+            }
+            record.id
+        });
+        for founder in founders {
+            ledger.cluster.decommission_node(founder);
+            ledger.cluster.run_command(ledger.client, AdminCommand::RemoveNode(founder));
+            ledger.cluster.wait_until(
+                "the founder is removed",
+                Duration::from_secs(60),
+                |cluster| cluster.get_config().find_node(founder).is_none(),
+            );
+            ledger.cluster.apply_to_node(founder, NodeAction::Destroy);
+        }
+        ledger.cluster.wait_until_healthy();
+        let payment = ledger.create_payment();
+        ledger.commit_operation(&payment);
+
+        ledger.apply_to_all_nodes(NodeAction::CutPower);
+        let damage = [NodeAction::EmptyDisk, NodeAction::RestoreBackup][ledger.seed as usize % 2];
+        ledger.cluster.apply_to_node(successors[0], damage);
+        ledger.apply_to_all_nodes(NodeAction::Start);
+        ledger.cluster.wait_until_healthy();
         assert_eq!(ledger.read_balance(0), OPENING_BALANCE - 1);
     });
 }
