@@ -93,3 +93,76 @@ acknowledgement from a disk that is then lost; a report from before a restart; a
 effects' fsync; an entry that is logged before a checkpoint and cut after it; a move that switches
 while certified entries are above the watermark; a feed update that skips an entry's cut; and a read
 that arrives while a barrier is in flight, in the client, the node or the leader.
+
+## Third round
+
+Another model, which also wrote none of the code, reviewed the first two rounds and extended them.
+
+### Promises that the first list missed
+
+| Promise | Check |
+| --- | --- |
+| The feed has no gaps, is in block order, and resumes from its cursor. | A follower runs through all faults, and must equal a later export. |
+| `export balances` shows one block. | Each equals the replay at its block. |
+| A default lookup includes every earlier commit. | See the review below. |
+| A refusal names the right reason and account. | The named bound itself must be exceeded; before, any bound of that side sufficed. |
+| `contended` comes after four deferrals; a payment follows what its sender awaited. | An outcome's block is above every block seen before the first submission. |
+| `invalid` and 429 store nothing; `replayed` needs an earlier submission. | Invalid content races under valid IDs. No exported row may lack a submission. No run produced a 429. |
+| A revoked token stays revoked. | Tokens are revoked throughout, and then tried on random nodes. |
+| Outcomes are kept forever. | The first run's record is checked again after the second run's faults. |
+| The scrub repairs damage that nobody reads. | 16 bytes of an old segment are overwritten, and must be gone later. |
+| P5 under partitions | The first rounds had none. Each node now has its own network namespace. |
+
+Roles, certificates, import, request limits and `declare-lost` are left to the repository's tests.
+
+### Review of two changed tests
+
+**The 404 rule was too weak.** It looked only at the ID's own replies, so it accepted a 404 for a payment
+whose block other replies had already shown. Now a 404 is wrong if any earlier reply, read or lookup named
+the deciding block or a later one, and half of the lookups are of IDs in flight. The product meets this rule.
+
+**The F2 cluster test is weaker than the promise.** Its limit for a dry account is 1,632 entries where 135
+occur, and it lets tenfold payments cost fourfold entries. A planted extra release per 100 excluded payments
+passed it. A tighter ratio would be wrong too: at one payment count, the entries vary from 11 to 63 with
+the number of passes. The executor's entry test did catch that bug, but has no deferrals and trusts the owner's
+counter. `exchange_bytes_of_dry_accounts_have_one_limit_for_all_payment_counts` now measures the messages:
+its limit is 1,600 bytes per block on 4 shards, for 1,000 to 100,000 payments. The maximum was 1,320,
+also with 1,000,000. It fails on the planted bug.
+
+### Runs
+
+Two fault plans of six minutes ran in turn on 16 nodes and a spare, under `peak` and then `contended`.
+Both recorders ran at once, and `check` replayed the submissions of both. In every run, `check` rejected
+9 falsified histories, and the HTTP checker 18 falsified records, each for the expected rule.
+
+| Commit | Limits | Faults | Payments of `bench` | IDs over HTTP | Corruptions repaired | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| `de32790` | default, at 40,000/s | 40 | 28.6M | 593,078 | 12 of 12 | 0 |
+| `de32790` | small, at 5,000/s | 40 | 3.6M | 597,673 | 11 of 12 | 0 |
+| `1ada3f6` | default, at 40,000/s | 40 | 31.2M | 692,127 | 12 of 12 | 0 |
+| `1ada3f6` | small, at 5,000/s | 40 | 3.9M | 712,828 | 12 of 12 | 0 |
+
+Every second had commits, except after the six faults per run that take a majority away or cut the client
+off from it. A power loss was only a SIGKILL here. With the small limits on a busy disk, the moves of one
+node took up to 45 s, which missed three of the plan's health deadlines.
+
+### Findings
+
+**A node aborted when its log output was on the full disk.** The machine's disk filled up by accident, and
+nodes died instead of waiting for space. The logger reports a failed write with `eprintln!`, which panics
+when stderr is what failed. The earlier rounds had filled only the data directories. Failed log writes are
+now dropped; `node_serves_although_its_log_output_is_on_a_full_disk` fails without the change.
+
+**The scrub's rate is also limited per file.** With history segments of 512 operations, it took 13 s per
+shard for about 3 MB, and one of 12 corruptions was still there when that run ended. Default segments are
+256 times larger.
+
+**Wrong guesses.** The first two runs had 68 violations each, because `check` was not given the HTTP
+recorder's operations. They also reported a feed that lagged: an empty block does not advance the cursor.
+
+### Reading the code
+
+None of these loses data or reuses a stream position: a switch while the joining replica trails the
+watermark; a sibling lost between the switch and the drop of the leaving replica; a move that is cancelled
+and restarted on the same node while it deletes its files; a node that misses a whole round trip of a shard;
+a crash during that deletion; two removals in one row; and a recovery among former voters with old logs.
