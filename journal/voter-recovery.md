@@ -72,6 +72,13 @@ acknowledgement, and `waiting_for` is set until the vote is back.
   per round. The probe uses the connection that the other node dialled, and the answer has the voters'
   addresses. Choosing another coordinator was rejected: the emptied voter is a valid one, and nodes that
   disagree on the coordinator abort each other's attempts.
+- Seed 91347 had the same cause: a stale log on a former voter made the emptied voter wait for another
+  coordinator, which waited for it.
+- In a large cluster, the emptied voter may know its peers, but not as voters, and it tried one further node
+  per round. With 300 nodes whose founding voters had been removed, recovery had not ended after 200 s. A
+  node without a log now also returns the probes of nodes that it takes for non-voters: 0.29 s. Founding 999
+  nodes takes 2.06 s either way. A voter whose rolled-back log names none of the current voters still relies
+  on the one probe per round.
 
 ## What the tests detect
 

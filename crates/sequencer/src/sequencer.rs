@@ -241,7 +241,8 @@ impl Sequencer {
                 if let Some(leader) = &mut self.leader {
                     leader.handle_request(context, from, message);
                 } else if !is_active && from != context.node {
-                    self.recovery.handle_probe(context, &self.directory, from);
+                    let has_log = self.voter.summarize_log().is_some();
+                    self.recovery.handle_probe(context, &self.directory, from, has_log);
                 }
                 let status = Box::new(self.create_recovery_status());
                 self.context.send(from, Message::ProbeResponse(id, status));

@@ -112,9 +112,15 @@ impl Recovery {
         logs.flat_map(|log| &log.voter_records)
     }
 
-    pub fn handle_probe(&mut self, context: &mut Context, directory: &Directory, from: NodeId) {
+    pub fn handle_probe(
+        &mut self,
+        context: &mut Context,
+        directory: &Directory,
+        from: NodeId,
+        has_log: bool,
+    ) {
         if !self.statuses.contains_key(&from) {
-            self.prober.probe_new_node(context, directory, from);
+            self.prober.probe_new_node(context, directory, from, has_log);
         }
     }
 

@@ -36,11 +36,19 @@ impl Prober {
     /// Probes a node that has just started without waiting for the next round. Only once per round,
     /// or two nodes whose answers are late would provoke each other's probes without end.
     ///
-    /// No round covers a node that `directory` lacks. After an emptied or rolled-back disk, such
-    /// nodes may be the only ones left, and only their answer names the current voters.
-    pub fn probe_new_node(&mut self, context: &mut Context, directory: &Directory, node: NodeId) {
+    /// After an emptied or rolled-back disk, `node` may be a voter that `directory` does not list as
+    /// one, and only its answer can show that. No round covers an unknown node, and a node without a
+    /// log would need a round for each known one.
+    pub fn probe_new_node(
+        &mut self,
+        context: &mut Context,
+        directory: &Directory,
+        node: NodeId,
+        has_log: bool,
+    ) {
         let is_needed = self.voters.contains(&node)
             || !directory.contains_node(node)
+            || (!has_log && !directory.get_voters().contains(&node))
             || self.is_probing_all_nodes(context);
         if is_needed && self.new_nodes.insert(node) {
             send_probes(context, [node]);

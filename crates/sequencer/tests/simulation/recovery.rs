@@ -216,3 +216,23 @@ fn voters_fenced_by_an_abandoned_recovery_rejoin_the_old_group() {
     cluster
         .wait_until("a cut", from_secs(1), |cluster| cluster.checker.get_last_block() > block + 1);
 }
+
+/// The emptied voter knows every node, but not which of them vote. Probing one per round is too slow.
+#[test]
+fn emptied_coordinator_finds_the_successors_of_all_founding_voters() {
+    let mut cluster = Cluster::launch(&create_genesis(300, 3, 12));
+    let founders = cluster.list_voters();
+    for &founder in &founders {
+        assert_eq!(cluster.execute_command(NodeId(299), AdminCommand::RemoveNode(founder)), Ok(()));
+    }
+    cluster.wait_until("the removal of the founders", from_secs(60), |cluster| {
+        founders.iter().all(|&founder| cluster.get_config().find_node(founder).is_none())
+    });
+    cluster.run_for(from_secs(1));
+    let coordinator = cluster.list_voters()[0];
+    cluster.crash_all_machines();
+    empty_disks(&mut cluster, &[coordinator]);
+    let survivors = cluster.list_nodes().into_iter().filter(|node| !founders.contains(node));
+    survivors.for_each(|node| cluster.start_process(node));
+    println!("recovery took {:?}", cluster.wait_for_progress(from_secs(5)));
+}
