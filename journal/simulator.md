@@ -55,6 +55,18 @@ A leader that was already slow when it was elected first kept its role, because 
 was its only reference. Each push now carries that figure, and a successor uses the lower of its own and
 its predecessor's.
 
+## What atomic jobs hide
+
+The simulator runs a job atomically, but a block's preparation runs beside the rounds of its predecessor.
+Under the ledger's lock it reads only the finished block, F. It then checks block F + 2 against history up
+to F, which no append or flush changes. The block's start checks the IDs and the deferrals of F + 1.
+
+| Temporary change | Result |
+| --- | --- |
+| The history lookup runs as late as possible, after F + 1 was appended and perhaps flushed | 5,000 seeds pass. |
+| No check of the IDs of F + 1 | 136 of 1,000 seeds fail. |
+| No check of the deferrals of F + 1 | 1,000 seeds pass. The executor's property test of prepared blocks asserts that rule. |
+
 ## Failures that were the simulator's own
 
 - Nodes could send only to nodes that they knew. The server also answers on accepted connections.
