@@ -16,6 +16,8 @@ const NORMAL_WATERMARK_LAG_BLOCK_COUNT: u64 = 2;
 const BACKLOG_STEP: Duration = DEFAULT_BLOCK_INTERVAL;
 /// The budget as a percentage of the reply rate, for a backlog of 1, 2, ... steps.
 const BUDGET_PERCENTAGES: [usize; 5] = [125, 110, 100, 90, 70];
+/// Without a backlog, an unused budget loses its size divided by this per step.
+const BUDGET_DECAY_DIVISOR: usize = 16;
 
 pub(crate) struct Admission {
     budget: usize,
@@ -60,11 +62,13 @@ impl Admission {
             (backlog + interval / 2).as_micros() / BACKLOG_STEP.max(interval).as_micros();
         let initial_budget = context.limits.initial_admission_budget;
         let min_budget = initial_budget.div_ceil(64);
+        tracing::trace!(self.budget, admitted_count, backlog_step_count, "ended an interval");
         self.budget = match (backlog_step_count as usize).checked_sub(1) {
             None => {
+                let demand = admitted_count.max(self.reply_rate);
                 let recovered_budget =
                     (self.budget + self.budget / 4).clamp(min_budget, initial_budget);
-                recovered_budget.max(admitted_count.max(self.reply_rate) * 3 / 2)
+                track_demand(self.budget, demand, step_block_count).max(recovered_budget)
             }
             Some(index) => match BUDGET_PERCENTAGES.get(index) {
                 Some(percentage) => (self.reply_rate * percentage / 100).max(min_budget),
@@ -73,5 +77,35 @@ impl Admission {
                 None => min_budget.saturating_sub(outstanding_count),
             },
         };
+    }
+}
+
+/// Returns the next budget of a node without a backlog: 150% of `demand`, reached slowly from above.
+///
+/// Clients back off after a rejection, so a full interval is often followed by a nearly empty one.
+/// If that reduced the budget at once, their next burst would be rejected too, and an idle node
+/// would alternate forever. See `journal/multi-core-nodes.md`.
+fn track_demand(budget: usize, demand: usize, step_block_count: usize) -> usize {
+    let decay = budget.div_ceil(BUDGET_DECAY_DIVISOR * step_block_count);
+    (budget - decay).max(demand * 3 / 2)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn budget_grows_while_full_and_empty_intervals_alternate() {
+        for step_block_count in [1, 4, 10] {
+            let after_full = track_demand(100_000, 100_000, step_block_count);
+            let after_empty = track_demand(after_full, 0, step_block_count);
+            assert!(after_empty > 130_000, "the budget is {after_empty}");
+        }
+    }
+
+    #[test]
+    fn unused_budget_returns_to_the_demand() {
+        let budget = (0..60).fold(1_000_000, |budget, _| track_demand(budget, 20_000, 1));
+        assert_eq!(budget, 30_000);
     }
 }
