@@ -47,7 +47,7 @@ code under loss, duplication, reordering, restarts and full disks.
 | Certificates do not expire | rcgen's `certificate.rs` | They are valid from 1975 to 4096, so a machine whose clock has reset to 1970 cannot connect. |
 | A connection can last forever | `common_state.rs` | Holds: TLS 1.3 keys are renewed before 2^24 records. |
 | A written frame is sent | tokio-rustls's crate documentation | Only after a flush, which `write_frames` does. |
-| Revocation applies to every request | Ours, not rustls's | Only once a starting node follows the sequencer. Until then it knows the revocations in its node file, and answers status, configuration and `declare-lost`. Open. |
+| Revocation applies to every request | Ours, not rustls's | A starting node knew only the revocations in its node file, and accepted `declare-lost`. Fixed: probe responses carry the revocations of each voter's log, and a node without a leader waits for a majority of them. Checking its own disk would not do: a non-voter or an emptied voter has no log, and a client reaches only the replicas of one shard, which need not be voters. Status and the node file's configuration are still checked against the node file alone. |
 
 ## Files
 

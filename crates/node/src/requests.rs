@@ -79,16 +79,12 @@ impl RequestHandler {
             Request::Administer(_) if role < Role::Admin => {
                 return Err(Rejection::Forbidden { required_role: Role::Admin });
             }
-            // Declaring a node lost is what ends a recovery, so it cannot wait for registration.
-            Request::Administer(command)
-                if context.feed.is_registered()
-                    || matches!(command, AdminCommand::DeclareNodeLost(_)) =>
-            {
+            Request::Administer(command) => {
+                authorize_command(&command, principal, roles.sequencer, context)?;
                 roles
                     .sequencer
                     .submit_command(self.control.register_request(address, context.now)?, command);
             }
-            Request::Administer(_) => return Err(Rejection::Unavailable),
             // The genesis configuration lets an operator reach a cluster that is still recovering.
             Request::GetConfig => {
                 *unmetered_count += 1;
@@ -158,6 +154,24 @@ fn authenticate_principal(principal: &Principal, context: &Context) -> Result<Ro
         }
         Principal::Node(_) | Principal::Client { .. } => Err(Rejection::Revoked),
     }
+}
+
+/// Declaring a node lost is what ends a recovery, so it cannot wait for registration. The node's
+/// configuration may then lack revocations, which the voters' logs supply.
+fn authorize_command(
+    command: &AdminCommand,
+    principal: &Principal,
+    sequencer: &Sequencer,
+    context: &Context,
+) -> Result<(), Rejection> {
+    if sequencer.is_revoked_in_probed_logs(principal) {
+        return Err(Rejection::Revoked);
+    }
+    let is_available = match command {
+        AdminCommand::DeclareNodeLost(_) => sequencer.knows_all_revocations(),
+        _ => context.feed.is_registered(),
+    };
+    if is_available { Ok(()) } else { Err(Rejection::Unavailable) }
 }
 
 fn find_voter(replicas: &mut ReplicaSet, shard: ShardId) -> Result<&mut Replica, Rejection> {

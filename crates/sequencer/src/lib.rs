@@ -7,7 +7,7 @@
 //! | Follower of the feed | Always | `follower`, `requests`, `relay` |
 //! | Member of the Raft group | When the leader selects it | `voter`, `consensus`, `persistence` |
 //! | Leader | When elected | `leader`, `cuts`, `distribution`, `membership`, `placement` |
-//! | Participant in recovery | While it knows no leader | `recovery` |
+//! | Participant in recovery | While it knows no leader | `recovery`, `revocations` |
 //!
 //! The *feed* is the committed Raft log. Every node applies it to the same state machine (`state`).
 //!
@@ -36,6 +36,7 @@ mod recovery;
 mod relay;
 mod reports;
 mod requests;
+mod revocations;
 mod sequencer;
 mod state;
 mod voter;

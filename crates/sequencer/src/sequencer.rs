@@ -6,7 +6,7 @@ use bytes::Bytes;
 use mergeledger_protocol::config::{AdminCommand, ClusterConfig, NodeRecord};
 use mergeledger_protocol::{cut::ReplicaReport, decode, status::SequencerStatus};
 use mergeledger_storage::{Disk, StorageError};
-use mergeledger_types::{MonotonicTime, NodeId};
+use mergeledger_types::{MonotonicTime, NodeId, Principal};
 
 use crate::commands::{describe_unknown_node, validate_command};
 use crate::consensus::RaftMember;
@@ -19,6 +19,7 @@ use crate::persistence::{WriteQueue, WriteResult};
 use crate::recovery::{RecoveredState, Recovery};
 use crate::relay::Router;
 use crate::requests::{CommandQueue, CurrentBlockQueue, Reporter};
+use crate::revocations::has_all_revocations;
 use crate::voter::Voter;
 use crate::{SequencerOptions, SequencerOutput};
 
@@ -64,7 +65,6 @@ impl Sequencer {
             voter: Voter::new(writes, stored.log),
             leader: None,
             recovery: Recovery::default(),
-
             addressed_leadership: None,
             has_stopped: false,
         };
@@ -151,7 +151,7 @@ impl Sequencer {
     }
 
     pub fn get_status(&self) -> SequencerStatus {
-        let has_feed = self.is_recent(self.router.get_last_push_time());
+        let has_feed = self.has_feed();
         let waiting_for = if !has_feed {
             Some(self.recovery.get_waiting_for().map_or("the sequencer's leader", |text| text))
         } else if self.follower.has_delivered_update() {
@@ -179,6 +179,20 @@ impl Sequencer {
         self.directory.get_nodes()
     }
 
+    /// Returns whether a log that this node has probed during the current outage, its own included,
+    /// revokes the certificate of `principal`.
+    pub fn is_revoked_in_probed_logs(&self, principal: &Principal) -> bool {
+        let statuses = self.recovery.collect_statuses();
+        let mut logs = statuses.values().filter_map(|status| status.log.as_ref());
+        logs.any(|log| log.revocations.contains_principal(principal))
+    }
+
+    /// Returns whether the last update and the probed logs together have every committed revocation.
+    pub fn knows_all_revocations(&self) -> bool {
+        (self.has_feed() && self.follower.has_delivered_update())
+            || has_all_revocations(&self.recovery.collect_statuses(), self.directory.get_voters())
+    }
+
     /// Returns whether this node is a voter in a former process, or one whose disk has no log yet.
     fn is_rejoining(&self) -> bool {
         let Context { node, boot_nonce, .. } = self.context;
@@ -202,6 +216,10 @@ impl Sequencer {
 
     fn get_last_activity_time(&self) -> Option<MonotonicTime> {
         self.router.get_last_push_time().max(self.voter.get_last_activity_time())
+    }
+
+    fn has_feed(&self) -> bool {
+        self.is_recent(self.router.get_last_push_time())
     }
 
     fn is_active(&self) -> bool {
@@ -344,7 +362,7 @@ impl Sequencer {
         let timeout = self.context.limits.recovery_timeout;
         if self.get_last_activity_time().is_some_and(|t| !self.context.poll_deadline(t + timeout)) {
             // A group that has not published anything yet may still need the loss declarations.
-            return self.recovery.reset(self.is_recent(self.router.get_last_push_time()));
+            return self.recovery.reset(self.has_feed());
         }
         self.accept_loss_declarations();
         self.directory.add_nodes(self.recovery.iter_voter_records());

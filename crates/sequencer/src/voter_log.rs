@@ -6,6 +6,7 @@ use mergeledger_types::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::membership::{Membership, list_nodes};
+use crate::revocations::Revocations;
 use crate::state::{Ballot, Entry, Lineage, LogPosition, State};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -55,6 +56,8 @@ pub(crate) struct LogSummary {
     pub final_voters: Vec<NodeId>,
     /// The addresses of the nodes in `voter_sets`.
     pub voter_records: Vec<NodeRecord>,
+    /// As of the last entry, which may be committed without this log knowing it.
+    pub revocations: Revocations,
 }
 
 impl LogSummary {
@@ -114,6 +117,7 @@ impl VoterLog {
             final_voters: final_state.membership.list_voter_nodes(),
             voter_records: final_state.config.nodes.iter().filter(is_voter).cloned().collect(),
             voter_sets,
+            revocations: Revocations::new(&final_state),
         }
     }
 }

@@ -70,6 +70,40 @@ fn recovery_without_quorum_waits_until_node_is_declared_lost() {
     assert_eq!(cluster.run_json("audit")["assets"][0]["balance_sum"], "500");
 }
 
+/// The disks of node 1, an emptied voter, and of node 6, which is no voter, lack the revocation.
+#[test]
+fn revoked_certificate_cannot_declare_a_node_lost_during_a_recovery() {
+    let cluster = TestCluster::start("--nodes 6 --shards 12");
+    cluster.run_json("certificate issue --name former --role admin");
+    cluster.run_json("certificate revoke former");
+    cluster.run_json("local stop --directory .");
+    fs::remove_dir_all(cluster.get_data_directory(NodeId(1))).unwrap();
+
+    // Two of five voters cannot know every revocation, so no certificate is accepted.
+    let _minority = [1, 2, 6].map(|id| start_node(&cluster, id));
+    wait_until("the minority answers", || cluster.get_node_statuses().len() == 3);
+    for profile in ["former.toml", "admin.toml"] {
+        let command = format!("--profile {profile} --timeout 2s node declare-lost 4");
+        assert_eq!(cluster.run_command(&command).status.code(), Some(1), "{profile}");
+    }
+
+    let _others = [3, 5].map(|id| start_node(&cluster, id));
+    let is_waiting_for_node_4 = || {
+        let statuses = cluster.get_node_statuses();
+        let reasons = statuses.iter().filter_map(|status| status.sequencer.waiting_for.as_ref());
+        reasons.filter(|reason| reason.contains("an answer from node 4:")).count() == 5
+    };
+    wait_until("every node waits for node 4", is_waiting_for_node_4);
+    // Each run selects a node at random.
+    for _ in 0..20 {
+        let output = cluster.run_command("--profile former.toml node declare-lost 4");
+        assert!(get_stderr(&output).contains("revoked"), "{output:?}");
+    }
+    wait_until("every node still waits for node 4", is_waiting_for_node_4);
+    cluster.run_json("node declare-lost 4");
+    wait_until("the ledger serves", || cluster.get_health()["state"] == "degraded");
+}
+
 #[test]
 fn replicas_of_killed_node_are_restored_before_another_row_loses_a_node() {
     let cluster = TestCluster::start("--nodes 6 --shards 12 --rereplication-timeout 3s");

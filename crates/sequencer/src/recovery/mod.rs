@@ -187,7 +187,7 @@ impl Recovery {
     }
 
     /// A promise takes precedence over a probe response, because its log is final.
-    fn collect_statuses(&self) -> Statuses<'_> {
+    pub fn collect_statuses(&self) -> Statuses<'_> {
         let responses = self.statuses.iter().map(|(&node, (_, status))| (node, status));
         let promises = self.attempt.iter().flat_map(|attempt| &attempt.promises);
         let mut statuses = Statuses::new();
