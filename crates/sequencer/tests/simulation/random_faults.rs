@@ -12,7 +12,7 @@ use mergeledger_types::{AssetId, ClusterId, NodeId, ShardCount};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
-use crate::cluster::{Cluster, Conditions, create_record, from_millis, from_secs};
+use crate::cluster::{Cluster, Conditions, create_genesis, create_record, from_millis, from_secs};
 
 /// Node count and row count.
 const TOPOLOGIES: [(u32, u8); 11] =
@@ -295,11 +295,10 @@ impl Scenario {
         if self.can_resize {
             cluster.run_for(cluster.limits.request_timeout + from_secs(4));
             let config = cluster.get_config();
-            for (&node, machine) in &cluster.machines {
-                let was_member =
-                    cluster.checker.configs.values().any(|c| c.find_node(node).is_some());
-                let is_removed = was_member && config.find_node(node).is_none();
-                assert!(is_removed || machine.stop_reason.is_none(), "{:?}", machine.stop_reason);
+            for node in cluster.list_nodes() {
+                if let Some(reason) = cluster.get_machine(node).stop_reason.clone() {
+                    assert!(was_removed(cluster, node), "node {node} has stopped: {reason}");
+                }
             }
             cluster.machines.retain(|&node, _| config.find_node(node).is_some());
             self.unreliable_nodes.clear();
@@ -339,6 +338,18 @@ fn create_asset_command(id: u32) -> AdminCommand {
     AdminCommand::CreateAsset { id: AssetId(id), code: format!("A{id}"), scale: 2 }
 }
 
+/// Updates can skip configurations, so no update need show a node that was added and at once
+/// removed. Only the committed state has it then, and refuses its ID.
+fn was_removed(cluster: &mut Cluster, node: NodeId) -> bool {
+    let config = cluster.get_config();
+    if cluster.checker.configs.values().any(|config| config.find_node(node).is_some()) {
+        return config.find_node(node).is_none();
+    }
+    let command = AdminCommand::AddNode(create_record(node.0, 0));
+    let result = cluster.execute_command(config.nodes[0].id, command);
+    result.is_err_and(|message| message.contains("was removed"))
+}
+
 fn is_settled(cluster: &Cluster) -> bool {
     cluster.iter_processes().all(|(node, _)| cluster.get_status(node).waiting_for.is_none())
         && cluster.get_config().shards.iter().all(|p| p.iter_holders().count() == p.replicas.len())
@@ -371,6 +382,20 @@ fn find_failures(
 fn keeps_one_history_and_recovers() {
     let failures = find_failures(150, |_| {});
     assert!(failures.is_empty(), "failures by seed: {failures:#?}");
+}
+
+#[test]
+fn removal_check_distinguishes_an_unobserved_member_from_a_node_that_was_never_added() {
+    let mut cluster = Cluster::launch(&create_genesis(3, 3, 3));
+    let (requester, member) = (NodeId(0), NodeId(3));
+    for command in [AdminCommand::AddNode(create_record(3, 0)), AdminCommand::RemoveNode(member)] {
+        assert_eq!(cluster.execute_command(requester, command), Ok(()));
+    }
+    cluster.run_for(from_secs(3));
+    cluster.checker.configs.retain(|_, config| config.find_node(member).is_none());
+    assert!(was_removed(&mut cluster, member));
+    assert!(!was_removed(&mut cluster, requester));
+    assert!(!was_removed(&mut cluster, NodeId(4)));
 }
 
 #[test]
