@@ -84,6 +84,13 @@ The rollback test on real processes failed under CPU oversubscription for a reas
 test on one core, the load had ended first in all 15 runs. The test now takes its backup under one load, and
 rolls back under a second. It passed 12 of 12 runs at eight processes per core. At 32 per core it passed 3
 of 8: four nodes did not catch up within 120 s, and one audit found no replica that could serve its block.
+That split left the first load's outcomes unchecked after the rollback, so the test ends by looking up every
+outcome of both loads on the rolled-back node.
+
+Seed 1316 of the sequencer's own simulation failed at commit `6d27d4e` because of its check. A node was added,
+removed and dropped in three consecutive entries, no update showed configurations 19 and 20, and the check
+took the node's correct stop for that of a node that had never been a member. For such a node it now requires
+that the committed state refuses the ID as removed.
 
 ## Can it fail?
 

@@ -4,7 +4,7 @@ use std::{fs, path::Path, time::Duration};
 
 use mergeledger_client::{Client, Consistency, SubmitResult, generate_payment_id};
 use mergeledger_types::{
-    AccountId, AssetId, Body, Leg, Limits, NodeId, Operation, OperationTable, Outcome,
+    AccountId, AssetId, Body, Leg, Limits, NodeId, Operation, OperationTable, Outcome, PaymentId,
 };
 use rustix::process::Signal;
 
@@ -31,6 +31,22 @@ fn assert_node_completes_majority(cluster: &TestCluster, node: NodeId) {
     cluster.kill_node(get_next_node(node));
     assert_eq!(cluster.run_json("audit")["assets"], totals);
     cluster.run_json("account create 1 --asset 1");
+}
+
+/// Requires a cluster with one node per row.
+#[tokio::main]
+async fn assert_node_stores_outcomes(
+    cluster: &TestCluster,
+    node: NodeId,
+    outcomes: &[(PaymentId, Outcome)],
+) {
+    assert!(!outcomes.is_empty(), "the loads recorded no outcome");
+    let client = cluster.connect_client_to_row(Some(node.0 as u8 - 1)).await;
+    let ids: Vec<_> = outcomes.iter().map(|&(id, _)| id).collect();
+    let stored = client.find_payments(&ids, Consistency::Current).await.unwrap();
+    for (&(id, expected), stored) in std::iter::zip(outcomes, stored) {
+        assert_eq!(stored.map(|stored| stored.outcome), Some(expected), "payment {id}");
+    }
 }
 
 fn copy_files(source: &Path, destination: &Path) {
@@ -92,6 +108,7 @@ fn rolled_back_data_directory_catches_up() {
     let (node, backup) = (cluster.find_leader(), cluster.get_directory().join("backup"));
     restart_with_damage(&cluster, node, |directory| copy_files(directory, &backup));
     load.assert_promises_hold();
+    let mut outcomes = cluster.read_recorded_outcomes();
     // A restart can outlast any load on a slow machine, so a new one's commits outdate the backup.
     let load = RecordedLoad::start(&cluster, "peak", 12);
     restart_with_damage(&cluster, node, |directory| {
@@ -99,7 +116,10 @@ fn rolled_back_data_directory_catches_up() {
         fs::rename(&backup, directory).unwrap();
     });
     load.assert_promises_hold();
+    outcomes.extend(cluster.read_recorded_outcomes());
     assert_node_completes_majority(&cluster, node);
+    // The second load has verified only its own payments.
+    assert_node_stores_outcomes(&cluster, node, &outcomes);
 }
 
 #[test]

@@ -7,8 +7,9 @@ use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
+use mergeledger_checker::{HistoryEvent, SubmissionResult, read_history_file};
 use mergeledger_client::{Client, ClientOptions, NodeStatus, Profile};
-use mergeledger_types::NodeId;
+use mergeledger_types::{NodeId, Outcome, PaymentId};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -114,9 +115,27 @@ impl TestCluster {
     }
 
     pub async fn connect_client(&self) -> Client {
+        self.connect_client_to_row(None).await
+    }
+
+    pub async fn connect_client_to_row(&self, preferred_row: Option<u8>) -> Client {
         let profile = Profile::load(self.get_directory().join("admin.toml")).unwrap();
-        let options = ClientOptions { timeout: TIMEOUT, ..ClientOptions::default() };
+        let options = ClientOptions { timeout: TIMEOUT, preferred_row, ..ClientOptions::default() };
         Client::connect(&profile, options).await.unwrap()
+    }
+
+    /// Returns every outcome that the last `RecordedLoad` received.
+    pub fn read_recorded_outcomes(&self) -> Vec<(PaymentId, Outcome)> {
+        let mut outcomes = Vec::new();
+        read_history_file(&self.get_directory().join("history.jsonl"), |event| {
+            if let HistoryEvent::Submission { operation, result } = event
+                && let SubmissionResult::Decided(outcome) = result
+            {
+                outcomes.push((operation.id, outcome));
+            }
+        })
+        .unwrap();
+        outcomes
     }
 
     /// Returns the content of `cluster.json`.
