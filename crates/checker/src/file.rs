@@ -79,7 +79,7 @@ impl HistoryWriter {
     }
 }
 
-/// Passes the events of the file at `path` to `visit`, in order.
+/// Passes the events of the file at `path` to `visit`, in order. Skips blank lines.
 pub fn read_history_file(
     path: &Path,
     mut visit: impl FnMut(HistoryEvent),
@@ -98,8 +98,10 @@ pub fn read_history_file(
         if lines.is_empty() {
             return Ok(());
         }
-        let parse = |(index, line): (usize, &Vec<u8>)| parse_line(path, line_number + index, line);
-        for event in lines.par_iter().enumerate().map(parse).collect::<Vec<_>>() {
+        let parse_event = |(index, line): (usize, &Vec<u8>)| {
+            (!line.trim_ascii().is_empty()).then(|| parse_line(path, line_number + index, line))
+        };
+        for event in lines.par_iter().enumerate().filter_map(parse_event).collect::<Vec<_>>() {
             visit(event?);
         }
         line_number += lines.len();

@@ -28,6 +28,12 @@ fn merges_version_1_files() {
 }
 
 #[test]
+fn skips_blank_lines() {
+    let text = VERSION_1_SAMPLE.replace('\n', "\n \r\n\n");
+    assert_eq!(check_contents(&[text.as_bytes()]).unwrap().event_count, 2);
+}
+
+#[test]
 fn rejects_a_newer_version() {
     let error = check_contents(&[br#"{"history_version":2}"#]).unwrap_err();
     assert!(matches!(error, HistoryError::UnsupportedVersion { version: 2, .. }), "{error}");
