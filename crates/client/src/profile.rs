@@ -4,7 +4,7 @@ use std::error::Error;
 use std::io::Write;
 use std::path::Path;
 
-use mergeledger_transport::Credentials;
+use mergeledger_transport::{Credentials, parse_secret_toml};
 use serde::{Deserialize, Serialize};
 
 use crate::ClientError;
@@ -18,11 +18,7 @@ pub struct Profile {
 
 impl Profile {
     pub fn load(path: impl AsRef<Path>) -> Result<Self, ClientError> {
-        access_file(path.as_ref(), |path| {
-            // The error's full text would quote the file, and so possibly the private key.
-            let text = std::fs::read_to_string(path)?;
-            Ok(toml::from_str(&text).map_err(|error| error.message().to_owned())?)
-        })
+        access_file(path.as_ref(), |path| Ok(parse_secret_toml(&std::fs::read_to_string(path)?)?))
     }
 
     /// Replaces the file atomically. Only its owner can read it, because it holds a private key.

@@ -8,6 +8,7 @@ mod certificate;
 mod endpoint;
 mod error;
 mod frame;
+mod secret_toml;
 mod socket;
 mod tls;
 
@@ -15,5 +16,6 @@ pub use certificate::{CertificateAuthority, Credentials};
 pub use endpoint::{Connection, Endpoint, Purpose};
 pub use error::TransportError;
 pub use frame::{FrameReader, FrameWriter};
+pub use secret_toml::parse_secret_toml;
 pub use tls::create_https_acceptor;
 pub use tokio_rustls::TlsAcceptor;

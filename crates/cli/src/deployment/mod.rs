@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, anyhow, ensure};
 use mergeledger_client::{ClusterConfig, Profile};
 use mergeledger_server::NodeFile;
-use mergeledger_transport::CertificateAuthority;
+use mergeledger_transport::{CertificateAuthority, parse_secret_toml};
 use mergeledger_types::{ClusterId, NodeId, Principal, Role};
 use serde::Serialize;
 
@@ -112,9 +112,8 @@ impl Deployment {
         let text = std::fs::read_to_string(&path).with_context(|| {
             format!("cannot read {}; pass --deployment with the output of `init`", path.display())
         })?;
-        // The error's `Display` would quote the private key.
-        let authority: CertificateAuthority = toml::from_str(&text)
-            .map_err(|error| anyhow!("{}: {}", path.display(), error.message()))?;
+        let authority: CertificateAuthority =
+            parse_secret_toml(&text).map_err(|message| anyhow!("{}: {message}", path.display()))?;
         ensure!(authority.cluster_id == cluster_id, "{} is of another cluster", path.display());
         Ok(authority)
     }
