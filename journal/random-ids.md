@@ -63,6 +63,23 @@ to 3,408 with the first table's changes, to 2,735 by searching an index page wit
 2,290 with the new admission rule. With 3,333 IDs per check, a partition has enough queries to load its
 filter, and the page search gained nothing.
 
+## Through a real node
+
+One node with one core and 24 shards, on the same shared machine; the method is in
+[the figures](../docs/performance-history.md). The older version ran once, so this is only indicative.
+
+| Measure | Before | After |
+| --- | --- | --- |
+| Closed loop at 100 million random IDs, payments/s | 0.77M | 1.17M to 1.31M |
+| The same at 260 million, past the cache | 0.21M | 0.41M to 0.53M |
+| 400,000/s for 25 s at about 100 million: p50 and p99 (one run each) | 195 and 293 ms | 170 and 270 ms |
+| Then 640,000/s with 10% random IDs | 202 and 330 ms | 176 and 285 ms |
+| Then 800,000/s, time-ordered | 178 and 276 ms | 229 and **19,399** ms |
+
+The last run stalled, as did one repetition of the older version at 450 million time-ordered payments.
+Each time the kernel's pressure averages, read minutes later, fitted an I/O stall of the whole machine.
+The cause was not established.
+
 ## Known limits
 
 - Past the cache, the excess filters are read again for every block. The cost grows with the excess,
