@@ -10,8 +10,9 @@ print_usage() {
 Usage: scripts/benchmark-tigerbeetle.sh BINARY [BENCHMARK_ARGUMENTS]
 
 BINARY is a release build of `tigerbeetle`, and the arguments go to its `benchmark` command.
-The replicas need 30 GB of memory, and about 2 kB of disk per transfer under $TMPDIR.
-Example: scripts/benchmark-tigerbeetle.sh ./tigerbeetle --account-count=10000000 --clients=4
+The replicas need 26 GB of memory. Their files are under $TMPDIR, and exceed 48 GB with 10M
+accounts and 4M transfers.
+Example: scripts/benchmark-tigerbeetle.sh ./tigerbeetle --account-count=1000000 --clients=4
 USAGE
 }
 
@@ -58,7 +59,7 @@ wait_for_replicas() {
 }
 
 remove_cluster() {
-    if ((${#node_pids[@]})); then kill "${node_pids[@]}" || true; fi
+    kill "${node_pids[@]}" ${benchmark_pid:+"$benchmark_pid"} 2>/dev/null || true
     wait
     rm -rf "$work_directory"
 }
@@ -87,6 +88,25 @@ print_result() {
           format_usage($before; $after; $rate * $seconds)'
 }
 
+# Fails if a replica exits first, which a full disk causes.
+run_benchmark() {
+    local output=$work_directory/output reporter_pid exited_pid status=0
+    mkfifo "$output"
+    sample_transfer_phase <"$output" | print_result &
+    reporter_pid=$!
+    "$binary" benchmark --addresses="$addresses" --print-batch-timings --query-count=0 \
+        "${WORKLOAD_OPTIONS[@]}" "${benchmark_arguments[@]}" &>"$output" &
+    benchmark_pid=$!
+    wait -n -p exited_pid "${node_pids[@]}" "$benchmark_pid" || status=$?
+    if [[ $exited_pid != "$benchmark_pid" ]]; then
+        echo "a replica exited with status $status" >&2
+        tail --lines 5 "$work_directory"/*.log >&2 && exit 1
+    fi
+    benchmark_pid=
+    wait "$reporter_pid"
+    return $status
+}
+
 assign_cores $REPLICA_COUNT 1
 addresses=$(find_free_addresses)
 node_pids=()
@@ -96,5 +116,4 @@ trap remove_cluster EXIT
 start_cluster
 wait_for_replicas
 pin_processes
-"$binary" benchmark --addresses="$addresses" --print-batch-timings --query-count=0 \
-    "${WORKLOAD_OPTIONS[@]}" "${benchmark_arguments[@]}" 2>&1 | sample_transfer_phase | print_result
+run_benchmark
