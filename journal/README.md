@@ -16,6 +16,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [overload](overload.md) | How much does a node admit during a backlog? |
 | | [block-interval](block-interval.md) | What do shorter blocks cost, and how much latency do they save? |
 | | [scaling](scaling.md) | How does capacity grow with machines, and what limits it? |
+| | [multi-core-nodes](multi-core-nodes.md) | What limits nodes with 8 cores? |
 | Sequencer | [sequencer-messages](sequencer-messages.md) | Which messages and timers give a fast failover at a low cost? |
 | | [voter-recovery](voter-recovery.md) | How does a voter restart when its disk may be old? |
 | | [replica-placement](replica-placement.md) | Which replicas move when nodes change? |
