@@ -16,7 +16,7 @@ Usage: scripts/benchmark-local.sh [OPTIONS] [-- BENCH_ARGUMENTS]
   --runs COUNT               Successive runs on the same cluster, each with a new seed [default: 1]
   --binary FILE              [default: target/release/mergeledger]
 
-The cluster's data is in a new directory under $TMPDIR, which must be on a disk, not on tmpfs.
+The cluster's data is in a new directory under $TMPDIR. On tmpfs, a run omits the disk's cost.
 Example: scripts/benchmark-local.sh --pin -- --accounts 10M --rate 500k,1M --duration 60s
 USAGE
 }
