@@ -13,10 +13,10 @@ use mergeledger_protocol::cut::StreamRange;
 use mergeledger_protocol::peer::EntryId;
 use mergeledger_types::{BlockNumber, MonotonicTime, OperationTable, Outcome, PaymentId};
 
+use crate::completed_block::CompletedBlock;
 use crate::context::Context;
 use crate::counters::{count_outcome, record_latency};
 use crate::outgoing::ReplyAddress;
-use crate::replica::CompletedBlock;
 
 /// An entry ends with the batch that reaches this size.
 const TARGET_ENTRY_BYTES: usize = 1 << 20;

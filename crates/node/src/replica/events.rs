@@ -7,13 +7,14 @@ use mergeledger_executor::Outbox;
 use mergeledger_protocol::client::{Rejection, Response};
 use mergeledger_protocol::peer::{ReplicaMessage, RoundId};
 use mergeledger_storage::{ScrubStep, StorageError};
-use mergeledger_types::NodeId;
+use mergeledger_types::{NodeId, ShardId};
 
 use super::open_shard::OpenShard;
-use super::shard::{CheckpointExtent, CompletedBlock, Shard, ShardError, StepResult};
+use super::shard::{CheckpointExtent, Shard, ShardError, StepResult};
 use super::snapshot::SnapshotResult;
 use super::{Phase, Replica};
 use crate::NodeError;
+use crate::completed_block::CompletedBlock;
 use crate::context::Context;
 use crate::outgoing::ReplyAddress;
 #[cfg(feature = "planted-bugs")]
@@ -92,12 +93,7 @@ impl Replica {
             }
             (ReplicaEvent::Answered(answers), _) => send_answers(answers, context)?,
             (ReplicaEvent::Served(messages, result), _) => {
-                for (sibling, message) in messages {
-                    if let ReplicaMessage::SnapshotChunk(chunk) = &message {
-                        context.snapshot_throttle.record_chunk(chunk.len());
-                    }
-                    context.outgoing.send_to_sibling(sibling, self.id, message);
-                }
+                send_to_siblings(self.id, messages, context);
                 result?;
             }
             (ReplicaEvent::CheckpointEncoded(extent, bytes), Phase::Open(open)) => {
@@ -176,6 +172,19 @@ impl Replica {
                 context.stop_node(NodeError::MalformedInput { shard, error })
             }
         }
+    }
+}
+
+fn send_to_siblings(
+    shard: ShardId,
+    messages: Vec<(NodeId, ReplicaMessage)>,
+    context: &mut Context,
+) {
+    for (sibling, message) in messages {
+        if let ReplicaMessage::SnapshotChunk(chunk) = &message {
+            context.snapshot_throttle.record_chunk(chunk.len());
+        }
+        context.outgoing.send_to_sibling(sibling, shard, message);
     }
 }
 

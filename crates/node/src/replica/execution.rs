@@ -190,6 +190,6 @@ impl Execution {
     ) -> Option<CutSource> {
         let cut = Arc::clone(context.feed.find_cut(block)?);
         let entries = log.find_entries(cut.get_shard_ranges(self.id))?;
-        Some(CutSource { cut, entries, assets: context.feed.get_assets(block) })
+        Some(CutSource { shard: self.id, cut, entries, assets: context.feed.get_assets(block) })
     }
 }

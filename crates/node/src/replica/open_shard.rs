@@ -10,7 +10,8 @@ use super::digests::Digests;
 use super::execution::Execution;
 use super::maintenance::Maintenance;
 use super::queries::QueryQueue;
-use super::shard::{CompletedBlock, Shard};
+use super::shard::Shard;
+use crate::completed_block::CompletedBlock;
 use crate::context::Context;
 use crate::log::ShardLog;
 
