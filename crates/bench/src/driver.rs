@@ -21,6 +21,8 @@ use crate::{BenchError, Workload};
 
 /// A payment is sent up to this long after its scheduled time, which counts as latency.
 const TICK_INTERVAL: Duration = Duration::from_millis(4);
+/// Lets reads and the end of the step through during a backlog.
+const MAX_BATCH_COUNT_PER_TICK: usize = 16;
 const PAYMENTS_PER_READ: u64 = 20;
 const READ_INTERVAL_MICROS: u64 = 100_000;
 /// Reads above this many outstanding calls count as failed.
@@ -109,10 +111,8 @@ impl Driver {
         let mut ticks = tokio::time::interval_at(self.tracker.start_time.into(), TICK_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         loop {
-            let tick_micros = {
-                ticks.tick().await;
-                self.tracker.get_elapsed_micros()
-            };
+            ticks.tick().await;
+            let tick_micros = self.tracker.get_elapsed_micros();
             if self.tracker.lock_state().pacer.is_finished(tick_micros) {
                 return Ok(tick_micros);
             }
@@ -128,8 +128,7 @@ impl Driver {
     }
 
     async fn send_due_payments(&mut self, tick_micros: u64) {
-        // The bound on the batch count lets reads and the end of the step through during a backlog.
-        for _ in 0..16 {
+        for _ in 0..MAX_BATCH_COUNT_PER_TICK {
             let Some(schedule) = self.tracker.lock_state().pacer.take_batch(tick_micros) else {
                 return;
             };

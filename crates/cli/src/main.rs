@@ -44,7 +44,7 @@ fn main() -> ExitCode {
     allocator::retain_freed_memory();
     let CommandLine { options, command } = CommandLine::parse();
     output::initialize_logging(command.get_default_log_filter(), options.json);
-    exit::report_result(command.execute(&options))
+    exit::report_result(command.execute_command(&options))
 }
 
 #[cfg(test)]

@@ -37,7 +37,7 @@ pub struct StagedBlock {
 
 impl StagedBlock {
     /// Returns the staged block and the messages of step 0.
-    pub fn begin(
+    pub fn new(
         input: BlockInput,
         queue: &DeferredQueue,
         options: ExecutionOptions,

@@ -24,7 +24,7 @@ use crate::{
 
 /// One shard's accounts, deferred queue, supply totals and digest.
 ///
-/// To execute a block, call [`Self::begin_block`] and then [`Self::advance`] until it finishes. To
+/// To execute a block, call [`Self::begin_block`] and then [`Self::advance_block`] until it finishes. To
 /// copy one, call [`Self::apply_effects`]. Methods that take `&self` see only committed state, also
 /// while a block is staged; those that take a block return `None` if it is not readable.
 pub struct ShardLedger {
@@ -81,10 +81,6 @@ impl ShardLedger {
         self.state.block
     }
 
-    pub fn get_digest(&self) -> u128 {
-        self.state.digest
-    }
-
     pub fn get_account_count(&self) -> u64 {
         self.state.account_count.into()
     }
@@ -105,7 +101,7 @@ impl ShardLedger {
         assert_eq!(input.block, self.state.block + 1, "input.block must follow the newest block");
         self.abort_block();
         let (staged_block, outbox) =
-            StagedBlock::begin(input, &self.state.queue, self.get_execution_options());
+            StagedBlock::new(input, &self.state.queue, self.get_execution_options());
         self.staged_block = Some(staged_block);
         outbox
     }
@@ -130,13 +126,14 @@ impl ShardLedger {
     ///
     /// # Panics
     /// If no block is staged, or `inbox` has a message from a shard that does not exist.
-    pub fn advance(&mut self, inbox: &Inbox) -> Result<Progress, DecodeError> {
+    pub fn advance_block(&mut self, inbox: &Inbox) -> Result<Progress, DecodeError> {
         let shard_count = self.state.shard_count.0;
         assert!(
             inbox.get_source_limit() <= shard_count.into(),
             "inbox sources must be below shard_count {shard_count}"
         );
-        let staged_block = self.staged_block.as_mut().expect("advance requires a staged block");
+        let staged_block =
+            self.staged_block.as_mut().expect("advance_block requires a staged block");
         match staged_block.advance_step(&mut self.state.table, &self.state.queue, inbox) {
             Ok(Some(outbox)) => Ok(Progress::Send(outbox)),
             Ok(None) => Ok(Progress::Finished(self.commit_staged_block())),
@@ -272,7 +269,7 @@ impl ShardLedger {
         Some(self.get_snapshot(block)?.scan_accounts(cursor, page_size))
     }
 
-    pub fn summarize(&self, block: BlockNumber) -> Option<ShardSummary> {
+    pub fn summarize_block(&self, block: BlockNumber) -> Option<ShardSummary> {
         Some(self.get_snapshot(block)?.summarize_accounts())
     }
 

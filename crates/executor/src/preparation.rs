@@ -23,7 +23,7 @@ impl BlockPreparer {
     /// `input.stored` need not cover the block before `input.block`.
     pub fn prepare_block(self, input: BlockInput) -> PreparedBlock {
         let block = input.block;
-        let (staged_block, outbox) = StagedBlock::begin(input, &DeferredQueue::default(), self.0);
+        let (staged_block, outbox) = StagedBlock::new(input, &DeferredQueue::default(), self.0);
         PreparedBlock { block, staged_block, outbox }
     }
 }

@@ -33,8 +33,7 @@ impl ReplicaSet {
         self.replicas.retain(|_, replica| !replica.is_removed());
         for shard in update.config.get_shard_count().iter_shards() {
             let recovered_log = self.recovered_logs.remove(&shard);
-            let is_held =
-                update.config.get_placement(shard).iter_holders().any(|node| node == context.node);
+            let is_held = update.config.get_placement(shard).has_holder(context.node);
             if is_held || recovered_log.is_some() {
                 (self.replicas.entry(shard)).or_insert_with(|| {
                     Replica::new(shard, recovered_log.unwrap_or_default(), context)

@@ -159,4 +159,8 @@ impl ShardPlacement {
     pub fn iter_holders(&self) -> impl Iterator<Item = NodeId> + Clone + '_ {
         self.replicas.iter().copied().chain(self.leaving).chain(self.joining)
     }
+
+    pub fn has_holder(&self, node: NodeId) -> bool {
+        self.iter_holders().any(|holder| holder == node)
+    }
 }

@@ -207,7 +207,6 @@ impl Leader {
         let may_start_moves = context.now >= self.rebalancing_time;
         for entry in plan_placement(context, &self.state, &self.reports, may_start_moves) {
             tracing::debug!(?entry, "changing the placement");
-
             self.propose_entry(entry);
         }
         let is_caught_up = |id| member.is_caught_up(context, id);
@@ -217,7 +216,6 @@ impl Leader {
                 self.propose_entry(Entry::ChangeMembership(membership));
             }
             Some(MembershipStep::TransferLeadership) => return true,
-
             None => self.maintenance_time = context.now + context.limits.retry_interval,
         }
         false

@@ -29,7 +29,7 @@ pub(crate) fn plan_placement(
     }
     let is_unused = |&&node: &&NodeId| {
         !state.membership.iter_members().any(|member| member.node == node)
-            && !state.config.shards.iter().flat_map(|p| p.iter_holders()).any(|h| h == node)
+            && !state.config.shards.iter().any(|placement| placement.has_holder(node))
     };
     entries.extend(state.removing_nodes.iter().filter(is_unused).copied().map(Entry::DropNode));
     entries

@@ -362,7 +362,7 @@ impl Sequencer {
         let timeout = self.context.limits.recovery_timeout;
         if self.get_last_activity_time().is_some_and(|t| !self.context.poll_deadline(t + timeout)) {
             // A group that has not published anything yet may still need the loss declarations.
-            return self.recovery.reset(self.has_feed());
+            return self.recovery.stop_probing(self.has_feed());
         }
         self.accept_loss_declarations();
         self.directory.add_nodes(self.recovery.iter_voter_records());

@@ -223,7 +223,7 @@ impl State {
         self.lost_nodes.remove(&node);
         self.edit_config();
         for shard in self.config.get_shard_count().iter_shards() {
-            if self.config.get_placement(shard).iter_holders().any(|holder| holder == node) {
+            if self.config.get_placement(shard).has_holder(node) {
                 self.raise_epoch(shard);
             }
         }

@@ -52,7 +52,10 @@ fn execute_block(ledgers: &mut [ShardLedger]) -> Fixture {
         fixture.inboxes.push(collect_inbox(&outboxes, SHARD));
         let sent_outboxes = std::mem::take(&mut outboxes);
         for (shard, ledger) in SHARD_COUNT.iter_shards().zip(&mut *ledgers) {
-            match ledger.advance(&Inbox::from_iter(collect_inbox(&sent_outboxes, shard))).unwrap() {
+            match ledger
+                .advance_block(&Inbox::from_iter(collect_inbox(&sent_outboxes, shard)))
+                .unwrap()
+            {
                 Progress::Send(outbox) => outboxes.push(outbox),
                 Progress::Finished(block) if shard == SHARD => fixture.effects = block.effects,
                 Progress::Finished(_) => {}
@@ -78,7 +81,7 @@ fn run_rounds(ledger: &mut ShardLedger, replaced_step: usize, message: &[u8]) {
         if step == replaced_step {
             inbox[1] = Bytes::copy_from_slice(message);
         }
-        if !matches!(ledger.advance(&Inbox::from_iter(inbox)), Ok(Progress::Send(_))) {
+        if !matches!(ledger.advance_block(&Inbox::from_iter(inbox)), Ok(Progress::Send(_))) {
             return;
         }
     }
@@ -99,7 +102,7 @@ fn run_input(input: &[u8]) -> Option<()> {
         step => run_rounds(&mut ledger, step, bytes),
     }
     for block in [first_block, ledger.get_block()] {
-        ledger.summarize(block).unwrap();
+        ledger.summarize_block(block).unwrap();
         ledger.scan_accounts(block, 0, usize::MAX).unwrap();
         ledger.read_accounts(block, &[0, 1, 2, 3].map(AccountId)).unwrap();
     }

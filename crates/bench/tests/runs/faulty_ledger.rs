@@ -97,7 +97,7 @@ impl FaultyLedger {
                 let (accounts, next_cursor) = self.ledger.scan_accounts(block, cursor, 4096)?;
                 Answer::AccountPage { accounts, next_cursor }
             }
-            Query::Summarize => Answer::Summary(self.ledger.summarize(block)?),
+            Query::Summarize => Answer::Summary(self.ledger.summarize_block(block)?),
             Query::ExportPayments { .. } => panic!("the benchmark does not export"),
         })
     }
@@ -169,7 +169,8 @@ impl FaultyLedger {
             stored,
         });
         loop {
-            match self.ledger.advance(&[outbox.get_message(SHARD)].iter().collect()).unwrap() {
+            match self.ledger.advance_block(&[outbox.get_message(SHARD)].iter().collect()).unwrap()
+            {
                 Progress::Send(next_outbox) => outbox = next_outbox,
                 Progress::Finished(finished) => return finished,
             }

@@ -36,7 +36,8 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
     let client = options.connect_client().await?;
     match arguments {
         Arguments::Issue { name, role, output, deployment } => {
-            let (config, deployment) = (client.get_config().await?, deployment.resolve(options));
+            let (config, deployment) =
+                (client.get_config().await?, deployment.resolve_deployment(options));
             let is_revoked = config.revoked_certificates.contains(&name);
             ensure!(!is_revoked, "the name {name:?} is revoked; choose another");
             let authority = deployment.load_authority(config.cluster_id)?;

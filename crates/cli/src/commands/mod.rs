@@ -79,20 +79,20 @@ impl Command {
         if matches!(self, Self::Start(_)) { "info" } else { "warn" }
     }
 
-    pub fn execute(self, options: &GlobalOptions) -> CommandResult {
+    pub fn execute_command(self, options: &GlobalOptions) -> CommandResult {
         // A node creates its own runtimes, sized by its worker count.
         if let Self::Start(arguments) = self {
             return start::run_command(arguments);
         }
         mergeledger_server::raise_open_file_limit();
         let runtime = tokio::runtime::Runtime::new()?;
-        let result = runtime.block_on(self.dispatch(options));
+        let result = runtime.block_on(self.dispatch_command(options));
         // Dropping the runtime would wait for blocking tasks, such as a DNS lookup.
         runtime.shutdown_background();
         result
     }
 
-    async fn dispatch(self, options: &GlobalOptions) -> CommandResult {
+    async fn dispatch_command(self, options: &GlobalOptions) -> CommandResult {
         match self {
             Self::Demo(arguments) => demo::run_command(options, arguments).await,
             Self::Local(arguments) => local::run_command(options, arguments).await,

@@ -91,7 +91,8 @@ async fn add_node(
     arguments: AddArguments,
 ) -> anyhow::Result<()> {
     arguments.node.validate_address()?;
-    let (config, deployment) = (client.get_config().await?, arguments.deployment.resolve(options));
+    let (config, deployment) =
+        (client.get_config().await?, arguments.deployment.resolve_deployment(options));
     let authority = deployment.load_authority(config.cluster_id)?;
     let record = create_record(&config, &deployment, &arguments);
     let (id, row, path) = (record.id, record.row, deployment.get_node_file_path(record.id));

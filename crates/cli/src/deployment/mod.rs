@@ -32,7 +32,7 @@ pub struct DeploymentOption {
 }
 
 impl DeploymentOption {
-    pub fn resolve(&self, options: &GlobalOptions) -> Deployment {
+    pub fn resolve_deployment(&self, options: &GlobalOptions) -> Deployment {
         let profile_directory = options.profile.as_deref().and_then(Path::parent);
         let directory = self.deployment.as_deref().or(profile_directory);
         Deployment { directory: directory.map(Path::to_owned).unwrap_or_default() }

@@ -207,8 +207,12 @@ fn print_queries(ledgers: &[(ShardId, ShardLedger)], workload: &Workload, shard_
         let loaded = measure_call(&mut decode_time, || {
             ShardLedger::decode_checkpoint(*shard, shard_count, &checkpoint)
         });
-        let summary = measure_call(&mut summary_time, || ledger.summarize(ledger.get_block()));
-        assert_eq!(summary, loaded.expect("the checkpoint is valid").summarize(ledger.get_block()));
+        let summary =
+            measure_call(&mut summary_time, || ledger.summarize_block(ledger.get_block()));
+        assert_eq!(
+            summary,
+            loaded.expect("the checkpoint is valid").summarize_block(ledger.get_block())
+        );
         account_count += ledger.get_account_count();
         memory_bytes += ledger.get_memory_bytes();
         checkpoint_bytes += checkpoint.len() as u64;

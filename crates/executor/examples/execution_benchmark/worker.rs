@@ -75,7 +75,7 @@ impl Worker<'_> {
             let inboxes = self.exchange_messages(std::mem::take(&mut outboxes));
             for ((_, ledger), inbox) in self.ledgers.iter_mut().zip(inboxes) {
                 let mut duration = Duration::ZERO;
-                match measure_call(&mut duration, || ledger.advance(&inbox))
+                match measure_call(&mut duration, || ledger.advance_block(&inbox))
                     .expect("messages are valid")
                 {
                     Progress::Send(outbox) => {

@@ -67,7 +67,7 @@ proptest! {
         let message = source.get_mut(&mut inboxes[0]);
         *message = apply_edits(message, &edits).into();
         for inbox in &inboxes {
-            match ledger.advance(&Inbox::from_iter(inbox)) {
+            match ledger.advance_block(&Inbox::from_iter(inbox)) {
                 Ok(Progress::Send(_)) => {}
                 Ok(Progress::Finished(_)) => return Ok(()),
                 Err(_) => break,
@@ -88,7 +88,7 @@ proptest! {
             prop_assert_eq!(ledger.encode_checkpoint(), checkpoint);
             ledger.apply_effects(input.operations, effects.clone()).unwrap();
         }
-        prop_assert!(ledger.summarize(input.block.saturating_sub(1)).is_some());
+        prop_assert!(ledger.summarize_block(input.block.saturating_sub(1)).is_some());
     }
 
     #[test]
@@ -114,10 +114,10 @@ fn account_operation_after_the_first_pass_is_rejected() {
     let demand = begin_block(build_payment(0, 1, 50));
     let (empty, another_pass) = (Inbox::default(), Inbox::from_iter([[1]]));
     for inbox in [&demand, &empty, &empty, &another_pass] {
-        assert!(matches!(row.ledgers[0].advance(inbox), Ok(Progress::Send(_))));
+        assert!(matches!(row.ledgers[0].advance_block(inbox), Ok(Progress::Send(_))));
     }
     let expected = DecodeError::Malformed("account operation after the first pass");
-    assert_eq!(row.ledgers[0].advance(&update).err(), Some(expected));
+    assert_eq!(row.ledgers[0].advance_block(&update).err(), Some(expected));
 }
 
 #[test]

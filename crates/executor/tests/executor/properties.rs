@@ -60,7 +60,7 @@ pub fn stage_block(
 ) {
     assert_eq!(ledger.begin_block(input), report.outboxes[0][shard]);
     for step in 0..step_count {
-        let progress = ledger.advance(&collect_inbox(&report.outboxes[step], shard)).unwrap();
+        let progress = ledger.advance_block(&collect_inbox(&report.outboxes[step], shard)).unwrap();
         assert!(
             matches!(progress, Progress::Send(outbox) if outbox == report.outboxes[step + 1][shard])
         );
@@ -121,7 +121,7 @@ proptest! {
             for (shard, (replica, input)) in replicas.iter_mut().zip(inputs).enumerate() {
                 let &(step_count, [is_reloaded, is_aborted, is_copied]) = choices.next().unwrap();
                 let (block, last_step) = (replica.get_block(), report.outboxes.len() - 1);
-                let committed_state = (replica.encode_checkpoint(), replica.summarize(block));
+                let committed_state = (replica.encode_checkpoint(), replica.summarize_block(block));
                 if is_reloaded {
                     *replica = ShardLedger::decode_checkpoint(ShardId(shard as u16), row.shard_count, &committed_state.0).unwrap();
                     replica.set_max_pass_count(scenario.max_pass_count);
@@ -130,7 +130,7 @@ proptest! {
                 if is_aborted {
                     replica.abort_block();
                 }
-                prop_assert_eq!((replica.encode_checkpoint(), replica.summarize(block)), committed_state);
+                prop_assert_eq!((replica.encode_checkpoint(), replica.summarize_block(block)), committed_state);
 
                 let expected = &report.finished[shard];
                 if is_copied {
@@ -138,7 +138,7 @@ proptest! {
                     prop_assert_eq!(finished, FinishedBlock { statistics: BlockStatistics::default(), ..expected.clone() });
                 } else {
                     stage_block(replica, shard, input, &report, last_step);
-                    let progress = replica.advance(&collect_inbox(&report.outboxes[last_step], shard)).unwrap();
+                    let progress = replica.advance_block(&collect_inbox(&report.outboxes[last_step], shard)).unwrap();
                     prop_assert!(matches!(progress, Progress::Finished(finished) if finished == *expected));
                 }
                 prop_assert_eq!(replica.encode_checkpoint(), row.ledgers[shard].encode_checkpoint());
@@ -153,7 +153,7 @@ proptest! {
         row.ledgers.iter_mut().for_each(|ledger| ledger.set_oldest_pinned_block(Some(BlockNumber(0))));
         let ids: Vec<_> = (0..40).map(AccountId).collect();
         let read_block = |row: &Row, block| {
-            let read_shard = |ledger: &ShardLedger| (ledger.read_accounts(block, &ids).unwrap(), ledger.summarize(block).unwrap());
+            let read_shard = |ledger: &ShardLedger| (ledger.read_accounts(block, &ids).unwrap(), ledger.summarize_block(block).unwrap());
             (row.scan_accounts(block), row.ledgers.iter().map(read_shard).collect::<Vec<_>>())
         };
         let mut expected_reads = vec![read_block(&row, BlockNumber(0))];

@@ -95,7 +95,7 @@ fn large_table_survives_an_aborted_growth_and_a_checkpoint() {
         build_creations(90_000..300_000, limits).map(|body| row.assign_id(body, 1)).collect();
     let input = row.build_inputs(&operations).remove(0);
     let outbox = row.ledgers[0].begin_block(input);
-    row.ledgers[0].advance(&collect_inbox(&[outbox], 0)).unwrap();
+    row.ledgers[0].advance_block(&collect_inbox(&[outbox], 0)).unwrap();
     row.ledgers[0].abort_block();
 
     let loaded = ShardLedger::decode_checkpoint(ShardId(0), row.shard_count, &checkpoint).unwrap();

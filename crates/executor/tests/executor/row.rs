@@ -110,7 +110,8 @@ impl Row {
         while finished.is_empty() {
             let mut next_outboxes = Vec::new();
             for (shard, ledger) in self.ledgers.iter_mut().enumerate() {
-                match ledger.advance(&collect_inbox(outboxes.last().unwrap(), shard)).unwrap() {
+                match ledger.advance_block(&collect_inbox(outboxes.last().unwrap(), shard)).unwrap()
+                {
                     Progress::Send(outbox) => next_outboxes.push(outbox),
                     Progress::Finished(block) => finished.push(block),
                 }
@@ -168,7 +169,7 @@ impl Row {
     /// Asserts that limits hold, and that each asset's balances sum to minted minus burned.
     pub fn assert_audit_passes(&self, block: BlockNumber) {
         let mut surpluses = BTreeMap::<AssetId, i128>::new();
-        for summary in self.ledgers.iter().map(|ledger| ledger.summarize(block).unwrap()) {
+        for summary in self.ledgers.iter().map(|ledger| ledger.summarize_block(block).unwrap()) {
             assert_eq!(summary.limit_violation_count, 0);
             for totals in summary.assets {
                 *surpluses.entry(totals.asset).or_default() +=

@@ -91,12 +91,7 @@ impl Replica {
         self.lag.handle_feed_update(self.get_finished_block(), context);
         self.streams.update_epoch(context);
         self.membership.update_placement(self.id, context);
-        let is_held = context
-            .feed
-            .config
-            .get_placement(self.id)
-            .iter_holders()
-            .any(|node| node == context.node);
+        let is_held = context.feed.config.get_placement(self.id).has_holder(context.node);
         if !is_held && !self.is_removed() {
             self.enter_phase(Phase::Removing, context);
             self.log = ShardLog::default();

@@ -135,7 +135,7 @@ fn answer_query(
         Query::PinBlock => state.pin_block(block, now).then_some(Answer::Pinned),
         Query::ScanAccounts { cursor } => (state.ledger.scan_accounts(block, cursor, page_size))
             .map(|(accounts, next_cursor)| Answer::AccountPage { accounts, next_cursor }),
-        Query::Summarize => state.ledger.summarize(block).map(Answer::Summary),
+        Query::Summarize => state.ledger.summarize_block(block).map(Answer::Summary),
         // History reads can wait for the disk, so they release the ledger first.
         Query::FindPayments(ids) => {
             drop(state);

@@ -18,7 +18,7 @@ impl ElectionTimer {
     }
 
     /// Voters campaign in the order of `rank`, so that the first election rarely splits the vote.
-    pub fn restart(&mut self, context: &Context, rank: usize) {
+    pub fn restart_timer(&mut self, context: &Context, rank: usize) {
         let timeout = context.limits.election_timeout;
         self.deadline = context.now + timeout + timeout / 8 * rank as u32;
     }

@@ -211,7 +211,7 @@ impl RaftMember {
         let is_from_leader = raft.leader_id == sender.id.0 && raft.term == term;
         let has_voted = message_type == MessageType::MsgRequestVote && raft.vote == sender.id.0;
         if is_from_leader || has_voted || was_leader {
-            self.election_timer.restart(context, self.get_election_rank());
+            self.election_timer.restart_timer(context, self.get_election_rank());
         }
         if is_from_leader {
             self.election_timer.last_leader_contact = Some(context.now);
@@ -301,7 +301,7 @@ impl RaftMember {
         }
         let term = self.node.raft.term;
         self.node.raft.become_follower(term, raft::INVALID_ID);
-        self.election_timer.restart(context, self.list_other_voters().len());
+        self.election_timer.restart_timer(context, self.list_other_voters().len());
     }
 
     fn list_other_voters(&self) -> Vec<MemberId> {

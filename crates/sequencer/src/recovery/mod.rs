@@ -83,8 +83,8 @@ pub(crate) struct Recovery {
 }
 
 impl Recovery {
-    /// Stops probing. Loss declarations remain until the outage has ended.
-    pub fn reset(&mut self, has_outage_ended: bool) {
+    /// Also abandons any attempt. Loss declarations remain until the outage has ended.
+    pub fn stop_probing(&mut self, has_outage_ended: bool) {
         if has_outage_ended {
             self.lost_nodes.clear();
         }

@@ -26,8 +26,7 @@ impl Cluster {
     fn has_foreign_shard(&self, node: NodeId) -> bool {
         let disk = std::sync::Arc::new(self.machines[&node].disk.clone());
         let shards = Store::new(disk, HistoryOptions::default()).list_shards();
-        let is_held =
-            |shard| self.config.get_placement(shard).iter_holders().any(|holder| holder == node);
+        let is_held = |shard| self.config.get_placement(shard).has_holder(node);
         !shards.expect("the disk is healthy").into_iter().all(is_held)
     }
 }

@@ -62,11 +62,12 @@ fn node_with_an_old_disk_and_a_stale_node_form_no_majority() {
 fn latency_returns_to_normal_without_a_dead_node() {
     run_scenario(16, |ledger| {
         let leader = ledger.cluster.find_leader().unwrap();
-        let victim = if ledger.seed % 2 == 0 { leader } else { NodeId(ledger.seed as u32 * 2) };
+        let failed_node =
+            if ledger.seed % 2 == 0 { leader } else { NodeId(ledger.seed as u32 * 2) };
         let fault =
             [NodeAction::CutPower, NodeAction::Pause, NodeAction::Kill][ledger.seed as usize % 3];
         ledger.run_load(Duration::from_secs(1));
-        ledger.cluster.apply_to_node(victim, fault);
+        ledger.cluster.apply_to_node(failed_node, fault);
         check_load_latency(ledger, Duration::from_millis(2500), MAX_OUTAGE_LATENCY);
         check_load_latency(ledger, Duration::from_secs(10), NORMAL_LATENCY);
         // Catching up must not delay the others either.
@@ -91,14 +92,14 @@ fn payments_continue_without_a_whole_row() {
 #[test]
 fn power_loss_of_all_machines_with_one_old_disk_loses_nothing() {
     run_scenario(6, |ledger| {
-        let victim = ledger.cluster.find_leader().unwrap();
-        ledger.cluster.apply_to_node(victim, NodeAction::SaveBackup);
+        let failed_node = ledger.cluster.find_leader().unwrap();
+        ledger.cluster.apply_to_node(failed_node, NodeAction::SaveBackup);
         ledger.run_load(Duration::from_secs(2));
         let payment = ledger.create_payment();
         ledger.commit_operation(&payment);
         ledger.apply_to_all_nodes(NodeAction::CutPower);
         let damage = [NodeAction::EmptyDisk, NodeAction::RestoreBackup][ledger.seed as usize % 2];
-        ledger.cluster.apply_to_node(victim, damage);
+        ledger.cluster.apply_to_node(failed_node, damage);
         ledger.apply_to_all_nodes(NodeAction::Start);
         assert_eq!(ledger.read_balance(0), OPENING_BALANCE - 1);
     });

@@ -136,7 +136,7 @@ impl Shard {
         now: MonotonicTime,
     ) -> Result<StepResult, ShardError> {
         let mut state = self.lock_state();
-        Ok(match state.ledger.advance(inbox)? {
+        Ok(match state.ledger.advance_block(inbox)? {
             Progress::Send(outbox) => StepResult::Sent(outbox),
             Progress::Finished(finished) => {
                 let layout = std::mem::take(&mut state.staged_layout);
