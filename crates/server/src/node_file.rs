@@ -5,7 +5,7 @@ use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
 use mergeledger_protocol::config::ClusterConfig;
-use mergeledger_transport::Credentials;
+use mergeledger_transport::{Credentials, parse_secret_toml};
 use mergeledger_types::{NodeId, Principal};
 use serde::{Deserialize, Serialize};
 
@@ -48,12 +48,7 @@ impl NodeFile {
     }
 
     fn parse_text(text: &str) -> Result<Self, String> {
-        // The error's `Display` quotes the input, which could put the private key in a log.
-        let file: Self = toml::from_str(text).map_err(|error| {
-            let offset = error.span().map_or(0, |span| span.start);
-            let line_number = text.bytes().take(offset).filter(|byte| *byte == b'\n').count() + 1;
-            format!("line {line_number}: {}", error.message())
-        })?;
+        let file: Self = parse_secret_toml(text)?;
         let principal = file.credentials.get_principal().map_err(|error| error.to_string())?;
         if principal != Principal::Node(file.id) {
             return Err(format!("id is {}, but the certificate names {principal:?}", file.id));
