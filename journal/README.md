@@ -15,6 +15,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | Load | [flush-timing](flush-timing.md) | When must a node flush so that no batch misses its cut? |
 | | [overload](overload.md) | How much does a node admit during a backlog? |
 | | [block-interval](block-interval.md) | What do shorter blocks cost, and how much latency do they save? |
+| | [pipelining](pipelining.md) | What can a replica do for the next block while it waits? |
 | | [scaling](scaling.md) | How does capacity grow with machines, and what limits it? |
 | | [multi-core-nodes](multi-core-nodes.md) | What limits nodes with 8 cores? |
 | Sequencer | [sequencer-messages](sequencer-messages.md) | Which messages and timers give a fast failover at a low cost? |

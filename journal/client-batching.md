@@ -12,9 +12,10 @@ be cheap itself: a load generator pushes millions of payments per second through
 - Operations of all callers are staged per shard, and sealed into one batch per shard at a flush.
   A batch remembers its origins as (call slot, index) pairs. The call table is a ring indexed by
   slot, so a payment costs no allocation, lock or map entry. One task per batch tracks the retries.
-- Each node has four flush slots per block interval (two for rows above 8 nodes, one above 32; these
+- Each node has four flush slots per block interval (two for rows above 8 nodes, one above 128; these
   thresholds come from the frame cost and are not measured). One slot lies a round trip plus 4% of
-  the interval before the node's submit deadline.
+  the interval before the node's submit deadline, and the others precede it by quarters of the
+  interval. Two evenly spaced slots were worse; see [scaling](scaling.md).
 - A leaky bucket tells idle from busy. An idle client sends up to four frames at once. A client that
   uses every slot keeps the bucket full, so it never sends outside the slots.
 - Reads use the same slots while the client is busy with payments. Otherwise each key delays the next

@@ -44,14 +44,49 @@ nodes the bypass then fires in every block, and its extra frames add to the dela
 - **CUBIC instead of the VMs' default BBR**, on the guess that pacing delays the bursts: no gain.
   48 nodes at 6M/s had 469 ms with both, and 96 nodes at 10M/s had 487 against 444 ms.
 
+## Second round: traces of every node
+
+Each node logged when it sent each round, and each job's CPU and wall time. Aligned by the arrival of the
+cut, these logs show which node every round waited for. Steps of 12 to 25 s, one run each, all verified.
+
+| Finding | Change | Its own gain |
+| --- | --- | --- |
+| 48 nodes, two evenly spaced client flushes. The first arrived during the grant round. The second carried half a block, and often missed the cut: an empty block, then a double one and a backlog. | The first flush is 50 ms before the second, and sequencer relays forward 50 ms before the cut instead of 100 ms. | 48 nodes: from 7M/s (8M/s had 1,188 ms) to 9M/s (446 ms). |
+| 192 nodes. One slow block made every node subscribe to other rows, 5 times per block, and those frames kept the blocks slow. The demand round cost each node 126 frames. | The bypass timeout grows with the row, to 270 ms. Demands are relayed above 32 nodes per row, not 64. | Together, at 10M/s offered: from 5.7M/s committed to 9.9M/s at 463 ms. The timeout took subscriptions from 2,073 to 4 on the node sampled. On 48 overloaded nodes neither helped. On 96, relayed demands were better in one of two pairs. |
+| A job of 0.6 ms sometimes took 8 to 11 ms. While the cache of recent files filled, it took the buffers that execution had freed, and some node of the row faulted in a huge page in most rounds. | The cache is mapped outside the heap. | Not measured alone. Its upper bound is the difference between a filling and a full cache: 9.0M/s against 12.1M/s committed at 14M/s offered. |
+| In a backlog, the next block's first job was most of the chain. | [Preparation](pipelining.md) | 192 nodes at 13M/s: from 1,253-1,974 ms to 537-721 ms. |
+| In a backlog, each client probed every node every 150 ms. | With more than 8 late nodes, it probes only silent ones. | Not measured alone. 13M/s had 561 ms before and 498 ms after, with other commits between. |
+
+Relaying the small rounds in a row of 16 changed nothing.
+
+A wasted experiment: three clusters of 16, 48 and 96 nodes ran their comparisons side by side in a pool of
+202 VMs. All three were overloaded at rates that such clusters hold alone, so the results showed nothing. The
+VMs share hosts, and all clusters cut at the same instant.
+
+## What limits it now
+
+1. **The slowest VMs.** On 192 nodes the median core is 70% idle. The same jobs take the slowest five VMs
+   three times as long as the median one, and they stay the same VMs for many minutes. Every row has some.
+   As a test, the 168 fastest of those 192 VMs formed a cluster: it held 15M/s (444 and 459 ms), and
+   committed 17.8M/s at 721 ms. All 192 had 561 ms at 13M/s with the same build.
+2. **Frames.** On a node of 192, the tunnel and the event loop take 18% of the core, and execution 6%.
+3. **A stall every 2 s**, of 100 to 150 ms on all rows at once. It also shows in an idle cluster, and no timer
+   of the ledger has that period, so it is probably the tunnel's heartbeat to all its peers.
+4. **Overload costs more per payment.** IDs that waited for seconds overlap many blocks of history, which
+   adds about a third to execution, and rejected batches are sent again. So a backlog near capacity can last.
+
+On 930 nodes (commit `bbc4db1`) a block waited 147 ms for its rounds, averaged over mostly empty blocks, and
+a node subscribed 4 times per block. One VM was lost before the run, and stayed in its row's grid. `status`
+reported 389 nodes as unreachable while blocks were being committed: the tunnels of a large pool open on demand, which can take
+longer than its 2 s.
+
 ## Next
 
-1. Scale the bypass timeout with the usual wait of a round, not only with the node's own compute time.
-   A wait that every block has is no sign of a straggler.
-2. Decode, check and combine block N + 1 while block N waits. Only deferred payments and repeats of block
-   N's IDs depend on it. That takes the largest job out of the chain of barriers.
-3. Touch the heap before serving.
-4. Tune `relay_row_size` and `demand_relay_row_size`, which are still estimates.
+1. Let the sequencer name a sibling as the substitute of a slow or failed node, as a source and as a relay.
+   Today each node of the row finds that out by its own timeout and subscribes by itself. With three of 96
+   nodes paused at 7M/s, commits never stopped for more than 557 ms, but p99 rose to 3.8 s until they resumed.
+2. Place shards in proportion to each node's measured speed. The test with 168 VMs suggests 20 to 30%.
+3. Send the three small rounds through one hub per group: 168 frames per round in a row of 64, not 896.
 
 ## Growing from 12 to 24 nodes
 
