@@ -103,7 +103,7 @@ impl ClusterHealth {
             voters: newest.sequencer.voters,
             waiting_for,
             lagging_nodes: nodes.iter().filter(is_lagging).map(|node| node.id).collect(),
-            pending_move_count: count_pending_moves(config),
+            pending_move_count: count_pending_moves(&exclude_absent_nodes(config, &nodes)),
             nodes,
         }
     }
@@ -186,6 +186,17 @@ fn count_spare_members(members: &[NodeId], up_nodes: &BTreeSet<NodeId>) -> Optio
     up_count.checked_sub(members.len() / 2 + 1)
 }
 
+/// Drops the unreachable nodes that hold no replica, because nothing moves to them.
+fn exclude_absent_nodes(config: &ClusterConfig, nodes: &[NodeHealth]) -> ClusterConfig {
+    let is_absent = |id| {
+        nodes.iter().any(|node| node.id == id && node.status.is_none())
+            && !config.shards.iter().any(|shard| shard.has_holder(id))
+    };
+    let mut config = config.clone();
+    config.nodes.retain(|record| !is_absent(record.id));
+    config
+}
+
 /// Estimates how many replica moves remain until the nodes of each row have equal shares.
 pub fn count_pending_moves(config: &ClusterConfig) -> usize {
     let mut replica_counts = BTreeMap::<NodeId, usize>::new();
@@ -249,6 +260,23 @@ mod tests {
             let samples = config.nodes.iter().map(create_sample).collect();
             let health = ClusterHealth::assess_samples(&config, samples);
             assert_eq!((health.state, health.tolerable_failure_count), expected, "{down_nodes:?}");
+        }
+    }
+
+    #[test]
+    fn no_move_is_pending_for_an_unreachable_node_without_replicas() {
+        let mut config = create_config();
+        config.nodes.push(create_record(7));
+        for (is_reachable, expected) in [(true, 4), (false, 0)] {
+            let create_sample = |record: &NodeRecord| {
+                let status = (is_reachable || record.id != NodeId(7)).then(NodeStatus::default);
+                (record.clone(), status.ok_or(ClientError::Timeout))
+            };
+            let samples = config.nodes.iter().map(create_sample).collect();
+            assert_eq!(
+                ClusterHealth::assess_samples(&config, samples).pending_move_count,
+                expected
+            );
         }
     }
 
