@@ -166,3 +166,70 @@ None of these loses data or reuses a stream position: a switch while the joining
 watermark; a sibling lost between the switch and the drop of the leaving replica; a move that is cancelled
 and restarted on the same node while it deletes its files; a node that misses a whole round trip of a shard;
 a crash during that deletion; two removals in one row; and a recovery among former voters with old logs.
+
+## Fourth round
+
+A third model, which wrote neither the code nor the recorders, ran the third round's two plans on
+commit `b4c8f74`. Each of the 16 nodes had its own one-core VM, as did the spare, and the recorders
+shared one with four cores. The limits were the defaults, `bench` offered 40,000 payments/s on 100,000
+accounts, and the ledger began with 20M payments of history.
+
+| Workload | Load | Faults | Payments of `bench` | Account reads | IDs, reads and lookups over HTTP | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| `peak` | 390 s | 22 | 15,600,000 | 789,863 | 314,419; 25,986; 14,793 | 0 |
+| `contended` | 450 s | 19 | 18,000,000 | 932,979 | 322,421; 27,045; 14,868 | 0 |
+
+Each plan ran once, and no step failed. The first ran 42 s late, so the second got 60 s more load; every
+fault came under load. `bench` resolved its 1,335,264 `unknown` results afterwards. F1 committed exactly
+30,000 debits in both runs, `audit` passed, the followed feed equalled the export, and the first HTTP
+record still matched after the second plan. No node panicked, and only removed nodes exited. The
+checkers rejected all 9 and 18 falsified records.
+
+| Fault | Count | Targets |
+| --- | --- | --- |
+| Pause | 10 | Nodes 1 to 5 singly, twice as leader; nodes 1 and 2; a row; three times to copy data directories |
+| SIGKILL | 4 | One node; two during moves; all nodes, with one row emptied |
+| Power loss | 4 | The leader; the spare during moves; five of a row's six nodes during moves; all nodes |
+| Partition | 11 | Whole rows, single nodes, three rows apart, the client with one row; three were one-way |
+| 10% packet loss and 20 ms delay | 1 | One node |
+| Emptied data directories | 1 | A row |
+| Rolled-back data directories | 3 | A row; a row beside a stale row, without the third; a node, to before moves |
+| Corrupted history | 2 | 12 segments on 4 nodes, all found by the scrub and repaired |
+| Node added, node removed | 2, 3 | The spare twice; the removal of the leader, which was partitioned meanwhile |
+
+A shell loop appended to a file beside each data directory without fsync. Every power loss dropped
+at least its last 90 lines, about 45 s of writes. Faults of several machines hit them in turn: the
+power loss of all took 9 s, and the SIGKILL of all 13 s, so the later nodes were idle by then.
+
+Commits stopped for a whole second six times. The checker compares only that count with the plan,
+so the times were compared separately.
+
+| Fault | Duration of the fault | Whole seconds without a commit |
+| --- | --- | --- |
+| The client reaches only one row | 7 s | 6 |
+| Power loss of all nodes | 47 s until the last start | 49 |
+| Two nodes of different rows are paused | 8 s | 6 |
+| Three rows apart | 8 s | 8 |
+| A rolled-back row beside a stale row | 25 s | 24 |
+| SIGKILL of all nodes, one row emptied | 35 s until the last start | 36 |
+
+### Finding
+
+**`status` can advise `declare-lost` while the ledger commits.** It prints the reason of every waiting
+node. A node on the minority side of a partition reports that "the sequencer has no quorum" and suggests
+declaring the other voters lost if their data is gone, while the same output says `degraded` and names a
+leader among them. No guarantee is broken, but the text is true only of that node's view.
+
+### Promises that this record does not check
+
+| Promise | Why not |
+| --- | --- |
+| F2 | Clients cannot observe it. |
+| F3's latency, and behavior at capacity | The load is about 1% of capacity, and only whole seconds without a commit count. No request got 429. |
+| F1 within one block | The debits go through ten concurrent HTTP requests, which may span blocks. |
+| Re-replication, `declare-lost`, a replaced machine | Every node returned within a minute, or was removed. |
+| Full disks, clock jumps, SIGTERM, a diverged replica, five rows | Not injected. |
+| Repair of checkpoints, index runs and logs | Only history segments were corrupted. |
+| `contended` after four deferrals | No payment was refused for that reason. |
+| `credits_frozen`, changed floors and caps, `code` and `reference` over HTTP | The recorder changes only `debits_frozen`, and sets neither field. |
+| Single-operation routes, roles, certificate revocation, import, request limits | The recorder submits batches as admin. |
