@@ -73,12 +73,18 @@ impl ClusterHealth {
             statuses().filter(|status| status.is_serving).map(|status| status.node).collect();
         let is_voting = |status: &&NodeStatus| status.sequencer.waiting_for.is_none();
         let voting_nodes = statuses().filter(is_voting).map(|status| status.node).collect();
+        let voter_margin = count_spare_members(&newest.sequencer.voters, &voting_nodes);
         let margins = (config.shards.iter())
             .map(|shard| count_spare_members(&shard.replicas, &serving_nodes))
-            .chain([count_spare_members(&newest.sequencer.voters, &voting_nodes)]);
+            .chain([voter_margin]);
         let margin = margins.min().flatten();
-        let waiting_for: BTreeSet<_> =
-            statuses().filter_map(|status| status.sequencer.waiting_for.clone()).collect();
+        // A node that is cut off from a working quorum would advise declaring healthy voters lost.
+        let describe_wait = |status: &NodeStatus| {
+            let reason = status.sequencer.waiting_for.clone()?;
+            let rejoin = || format!("node {} to rejoin the sequencer", status.node);
+            Some(if voter_margin.is_some() { rejoin() } else { reason })
+        };
+        let waiting_for: BTreeSet<_> = statuses().filter_map(describe_wait).collect();
 
         let has_corruption = statuses().any(|status| status.corrupt_replica_count > 0);
 
@@ -260,6 +266,25 @@ mod tests {
             let samples = config.nodes.iter().map(create_sample).collect();
             let health = ClusterHealth::assess_samples(&config, samples);
             assert_eq!((health.state, health.tolerable_failure_count), expected, "{down_nodes:?}");
+        }
+    }
+
+    #[test]
+    fn recovery_advice_appears_only_without_a_quorum() {
+        let config = create_config();
+        for (waiting_nodes, expected) in
+            [(&[1][..], "node 1 to rejoin the sequencer"), (&[1, 2], "advice")]
+        {
+            let create_sample = |record: &NodeRecord| {
+                let mut status = NodeStatus { node: record.id, ..Default::default() };
+                status.sequencer.voters = [1, 2, 3].map(NodeId).to_vec();
+                status.sequencer.waiting_for =
+                    waiting_nodes.contains(&record.id.0).then(|| "advice".to_owned());
+                (record.clone(), Ok(status))
+            };
+            let samples = config.nodes.iter().map(create_sample).collect();
+            let health = ClusterHealth::assess_samples(&config, samples);
+            assert_eq!(health.waiting_for, [expected.to_owned()].into());
         }
     }
 
