@@ -68,3 +68,43 @@ One baseline run of the 16-node command, then three successive runs of `17433f3`
 | `17433f3` | 537, 274, 293 | 419, 204, 428 | 1.83, 1.74, 1.74 | 1,140 to 1,267 |
 
 This shows no gain at 2M/s, and twice the resident memory.
+
+## `faca6a3` on three one-core nodes, 10M accounts, `peak` at 2M/s for 60 s
+
+```sh
+scripts/benchmark-local.sh --binary BINARY --pin -- --accounts 10M --rate 2M --warmup 1s --duration 60s
+```
+
+The rows are in the order of the runs. Each had a new cluster, and no run was discarded as a warm-up.
+
+| Version | Committed/s | p50 ms | p99 ms | Longest gap ms | CPU-s per million | Bytes written per payment | Node RSS MB | Account creation s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `baseline` | 1,815,117 | 362 | 9,765 | 1,106 | 1.26 | 248 | 1,537 to 1,556 | 24.4 |
+| `faca6a3` | 1,979,422 | 276 | 412 | 318 | 1.20 | 212 | 2,302 to 2,339 | 15.0 |
+| `baseline` | 1,979,421 | 261 | 426 | 467 | 1.08 | 245 | 1,390 to 1,428 | 20.7 |
+| `faca6a3` | 1,965,840 | 291 | 1,311 | 527 | 1.23 | 212 | 2,175 to 2,186 | 14.7 |
+| `baseline` | 1,729,496 | 3,260 | 12,321 | 1,424 | 1.50 | 256 | 1,503 to 1,567 | 31.3 |
+| `faca6a3` | 1,979,402 | 272 | 424 | 287 | 1.16 | 211 | 2,182 to 2,206 | 17.9 |
+
+- `faca6a3` sustained the rate in two runs of three, and the baseline in one. The baseline's other two
+  runs left 2.9M and 6.7M payments unsent; `faca6a3` left none.
+- The median p99 fell from 9,765 to 424 ms, but the ranges overlap: the baseline's best run equals that
+  median. The rate is near both versions' capacity, where a small slowdown builds a backlog, so the
+  ratio of the medians is not a speedup.
+- CPU per payment shows no gain: 1.16 to 1.23 lies inside the baseline's range of 1.08 to 1.50.
+- Three differences exceed the baseline's range. By the medians, a payment writes 15% fewer bytes,
+  account creation takes 39% less time, and a node's RSS is 45% higher.
+- `732bf30` sustained three runs of three in an earlier comparison. It did not alternate with
+  `faca6a3`, so these runs do not separate a regression from the variation between VMs.
+
+## `b4c8f74` with 2M accounts and 8 s steps
+
+Three alternating runs per version. Steps this short do not measure capacity. The last column is the
+whole VM's CPU time for a run, measured by its host, so it includes the generator and account creation.
+
+| Version | p99 ms at 1.5M/s | Committed/s at 2.5M/s offered | VM CPU s |
+| --- | --- | --- | --- |
+| `baseline` | 373, 473, 356 | 1.80M, 2.31M, 1.93M | 85, 66, 72 |
+| `b4c8f74` | 356, 354, 356 | 1.94M, 2.42M, 2.47M | 70, 65, 61 |
+
+`b4c8f74` is equal or better in each pair of runs, but the versions' ranges overlap in every column.
