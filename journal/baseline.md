@@ -67,7 +67,8 @@ One baseline run of the 16-node command, then three successive runs of `17433f3`
 | `baseline` | 283 | 412 | 1.88 | 503 to 625 |
 | `17433f3` | 537, 274, 293 | 419, 204, 428 | 1.83, 1.74, 1.74 | 1,140 to 1,267 |
 
-This shows no gain at 2M/s, and twice the resident memory.
+This shows no gain at 2M/s, and twice the resident memory. Over the three runs, RSS stayed level while
+history grew from 18.5 to 38.2 GB, and the bytes per account and replica were 56.0, 65.0 and 72.7.
 
 ## `faca6a3` on three one-core nodes, 10M accounts, `peak` at 2M/s for 60 s
 
@@ -108,3 +109,13 @@ whole VM's CPU time for a run, measured by its host, so it includes the generato
 | `b4c8f74` | 356, 354, 356 | 1.94M, 2.42M, 2.47M | 70, 65, 61 |
 
 `b4c8f74` is equal or better in each pair of runs, but the versions' ranges overlap in every column.
+
+## `a78bc67` on 16 nodes
+
+Three runs of the 16-node command, each on a new cluster, with no baseline run on that VM:
+
+| Version | p99 ms | Maximum latency ms | Longest gap ms | CPU-s per million |
+| --- | --- | --- | --- | --- |
+| `a78bc67` | 1,860, 1,012, 930 | 3,342, 2,671, 3,146 | 662, 440, 428 | 1.95, 1.88, 1.95 |
+
+None was sustained, and each p99 is above that of every 16-node run in the sections above.
