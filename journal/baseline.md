@@ -119,3 +119,14 @@ Three runs of the 16-node command, each on a new cluster, with no baseline run o
 | `a78bc67` | 1,860, 1,012, 930 | 3,342, 2,671, 3,146 | 662, 440, 428 | 1.95, 1.88, 1.95 |
 
 None was sustained, and each p99 is above that of every 16-node run in the sections above.
+
+To test for a regression, each version then ran once on a new VM, the baseline first:
+
+| Version | p99 ms | Maximum latency ms | Longest gap ms | CPU-s per million | Node RSS MB |
+| --- | --- | --- | --- | --- | --- |
+| `baseline` | 489 | 778 | 367 | 1.71 | 513 to 627 |
+| `a78bc67` | 270 | 336 | 203 | 1.79 | 1,138 to 1,301 |
+
+The high p99 did not recur, which suggests the first VM as its cause. That VM's CPUs waited 1.4 to 6.8 s
+per run for the host's, against 0.5 and 0.8 s here. One pair of runs shows neither a gain nor the
+absence of an intermittent stall.
