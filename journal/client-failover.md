@@ -101,3 +101,17 @@ The noise is as large as the difference, so 1/8 is a compromise between that and
   without shrinking the window, and after 500 ms of that the window returns to twice the most that the
   node has accepted. Returning to the initial 2^19 instead was wrong: heavy overload can look like an
   outage, and with growth of 1/4 the client then sent 643,717 operations instead of 233,925.
+
+## Open: latency after a fault
+
+At commit `b4c8f74`, on 16 VMs at 2M/s, 2 of 21 faults kept payments waiting for more than 2 s. Both runs
+were verified. Two runs at `d5d2b17` and `875605d` had no such case, so this may be a regression. Between them,
+admission, the probes, the leader's handover and block preparation changed.
+
+| Fault | What the clients saw | Best guess, not tested |
+| --- | --- | --- |
+| A paused node resumes | From that second on p99 grew. Four seconds later commits fell to 0.13M/s and 0.58M/s for a second each, and nodes answered `overloaded`. The slowest payment took 5.1 s. Five later pauses did not repeat it. | The watermark stalled, because a second replica was slow while this one caught up. Another cluster was being overloaded on the same hosts. |
+| The leader is killed | Commits and p50 were normal after 2 s. Then 1% or more of the payments completed with up to 2.6 s, for three seconds. No other cluster was running. | One link's window. After an `overloaded` during the election it grows by only 1/8 per round trip for 3 s, while that node also takes the dead node's share. |
+
+The next step is to reproduce the second case in the simulator with a high open-loop rate, and to log each
+window's limit and each node's budget.

@@ -218,7 +218,8 @@ so the times were compared separately.
 **`status` can advise `declare-lost` while the ledger commits.** It prints the reason of every waiting
 node. A node on the minority side of a partition reports that "the sequencer has no quorum" and suggests
 declaring the other voters lost if their data is gone, while the same output says `degraded` and names a
-leader among them. No guarantee is broken, but the text is true only of that node's view.
+leader among them. No guarantee is broken, but the text is true only of that node's view. Now `status` prints
+such a reason only while the voters have no quorum, and otherwise names the node that has to rejoin.
 
 ### Promises that this record does not check
 

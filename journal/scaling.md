@@ -63,6 +63,9 @@ A wasted experiment: three clusters of 16, 48 and 96 nodes ran their comparisons
 202 VMs. All three were overloaded at rates that such clusters hold alone, so the results showed nothing. The
 VMs share hosts, and all clusters cut at the same instant.
 
+The build from before these changes had the same capacity as the new one on the same 16 VMs: 3.5M/s at 449
+against 463 ms, and neither held 4M/s there. Rows of up to 8 nodes already used four flushes and no relay.
+
 ## What limits it now
 
 1. **The slowest VMs.** On 192 nodes the median core is 70% idle. The same jobs take the slowest five VMs
@@ -96,5 +99,6 @@ Snapshot transfers had no rate limit, only a limit on their number.
 
 A fixed rate would be too slow for an idle cluster or too fast for a busy one. So each node now halves
 its snapshot rate after an interval in which a block took over 150 ms, and otherwise raises it by 4 MiB/s
-each second. The move has not been repeated with that throttle. An emptied node of 16, at 2M/s, copied
+each second. With it, the same move at 1.25M/s and with 11 GiB of history per node took 289 s, and the highest
+per-second p99 was 594 ms. An emptied node of 16, at 2M/s, copied
 about 5 GiB with it in 145 s, and the highest per-second p99 meanwhile was 455 ms.
