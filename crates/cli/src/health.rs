@@ -1,6 +1,6 @@
 //! The health of a cluster, derived from its configuration and from every node's own status.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fmt;
 
 use indicatif::HumanBytes;
@@ -9,6 +9,7 @@ use mergeledger_types::{BlockNumber, NodeId};
 use serde::Serialize;
 
 use crate::output::{Table, join_items};
+use crate::pending_moves::PendingMoves;
 
 /// Statuses are sampled at different instants, and a block takes time to execute.
 const MAX_NORMAL_LAG_BLOCKS: u64 = 3;
@@ -27,6 +28,8 @@ pub struct ClusterHealth {
     pub waiting_for: BTreeSet<String>,
     pub lagging_nodes: Vec<NodeId>,
     pub pending_move_count: usize,
+    /// Unreachable nodes that lack their share of the replicas.
+    pub unreachable_destinations: Vec<NodeId>,
     pub nodes: Vec<NodeHealth>,
 }
 
@@ -92,6 +95,8 @@ impl ClusterHealth {
         let nodes: Vec<_> =
             samples.into_iter().map(|sample| NodeHealth::new(sample, block)).collect();
         let is_lagging = |node: &&NodeHealth| node.lag_blocks > Some(MAX_NORMAL_LAG_BLOCKS);
+        let unreachable_nodes = nodes.iter().filter(|node| node.status.is_none());
+        let moves = PendingMoves::plan(config, &unreachable_nodes.map(|node| node.id).collect());
         Self {
             state: match margin {
                 None => ClusterState::Unavailable,
@@ -109,7 +114,8 @@ impl ClusterHealth {
             voters: newest.sequencer.voters,
             waiting_for,
             lagging_nodes: nodes.iter().filter(is_lagging).map(|node| node.id).collect(),
-            pending_move_count: count_pending_moves(&exclude_absent_nodes(config, &nodes)),
+            pending_move_count: moves.move_count,
+            unreachable_destinations: moves.unreachable_destinations,
             nodes,
         }
     }
@@ -182,6 +188,9 @@ impl fmt::Display for ClusterHealth {
         if self.pending_move_count > 0 {
             writeln!(output, "Moving      {} replicas remain", self.pending_move_count)?;
         }
+        for node in &self.unreachable_destinations {
+            writeln!(output, "Unbalanced  until node {node} is started or removed")?;
+        }
         write!(output, "\n{}", self.create_node_table())
     }
 }
@@ -190,41 +199,6 @@ impl fmt::Display for ClusterHealth {
 fn count_spare_members(members: &[NodeId], up_nodes: &BTreeSet<NodeId>) -> Option<usize> {
     let up_count = members.iter().filter(|member| up_nodes.contains(member)).count();
     up_count.checked_sub(members.len() / 2 + 1)
-}
-
-/// Drops the unreachable nodes that hold no replica, because nothing moves to them.
-fn exclude_absent_nodes(config: &ClusterConfig, nodes: &[NodeHealth]) -> ClusterConfig {
-    let is_absent = |id| {
-        nodes.iter().any(|node| node.id == id && node.status.is_none())
-            && !config.shards.iter().any(|shard| shard.has_holder(id))
-    };
-    let mut config = config.clone();
-    config.nodes.retain(|record| !is_absent(record.id));
-    config
-}
-
-/// Estimates how many replica moves remain until the nodes of each row have equal shares.
-pub fn count_pending_moves(config: &ClusterConfig) -> usize {
-    let mut replica_counts = BTreeMap::<NodeId, usize>::new();
-    for node in config.shards.iter().flat_map(|shard| &shard.replicas) {
-        *replica_counts.entry(*node).or_default() += 1;
-    }
-    let count_row_moves = |row| {
-        let nodes = config.nodes.iter().filter(|node| node.row == row);
-        let accepting_count = nodes.clone().filter(|node| node.accepts_replicas).count().max(1);
-        let (mut surplus, mut deficit) = (0, 0);
-        for node in nodes {
-            let count = replica_counts.get(&node.id).copied().unwrap_or(0);
-            let shared_count = if node.accepts_replicas { config.shards.len() } else { 0 };
-            surplus += count.saturating_sub(shared_count.div_ceil(accepting_count));
-            deficit += (shared_count / accepting_count).saturating_sub(count);
-        }
-        surplus.max(deficit)
-    };
-    let unswitched_count: usize = (0..config.row_count).map(count_row_moves).sum();
-    let joining_count = config.shards.iter().filter(|shard| shard.joining.is_some()).count();
-    let leaving_count = config.shards.iter().filter(|shard| shard.leaving.is_some()).count();
-    unswitched_count.max(joining_count) + leaving_count
 }
 
 #[cfg(test)]
@@ -289,29 +263,22 @@ mod tests {
     }
 
     #[test]
-    fn no_move_is_pending_for_an_unreachable_node_without_replicas() {
+    fn unreachable_node_without_replicas_is_named_instead_of_counted() {
         let mut config = create_config();
         config.nodes.push(create_record(7));
-        for (is_reachable, expected) in [(true, 4), (false, 0)] {
+        for (is_reachable, expected_line) in [
+            (true, "Moving      4 replicas remain"),
+            (false, "Unbalanced  until node 7 is started or removed"),
+        ] {
             let create_sample = |record: &NodeRecord| {
                 let status = (is_reachable || record.id != NodeId(7)).then(NodeStatus::default);
                 (record.clone(), status.ok_or(ClientError::Timeout))
             };
             let samples = config.nodes.iter().map(create_sample).collect();
-            assert_eq!(
-                ClusterHealth::assess_samples(&config, samples).pending_move_count,
-                expected
-            );
+            let text = ClusterHealth::assess_samples(&config, samples).to_string();
+            let is_about_moves =
+                |line: &&str| line.starts_with("Moving") || line.starts_with("Unbalanced");
+            assert_eq!(Vec::from_iter(text.lines().filter(is_about_moves)), [expected_line]);
         }
-    }
-
-    #[test]
-    fn pending_moves_count_added_and_removed_nodes() {
-        let mut config = create_config();
-        assert_eq!(count_pending_moves(&config), 0);
-        config.nodes.push(create_record(7));
-        assert_eq!(count_pending_moves(&config), 4);
-        config.nodes[1].accepts_replicas = false;
-        assert_eq!(count_pending_moves(&config), 4 + 6);
     }
 }

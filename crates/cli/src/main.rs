@@ -10,6 +10,7 @@ mod health;
 mod local_cluster;
 mod options;
 mod output;
+mod pending_moves;
 mod submission;
 
 use std::process::ExitCode;

@@ -32,6 +32,7 @@ mod membership;
 mod message;
 mod persistence;
 mod placement;
+mod rebalancing;
 mod recovery;
 mod relay;
 mod reports;
@@ -50,6 +51,7 @@ use mergeledger_types::{BlockNumber, NodeId};
 
 pub use limits::SequencerLimits;
 pub use persistence::{WriteJob, WriteResult};
+pub use rebalancing::{PlannedMove, plan_row_moves};
 pub use sequencer::Sequencer;
 
 #[derive(Clone, Debug)]

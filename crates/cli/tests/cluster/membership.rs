@@ -5,9 +5,11 @@ use std::net::TcpListener;
 
 use mergeledger_types::NodeId;
 use rustix::process::Signal;
-use serde_json::Value;
+use serde_json::{Value, json};
 
-use crate::harness::{BackgroundProcess, RecordedLoad, TestCluster, get_stderr, wait_until};
+use crate::harness::{
+    BackgroundProcess, RecordedLoad, TestCluster, get_stderr, parse_output, wait_until,
+};
 
 /// Adds a node on free ports, and returns the output of `node add`.
 fn add_node(cluster: &TestCluster) -> Value {
@@ -54,6 +56,41 @@ fn node_is_added_and_another_removed_under_load() {
 }
 
 #[test]
+fn node_wait_waits_for_an_added_node_to_start() {
+    let cluster = TestCluster::start("--shards 12");
+    add_node(&cluster);
+    let log_path = cluster.get_directory().join("wait.log");
+    let mut command = cluster.create_command("--json --timeout 2m node wait");
+    let process = BackgroundProcess::spawn(command.stderr(File::create(&log_path).unwrap()));
+    wait_until("`node wait` names node 4", || {
+        fs::read_to_string(&log_path).unwrap().contains("unreachable node(s) 4;")
+    });
+
+    let _new_node = start_node(&cluster, 4);
+    assert_eq!(parse_output(process.wait_for_output())["pending_move_count"], 0);
+    wait_until("replicas are balanced", || {
+        get_replica_counts(&cluster) == [(1, 6), (2, 12), (3, 12), (4, 6)]
+    });
+}
+
+#[test]
+fn node_wait_fails_for_a_replaced_node_until_it_is_removed() {
+    let cluster = TestCluster::start("--nodes 6 --shards 12 --rereplication-timeout 3s");
+    cluster.kill_node(NodeId(1));
+    wait_until("status reports that node 1 is replaced", || {
+        let health = cluster.get_health();
+        health["pending_move_count"] == 0 && health["unreachable_destinations"] == json!([1])
+    });
+    let output = cluster.run_command("--timeout 5s node wait");
+    assert_eq!(output.status.code(), Some(1));
+    let expected = "no replica could move for 5s: replicas cannot move to unreachable node(s) 1;";
+    assert!(get_stderr(&output).contains(expected), "{output:?}");
+
+    cluster.run_json("node remove 1");
+    cluster.run_json("node wait");
+}
+
+#[test]
 fn recovery_without_quorum_waits_until_node_is_declared_lost() {
     let cluster = TestCluster::start("--shards 12");
     cluster.run_json("account create 7 --asset 1");
@@ -65,6 +102,8 @@ fn recovery_without_quorum_waits_until_node_is_declared_lost() {
         let health = cluster.get_health();
         health["state"] == "unavailable" && health["waiting_for"].to_string().contains('3')
     });
+    let output = cluster.run_command("--timeout 5s node wait");
+    assert!(get_stderr(&output).contains("for 5s: the cluster is unavailable"), "{output:?}");
     cluster.run_json("node declare-lost 3");
     wait_until("the ledger serves", || cluster.get_health()["state"] == "degraded");
     assert_eq!(cluster.run_json("audit")["assets"][0]["balance_sum"], "500");

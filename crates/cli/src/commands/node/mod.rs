@@ -1,6 +1,6 @@
 //! `mergeledger node`.
 
-use std::time::Duration;
+mod wait;
 
 use anyhow::ensure;
 use mergeledger_client::{AdminCommand, Client, ClusterConfig, NodeRecord};
@@ -9,11 +9,9 @@ use serde_json::json;
 
 use crate::deployment::{Deployment, DeploymentOption, NodeSpecification};
 use crate::exit::{CommandResult, ExitStatus};
-use crate::health::{ClusterHealth, count_pending_moves};
+use crate::health::ClusterHealth;
 use crate::options::GlobalOptions;
-use crate::output::{create_progress_bar, print_result};
-
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
+use crate::output::print_result;
 
 #[derive(clap::Subcommand)]
 pub enum Arguments {
@@ -28,7 +26,7 @@ pub enum Arguments {
         #[arg(long)]
         no_wait: bool,
     },
-    /// Show progress until no replica has to move
+    /// Show progress until no replica has to move; fail if the moves are blocked for --timeout
     Wait,
     /// Let a sequencer recovery proceed without a node that will never return with its data
     DeclareLost { id: NodeId },
@@ -60,13 +58,13 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
             ensure_member(&client, id).await?;
             client.administer(AdminCommand::RemoveNode(id)).await?;
             if !no_wait {
-                wait_for_moves(&client, |config| config.find_node(id).is_none()).await?;
+                wait::wait_for_removal(&client, id).await?;
             }
             let text = format!("node {id} {}", if no_wait { "is leaving" } else { "is removed" });
             print_result(options, &json!({"id": id, "removed": !no_wait}), text)?;
         }
         Arguments::Wait => {
-            wait_for_moves(&client, |config| count_pending_moves(config) == 0).await?;
+            wait::wait_for_balance(&client, options.timeout).await?;
             print_result(options, &json!({"pending_move_count": 0}), "no replica has to move")?;
         }
         Arguments::DeclareLost { id } => {
@@ -134,24 +132,4 @@ fn create_record(
     let smallest_row = (0..config.row_count).min_by_key(count_row_nodes).unwrap_or(0);
     let row = arguments.row.or(admitted.map(|node| node.row)).unwrap_or(smallest_row);
     arguments.node.create_record(id, row)
-}
-
-async fn wait_for_moves(
-    client: &Client,
-    is_finished: impl Fn(&ClusterConfig) -> bool,
-) -> anyhow::Result<()> {
-    let bar = create_progress_bar("moving replicas", Some(0));
-    let mut total_count = 0;
-    loop {
-        let config = client.get_config().await?;
-        if is_finished(&config) {
-            bar.finish_and_clear();
-            return Ok(());
-        }
-        let pending_count = count_pending_moves(&config) as u64;
-        total_count = pending_count.max(total_count);
-        bar.set_length(total_count);
-        bar.set_position(total_count - pending_count);
-        tokio::time::sleep(POLL_INTERVAL).await;
-    }
 }
