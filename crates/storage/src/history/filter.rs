@@ -85,23 +85,43 @@ pub(super) fn visit_filter_matches<T>(
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
+    use std::ops::Range;
+
     use mergeledger_types::PaymentId;
 
     use super::*;
 
-    #[test]
-    fn filter_has_no_false_negatives_and_few_false_positives() {
+    const ABSENT_KEY_COUNT: u32 = 10_000_000;
+
+    /// Requires that a filter of `key_count` keys matches each of them, and fewer than
+    /// `false_positive_limit` of [`ABSENT_KEY_COUNT`] others.
+    pub(in crate::history) fn assert_filter_accuracy(
+        key_count: u32,
+        false_positive_limit: u32,
+        build: impl Fn(std::vec::IntoIter<IdHash>) -> Vec<u8>,
+        visit_matches: impl Fn(&[u8], &[IdHash], &mut dyn FnMut(&IdHash)),
+    ) {
         let compute_hashes =
-            |range: std::ops::Range<u32>| range.map(|id| IdHash::new(PaymentId(id.into())));
-        let filter = build_filter(compute_hashes(0..16_384));
+            |ids: Range<u32>| Vec::from_iter(ids.map(|id| IdHash::new(PaymentId(id.into()))));
+        let filter = build(compute_hashes(0..key_count).into_iter());
         let count_matches = |ids| {
-            let (hashes, mut match_count) = (Vec::from_iter(compute_hashes(ids)), 0);
-            visit_filter_matches(&filter, &hashes, |&hash| hash, |_| match_count += 1);
+            let mut match_count = 0;
+            visit_matches(&filter, &compute_hashes(ids), &mut |_| match_count += 1);
             match_count
         };
-        assert_eq!(count_matches(0..16_384), 16_384);
-        let false_positive_count = count_matches(16_384..10_016_384);
-        assert!(false_positive_count < 1_500, "false_positive_count is {false_positive_count}");
+        assert_eq!(count_matches(0..key_count), key_count);
+        let false_positive_count = count_matches(key_count..key_count + ABSENT_KEY_COUNT);
+        assert!(
+            false_positive_count < false_positive_limit,
+            "false_positive_count is {false_positive_count}"
+        );
+    }
+
+    #[test]
+    fn filter_has_no_false_negatives_and_few_false_positives() {
+        assert_filter_accuracy(16_384, 1_500, build_filter, |filter, hashes, visit| {
+            visit_filter_matches(filter, hashes, |&hash| hash, visit)
+        });
     }
 }

@@ -130,22 +130,13 @@ fn compute_mask<const BIT_COUNT: u32>(bits: u64) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use mergeledger_types::PaymentId;
-
     use super::*;
+    use crate::history::filter::tests::assert_filter_accuracy;
 
     #[test]
     fn filter_has_no_false_negatives_and_few_false_positives() {
-        let compute_hashes =
-            |range: std::ops::Range<u32>| range.map(|id| IdHash::new(PaymentId(id.into())));
-        let filter = build_filter(compute_hashes(0..65_536));
-        let count_matches = |ids| {
-            let (hashes, mut match_count) = (Vec::from_iter(compute_hashes(ids)), 0);
-            visit_filter_matches(&filter, &hashes, |&hash| hash, |_| match_count += 1);
-            match_count
-        };
-        assert_eq!(count_matches(0..65_536), 65_536);
-        let false_positive_count = count_matches(65_536..10_065_536);
-        assert!(false_positive_count < 300, "false_positive_count is {false_positive_count}");
+        assert_filter_accuracy(65_536, 300, build_filter, |filter, hashes, visit| {
+            visit_filter_matches(filter, hashes, |&hash| hash, visit)
+        });
     }
 }
