@@ -31,8 +31,6 @@ pub(super) struct Bypass {
     own_send_times: BTreeMap<RoundId, MonotonicTime>,
     /// A slowly decaying maximum of the duration of this node's compute jobs.
     compute_time: Duration,
-    /// The number of nodes in this node's row.
-    pub row_size: usize,
 }
 
 struct Redirect {
@@ -84,13 +82,20 @@ impl Bypass {
         send_subscriptions(requests, |_| last_block, context);
     }
 
-    pub fn handle_pushed_bundle(&mut self, bundle: &ExchangeBundle, context: &Context) {
+    pub fn handle_pushed_bundle(
+        &mut self,
+        bundle: &ExchangeBundle,
+        routes: &Routes,
+        context: &Context,
+    ) {
         let round_mask = ALL_ROUNDS_MASK & 1u8.unbounded_shl(bundle.round.step.into());
         if self.redirects.is_empty() || round_mask == 0 {
             return;
         }
         let own_send_time = self.own_send_times.get(&bundle.round);
-        if own_send_time.is_some_and(|&time| context.has_elapsed(time, self.get_timeout(context))) {
+        if own_send_time
+            .is_some_and(|&time| context.has_elapsed(time, self.get_timeout(routes, context)))
+        {
             return;
         }
         for source in &bundle.sources {
@@ -108,7 +113,7 @@ impl Bypass {
         routes: &Routes,
         context: &mut Context,
     ) -> Vec<ShardId> {
-        let timeout = self.get_timeout(context);
+        let timeout = self.get_timeout(routes, context);
         let shard_count = context.feed.config.get_shard_count();
         let mut late_sources = BTreeMap::<ShardId, (RoundId, BTreeSet<ShardId>)>::new();
         // A relay may buffer the bundles of timely sources for a third of `timeout`.
@@ -180,9 +185,9 @@ impl Bypass {
         redirect.attempt_count
     }
 
-    pub fn get_timeout(&self, context: &Context) -> Duration {
+    pub fn get_timeout(&self, routes: &Routes, context: &Context) -> Duration {
         let base_timeout = context.limits.bypass_timeout;
-        let row_timeout = base_timeout * self.row_size as u32 / BASE_TIMEOUT_ROW_SIZE;
+        let row_timeout = base_timeout * routes.get_row_size() as u32 / BASE_TIMEOUT_ROW_SIZE;
         self.compute_time.max(row_timeout).clamp(base_timeout, base_timeout * 3)
     }
 }

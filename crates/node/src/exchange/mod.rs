@@ -46,7 +46,6 @@ pub(crate) struct Waiter {
 impl Exchange {
     pub fn update_routes(&mut self, context: &Context) {
         self.routes = Routes::new(context);
-        self.bypass.row_size = self.routes.iter_targets().count();
         self.relay.set_sources(self.routes.list_relayed_sources(context));
     }
 
@@ -75,7 +74,7 @@ impl Exchange {
             return;
         }
         if !bundle.is_subscribed {
-            self.bypass.handle_pushed_bundle(bundle, context);
+            self.bypass.handle_pushed_bundle(bundle, &self.routes, context);
         }
         self.inboxes.insert_bundle(bundle, shard_count, is_needed);
     }
@@ -142,7 +141,7 @@ impl Exchange {
 
     /// Well below the bypass timeout, so that a failed source does not make its column look late.
     fn get_relay_timeout(&self, context: &Context) -> Duration {
-        self.bypass.get_timeout(context) / 3
+        self.bypass.get_timeout(&self.routes, context) / 3
     }
 }
 

@@ -35,6 +35,11 @@ impl Routes {
         self.targets.iter().map(|(&target, shards)| (target, shards.as_slice()))
     }
 
+    /// Returns the number of nodes of this row that hold a shard.
+    pub fn get_row_size(&self) -> usize {
+        self.targets.len()
+    }
+
     pub fn has_relays(&self) -> bool {
         self.grid.is_some()
     }
