@@ -19,8 +19,6 @@ use super::segment::Segment;
 use super::state::View;
 use crate::StorageError;
 
-type Hits = Vec<(u32, StoredOperation)>;
-
 /// With fewer queries, reading their pages costs less than reading the block's filter first.
 const MIN_FILTERED_QUERY_COUNT: usize = 3;
 
@@ -29,7 +27,41 @@ pub(super) fn find_operations(
     view: &View,
     ids: &[PaymentId],
     blocks: RangeInclusive<BlockNumber>,
-) -> Result<Hits, StorageError> {
+) -> Result<Vec<(u32, StoredOperation)>, StorageError> {
+    let mut hits = Vec::new();
+    visit_candidates(files, view, ids, blocks, |page, &Candidate { block, position, .. }| {
+        if let Some((operation, refusal)) = page.find_operation(ids[position as usize])? {
+            let outcome = Outcome::new(block, refusal);
+            hits.push((position, StoredOperation { operation, outcome }));
+        }
+        Ok(())
+    })?;
+    hits.sort_unstable_by_key(|hit| hit.0);
+    Ok(hits)
+}
+
+pub(super) fn has_any_operation(
+    files: &ShardFiles,
+    view: &View,
+    ids: &[PaymentId],
+    block: BlockNumber,
+) -> Result<bool, StorageError> {
+    let mut is_found = false;
+    visit_candidates(files, view, ids, block..=block, |page, candidate| {
+        is_found = is_found || page.contains_id(ids[candidate.position as usize]);
+        Ok(())
+    })?;
+    Ok(is_found)
+}
+
+/// Visits each candidate for `ids` in `blocks`, with the page that would hold it.
+fn visit_candidates(
+    files: &ShardFiles,
+    view: &View,
+    ids: &[PaymentId],
+    blocks: RangeInclusive<BlockNumber>,
+    visit: impl FnMut(&mut Page, &Candidate) -> Result<(), DecodeError>,
+) -> Result<(), StorageError> {
     let mut memory_blocks = view.get_memory_blocks_through(*blocks.end());
     let earlier_count = memory_blocks.partition_point(|block| block.get_block() < *blocks.start());
     memory_blocks = &memory_blocks[earlier_count..];
@@ -49,7 +81,7 @@ pub(super) fn find_operations(
     candidates.sort_unstable();
     candidates.dedup();
 
-    let mut resolver = CandidateResolver { ids, hits: Vec::new() };
+    let mut resolver = CandidateResolver { visit };
     let mut remainder = &candidates[..];
     while let Some(first) = remainder.first()
         && let Some(segment) = view.segments.get_segments_from(first.block).first()
@@ -59,8 +91,7 @@ pub(super) fn find_operations(
         remainder = &remainder[count..];
     }
     resolver.resolve_in_memory(memory_blocks, remainder);
-    resolver.hits.sort_unstable_by_key(|hit| hit.0);
-    Ok(resolver.hits)
+    Ok(())
 }
 
 struct CandidateSearch<'a> {
@@ -152,12 +183,11 @@ impl CandidateSearch<'_> {
 }
 
 /// Takes candidates in sorted order.
-struct CandidateResolver<'a> {
-    ids: &'a [PaymentId],
-    hits: Hits,
+struct CandidateResolver<F> {
+    visit: F,
 }
 
-impl CandidateResolver<'_> {
+impl<F: FnMut(&mut Page, &Candidate) -> Result<(), DecodeError>> CandidateResolver<F> {
     fn resolve_in_segment(
         &mut self,
         files: &ShardFiles,
@@ -193,13 +223,7 @@ impl CandidateResolver<'_> {
     }
 
     fn search_page(&mut self, mut page: Page, candidates: &[Candidate]) -> Result<(), DecodeError> {
-        for &Candidate { block, position, .. } in candidates {
-            if let Some((operation, refusal)) = page.find_operation(self.ids[position as usize])? {
-                let outcome = Outcome::new(block, refusal);
-                self.hits.push((position, StoredOperation { operation, outcome }));
-            }
-        }
-        Ok(())
+        candidates.iter().try_for_each(|candidate| (self.visit)(&mut page, candidate))
     }
 }
 

@@ -215,25 +215,34 @@ impl<'a> Page<'a> {
         })
     }
 
+    pub fn contains_id(&self, id: PaymentId) -> bool {
+        self.find_index(id).is_some()
+    }
+
     /// Returns the operation with this ID, and its refusal.
     pub fn find_operation(
         &mut self,
         id: PaymentId,
     ) -> Result<Option<(Operation, Option<Refusal>)>, DecodeError> {
-        let [low, _] = split_id(id);
-        let has_id = |row| self.format.decode_row(row) == [low] && self.decode_id(row) == id;
-        let plain_row = self.iter_plain_rows().enumerate().find(|&(_, row)| has_id(row));
-        let extended_index =
-            plain_row.map_or_else(|| self.iter_extended_rows().position(has_id), |_| None);
-        let (index, body) = if let Some((index, row)) = plain_row {
-            (index, self.decode_transfer(row).1.into())
-        } else if let Some(index) = extended_index {
-            (self.plain_count + index, decode_body(&mut self.find_body(index)?)?)
-        } else {
-            return Ok(None);
+        let Some(index) = self.find_index(id) else { return Ok(None) };
+        let body = match index.checked_sub(self.plain_count) {
+            None => self
+                .decode_transfer(&self.plain_rows[index * self.format.get_row_bytes()..])
+                .1
+                .into(),
+            Some(extended_index) => decode_body(&mut self.find_body(extended_index)?)?,
         };
         let refusal = self.refusals.iter().find(|entry| entry.0 as usize == index);
         Ok(Some((Operation { id, body }, refusal.map(|entry| entry.1))))
+    }
+
+    /// Returns the index of the operation with this ID. The plain transfers come first.
+    #[inline]
+    fn find_index(&self, id: PaymentId) -> Option<usize> {
+        let [low, _] = split_id(id);
+        let has_id = |row| self.format.decode_row(row) == [low] && self.decode_id(row) == id;
+        (self.iter_plain_rows().position(has_id))
+            .or_else(|| Some(self.plain_count + self.iter_extended_rows().position(has_id)?))
     }
 
     fn find_body(&mut self, index: usize) -> Result<&'a [u8], DecodeError> {

@@ -78,8 +78,7 @@ impl ShardStore {
         ids: &[PaymentId],
         block: BlockNumber,
     ) -> Result<bool, StorageError> {
-        self.read_view(|files, view| lookup::find_operations(files, view, ids, block..=block))
-            .map(|hits| !hits.is_empty())
+        self.read_view(|files, view| lookup::has_any_operation(files, view, ids, block))
     }
 
     /// Returns the non-empty blocks from `first_block` on, and the last block covered. It stops at
