@@ -5,8 +5,13 @@ use mergeledger_client::{Client, Consistency};
 use mergeledger_schema::{find_asset, format_major_units};
 use mergeledger_types::{AccountId, AssetId};
 
-pub fn parse_asset(client: &Client, text: &str) -> anyhow::Result<AssetId> {
-    let config = client.get_cached_config();
+use crate::current_config::fetch_current_config;
+
+pub async fn parse_asset(client: &Client, text: &str) -> anyhow::Result<AssetId> {
+    if let Ok(asset) = find_asset(&client.get_cached_config().assets, text) {
+        return Ok(asset.id);
+    }
+    let config = fetch_current_config(client).await?;
     Ok(find_asset(&config.assets, text).map_err(|message| anyhow!("asset: {message}"))?.id)
 }
 
@@ -17,7 +22,7 @@ pub async fn resolve_asset(
     account: AccountId,
 ) -> anyhow::Result<AssetId> {
     if let Some(text) = text {
-        return parse_asset(client, text);
+        return parse_asset(client, text).await;
     }
     let mut answer = client.read_accounts(&[account], Consistency::Session).await?;
     let found = answer.accounts.pop().flatten().with_context(|| {

@@ -115,7 +115,7 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
             return print_accounts(options, &client, &accounts, min_block).await;
         }
         Arguments::Create { target: Target { account, id }, asset, limits, reference } => {
-            let asset = parse_asset(&client, &asset)?;
+            let asset = parse_asset(&client, &asset).await?;
             let limits = Limits::default().apply_patch(&limits.into());
             let body = Body::CreateAccount { account, asset, limits, reference };
             return submit_operation(options, &client, id, body).await;

@@ -6,6 +6,7 @@ use mergeledger_gateway::{generate_token, limits::TOKEN_LEASE};
 use mergeledger_types::Role;
 use serde_json::json;
 
+use crate::current_config::fetch_current_config;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::options::GlobalOptions;
 use crate::output::{Table, print_result};
@@ -35,13 +36,14 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
             client.administer(AdminCommand::CreateToken(record)).await?;
             print_result(options, &json!({"name": name, "role": role, "token": secret}), &secret)?;
         }
-        Arguments::List => print_tokens(options, &client)?,
+        Arguments::List => print_tokens(options, &client).await?,
         Arguments::Revoke { name } => {
+            let config = fetch_current_config(&client).await?;
             // The command itself is idempotent, so it would succeed for a misspelled name.
-            let is_known = client.get_cached_config().tokens.iter().any(|token| token.name == name);
+            let is_known = config.tokens.iter().any(|token| token.name == name);
             ensure!(is_known, "no token is named {name:?}; see `mergeledger token list`");
             client.administer(AdminCommand::RevokeToken { name: name.clone() }).await?;
-            tokio::time::sleep(TOKEN_LEASE + client.get_cached_config().block_interval).await;
+            tokio::time::sleep(TOKEN_LEASE + config.block_interval).await;
             let response = json!({"name": name, "revoked": true});
             print_result(options, &response, format!("revoked the token {name:?}"))?;
         }
@@ -49,9 +51,9 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
     Ok(ExitStatus::Success)
 }
 
-fn print_tokens(options: &GlobalOptions, client: &Client) -> anyhow::Result<()> {
+async fn print_tokens(options: &GlobalOptions, client: &Client) -> anyhow::Result<()> {
     let (mut table, mut tokens) = (Table::new(["NAME", "ROLE"]), Vec::new());
-    for token in &client.get_cached_config().tokens {
+    for token in &fetch_current_config(client).await?.tokens {
         table.add_row([&token.name.escape_debug(), &token.role]);
         tokens.push(json!({"name": token.name, "role": token.role}));
     }

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::net::TcpListener;
 
+use mergeledger_client::ClientError;
 use mergeledger_types::NodeId;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -107,6 +108,27 @@ fn recovery_without_quorum_waits_until_node_is_declared_lost() {
     cluster.run_json("node declare-lost 3");
     wait_until("the ledger serves", || cluster.get_health()["state"] == "degraded");
     assert_eq!(cluster.run_json("audit")["assets"][0]["balance_sum"], "500");
+}
+
+/// Until it has a quorum, node 1 knows only its node file, which lacks the asset and the token.
+#[test]
+fn commands_do_not_answer_from_the_configuration_of_a_starting_node() {
+    let cluster = TestCluster::start("--shards 12");
+    cluster.run_json("token create --name shop --role pay");
+    cluster.write_file("accounts.csv", "id,asset\n7,XTS\n");
+    cluster.run_json("local stop --directory .");
+    let _node = start_node(&cluster, 1);
+    wait_until("node 1 answers", || cluster.get_node_statuses().len() == 1);
+    for arguments in [
+        "token list",
+        "token revoke shop",
+        "asset list",
+        "account create 7 --asset XTS",
+        "import accounts accounts.csv",
+    ] {
+        let text = cluster.run_text(&format!("--timeout 1s {arguments}"), 1);
+        assert!(text.contains(&ClientError::Timeout.to_string()), "{arguments} printed {text}");
+    }
 }
 
 /// The disks of node 1, an emptied voter, and of node 6, which is no voter, lack the revocation.
