@@ -96,7 +96,8 @@ impl ClusterHealth {
             samples.into_iter().map(|sample| NodeHealth::new(sample, block)).collect();
         let is_lagging = |node: &&NodeHealth| node.lag_blocks > Some(MAX_NORMAL_LAG_BLOCKS);
         let unreachable_nodes = nodes.iter().filter(|node| node.status.is_none());
-        let moves = PendingMoves::plan(config, &unreachable_nodes.map(|node| node.id).collect());
+        let moves =
+            PendingMoves::from_config(config, &unreachable_nodes.map(|node| node.id).collect());
         Self {
             state: match margin {
                 None => ClusterState::Unavailable,

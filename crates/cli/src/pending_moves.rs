@@ -18,7 +18,7 @@ impl PendingMoves {
     /// Only the leader knows whether a node's `rereplication_timeout` has expired. While the
     /// unreachable nodes of a row have their shares, this presumes that they are restarting.
     /// Otherwise it presumes that they stay down, as they do during a re-replication.
-    pub fn plan(config: &ClusterConfig, unreachable_nodes: &BTreeSet<NodeId>) -> Self {
+    pub fn from_config(config: &ClusterConfig, unreachable_nodes: &BTreeSet<NodeId>) -> Self {
         let is_unreachable = |node| unreachable_nodes.contains(&node);
         let is_blocked = |planned: &&PlannedMove| is_unreachable(planned.destination);
         let started_moves = config.shards.iter().flat_map(|shard| [shard.joining, shard.leaving]);
@@ -62,8 +62,10 @@ mod tests {
 
     /// Returns the move count and the unreachable destinations.
     fn plan_moves(config: &ClusterConfig, unreachable_ids: &[u32]) -> (usize, Vec<u32>) {
-        let moves =
-            PendingMoves::plan(config, &unreachable_ids.iter().copied().map(NodeId).collect());
+        let moves = PendingMoves::from_config(
+            config,
+            &unreachable_ids.iter().copied().map(NodeId).collect(),
+        );
         (moves.move_count, moves.unreachable_destinations.iter().map(|node| node.0).collect())
     }
 

@@ -62,7 +62,8 @@ impl Barriers {
     pub fn answer_requests(&mut self, context: &mut Context, committed: &State) {
         if self.proposed_index <= committed.position.index {
             for (node, id) in self.proposed.drain(..) {
-                context.send(node, Message::CurrentBlock { id, block: committed.last_block });
+                context
+                    .send_message(node, Message::CurrentBlock { id, block: committed.last_block });
             }
         }
     }

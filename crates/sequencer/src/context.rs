@@ -44,11 +44,15 @@ impl Context {
         }
     }
 
-    pub fn send(&mut self, to: NodeId, message: Message) {
-        self.broadcast([to], &message);
+    pub fn send_message(&mut self, to: NodeId, message: Message) {
+        self.broadcast_message([to], &message);
     }
 
-    pub fn broadcast(&mut self, recipients: impl IntoIterator<Item = NodeId>, message: &Message) {
+    pub fn broadcast_message(
+        &mut self,
+        recipients: impl IntoIterator<Item = NodeId>,
+        message: &Message,
+    ) {
         let mut encoded = None;
         for to in recipients {
             if to == self.node {

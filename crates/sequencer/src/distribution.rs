@@ -63,7 +63,7 @@ impl FeedDistributor {
             route: Route::Direct,
         };
         let content = FeedContent::Entries { base, entries: Vec::new() };
-        context.send(node, Message::Feed(Feed { content, push: Some(push) }));
+        context.send_message(node, Message::Feed(Feed { content, push: Some(push) }));
     }
 
     /// Sends `content` to all other `nodes`.
@@ -88,10 +88,11 @@ impl FeedDistributor {
         records.sort_by_key(|record| record.row);
         let recipients: Vec<_> = records.iter().map(|record| record.id).collect();
         if recipients.len() < context.limits.max_direct_node_count {
-            return context.broadcast(recipients.iter().copied(), &create_message(Route::Direct));
+            return context
+                .broadcast_message(recipients.iter().copied(), &create_message(Route::Direct));
         }
         let direct_nodes = self.select_direct_nodes(context, &recipients, reports);
-        context.broadcast(direct_nodes, &create_message(Route::Direct));
+        context.broadcast_message(direct_nodes, &create_message(Route::Direct));
         let group_size = (recipients.len() * RELAY_COUNT_PER_GROUP).isqrt().max(1);
         for group in recipients.chunks(group_size) {
             let mut relays = group.to_vec();
@@ -101,7 +102,7 @@ impl FeedDistributor {
             for (index, &relay) in relays.iter().take(RELAY_COUNT_PER_GROUP).enumerate() {
                 let recipients = group.iter().copied().filter(|&node| node != relay).collect();
                 let route = Route::ToRelay { is_primary: index == 0, recipients };
-                context.send(relay, create_message(route));
+                context.send_message(relay, create_message(route));
             }
         }
     }

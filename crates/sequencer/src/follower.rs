@@ -179,7 +179,7 @@ impl Follower {
             self.repair_timer = context.now + context.limits.retry_interval / 4;
             let (_, first_time) = *self.first_request.get_or_insert((position, context.now));
             let is_repeated = context.now > first_time + context.get_request_offset();
-            context.send(
+            context.send_message(
                 leader.filter(|_| is_repeated).unwrap_or(source),
                 Message::FetchFeed(position),
             );

@@ -161,7 +161,9 @@ impl Leader {
         if self.commit_timer.is_leader_slow() {
             member.transfer_leadership(context);
             if member.get_leading_term().is_none() {
-                return tracing::warn!("the sequencer's leader is slow, and hands over");
+                return tracing::warn!(
+                    "the sequencer's leader is slow, and transfers the leadership"
+                );
             }
         }
         if let Some(entry) = self.cuts.poll_cut(context, &self.state, &self.reports) {
@@ -230,7 +232,7 @@ impl Leader {
         self.barriers.answer_requests(context, committed);
         let removed_nodes =
             self.dropped_nodes.extract_if(.., |node| committed.removed_nodes.contains(node));
-        context.broadcast(removed_nodes, &Message::Removed);
+        context.broadcast_message(removed_nodes, &Message::Removed);
         let urgent_count = self.urgent_indexes.partition_point(|&index| index <= committed_index);
         // Barriers alone must not push the last published entry out of the retained ones.
         let unpushed_count = committed_index - self.pushed_position.index;

@@ -60,7 +60,7 @@ pub(crate) fn find_joining_node(
 /// Returns the fewest moves after which only `nodes` own shards, and their counts differ by at most
 /// one.
 ///
-/// A node keeps its lowest shards, and the others are dealt in contiguous runs in the order of
+/// A node keeps its lowest shards, and the others are assigned in contiguous runs in the order of
 /// `nodes`. Rows that change alike therefore stay aligned, and executing any of the moves leaves the
 /// remaining ones unchanged.
 fn plan_rebalancing(owners: &[NodeId], nodes: &[NodeId]) -> Vec<(ShardId, NodeId)> {

@@ -77,7 +77,7 @@ impl Router {
             Route::ToRelay { is_primary, recipients } => {
                 let route = Route::FromRelay { is_primary: *is_primary };
                 let feed = Feed { content: content.clone(), push: Some(Push { route, ..push }) };
-                context.broadcast(recipients.iter().copied(), &Message::Feed(feed));
+                context.broadcast_message(recipients.iter().copied(), &Message::Feed(feed));
                 self.next_cut_time = context.now + push.time_to_next_cut;
                 (context.node, *is_primary)
             }
@@ -107,8 +107,8 @@ impl Router {
                 .last_direct_push_time
                 .is_some_and(|time| context.now - time < get_push_timeout(context));
         match self.relay.filter(|_| !is_direct) {
-            Some(relay) => context.send(relay, Message::RelayReport(report)),
-            None => context.send(leadership.node, Message::Reports(vec![report])),
+            Some(relay) => context.send_message(relay, Message::RelayReport(report)),
+            None => context.send_message(leadership.node, Message::Reports(vec![report])),
         }
     }
 
@@ -134,7 +134,7 @@ impl Router {
         if context.poll_deadline(flush_time) {
             self.flush_time = None;
             let reports = std::mem::take(&mut self.collected_reports).into_values().collect();
-            context.send(leadership.node, Message::Reports(reports));
+            context.send_message(leadership.node, Message::Reports(reports));
         }
     }
 }

@@ -54,7 +54,10 @@ impl Reporter {
             let retry_delay = context.limits.retry_interval + context.get_request_spread();
             if context.poll_timer(&mut self.registration_timer, retry_delay) {
                 let previous_count = state.get_registration_count(node);
-                context.send(leadership.node, Message::Register { boot_nonce, previous_count });
+                context.send_message(
+                    leadership.node,
+                    Message::Register { boot_nonce, previous_count },
+                );
             }
             return;
         }
@@ -146,7 +149,7 @@ impl CommandQueue {
             && context.poll_timer(&mut self.retry_timer, context.limits.retry_interval)
         {
             let id = RequestId { boot_nonce: context.boot_nonce, sequence: queued.sequence };
-            context.send(leader, Message::Command { id, command: queued.command.clone() });
+            context.send_message(leader, Message::Command { id, command: queued.command.clone() });
         }
     }
 }
@@ -206,7 +209,7 @@ impl CurrentBlockQueue {
                 deadline,
             }));
             let id = RequestId { boot_nonce: context.boot_nonce, sequence };
-            context.broadcast(leader, &Message::FetchCurrentBlock(id));
+            context.broadcast_message(leader, &Message::FetchCurrentBlock(id));
         }
     }
 }

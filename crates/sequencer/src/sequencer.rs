@@ -231,7 +231,7 @@ impl Sequencer {
         let context = &mut self.context;
         if self.follower.get_state().is_some_and(|state| state.removed_nodes.contains(&from)) {
             if message != Message::Removed {
-                context.send(from, Message::Removed);
+                context.send_message(from, Message::Removed);
             }
             return;
         }
@@ -247,7 +247,7 @@ impl Sequencer {
                 if position < self.follower.get_position()
                     && let Some(content) = self.follower.create_content(position)
                 {
-                    context.send(from, Message::Feed(Feed { content, push: None }));
+                    context.send_message(from, Message::Feed(Feed { content, push: None }));
                 }
             }
             Message::RelayReport(report) => self.router.collect_report(report),
@@ -263,7 +263,7 @@ impl Sequencer {
                     self.recovery.handle_probe(context, &self.directory, from, has_log);
                 }
                 let status = Box::new(self.create_recovery_status());
-                self.context.send(from, Message::ProbeResponse(id, status));
+                self.context.send_message(from, Message::ProbeResponse(id, status));
             }
             Message::ProbeResponse(id, status) => {
                 self.recovery.handle_status(context, from, id, *status)
@@ -394,7 +394,7 @@ impl Sequencer {
         let status = self.create_recovery_status();
         let final_state = self.voter.export_log().map(|log| log.compute_final_state());
         let promise = Promise { ballot: status.promised_ballot, is_durable, status, final_state };
-        self.context.send(coordinator, Message::Promise(Box::new(promise)));
+        self.context.send_message(coordinator, Message::Promise(Box::new(promise)));
     }
 
     fn poll_requests(&mut self) {

@@ -13,7 +13,7 @@ use crate::metrics::ServerStatus;
 use crate::peers::PeerLinks;
 use crate::workers::WorkerPool;
 
-/// How long a shutdown waits for running jobs. Storage is crash-safe, so giving up loses nothing.
+/// How long a shutdown waits for running jobs. Storage is crash-safe, so a timeout loses nothing.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) struct Driver {

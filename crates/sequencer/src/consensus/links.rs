@@ -121,7 +121,7 @@ impl Links {
                 to,
                 payload: message.write_to_bytes().expect("encoding cannot fail").into(),
             };
-            context.send(to.node, Message::Raft(envelope));
+            context.send_message(to.node, Message::Raft(envelope));
         }
     }
 

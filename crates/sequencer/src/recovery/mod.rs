@@ -223,7 +223,7 @@ impl Recovery {
             {
                 let (ballot, is_founding) = (attempt.ballot, plan.is_founding);
                 if let Some((_, RecoveryStatus { boot_nonce, .. })) = self.statuses.get(&node) {
-                    context.send(
+                    context.send_message(
                         node,
                         Message::Fence { ballot, boot_nonce: *boot_nonce, is_founding },
                     );

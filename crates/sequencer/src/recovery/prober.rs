@@ -112,5 +112,5 @@ pub(super) fn get_full_round_delay(context: &Context) -> Duration {
 
 fn send_probes(context: &mut Context, nodes: impl IntoIterator<Item = NodeId>) {
     let id = ProbeId { boot_nonce: context.boot_nonce, send_time: context.now.0 };
-    context.broadcast(nodes, &Message::Probe(id));
+    context.broadcast_message(nodes, &Message::Probe(id));
 }

@@ -35,7 +35,7 @@ pub fn create_record(id: u32, row: u8) -> NodeRecord {
     NodeRecord { id: NodeId(id), row, address: format!("node{id}:7000"), accepts_replicas: true }
 }
 
-/// Nodes are numbered from 0 and dealt to the rows in turn.
+/// Nodes are numbered from 0 and assigned to the rows in turn.
 pub fn create_genesis(node_count: u32, row_count: u8, shard_count: u16) -> ClusterConfig {
     let nodes = (0..node_count).map(|id| create_record(id, (id % u32::from(row_count)) as u8));
     let shard_count = ShardCount(shard_count);
