@@ -6,7 +6,7 @@
 //! | --- | --- | --- |
 //! | Follower of the feed | Always | `follower`, `requests`, `relay` |
 //! | Member of the Raft group | When the leader selects it | `voter`, `consensus`, `persistence` |
-//! | Leader | When elected | `leader`, `cuts`, `distribution`, `membership`, `placement` |
+//! | Leader | When elected | `leader`, `cuts`, `distribution`, `membership`, `placement`, `rebalancing` |
 //! | Participant in recovery | While it knows no leader | `recovery`, `revocations` |
 //!
 //! The *feed* is the committed Raft log. Every node applies it to the same state machine (`state`).
