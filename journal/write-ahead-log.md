@@ -29,6 +29,19 @@ must not stall appends.
 - **A failed sync is fatal even if its error is "no space",** because the kernel may have dropped the
   pages. A failed write for lack of space is retried at the same offset.
 
+## Entries that stay uncut
+
+A writer that fails between sending an entry and reporting it leaves that entry in its siblings' logs.
+No checkpoint covers it until the shard's epoch changes, and with one node per row that takes the
+writer's return. Segments are removed oldest first, so the siblings recycled nothing for the whole
+outage. The random runs missed this, because they are short and do not bound the log's size.
+
+| Option | Verdict |
+| --- | --- |
+| Drop the entry after a timeout | Unsafe. A paused writer can still report it as certified. |
+| Raise the epoch when a node is down | Needs a new kind of sequencer entry, and discards the other replicas' reports. |
+| **Log the entry again when its segment is the oldest needed one** | Chosen. It is local, and the rule for recycling stays the same. |
+
 ## Recycling and direct I/O
 
 `cargo run --release -p mergeledger-storage --example log_benchmark`, with 32 MiB segments on a

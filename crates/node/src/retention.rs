@@ -80,6 +80,11 @@ impl Retention {
             replicas.iter_mut().for_each(|replica| replica.forget_segments_before(segment));
             context.log.remove_segments_before(segment);
         }
+        // A failed writer's last entries are neither cut nor closed until its shard's epoch changes.
+        // If no node can replace the writer, they would keep every later segment until it returns.
+        if segment < first_kept_segment && !context.log.is_blocked() {
+            replicas.iter().for_each(|replica| replica.relog_pending_entries(segment, context));
+        }
     }
 
     /// Returns the oldest segment that is recent enough to keep even if checkpoints cover it.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) enum RecordHeader {
     /// The payload is the entry's batches.
     Entry { id: EntryId, previous_hash: u64 },
-    /// The payload is the executor's effects. The entries of `ranges` precede it in the log.
+    /// The payload is the executor's effects. The entries of `ranges` were logged before it.
     Effects { shard: ShardId, block: BlockNumber, ranges: Vec<StreamRange> },
 }
 
@@ -49,6 +49,10 @@ impl Payload {
 
     pub fn get_byte_count(&self) -> usize {
         self.byte_count
+    }
+
+    pub fn get_bytes_in_memory(&self) -> Option<&Bytes> {
+        self.bytes.as_ref()
     }
 
     /// Returns `None` until the record is fsynced.

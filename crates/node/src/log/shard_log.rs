@@ -238,6 +238,26 @@ impl ShardLog {
         payloads.filter_map(Payload::get_location).map(|location| location.segment).min()
     }
 
+    /// Queues a copy of each entry in `segment` that still waits for its block. Until that copy is
+    /// durable, the entry keeps its location, and so `segment` stays needed.
+    pub fn relog_pending_entries(
+        &self,
+        segment: u64,
+        checkpoint_frontier: &Frontier,
+        log: &mut LogWriter,
+    ) {
+        for (&id, LoggedEntry { previous_hash, batches, .. }) in &self.entries {
+            // Only the entries of durable blocks and of earlier processes have left memory.
+            if let Some(bytes) = batches.get_bytes_in_memory()
+                && batches.get_location().is_some_and(|location| location.segment == segment)
+                && !checkpoint_frontier.contains_entry(id)
+            {
+                let header = RecordHeader::Entry { id, previous_hash: *previous_hash };
+                log.queue_record(header, bytes.clone());
+            }
+        }
+    }
+
     /// Returns whether the entries of `range` chain to its hash, or `None` if one is missing.
     fn verify_range(&self, range: &StreamRange) -> Option<bool> {
         let mut expected_hash = range.last_hash;

@@ -256,6 +256,10 @@ impl Replica {
         self.log.find_oldest_needed_segment(self.checkpoint.block, &self.checkpoint.frontier)
     }
 
+    pub fn relog_pending_entries(&self, segment: u64, context: &mut Context) {
+        self.log.relog_pending_entries(segment, &self.checkpoint.frontier, &mut context.log);
+    }
+
     pub fn forget_segments_before(&mut self, segment: u64) {
         self.log.forget_records(|location| location.segment < segment);
     }

@@ -9,5 +9,6 @@ mod duplicates;
 mod failures;
 mod malformed;
 mod relay;
+mod retention;
 mod scrub;
 mod votes;

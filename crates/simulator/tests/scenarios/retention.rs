@@ -1,0 +1,58 @@
+//! Log recycling while a replica holds an entry that is neither cut nor closed by an epoch.
+
+use std::time::Duration;
+
+use mergeledger_simulator::{Action, Call, Cluster, ClusterParameters, NodeAction};
+use mergeledger_storage::Disk;
+use mergeledger_types::NodeId;
+
+use crate::ledger::{Ledger, run_custom_scenario};
+
+const WRITER: NodeId = NodeId(1);
+const SIBLINGS: [NodeId; 2] = [NodeId(2), NodeId(3)];
+
+/// With one node per row no replica can move, so the epochs do not change while `WRITER` is down.
+fn create_parameters(seed: u64) -> ClusterParameters {
+    let mut parameters = ClusterParameters::new(3, 3, 2, seed);
+    let limits = &mut parameters.limits;
+    (limits.log_segment_bytes, limits.retained_log_bytes) = (16 << 10, 0);
+    limits.max_checkpoint_interval = Duration::from_secs(1);
+    parameters
+}
+
+fn list_log_segments(cluster: &Cluster, node: NodeId) -> Vec<String> {
+    cluster.get_disk(node).list_files("log-0").unwrap()
+}
+
+/// Makes the siblings log an entry of `WRITER`, which then fails without their acknowledgements.
+fn fail_writer_with_uncut_entry(ledger: &mut Ledger, fault: NodeAction) {
+    let links = SIBLINGS.map(|sibling| (sibling, WRITER)).to_vec();
+    let client = ledger.add_client(0, Duration::from_secs(60));
+    let payment = ledger.create_payment();
+    ledger.cluster.decide_operations(client, vec![payment]);
+    ledger.cluster.apply_action(Action::BlockLinks(links));
+    let submission = Call::Submit(vec![ledger.create_payment()]);
+    ledger.cluster.start_call(client, submission);
+    ledger.cluster.run_for(Duration::from_millis(400));
+    ledger.cluster.apply_to_node(WRITER, fault);
+}
+
+#[test]
+fn uncut_entry_of_a_failed_writer_does_not_stop_log_recycling() {
+    run_custom_scenario(create_parameters, |ledger| {
+        let fault = [NodeAction::CutPower, NodeAction::Pause][ledger.seed as usize % 2];
+        fail_writer_with_uncut_entry(ledger, fault);
+        ledger.run_load(Duration::from_secs(5));
+        let old_segments = SIBLINGS.map(|node| list_log_segments(&ledger.cluster, node));
+        ledger.run_load(Duration::from_secs(20));
+        for (node, old_segments) in SIBLINGS.into_iter().zip(old_segments) {
+            let segments = list_log_segments(&ledger.cluster, node);
+            assert!(
+                !old_segments.contains(&segments[0]),
+                "node {node} has {} log segments, starting with {}",
+                segments.len(),
+                segments[0]
+            );
+        }
+    });
+}
