@@ -4,16 +4,22 @@ use mergeledger_client::Asset;
 
 use crate::quote_text;
 
-/// Finds a registered asset by its ID or, failing that, by its code in any case.
+/// Finds a registered asset by its ID or, failing that, by its code. The code's case matters
+/// only if several codes differ in nothing else.
 pub fn find_asset<'a>(assets: &'a [Asset], text: &str) -> Result<&'a Asset, String> {
     let id = text.parse::<u32>().ok();
-    (assets.iter().find(|asset| Some(asset.id.0) == id))
-        .or_else(|| assets.iter().find(|asset| asset.code == text))
-        .or_else(|| assets.iter().find(|asset| asset.code.eq_ignore_ascii_case(text)))
-        .ok_or_else(|| {
-            let text = quote_text(text);
-            format!("{text} is not the ID or code of an asset; see `mergeledger asset list`")
-        })
+    let exact_match = (assets.iter().find(|asset| Some(asset.id.0) == id))
+        .or_else(|| assets.iter().find(|asset| asset.code == text));
+    if let Some(asset) = exact_match {
+        return Ok(asset);
+    }
+    let mut matches = assets.iter().filter(|asset| asset.code.eq_ignore_ascii_case(text));
+    let cause = match (matches.next(), matches.next()) {
+        (Some(asset), None) => return Ok(asset),
+        (Some(_), Some(_)) => "matches the codes of several assets, which differ in case",
+        (None, _) => "is not the ID or code of an asset",
+    };
+    Err(format!("{} {cause}; see `mergeledger asset list`", quote_text(text)))
 }
 
 /// Formats 1250 minor units at scale 2 as `12.50 XTS`.
@@ -28,7 +34,22 @@ pub fn format_major_units(amount: i128, code: &str, scale: u8) -> String {
 
 #[cfg(test)]
 mod tests {
+    use mergeledger_types::{AssetId, BlockNumber};
+
     use super::*;
+
+    #[test]
+    fn code_in_another_case_must_match_one_asset() {
+        let assets = [(1, "mBTC"), (2, "MBTC"), (3, "XTS")].map(|(id, code)| Asset {
+            id: AssetId(id),
+            code: code.to_owned(),
+            scale: 2,
+            first_block: BlockNumber(1),
+        });
+        let find_id = |text| find_asset(&assets, text).map(|asset| asset.id.0);
+        assert_eq!(["mBTC", "MBTC", "xts"].map(find_id), [Ok(1), Ok(2), Ok(3)]);
+        assert!(find_id("mbtc").unwrap_err().contains("several assets"));
+    }
 
     #[test]
     fn major_units_keep_every_digit() {
