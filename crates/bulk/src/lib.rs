@@ -23,6 +23,8 @@ pub enum BulkError {
     Malformed { line: u64, message: String },
     #[error("the input must be a regular file, because it is read once to check and once to apply")]
     NotRegularFile,
+    #[error("the file changed during the import; run the command again once the file is complete")]
+    InputChanged,
     #[error("cannot write {}: {error}", path.display())]
     OutputFile { path: PathBuf, error: io::Error },
     #[error(transparent)]

@@ -133,6 +133,10 @@ impl Record for AccountRecord {
         Err(FieldError::new("id", format!("account {} repeats the previous row", self.account)))
     }
 
+    fn can_have_several_rows(&self) -> bool {
+        false
+    }
+
     fn add_to_totals(&self, totals: &mut Totals) {
         let total = totals.count_row(self.asset);
         let sum = if self.opening_balance < 0 { &mut total.burned } else { &mut total.minted };
@@ -157,34 +161,43 @@ impl Record for AccountRecord {
             }
             stage.submit_stage(client, &mut results).await;
         }
-        detect_removed_openings(client, records, &mut results).await;
+        detect_removed_steps(client, records, &mut results).await;
         results
     }
 }
 
-/// A row whose opening balance was edited to 0 submits nothing that could conflict with the earlier
-/// mint, so that conflict needs a lookup. `is_replay` cannot select the rows, because a failover
-/// can hide a replay.
-async fn detect_removed_openings(
+/// A row that was edited to need no opening balance, or no late limits, submits nothing that could
+/// conflict with the earlier operation, so that conflict needs a lookup.
+async fn detect_removed_steps(
     client: &Client,
     records: &[&AccountRecord],
     results: &mut [Option<SubmitResult>],
 ) {
-    let is_candidate = |&index: &usize| {
-        let outcome = results[index].as_ref().and_then(SubmitResult::get_outcome);
-        matches!(outcome, Some(Outcome::Committed { .. })) && records[index].opening_balance == 0
+    let find_omitted_step = |index: usize| {
+        let Some(SubmitResult::Decided { outcome: Outcome::Committed { .. }, is_replay }) =
+            results[index]
+        else {
+            return None;
+        };
+        let record = records[index];
+        // A failover can hide a replay, so the check of an amount does not rely on `is_replay`.
+        // The check of the limits does, which saves a first import one lookup per row.
+        let step = match record.opening_balance {
+            0 => Step::Open,
+            _ if is_replay && record.create_operation(Step::Restrict).is_none() => Step::Restrict,
+            _ => return None,
+        };
+        Some((index, derive_operation_id(record.account, step)))
     };
-    let indices: Vec<usize> = (0..records.len()).filter(is_candidate).collect();
+    let (indices, ids): (Vec<_>, Vec<_>) = (0..records.len()).filter_map(find_omitted_step).unzip();
     if indices.is_empty() {
         return;
     }
-    let get_opening_id = |&index: &usize| derive_operation_id(records[index].account, Step::Open);
-    let ids: Vec<_> = indices.iter().map(get_opening_id).collect();
-    let Ok(openings) = client.find_payments(&ids, Consistency::Session).await else {
+    let Ok(operations) = client.find_payments(&ids, Consistency::Session).await else {
         return indices.iter().for_each(|&index| results[index] = Some(SubmitResult::Unknown));
     };
-    for (index, opening) in indices.into_iter().zip(openings) {
-        if let Some(Outcome::Committed { block }) = opening.map(|stored| stored.outcome) {
+    for (index, operation) in indices.into_iter().zip(operations) {
+        if let Some(Outcome::Committed { block }) = operation.map(|stored| stored.outcome) {
             let refusal = Refusal { reason: RefusalReason::IdConflict, account: None };
             let outcome = Outcome::Refused { block, refusal };
             results[index] = Some(SubmitResult::Decided { outcome, is_replay: false });

@@ -1,6 +1,7 @@
 //! The rows of one account or payment.
 
 use mergeledger_client::Asset;
+use mergeledger_schema::FieldError;
 use smallvec::{SmallVec, smallvec};
 
 use super::{Record, RowError};
@@ -29,6 +30,16 @@ impl<R: Record> Entry<R> {
             id: row.get_text(ID_COLUMN).unwrap_or_default().to_owned(),
             record: record.map_err(|error| RowError::new(row.line, error)),
             key: key.ok(),
+        }
+    }
+
+    /// Rejects a transfer that is adjacent to `line`, a row whose payment cannot be determined.
+    pub fn reject_if_incomplete(&mut self, line: u64) {
+        if self.record.as_ref().is_ok_and(R::can_have_several_rows) {
+            let message = format!(
+                "line {line} may be a leg of this payment, because it is malformed or has no valid id"
+            );
+            self.record = Err(RowError::new(self.lines[0], FieldError::new("id", message)));
         }
     }
 

@@ -1,8 +1,9 @@
 //! Reads a file as entries, and finds IDs that repeat anywhere in the file.
 
 use std::fs::File;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::SystemTime;
 use std::{mem, ops::ControlFlow};
 
 use mergeledger_client::Asset;
@@ -23,12 +24,14 @@ pub(super) struct InputFile<R: Record> {
     pub assets: Vec<Asset>,
     /// Sorted. Every entry with such a key is invalid, because none is more right than another.
     repeated_keys: Vec<R::Key>,
+    version: OnceLock<(u64, SystemTime)>,
     is_stopped: AtomicBool,
 }
 
 impl<R: Record> InputFile<R> {
     pub fn new(options: ImportOptions, assets: Vec<Asset>) -> Self {
-        Self { options, assets, repeated_keys: Vec::new(), is_stopped: AtomicBool::new(false) }
+        let (repeated_keys, version, is_stopped) = Default::default();
+        Self { options, assets, repeated_keys, version, is_stopped }
     }
 
     /// The first pass. It holds one key per entry: 8 bytes for an account, 16 for a payment.
@@ -65,23 +68,26 @@ impl<R: Record> InputFile<R> {
         Ok((report, keys))
     }
 
+    /// The second pass. It sends no row that was read after the file changed, which is unchecked.
     pub fn spawn_window_reader(
         self: &Arc<Self>,
         sender: mpsc::Sender<Vec<Entry<R>>>,
     ) -> JoinHandle<Result<(), BulkError>> {
         let input = self.clone();
         spawn_blocking(move || {
-            let mut window = Vec::new();
+            let (mut window, mut result) = (Vec::new(), Ok(()));
             input.visit_entries(|entry| {
                 if window.len() == R::WINDOW_SIZE {
                     let full_window = mem::replace(&mut window, Vec::with_capacity(R::WINDOW_SIZE));
-                    if sender.blocking_send(full_window).is_err() {
+                    result = input.ensure_unchanged();
+                    if result.is_err() || sender.blocking_send(full_window).is_err() {
                         return ControlFlow::Break(());
                     }
                 }
                 window.push(entry);
                 ControlFlow::Continue(())
             })?;
+            result.and_then(|()| input.ensure_unchanged())?;
             // The receiver is gone only after an error of its own.
             let _ = sender.blocking_send(window);
             Ok(())
@@ -103,19 +109,28 @@ impl<R: Record> InputFile<R> {
     ) -> Result<(), BulkError> {
         let mut reader = self.open_reader()?;
         let mut pending: Option<Entry<R>> = None;
+        // The previous row's line, if its ID is unreliable.
+        let mut unassigned_line = None;
         while let Some(row) = reader.read_row()? {
-            let entry = Entry::parse_row(row, &self.assets);
-            match &mut pending {
-                Some(previous) if entry.key.is_some() && entry.key == previous.key => {
+            let mut entry = Entry::parse_row(row, &self.assets);
+            if let Some(line) = unassigned_line {
+                entry.reject_if_incomplete(line);
+            }
+            // In a malformed row, the ID column may hold another field, or one of several IDs.
+            unassigned_line = (entry.key.is_none() || row.error.is_some()).then_some(row.line);
+            if let Some(previous) = &mut pending {
+                if entry.key.is_some() && entry.key == previous.key {
                     previous.append_entry(entry);
+                    continue;
                 }
-                _ => {
-                    if let Some(complete) = pending.replace(entry)
-                        && visit(self.reject_repeated_key(complete)).is_break()
-                    {
-                        return Ok(());
-                    }
+                if let Some(line) = unassigned_line {
+                    previous.reject_if_incomplete(line);
                 }
+            }
+            if let Some(complete) = pending.replace(entry)
+                && visit(self.reject_repeated_key(complete)).is_break()
+            {
+                return Ok(());
             }
         }
         let message = "the file has a header but no rows".to_owned();
@@ -124,14 +139,27 @@ impl<R: Record> InputFile<R> {
         Ok(())
     }
 
-    fn open_reader(&self) -> Result<RowReader, BulkError> {
-        if !std::fs::metadata(&self.options.input_path)?.is_file() {
+    /// Fails unless the file has the length and modification time that it had at the first call.
+    fn ensure_unchanged(&self) -> Result<(), BulkError> {
+        let metadata = std::fs::metadata(&self.options.input_path)?;
+        if !metadata.is_file() {
             return Err(BulkError::NotRegularFile);
         }
+        let version = (metadata.len(), metadata.modified()?);
+        if *self.version.get_or_init(|| version) != version {
+            return Err(BulkError::InputChanged);
+        }
+        Ok(())
+    }
+
+    fn open_reader(&self) -> Result<RowReader, BulkError> {
+        self.ensure_unchanged()?;
+        let codes = self.assets.iter().map(|asset| asset.code.clone());
         let columns = Columns {
             names: R::COLUMNS,
             required_names: R::REQUIRED_COLUMNS,
             ignored_names: self.options.ignored_columns.clone(),
+            asset_codes: codes.filter(|code| code.parse::<i128>().is_err()).collect(),
         };
         RowReader::new(File::open(&self.options.input_path)?, columns)
     }
@@ -143,5 +171,33 @@ impl<R: Record> InputFile<R> {
             entry.record = Err(RowError::new(entry.lines[0], FieldError::new("id", message)));
         }
         entry
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::import::accounts::AccountRecord;
+
+    #[tokio::test]
+    async fn file_that_changes_after_the_check_yields_no_window() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, "id,asset,opening_balance\n7,1,1250\n8,1,5\n").unwrap();
+        let options = ImportOptions {
+            input_path: file.path().to_owned(),
+            results_path: None,
+            is_dry_run: false,
+            skips_invalid_rows: false,
+            ignored_columns: Vec::new(),
+            ordering_depth: 1,
+        };
+        let mut input = InputFile::<AccountRecord>::new(options, Vec::new());
+        assert_eq!(input.check_file(|_| {}).unwrap().rows, 2);
+        std::fs::write(&file, "id,asset,opening_balance\n7,1,12").unwrap();
+
+        let (sender, mut receiver) = mpsc::channel(1);
+        let result = Arc::new(input).spawn_window_reader(sender).await.unwrap();
+        assert!(receiver.recv().await.is_none(), "unchecked rows would be applied");
+        assert!(result.unwrap_err().to_string().contains("changed"));
     }
 }

@@ -67,6 +67,7 @@ trait Record: Sized + Send + Sync + 'static {
     fn parse_row(key: Self::Key, row: &Row, assets: &[Asset]) -> Result<Self, FieldError>;
     /// Merges the next row, which has the same key.
     fn append_row(&mut self, next: Self) -> Result<(), FieldError>;
+    fn can_have_several_rows(&self) -> bool;
     fn add_to_totals(&self, totals: &mut Totals);
     /// Returns one result per record: `None` if it was not submitted.
     fn apply_window(

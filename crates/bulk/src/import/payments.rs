@@ -92,6 +92,10 @@ impl Record for PaymentRecord {
         Ok(self.0.body.validate()?)
     }
 
+    fn can_have_several_rows(&self) -> bool {
+        matches!(self.0.body, Body::Transfer { .. })
+    }
+
     fn add_to_totals(&self, totals: &mut Totals) {
         match &self.0.body {
             Body::Transfer { legs, .. } => {
@@ -205,6 +209,10 @@ fn plan_stages(
 fn find_id_defect(text: &str) -> Option<&'static str> {
     if is_scientific_notation(text) {
         Some("is a number that a spreadsheet has rounded; format the column as text")
+    } else if is_missing_value(text) {
+        Some("is what a spreadsheet or a database prints for a missing value")
+    } else if text.contains(char::REPLACEMENT_CHARACTER) {
+        Some("has a character that was lost in a conversion between encodings")
     } else if text.contains(char::is_control) {
         Some("has a line break or another control character; is a quote unclosed?")
     } else if !text.is_ascii() && !unicode_normalization::is_nfc(text) {
@@ -212,6 +220,13 @@ fn find_id_defect(text: &str) -> Option<&'static str> {
     } else {
         None
     }
+}
+
+/// Matches a null, and a spreadsheet's error value such as `#REF!`.
+fn is_missing_value(text: &str) -> bool {
+    const NULLS: [&str; 6] = ["#N/A", "N/A", "NaN", "None", "NULL", "\\N"];
+    NULLS.iter().any(|null| null.eq_ignore_ascii_case(text))
+        || (text.starts_with('#') && text.ends_with(['!', '?']))
 }
 
 /// Matches how spreadsheets print a long number, such as `1.23457E+17`.
@@ -254,7 +269,10 @@ mod tests {
         for text in ["1E+15", "1.23457E+17", "1,2E+17", "zoe\u{308}", "a\0"] {
             assert!(PaymentRecord::parse_key(text).is_err(), "{text} was accepted");
         }
-        for text in ["1e15", "CODE+1", "+4912345", "zo\u{eb}"] {
+        for text in ["#N/A", "#REF!", "#NAME?", "null", "zo\u{fffd}"] {
+            assert!(PaymentRecord::parse_key(text).is_err(), "{text} was accepted");
+        }
+        for text in ["1e15", "#1042", "CODE+1", "+4912345", "zo\u{eb}"] {
             assert!(PaymentRecord::parse_key(text).is_ok(), "{text} was rejected");
         }
     }

@@ -1,6 +1,6 @@
 //! CSV rows, with exact line numbers.
 
-use std::io::BufRead;
+use std::{cmp::Ordering, io::BufRead};
 
 use csv_core::ReadRecordResult;
 use mergeledger_schema::quote_text;
@@ -28,6 +28,7 @@ pub(super) fn detect_delimiter(prefix: &[u8]) -> Option<u8> {
 pub(super) struct CsvDecoder {
     pub header_line: u64,
     records: RecordReader,
+    columns: Columns,
     /// By position in the file.
     targets: Vec<Target>,
     header_bytes: Vec<u8>,
@@ -46,19 +47,19 @@ impl CsvDecoder {
     pub fn new(
         input: &mut impl BufRead,
         delimiter: u8,
-        columns: &Columns,
+        columns: Columns,
     ) -> Result<Self, BulkError> {
         let mut records = RecordReader::new(delimiter);
         while records.read_record(input)? && !records.is_header() {
             // Sorting a sheet can move the header below rows, which must not pass for a title.
-            if records.iter_fields().any(|field| field.trim().parse::<u64>().is_ok()) {
+            if records.has_integer() {
                 return Err(records.create_error("this row is above the header; move or delete it"));
             }
         }
         let targets =
-            map_header(&records, columns).map_err(|message| records.create_error(message))?;
+            map_header(&records, &columns).map_err(|message| records.create_error(message))?;
         let (header_line, header_bytes) = (records.record_line, records.get_bytes().to_vec());
-        Ok(Self { header_line, records, targets, header_bytes })
+        Ok(Self { header_line, records, columns, targets, header_bytes })
     }
 
     /// Skips blank rows, and the repeated headers of concatenated files.
@@ -69,7 +70,10 @@ impl CsvDecoder {
     ) -> Result<bool, BulkError> {
         while self.records.read_record(input)? {
             let bytes = self.records.get_bytes();
-            if !bytes.trim_ascii().is_empty() && bytes != self.header_bytes {
+            if !bytes.trim_ascii().is_empty()
+                && bytes != self.header_bytes
+                && !self.check_repeated_header()?
+            {
                 self.copy_fields(row);
                 return Ok(true);
             }
@@ -77,12 +81,54 @@ impl CsvDecoder {
         Ok(false)
     }
 
+    /// Returns whether the record is a header. One with other columns is an error of the file,
+    /// because every later row would be misread.
+    fn check_repeated_header(&self) -> Result<bool, BulkError> {
+        let is_required =
+            |field: &str| self.columns.required_names.iter().any(|name| is_same_name(name, field));
+        if self.records.has_integer()
+            || !self.records.iter_fields().any(|field| is_required(&field))
+        {
+            return Ok(false);
+        }
+        if map_header(&self.records, &self.columns).is_ok_and(|targets| targets == self.targets) {
+            return Ok(true);
+        }
+        Err(self.records.create_error(format!(
+            "this header differs from the one on line {}; import each part as its own file",
+            self.header_line
+        )))
+    }
+
+    /// Returns whether the fields that a short record lacks can only be its last ones.
+    ///
+    /// A missing middle field moves the last value out of a later column. That is impossible if no
+    /// later column has a name, or if the value is an asset code and no later column is free text.
+    fn is_short_record_aligned(&self) -> bool {
+        let is_unnamed = |target: &Target| *target == Target::Unnamed;
+        if self.targets[self.records.field_count..].iter().all(is_unnamed) {
+            return true;
+        }
+        let values = self.records.iter_fields().enumerate();
+        values.filter(|(_, text)| !text.trim().is_empty()).last().is_some_and(|(position, text)| {
+            matches!(self.targets[position], Target::Column(column) if self.columns.is_asset_code(column, &text))
+                && !self.targets[position..].contains(&Target::Ignored)
+        })
+    }
+
     fn copy_fields(&self, row: &mut Row) {
         row.reset_fields(self.records.record_line);
         let (actual_count, expected_count) = (self.records.field_count, self.targets.len());
-        if actual_count > expected_count {
+        let advice = match actual_count.cmp(&expected_count) {
+            Ordering::Greater => Some("remove thousands separators and stray delimiters"),
+            Ordering::Less if !self.is_short_record_aligned() => {
+                Some("any of them may be missing, so write a delimiter for each empty field")
+            }
+            _ => None,
+        };
+        if let Some(advice) = advice {
             let counts = format!("has {actual_count} fields, but the header has {expected_count}");
-            row.set_error("row", counts + "; remove thousands separators and stray delimiters");
+            row.set_error("row", format!("{counts}; {advice}"));
         }
         for (position, (bytes, target)) in self.records.iter_bytes().zip(&self.targets).enumerate()
         {
@@ -125,6 +171,8 @@ fn map_header(header: &RecordReader, columns: &Columns) -> Result<Vec<Target>, S
 /// bound after an unclosed quote, and its line numbers are off after CRLF and blank lines.
 struct RecordReader {
     parser: csv_core::Reader,
+    /// The record as the file spells it.
+    raw_bytes: Vec<u8>,
     bytes: Vec<u8>,
     field_ends: Vec<usize>,
     field_count: usize,
@@ -153,6 +201,7 @@ impl RecordReader {
     fn new(delimiter: u8) -> Self {
         Self {
             parser: csv_core::ReaderBuilder::new().delimiter(delimiter).build(),
+            raw_bytes: Vec::new(),
             bytes: vec![0; MAX_ROW_BYTES],
             field_ends: vec![0; MAX_FIELD_COUNT],
             field_count: 0,
@@ -167,6 +216,7 @@ impl RecordReader {
             input.consume(1);
         }
         (self.record_line, self.field_count) = (self.lines.break_count + 1, 0);
+        self.raw_bytes.clear();
         let mut byte_count = 0;
         loop {
             let chunk = input.fill_buf()?;
@@ -175,11 +225,17 @@ impl RecordReader {
             let (result, consumed_count, written_count, end_count) =
                 self.parser.read_record(chunk, bytes, ends);
             self.lines.count_breaks(&chunk[..consumed_count]);
+            self.raw_bytes.extend_from_slice(&chunk[..consumed_count]);
             input.consume(consumed_count);
             byte_count += written_count;
             self.field_count += end_count;
             match result {
                 ReadRecordResult::InputEmpty => {}
+                ReadRecordResult::Record if self.has_unclosed_quote() => {
+                    let message =
+                        "a quote is unclosed, so its field includes the lines that follow";
+                    return Err(self.create_error(message));
+                }
                 ReadRecordResult::Record => return Ok(true),
                 ReadRecordResult::End => return Ok(false),
                 ReadRecordResult::OutputFull | ReadRecordResult::OutputEndsFull => {
@@ -189,6 +245,17 @@ impl RecordReader {
                 }
             }
         }
+    }
+
+    /// `csv_core` accepts any quoting, so an unclosed quote takes in rows up to the next quote or the
+    /// end of the file. A field with a line break must therefore be quoted as RFC 4180 specifies.
+    fn has_unclosed_quote(&self) -> bool {
+        let has_line_break = |bytes: &[u8]| bytes.iter().any(|byte| matches!(byte, b'\r' | b'\n'));
+        has_line_break(self.get_bytes())
+            && self.iter_bytes().filter(|bytes| has_line_break(bytes)).any(|bytes| {
+                let escaped = String::from_utf8_lossy(bytes).replace('"', "\"\"");
+                !String::from_utf8_lossy(&self.raw_bytes).contains(&format!("\"{escaped}\""))
+            })
     }
 
     /// Returns the fields, concatenated.
@@ -203,6 +270,12 @@ impl RecordReader {
 
     fn iter_fields(&self) -> impl Iterator<Item = std::borrow::Cow<'_, str>> {
         self.iter_bytes().map(String::from_utf8_lossy)
+    }
+
+    /// Distinguishes a row of data from a title or a header.
+    fn has_integer(&self) -> bool {
+        let mut fields = self.iter_bytes().map(<[u8]>::trim_ascii);
+        fields.any(|bytes| !bytes.is_empty() && bytes.iter().all(u8::is_ascii_digit))
     }
 
     fn is_header(&self) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! This is the only code that knows encodings, delimiters and headers. It accepts what has one
 //! reading, such as a byte-order mark, semicolons, title rows and blank rows, and it never drops
-//! data silently: an unknown column or a surplus field is an error.
+//! data silently: an unknown column, a surplus field or a field that may have shifted is an error.
 
 mod csv;
 mod json;
@@ -27,9 +27,16 @@ pub(crate) struct Columns {
     pub names: &'static [&'static str],
     pub required_names: &'static [&'static str],
     pub ignored_names: Vec<String>,
+    /// The valid values of the column `asset` that are not numbers.
+    pub asset_codes: Vec<String>,
 }
 
 impl Columns {
+    fn is_asset_code(&self, column: usize, text: &str) -> bool {
+        self.names[column] == "asset"
+            && self.asset_codes.iter().any(|code| code.eq_ignore_ascii_case(text.trim()))
+    }
+
     /// Returns `None` for an ignored column.
     fn find_index(&self, name: &str) -> Result<Option<usize>, String> {
         let is_ignored = |ignored: &String| is_same_name(ignored, name);
@@ -46,7 +53,9 @@ impl Columns {
 /// `Opening Balance`, `opening-balance` and `openingBalance` all name `opening_balance`.
 fn is_same_name(left: &str, right: &str) -> bool {
     fn normalize_name(name: &str) -> impl Iterator<Item = u8> {
-        let bytes = name.trim().bytes().filter(|byte| !b" _-\r\n".contains(byte));
+        // The header of a concatenated file keeps its byte-order mark.
+        let name = name.trim_start_matches('\u{feff}').trim();
+        let bytes = name.bytes().filter(|byte| !b" _-\r\n".contains(byte));
         bytes.map(|byte| byte.to_ascii_lowercase())
     }
     normalize_name(left).eq(normalize_name(right))
@@ -56,7 +65,7 @@ fn is_same_name(left: &str, right: &str) -> bool {
 pub(crate) struct Row {
     /// The line on which the row starts, from 1.
     pub line: u64,
-    /// The first defect of the row's structure. Fields that were readable are still present.
+    /// The first defect of the row's structure. The fields may be incomplete or shifted then.
     pub error: Option<FieldError>,
     names: &'static [&'static str],
     text: String,
@@ -137,11 +146,13 @@ impl RowReader {
                 csv::detect_delimiter(&prefix).ok_or_else(|| diagnose_prefix(&prefix, &columns))?,
             ),
         };
-        let text: Box<dyn Read + Send> = Box::new(Cursor::new(prefix).chain(text));
+        // The added line break exposes a quote that is still open at the end of the file.
+        let text: Box<dyn Read + Send> =
+            Box::new(Cursor::new(prefix).chain(text).chain(&b"\n"[..]));
         let mut input = BufReader::with_capacity(1 << 18, text);
         let decoder = match delimiter {
             Some(delimiter) => {
-                Decoder::Csv(csv::CsvDecoder::new(&mut input, delimiter, &columns)?.into())
+                Decoder::Csv(csv::CsvDecoder::new(&mut input, delimiter, columns)?.into())
             }
             None => Decoder::JsonLines(json::JsonDecoder::new(columns)),
         };

@@ -5,7 +5,8 @@ use super::*;
 /// Formats each row as `line:id/amount`, or `line:error`.
 fn read_rows(bytes: impl Into<Vec<u8>>) -> Result<Vec<String>, BulkError> {
     let ignored_names = vec!["memo".to_owned()];
-    let columns = Columns { names: &["id", "net_amount"], required_names: &["id"], ignored_names };
+    let (names, asset_codes) = (&["id", "net_amount", "asset"], vec!["XTS".to_owned()]);
+    let columns = Columns { names, required_names: &["id"], ignored_names, asset_codes };
     let mut reader = RowReader::new(Cursor::new(bytes.into()), columns)?;
     let mut rows = Vec::new();
     while let Some(row) = reader.read_row()? {
@@ -25,7 +26,11 @@ fn spreadsheet_spellings_give_the_clean_rows() {
     for text in [
         "id,net_amount\nä,5\nb,\n",
         "\u{feff}id,net_amount\r\nä,5\r\nb,",
-        "id;net_amount\rä;5\rb\r",
+        "id;net_amount\rä;5\rb;\r",
+        "id,net_amount,,\nä,5\nb,,\n",
+        "id,asset,net_amount\nä,XTS,5\nb,xts\n",
+        "id,net_amount\nä,5\nb,\n\u{feff}ID,Net Amount\n",
+        "id,net_amount,memo\nä,5,12\" pipe\nb,,\"x\n\"\"y\"\"\"",
         "ID\tNet Amount\t\nä\t5\t\nb\t\t\n",
         "\"net_amount\" , id\n 5 ,\"ä\"\n,b\n,\n \n",
         "id,memo,net_amount\nä,\"x,y\",5\nb,,\nid,memo,net_amount\n",
@@ -49,6 +54,10 @@ fn line_numbers_count_titles_blank_lines_and_quoted_breaks() {
 fn defective_row_names_its_cause() {
     for (bytes, expected) in [
         (&b"id,net_amount\na,1,000\n"[..], "2:row: has 3 fields"),
+        (b"id,net_amount\n5\n", "2:row: has 1 fields"),
+        (b"id,asset,net_amount\na,1\n", "2:row: has 2 fields"),
+        (b"id,asset,memo\na,XTS\n", "2:row: has 2 fields"),
+        (b"id,asset,net_amount\nXTS\n", "2:row: has 1 fields"),
         (b"id,net_amount,\na,1,000\n", "2:row: column 3 has a value but no header"),
         (b"id,net_amount\n\xe4,1\n", "2:id: is not UTF-8"),
         (b"{\"id\": 1, \"id\": 2}", "1:id: occurs twice"),
@@ -71,6 +80,9 @@ fn defective_file_names_its_cause() {
         ("id,ID\n", "line 1: the column \"ID\" occurs twice"),
         ("[{\"id\": 1}]", "line 1: the file is a JSON array"),
         ("PK\x03\x04\0\0", "line 1: the file is not UTF-8 text"),
+        ("id,net_amount\n\"a\",\"12", "line 2: a quote is unclosed"),
+        ("id,memo\na,\"x\nb,\"y\nc,z\n", "line 2: a quote is unclosed"),
+        ("id,net_amount\n7,5\nnet_amount,id\n5,8\n", "line 3: this header differs"),
         (&unclosed_quote, "line 2: the row exceeds"),
     ] {
         let message = read_rows(text).unwrap_err().to_string();

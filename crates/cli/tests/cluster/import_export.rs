@@ -104,6 +104,10 @@ fn opening_balance_is_not_subject_to_caps_and_freezes() {
     let mut accounts = select_columns(&cluster.run_text("export balances", 0), &[0, 2, 4, 6, 7, 9]);
     accounts.sort();
     assert_eq!(accounts, ["1,900,0,,10,true", "2,-900,-1000,10,,false"]);
+
+    // The account stays frozen, so the edited row must not count as committed.
+    cluster.write_file("limits.csv", format!("{header}\n1,1,900,,,,FALSE\n"));
+    assert!(cluster.run_text("import accounts limits.csv", 3).contains("id_conflict"));
     cluster.assert_audit_passes();
 }
 
