@@ -1,8 +1,8 @@
 //! Writes that survive a power loss. A file appears atomically, and has mode 0600.
 
 use std::fs::File;
-use std::io::{self, Write};
-use std::os::fd::AsFd;
+use std::io::{self, Seek, SeekFrom, Write};
+use std::os::{fd::AsFd, unix::fs::FileExt};
 use std::path::Path;
 
 use tempfile::{NamedTempFile, PersistError};
@@ -19,8 +19,37 @@ pub fn replace_file(path: &Path, text: &str) -> io::Result<()> {
 /// Only flushes a pipe or a terminal, which cannot be synced.
 pub fn sync_stdout() -> io::Result<()> {
     io::stdout().flush()?;
+    get_stdout_file()?.map_or(Ok(()), |file| file.sync_data())
+}
+
+/// Truncates the file that stdout writes to after its last line break. An appended row would
+/// otherwise continue the partial row that a kill, a full disk or a power loss has left.
+pub fn remove_partial_stdout_line() -> io::Result<()> {
+    let Some(mut file) = get_stdout_file()? else { return Ok(()) };
+    let file_length = file.metadata()?.len();
+    let (mut buffer, mut length) = ([0; 4096], file_length);
+    while length > 0 {
+        let start = length.saturating_sub(buffer.len() as u64);
+        let bytes = &mut buffer[..(length - start) as usize];
+        // The inherited descriptor is write-only.
+        File::open("/dev/stdout")?.read_exact_at(bytes, start)?;
+        if let Some(index) = bytes.iter().rposition(|&byte| byte == b'\n') {
+            length = start + index as u64 + 1;
+            break;
+        }
+        length = start;
+    }
+    if length < file_length {
+        file.set_len(length)?;
+        file.seek(SeekFrom::End(0))?;
+    }
+    Ok(())
+}
+
+/// Returns `None` unless stdout is a regular file.
+fn get_stdout_file() -> io::Result<Option<File>> {
     let file = File::from(io::stdout().as_fd().try_clone_to_owned()?);
-    if file.metadata()?.is_file() { file.sync_data() } else { Ok(()) }
+    Ok(file.metadata()?.is_file().then_some(file))
 }
 
 fn write_file(

@@ -7,11 +7,13 @@ mod current_config;
 mod deployment;
 mod durable_file;
 mod exit;
+mod export_cursor;
 mod health;
 mod local_cluster;
 mod options;
 mod output;
 mod pending_moves;
+mod stop_signal;
 mod submission;
 
 use std::process::ExitCode;

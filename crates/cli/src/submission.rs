@@ -1,5 +1,7 @@
 //! What the commands that submit one operation share: its ID, and the result's output.
 
+use std::io::{self, Write};
+
 use anyhow::bail;
 use mergeledger_client::{Client, SubmitResult, generate_payment_id};
 use mergeledger_schema::OperationId;
@@ -9,6 +11,7 @@ use mergeledger_types::{Body, Operation, Outcome, RefusalReason};
 use crate::exit::{CommandResult, ExitStatus};
 use crate::options::GlobalOptions;
 use crate::output::print_result;
+use crate::stop_signal::listen_for_stop_signal;
 
 #[derive(clap::Args)]
 pub struct IdArgument {
@@ -31,10 +34,11 @@ pub async fn submit_operation(
 ) -> CommandResult {
     let OperationId { id, text } = id.id.unwrap_or_else(|| generate_payment_id().into());
     let is_cancel = body == Body::Cancel;
-    // After an interrupt the caller still needs the ID, to learn the outcome.
+    // After a signal the caller still needs the ID, to learn the outcome.
+    let stop_signal = listen_for_stop_signal()?;
     let result = tokio::select! {
         result = client.submit(Operation { id, body }) => result,
-        Ok(()) = tokio::signal::ctrl_c() => SubmitResult::Unknown,
+        () = stop_signal => SubmitResult::Unknown,
     };
     let (status, summary) = match &result {
         SubmitResult::Decided { outcome, is_replay } => {
@@ -62,7 +66,10 @@ pub async fn submit_operation(
         }
     };
     let line = format!("{}: {summary}", text.escape_debug());
-    print_result(options, &ResultResponse::new(Some(text), &result), line)?;
+    // Exit code 1 would tell the caller that nothing was applied, and so to pay again.
+    if let Err(error) = print_result(options, &ResultResponse::new(Some(text), &result), &line) {
+        _ = writeln!(io::stderr(), "{line}\nwarning: cannot write to stdout: {error}");
+    }
     Ok(status)
 }
 

@@ -1,11 +1,10 @@
 //! `mergeledger export`.
 
 use std::io::{self, Write};
-use std::path::{Path, PathBuf};
-use std::{fs, pin::pin};
+use std::{cell::Cell, path::PathBuf, pin::pin};
 
-use anyhow::{Context, ensure};
-use futures_util::{Stream, TryStreamExt};
+use anyhow::{Context, bail, ensure};
+use futures_util::{FutureExt, Stream, StreamExt, TryStreamExt};
 use mergeledger_bulk::export::{
     Chunk, PaymentFilter, encode_balance_header, encode_payment_header, export_balances,
     export_payments,
@@ -16,10 +15,12 @@ use mergeledger_schema::parse_account_id;
 use mergeledger_types::{AccountId, BlockNumber};
 use tokio::task::block_in_place;
 
-use crate::durable_file::{replace_file, sync_stdout};
+use crate::durable_file::remove_partial_stdout_line;
 use crate::exit::{CommandResult, ExitStatus};
+use crate::export_cursor::ExportCursor;
 use crate::options::GlobalOptions;
 use crate::output::create_progress_bar;
+use crate::stop_signal::listen_for_stop_signal;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -87,30 +88,65 @@ async fn print_payments(
 ) -> anyhow::Result<()> {
     let PaymentArguments { from_block, to_block, follow, accounts, cursor } = arguments;
     ensure!(to_block.is_none_or(|block| from_block <= block), "--to-block is before --from-block");
-    let cursor = cursor.as_deref();
-    let resumed_block = cursor.map(read_cursor).transpose()?.flatten();
-    let first_block = resumed_block.map_or(from_block, |block| from_block.max(block + 1));
+    let cursor = cursor.map(ExportCursor::acquire).transpose()?;
     let current_block = client.get_current_block().await?;
     ensure!(
         follow || to_block.is_none_or(|block| block <= current_block),
         "--to-block is after the current block {current_block}; pass --follow to wait for it"
     );
     let last_block = to_block.or((!follow).then_some(current_block));
-    if resumed_block.is_none() {
-        write_stdout(&encode_payment_header(format))?;
-    }
+    let first_block = start_output(format, cursor.as_ref(), from_block, current_block)?;
     let chunks =
         export_payments(client, format, PaymentFilter { first_block, last_block, accounts });
-    write_chunks(chunks, cursor).await.context("the export is incomplete")?;
-    match cursor.zip(last_block) {
-        Some((path, block)) if block >= first_block => write_cursor(path, block),
+    let Some(cursor) = &cursor else {
+        return write_chunks(chunks, None).await.context("the export is incomplete");
+    };
+    // A signal takes effect only between chunks, where the cursor matches the output.
+    let is_interrupted = Cell::new(false);
+    let chunks = chunks.take_until(listen_for_stop_signal()?.map(|()| is_interrupted.set(true)));
+    write_chunks(chunks, Some(cursor)).await.context("the export is incomplete")?;
+    match last_block {
+        Some(_) if is_interrupted.get() => {
+            bail!("the export was interrupted; run it again to resume")
+        }
+        Some(block) if block >= first_block => cursor.write_block(block),
         _ => Ok(()),
     }
 }
 
+/// Prints the header, or prepares the output of an earlier run. Returns the first block to print.
+fn start_output(
+    format: Format,
+    cursor: Option<&ExportCursor>,
+    from_block: BlockNumber,
+    current_block: BlockNumber,
+) -> anyhow::Result<BlockNumber> {
+    if let Some(block) = cursor.map(ExportCursor::read_block).transpose()?.flatten() {
+        ensure!(
+            block <= current_block,
+            "the cursor is at block {block}, but the current block is {current_block}; \
+             does it belong to another cluster?"
+        );
+        match remove_partial_stdout_line() {
+            // A service manager may have opened a file that this user cannot read.
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                eprintln!("warning: cannot check the output for a partial row: {error}");
+            }
+            result => result.context("cannot remove a partial row from the output")?,
+        }
+        return Ok(from_block.max(block + 1));
+    }
+    write_stdout(&encode_payment_header(format))?;
+    if let Some(cursor) = cursor {
+        // From here on a rerun resumes, and so does not repeat the header.
+        cursor.write_block(from_block.saturating_sub(1).min(current_block))?;
+    }
+    Ok(from_block)
+}
+
 async fn write_chunks(
     chunks: impl Stream<Item = Result<Chunk, BulkError>>,
-    cursor: Option<&Path>,
+    cursor: Option<&ExportCursor>,
 ) -> anyhow::Result<()> {
     let bar = create_progress_bar("exporting", None);
     if io::IsTerminal::is_terminal(&io::stdout()) {
@@ -120,8 +156,8 @@ async fn write_chunks(
     let mut record_count = 0;
     while let Some(chunk) = chunks.try_next().await? {
         write_stdout(&chunk.bytes)?;
-        if let Some((path, block)) = cursor.zip(chunk.last_block) {
-            write_cursor(path, block)?;
+        if let Some((cursor, block)) = cursor.zip(chunk.last_block) {
+            cursor.write_block(block)?;
         }
         record_count += chunk.record_count;
         bar.set_message(format!("exported {record_count} records"));
@@ -132,21 +168,4 @@ async fn write_chunks(
 
 fn write_stdout(bytes: &[u8]) -> io::Result<()> {
     block_in_place(|| io::stdout().write_all(bytes))
-}
-
-fn read_cursor(path: &Path) -> anyhow::Result<Option<BlockNumber>> {
-    let context = || format!("cannot read a block number from the cursor {}", path.display());
-    match fs::read_to_string(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        text => Ok(Some(text.with_context(context)?.trim().parse().with_context(context)?)),
-    }
-}
-
-/// The rows are durable before the cursor is, so a kill or a power loss repeats rows but loses none.
-fn write_cursor(path: &Path, block: BlockNumber) -> anyhow::Result<()> {
-    block_in_place(|| {
-        sync_stdout().context("cannot sync the output")?;
-        replace_file(path, &format!("{block}\n"))
-            .with_context(|| format!("cannot write the cursor {}", path.display()))
-    })
 }

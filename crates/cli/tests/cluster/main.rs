@@ -10,6 +10,7 @@ mod harness;
 mod hot_accounts;
 mod http_client;
 mod import_export;
+mod interruptions;
 mod malformed_files;
 mod membership;
 mod operations;
