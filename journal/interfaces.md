@@ -50,6 +50,18 @@ accents were decomposed (NFD) hashed differently, so a rerun paid that row again
 make the file's hash differ from HTTP's, so such IDs are rejected, like those with control characters.
 `1E+15`, `100.0` and an unknown column are rejected on purpose, with the line and the cause.
 
+Variants change one thing in a correct file, so they missed the defects below. A review of the code found
+them, and each was reproduced before its fix.
+
+| Defect | Result | Fix, and the rejected options |
+| --- | --- | --- |
+| A first or last leg with no readable ID, under `--skip-invalid` | The other legs committed | The adjacent transfers are invalid too. Stopping the import would make the option useless for any malformed row. |
+| A missing middle field | `a,1,3,1,1` under `id,from,to,amount,asset,code` paid 1 to account 3 | A short row needs proof of alignment: it ends with an asset code. Rejecting all short rows would refuse files that have one reading. |
+| An unclosed quote in an ignored column | The rows after it vanished, with exit code 0 | A field with a line break must be quoted as RFC 4180 specifies. Counting delimiters in the field would refuse postal addresses. |
+| Concatenated files with different column orders | `--skip-invalid` skipped the second header, and swapped `from` and `to` | An error of the whole file. |
+| A file that changes between the passes | Unchecked rows reached the second pass | Length and modification time are compared before each window. |
+| A resumed export after a partial row | Two rows on one line | The partial row is removed. Removing every row after the cursor would give exactly-once output, but would delete the rows of another feed that appends to the same file. |
+
 ## Migrating 40M accounts
 
 The file is `seq 40000000 | awk '{print $1",1,"1000000+$1%9973}'` under a header: 749 MB.
