@@ -5,13 +5,11 @@ use mergeledger_client::{Client, Consistency};
 use mergeledger_schema::{find_asset, format_major_units};
 use mergeledger_types::{AccountId, AssetId};
 
-use crate::current_config::fetch_current_config;
-
 pub async fn parse_asset(client: &Client, text: &str) -> anyhow::Result<AssetId> {
     if let Ok(asset) = find_asset(&client.get_cached_config().assets, text) {
         return Ok(asset.id);
     }
-    let config = fetch_current_config(client).await?;
+    let config = client.get_current_config().await?;
     Ok(find_asset(&config.assets, text).map_err(|message| anyhow!("asset: {message}"))?.id)
 }
 

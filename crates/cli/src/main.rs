@@ -3,7 +3,6 @@
 mod allocator;
 mod assets;
 mod commands;
-mod current_config;
 mod deployment;
 mod durable_file;
 mod exit;

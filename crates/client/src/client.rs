@@ -186,10 +186,21 @@ impl Client {
         }
     }
 
-    /// Asks a node. The result is never older than an earlier one.
+    /// Asks a node, and needs no quorum. The result is as new as any earlier response to this client
+    /// announced, but can be that of a node file; see [`Self::get_current_config`].
     pub async fn get_config(&self) -> Result<Arc<ClusterConfig>, ClientError> {
         self.send_request(Request::GetConfig).await?;
         Ok(self.get_cached_config())
+    }
+
+    /// Returns a configuration with every change that precedes the cut of the current block. It has
+    /// the later ones too, unless the sequencer's feed to the answering nodes is late.
+    pub async fn get_current_config(&self) -> Result<Arc<ClusterConfig>, ClientError> {
+        let block = self.get_current_block().await?;
+        // The leader answers a barrier outside its feed, so the barrier's frame can announce a stale
+        // version. The feed orders changes and cuts, so a frame from a node with the cut cannot.
+        self.await_response(|core, now| core.wait_for_cut(now, block)).await?;
+        self.get_config().await
     }
 
     /// Returns the configuration in use, which any response from a node keeps up to date.

@@ -45,7 +45,8 @@ impl PinnedBlock {
     }
 
     async fn try_acquire(client: &Client, block: BlockNumber) -> Result<Self, ClientError> {
-        let config = client.get_cached_config();
+        // Replicas may have moved since the client's last call.
+        let config = client.get_config().await?;
         let mut holders: Vec<_> =
             config.shards.iter().map(|shard| shard.replicas.clone()).collect();
         let mut missing_nodes = BTreeSet::new();

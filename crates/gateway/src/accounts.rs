@@ -141,7 +141,7 @@ pub(crate) struct AssetListResponse {
 pub(crate) async fn list_assets(
     State(gateway): State<SharedGateway>,
 ) -> Result<Json<AssetListResponse>, Problem> {
-    let config = gateway.client.get_config().await?;
+    let config = gateway.client.get_current_config().await?;
     Ok(Json(AssetListResponse { assets: config.assets.iter().map(AssetResponse::from).collect() }))
 }
 

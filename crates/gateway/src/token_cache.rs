@@ -91,9 +91,8 @@ impl TokenCache {
 
     async fn fetch_snapshot(&self) -> Result<(), ClientError> {
         let fetch_time = Some(Instant::now());
-        // The barrier keeps a lagging or isolated node from renewing the lease with old tokens.
-        self.client.get_current_block().await?;
-        let config = self.client.get_config().await?;
+        // With `get_config`, a lagging or isolated node could renew the lease with old tokens.
+        let config = self.client.get_current_config().await?;
         let roles = config.tokens.iter().map(|token| (token.secret_hash, token.role)).collect();
         *self.snapshot.write().expect("no holder of the lock panics") =
             TokenSnapshot { fetch_time, roles };

@@ -98,7 +98,7 @@ async fn import_records<R: Record>(
     options: ImportOptions,
     on_progress: impl Fn(ImportProgress) + Clone + Send + 'static,
 ) -> Result<ImportReport, BulkError> {
-    let mut input = InputFile::<R>::new(options, client.get_config().await?.assets.clone());
+    let mut input = InputFile::<R>::new(options, client.get_current_config().await?.assets.clone());
     let on_check_progress = on_progress.clone();
     let check = spawn_blocking(move || {
         let report =

@@ -4,7 +4,6 @@ use mergeledger_client::AdminCommand;
 use mergeledger_types::AssetId;
 use serde_json::json;
 
-use crate::current_config::fetch_current_config;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::options::GlobalOptions;
 use crate::output::{Table, print_result};
@@ -36,7 +35,7 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
             print_result(options, &json!({"id": id, "code": code, "scale": scale}), text)?;
         }
         Arguments::List => {
-            let config = fetch_current_config(&client).await?;
+            let config = client.get_current_config().await?;
             let mut table = Table::new(["ID", "CODE", "SCALE"]);
             for asset in &config.assets {
                 table.add_row([&asset.id, &asset.code, &asset.scale]);

@@ -10,7 +10,6 @@ use mergeledger_bulk::import::{
 };
 use mergeledger_schema::{Decimal, format_major_units};
 
-use crate::current_config::fetch_current_config;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::options::GlobalOptions;
 use crate::output::{Table, create_progress_bar, print_result};
@@ -71,8 +70,6 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
         ordering_depth,
     };
     let client = options.connect_client().await?;
-    // The import checks each row's asset against the client's configuration.
-    fetch_current_config(&client).await?;
     let bar = create_progress_bar("checking", Some(1));
     let shared_bar = bar.clone();
     let on_progress = move |progress| show_progress(&shared_bar, progress);

@@ -6,7 +6,6 @@ use mergeledger_gateway::{generate_token, limits::TOKEN_LEASE};
 use mergeledger_types::Role;
 use serde_json::json;
 
-use crate::current_config::fetch_current_config;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::options::GlobalOptions;
 use crate::output::{Table, print_result};
@@ -38,7 +37,7 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
         }
         Arguments::List => print_tokens(options, &client).await?,
         Arguments::Revoke { name } => {
-            let config = fetch_current_config(&client).await?;
+            let config = client.get_current_config().await?;
             // The command itself is idempotent, so it would succeed for a misspelled name.
             let is_known = config.tokens.iter().any(|token| token.name == name);
             ensure!(is_known, "no token is named {name:?}; see `mergeledger token list`");
@@ -53,7 +52,7 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
 
 async fn print_tokens(options: &GlobalOptions, client: &Client) -> anyhow::Result<()> {
     let (mut table, mut tokens) = (Table::new(["NAME", "ROLE"]), Vec::new());
-    for token in &fetch_current_config(client).await?.tokens {
+    for token in &client.get_current_config().await?.tokens {
         table.add_row([&token.name.escape_debug(), &token.role]);
         tokens.push(json!({"name": token.name, "role": token.role}));
     }

@@ -43,7 +43,7 @@ use self::retry::Backoff;
 use self::router::Router;
 pub(crate) use self::router::is_config_routable;
 use self::session::Session;
-use self::task::{Owner, Target, Task, TaskKind};
+use self::task::{Freshness, Owner, Target, Task, TaskKind};
 use crate::{
     AccountAtBlock, AccountsAtBlock, ClientError, ClientOptions, Consistency, SubmitResult,
 };
@@ -89,8 +89,8 @@ pub enum Reply {
     Accounts(Vec<AccountAtBlock>),
     /// For [`ClientCore::find_payments`].
     Payments(Vec<Option<StoredOperation>>),
-    /// For [`ClientCore::send_request`] and [`ClientCore::send_request_to_node`]. It is never a
-    /// rejection, and its kind matches the request.
+    /// For the calls that send one request. It is never a rejection, and its kind matches the
+    /// request.
     Response(Response),
 }
 
@@ -111,6 +111,8 @@ pub struct ClientCore {
     session: Session,
     dispatcher: Dispatcher,
     monitor: Monitor,
+    /// The highest `config_version` of any frame.
+    announced_config_version: u64,
     /// Its route also serves the requests that any node can answer.
     home_shard: ShardId,
     last_call: CallId,
@@ -135,6 +137,7 @@ impl ClientCore {
                 Backoff(random),
             ),
             monitor: Monitor::default(),
+            announced_config_version: 0,
             options,
             last_call: CallId(0),
             next_deadline: None,
@@ -189,10 +192,21 @@ impl ClientCore {
     }
 
     /// Sends a query to a replica of its shard, or another request to any node, with failover.
+    /// After `GetConfig`, the client's configuration is as new as any frame before it announced.
     pub fn send_request(&mut self, now: MonotonicTime, request: Request) -> CallId {
         let shard =
             if let Request::Query { shard, .. } = request { shard } else { self.home_shard };
-        self.begin_request(now, Target::Shard(shard), request, self.options.timeout)
+        let freshness = match request {
+            Request::GetConfig => Freshness::ConfigVersion(self.announced_config_version),
+            _ => Freshness::Any,
+        };
+        self.begin_request(now, Target::Shard(shard), request, freshness, self.options.timeout)
+    }
+
+    /// Returns the status of any node that has received the cut of `block`.
+    pub fn wait_for_cut(&mut self, now: MonotonicTime, block: BlockNumber) -> CallId {
+        let (target, freshness) = (Target::Shard(self.home_shard), Freshness::Cut(block));
+        self.begin_request(now, target, Request::GetStatus, freshness, self.options.timeout)
     }
 
     /// Sends a request to one node, once.
@@ -203,7 +217,7 @@ impl ClientCore {
         request: Request,
         timeout: Duration,
     ) -> CallId {
-        self.begin_request(now, Target::Node(node), request, timeout)
+        self.begin_request(now, Target::Node(node), request, Freshness::Any, timeout)
     }
 
     pub fn handle_frame(&mut self, now: MonotonicTime, node: NodeId, frame: ResponseFrame) {
@@ -233,6 +247,7 @@ impl ClientCore {
                 ),
             }
         }
+        self.announced_config_version = self.announced_config_version.max(frame.config_version);
         if frame.config_version > self.get_config().version {
             self.session.request_config(node);
         }
@@ -309,11 +324,13 @@ impl ClientCore {
         now: MonotonicTime,
         target: Target,
         request: Request,
+        freshness: Freshness,
         timeout: Duration,
     ) -> CallId {
         assert!(!matches!(request, Request::Submit { .. }), "operations go through submit");
         let (call, deadline) = self.begin_call(now, timeout);
-        self.dispatcher.add_task(Task { target, request, deadline, owner: Owner::Call(call) });
+        let owner = Owner::Call(call, freshness);
+        self.dispatcher.add_task(Task { target, request, deadline, owner });
         self.request_poll(now);
         call
     }

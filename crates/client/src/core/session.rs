@@ -91,6 +91,9 @@ impl Session {
     ) {
         let (id, attempt_number) = split_request_id(request_id);
         let Some(tracked) = dispatcher.get_task(id) else { return };
+        let known_version = dispatcher.router.get_config().version;
+        let is_stale = tracked.task.is_response_stale(&response, known_version);
+        let response = if is_stale { Response::Rejected(Rejection::Unavailable) } else { response };
         match response {
             // The rejection of an abandoned attempt says nothing about the current one.
             Response::Rejected(_)
@@ -193,7 +196,7 @@ impl Session {
                 self.reads
                     .finish_barrier(&slots, Ok(block.max(self.newest_block.unwrap_or(block))));
             }
-            (Owner::Call(call), response) => {
+            (Owner::Call(call, _), response) => {
                 self.replies
                     .push(ClientOutput::Reply { call, reply: Ok(Reply::Response(response)) });
             }
@@ -217,7 +220,7 @@ impl Session {
                 self.reads.fail_calls(selector, &origins, &error)
             }
             (Owner::Barrier(slots), error) => self.reads.finish_barrier(&slots, Err(error)),
-            (Owner::Call(call), error) => {
+            (Owner::Call(call, _), error) => {
                 self.replies.push(ClientOutput::Reply { call, reply: Err(error) })
             }
             (Owner::ConfigRefresh, _) => {}

@@ -34,7 +34,17 @@ pub enum Owner {
     Read(BlockSelector, Vec<Origin>),
     Barrier(Vec<Slot>),
     ConfigRefresh,
-    Call(CallId),
+    Call(CallId, Freshness),
+}
+
+/// What a node must know to answer a call. An older answer counts as the rejection `Unavailable`.
+#[derive(Clone, Copy, Debug)]
+pub enum Freshness {
+    Any,
+    /// A status must show the cut of this block.
+    Cut(BlockNumber),
+    /// A configuration must have at least this version, unless the client's already does.
+    ConfigVersion(u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -170,6 +180,18 @@ impl Task {
             | (Request::GetConfig, Response::Config(_))
             | (Request::GetStatus, Response::Status(_))
             | (Request::Administer(_), Response::Administered) => true,
+            _ => false,
+        }
+    }
+
+    /// `known_version` is that of the client's configuration.
+    pub fn is_response_stale(&self, response: &Response, known_version: u64) -> bool {
+        let Owner::Call(_, freshness) = self.owner else { return false };
+        match (freshness, response) {
+            (Freshness::Cut(block), Response::Status(status)) => status.last_cut_block < block,
+            (Freshness::ConfigVersion(version), Response::Config(config)) => {
+                config.version.max(known_version) < version
+            }
             _ => false,
         }
     }

@@ -34,12 +34,16 @@ pub enum Fault {
     Rejecting(Rejection),
     /// Its summaries have another digest.
     Diverged,
+    /// Is not registered with the sequencer, so it answers only `GetConfig` and `GetStatus`.
+    Starting,
 }
 
 pub struct FakeCluster {
     pub config: ClusterConfig,
     pub ledger: FakeLedger,
     pub faults: BTreeMap<NodeId, Fault>,
+    /// What a node answers with instead of `config`.
+    pub stale_configs: BTreeMap<NodeId, ClusterConfig>,
     /// The sequencer makes no cuts.
     pub is_stalled: bool,
     /// Operations per block. Nodes admit twice that, and then answer `Overloaded`.
@@ -69,6 +73,7 @@ impl FakeCluster {
             config: ClusterConfig::new(ClusterId(1), nodes, 3, SHARD_COUNT, block_interval),
             ledger: FakeLedger::default(),
             faults: BTreeMap::new(),
+            stale_configs: BTreeMap::new(),
             is_stalled: false,
             block_capacity: 1 << 30,
             finished_block: BlockNumber(0),
@@ -103,9 +108,9 @@ impl FakeCluster {
         let remaining =
             deadline.checked_sub(now).unwrap_or((deadline + interval).saturating_sub(now));
         let mut frames = BTreeMap::<Connection, ResponseFrame>::new();
-        for ((connection, id), response) in self.responses.drain(..) {
+        for ((connection, id), response) in mem::take(&mut self.responses) {
             let frame = frames.entry(connection).or_default();
-            frame.config_version = self.config.version;
+            frame.config_version = self.get_node_config(connection.0).version;
             frame.submit_deadline_micros = remaining.as_micros() as u64;
             frame.responses.push((id, response));
         }
@@ -115,6 +120,11 @@ impl FakeCluster {
     fn handle_request(&mut self, now: Duration, caller: Caller, request: Request) {
         let node = caller.0.0;
         let response = match &request {
+            Request::GetConfig => Response::Config(Box::new(self.get_node_config(node).clone())),
+            Request::GetStatus => Response::Status(Box::new(self.get_status(node))),
+            _ if self.faults.get(&node) == Some(&Fault::Starting) => {
+                Response::Rejected(Rejection::Unavailable)
+            }
             Request::Submit { shard, .. } | Request::Query { shard, .. }
                 if let Some(rejection) = self.find_rejection(node, *shard) =>
             {
@@ -130,8 +140,6 @@ impl FakeCluster {
                 }
             }
             Request::GetCurrentBlock => Response::CurrentBlock(self.cut_block),
-            Request::GetConfig => Response::Config(Box::new(self.config.clone())),
-            Request::GetStatus => Response::Status(Box::new(self.get_status(node))),
             Request::Administer(AdminCommand::CreateAsset { id, code, scale }) => {
                 self.config.assets.push(Asset {
                     id: *id,
@@ -157,11 +165,15 @@ impl FakeCluster {
         }
     }
 
+    fn get_node_config(&self, node: NodeId) -> &ClusterConfig {
+        self.stale_configs.get(&node).unwrap_or(&self.config)
+    }
+
     fn get_node_block(&self, node: NodeId) -> BlockNumber {
-        if let Some(&Fault::Isolated(block)) = self.faults.get(&node) {
-            block
-        } else {
-            self.finished_block
+        match self.faults.get(&node) {
+            Some(&Fault::Isolated(block)) => block,
+            Some(Fault::Starting) => BlockNumber(0),
+            _ => self.finished_block,
         }
     }
 

@@ -31,12 +31,20 @@ struct Shared {
 
 impl FakeServer {
     pub async fn start() -> Self {
-        Self::start_with_version(WIRE_VERSION).await
+        Self::start_with_node_count(3).await
+    }
+
+    pub async fn start_with_node_count(node_count: usize) -> Self {
+        Self::start_nodes(node_count, WIRE_VERSION).await
     }
 
     pub async fn start_with_version(wire_version: u16) -> Self {
+        Self::start_nodes(3, wire_version).await
+    }
+
+    async fn start_nodes(node_count: usize, wire_version: u16) -> Self {
         let mut sockets = Vec::new();
-        for _ in 0..3 {
+        for _ in 0..node_count {
             sockets.push(TcpListener::bind("127.0.0.1:0").await.unwrap());
         }
         let addresses = sockets.iter().map(|socket| socket.local_addr().unwrap().to_string());
@@ -59,6 +67,14 @@ impl FakeServer {
 
     pub fn lock_cluster(&self) -> MutexGuard<'_, FakeCluster> {
         self.shared.cluster.lock().unwrap()
+    }
+
+    /// Returns once `block_count` more blocks have finished.
+    pub async fn wait_for_blocks(&self, block_count: u64) {
+        let last_block = self.lock_cluster().finished_block + block_count;
+        while self.lock_cluster().finished_block < last_block {
+            tokio::time::sleep(BLOCK_INTERVAL / 4).await;
+        }
     }
 
     /// Closes the node's connections, and each later one. Its port stays bound.

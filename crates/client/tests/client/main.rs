@@ -3,6 +3,7 @@
 
 mod api;
 mod batching;
+mod configuration;
 mod failover;
 mod fake_cluster;
 mod fake_ledger;

@@ -7,7 +7,6 @@ use mergeledger_client::{AdminCommand, Client, ClusterConfig, NodeRecord};
 use mergeledger_types::NodeId;
 use serde_json::json;
 
-use crate::current_config::fetch_current_config;
 use crate::deployment::{Deployment, DeploymentOption, NodeSpecification};
 use crate::exit::{CommandResult, ExitStatus};
 use crate::health::ClusterHealth;
@@ -78,7 +77,7 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
 }
 
 async fn ensure_member(client: &Client, id: NodeId) -> anyhow::Result<()> {
-    let is_member = fetch_current_config(client).await?.find_node(id).is_some();
+    let is_member = client.get_current_config().await?.find_node(id).is_some();
     ensure!(is_member, "the cluster has no node {id}; see `mergeledger node list`");
     Ok(())
 }
@@ -91,7 +90,7 @@ async fn add_node(
 ) -> anyhow::Result<()> {
     arguments.node.validate_address()?;
     let (config, deployment) =
-        (fetch_current_config(client).await?, arguments.deployment.resolve_deployment(options));
+        (client.get_current_config().await?, arguments.deployment.resolve_deployment(options));
     let authority = deployment.load_authority(config.cluster_id)?;
     let record = create_record(&config, &deployment, &arguments);
     let (id, row, path) = (record.id, record.row, deployment.get_node_file_path(record.id));

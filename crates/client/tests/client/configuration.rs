@@ -1,0 +1,67 @@
+//! How recent the client's configuration is, while some nodes have a stale one.
+
+use mergeledger_client::AdminCommand;
+use mergeledger_types::{AssetId, BlockNumber, NodeId};
+
+use crate::fake_cluster::Fault;
+use crate::fake_server::FakeServer;
+use crate::harness::FIRST_NODE;
+
+/// Gives `FIRST_NODE` the `fault`, and keeps its configuration at the present version.
+fn freeze_first_node(server: &FakeServer, fault: Fault) {
+    let mut cluster = server.lock_cluster();
+    let config = cluster.config.clone();
+    cluster.stale_configs.insert(FIRST_NODE, config);
+    cluster.faults.insert(FIRST_NODE, fault);
+}
+
+#[tokio::test]
+async fn current_config_is_not_that_of_a_starting_node_even_while_no_block_is_cut() {
+    let server = FakeServer::start().await;
+    let client = server.connect_client().await;
+    server.wait_for_blocks(2).await;
+    server.lock_cluster().is_stalled = true;
+    freeze_first_node(&server, Fault::Starting);
+    // The later changes fall within the client's minimum interval between refreshes.
+    for version in 1..=3 {
+        server.lock_cluster().config.version = version;
+        assert_eq!(client.get_current_config().await.unwrap().version, version);
+    }
+}
+
+#[tokio::test]
+async fn current_config_is_not_that_of_a_node_that_passes_the_barrier_without_the_cuts() {
+    let server = FakeServer::start().await;
+    let client = server.connect_client().await;
+    freeze_first_node(&server, Fault::Isolated(BlockNumber(0)));
+    server.lock_cluster().config.version = 1;
+    server.wait_for_blocks(2).await;
+    assert_eq!(client.get_current_config().await.unwrap().version, 1);
+}
+
+#[tokio::test]
+async fn administration_updates_the_cached_config_despite_a_starting_node() {
+    let server = FakeServer::start().await;
+    let client = server.connect_client().await;
+    freeze_first_node(&server, Fault::Starting);
+    // The second change falls within the client's minimum interval between refreshes.
+    for (id, code) in [(2, "XTS"), (3, "XXX")] {
+        let command = AdminCommand::CreateAsset { id: AssetId(id), code: code.into(), scale: 2 };
+        client.administer(command).await.unwrap();
+        assert_eq!(client.get_cached_config().assets, server.lock_cluster().config.assets);
+    }
+}
+
+#[tokio::test]
+async fn audit_checks_replicas_that_moved_while_the_client_was_idle() {
+    let server = FakeServer::start_with_node_count(4).await;
+    let client = server.connect_client().await;
+    {
+        let mut cluster = server.lock_cluster();
+        cluster.config.shards.iter_mut().for_each(|shard| shard.replicas[0] = NodeId(4));
+        cluster.config.version += 1;
+        cluster.faults.insert(NodeId(4), Fault::Diverged);
+    }
+    let report = client.audit().await.unwrap();
+    assert_eq!((report.problems.len(), report.unreachable_nodes), (24, vec![]));
+}
