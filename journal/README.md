@@ -28,6 +28,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [scrub](scrub.md) | How is corruption found before a second replica has it too? |
 | Client | [client-batching](client-batching.md) | When does a client flush? |
 | | [client-failover](client-failover.md) | How does a client tell a failed node from a busy cluster? |
+| | [client-configuration](client-configuration.md) | How recent is a client's configuration? |
 | | [interfaces](interfaces.md) | How do HTTP, import and export work, and how fast? |
 | Verification | [baseline](baseline.md) | What did the first complete version measure? |
 | | [benchmark-verification](benchmark-verification.md) | How is a run of millions of payments per second verified? |

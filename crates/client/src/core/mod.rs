@@ -8,6 +8,7 @@
 //! it, and no read reflects a block older than one that the client had reported before the call.
 
 mod calls;
+mod discovery;
 mod dispatcher;
 mod health;
 mod link;
@@ -34,6 +35,7 @@ use mergeledger_types::{
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use self::discovery::Discovery;
 use self::dispatcher::Dispatcher;
 use self::link::PROBE_REQUEST_ID;
 use self::monitor::Monitor;
@@ -111,6 +113,7 @@ pub struct ClientCore {
     session: Session,
     dispatcher: Dispatcher,
     monitor: Monitor,
+    discovery: Discovery,
     /// The highest `config_version` of any frame.
     announced_config_version: u64,
     /// Its route also serves the requests that any node can answer.
@@ -137,6 +140,7 @@ impl ClientCore {
                 Backoff(random),
             ),
             monitor: Monitor::default(),
+            discovery: Discovery::new(seed),
             announced_config_version: 0,
             options,
             last_call: CallId(0),
@@ -279,6 +283,7 @@ impl ClientCore {
             &mut self.dispatcher,
         );
         self.dispatcher.refresh_routes();
+        self.discovery.check_routes(now, &mut self.dispatcher);
         let flush_time = self.flush_links(now, outputs);
         let failure_time = (!self.dispatcher.failures.is_empty()).then_some(now);
         let monitor_time = self.monitor.get_next_deadline(&self.dispatcher);

@@ -1,11 +1,12 @@
 //! How recent the client's configuration is, while some nodes have a stale one.
 
-use mergeledger_client::AdminCommand;
-use mergeledger_types::{AssetId, BlockNumber, NodeId};
+use mergeledger_client::core::Reply;
+use mergeledger_client::{AdminCommand, Consistency};
+use mergeledger_types::{AccountId, AssetId, BlockNumber, NodeId};
 
 use crate::fake_cluster::Fault;
 use crate::fake_server::FakeServer;
-use crate::harness::FIRST_NODE;
+use crate::harness::{FIRST_NODE, Harness, LinkFault};
 
 /// Gives `FIRST_NODE` the `fault`, and keeps its configuration at the present version.
 fn freeze_first_node(server: &FakeServer, fault: Fault) {
@@ -64,4 +65,21 @@ async fn audit_checks_replicas_that_moved_while_the_client_was_idle() {
     }
     let report = client.audit().await.unwrap();
     assert_eq!((report.problems.len(), report.unreachable_nodes), (24, vec![]));
+}
+
+#[test]
+fn idle_client_survives_the_removal_of_every_replica_that_it_addresses() {
+    for removed_nodes in [[1, 2, 3], [4, 5, 6]].map(|nodes| nodes.map(NodeId)) {
+        let mut harness = Harness::new(6);
+        let config = &mut harness.cluster.config;
+        config.nodes.retain(|record| !removed_nodes.contains(&record.id));
+        for placement in &mut config.shards {
+            placement.replicas = config.nodes.iter().map(|record| record.id).collect();
+        }
+        config.version += 1;
+        harness.link_faults.extend(removed_nodes.map(|node| (node, LinkFault::Killed)));
+        let reply = harness
+            .run_call(|core, now| core.read_accounts(now, &[AccountId(1)], Consistency::Current));
+        assert!(matches!(reply, Ok(Reply::Snapshot(_))), "without {removed_nodes:?}: {reply:?}");
+    }
 }
