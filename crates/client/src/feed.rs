@@ -102,8 +102,8 @@ impl ShardCursor {
         accounts: &[AccountId],
     ) -> Result<(), ClientError> {
         let first_block = self.next_block;
-        let selector =
-            range_end.map_or(BlockSelector::AtLeast(first_block), BlockSelector::Exactly);
+        // `Exactly(range_end)` would return nothing until that block exists.
+        let selector = BlockSelector::AtLeast(first_block);
         match client
             .send_query(
                 None,
@@ -114,7 +114,8 @@ impl ShardCursor {
             .await?
         {
             Answer::ExportedBlocks { blocks, last_block } if last_block >= first_block => {
-                self.blocks.extend(blocks);
+                let last_block = range_end.map_or(last_block, |block| block.min(last_block));
+                self.blocks.extend(blocks.into_iter().take_while(|next| next.block <= last_block));
                 self.next_block = last_block + 1;
                 Ok(())
             }

@@ -151,9 +151,7 @@ async fn scan_returns_each_account_once_across_a_failover() {
     let mut scan = server.connect_client().await.scan_accounts(Consistency::Session).await.unwrap();
     let mut accounts = scan.next_page().await.unwrap().unwrap();
     server.stop_node(NodeId(2));
-    while server.lock_cluster().finished_block < scan.get_block() + 10 {
-        sleep(Duration::from_millis(20)).await;
-    }
+    server.wait_for_blocks(10).await;
     while let Some(page) = scan.next_page().await.unwrap() {
         accounts.extend(page);
     }
@@ -192,6 +190,34 @@ async fn feed_is_gap_free_and_ordered_by_block_then_shard() {
         assert_eq!(actual, expected);
     }
     assert_eq!(bounded_feed.next_blocks().await, Ok(None));
+}
+
+#[tokio::test]
+async fn feed_does_not_wait_for_a_last_block_in_the_future() {
+    let server = FakeServer::start().await;
+    let client = server.connect_client().await;
+    let outcome = client.submit(create_transfer(1, 1)).await.get_outcome().unwrap();
+    let mut feed = client.export_payments(BlockNumber(1), Some(BlockNumber(1_000_000)));
+    assert_eq!(feed.next_blocks().await.unwrap().unwrap()[0].block, outcome.get_block());
+}
+
+#[tokio::test]
+async fn feed_ends_at_a_last_block_that_its_client_has_not_seen() {
+    let server = FakeServer::start().await;
+    let writer = server.connect_client().await;
+    let mut blocks = Vec::new();
+    for id in 0..12 {
+        blocks.push(writer.submit(create_transfer(id, 1)).await.get_outcome().unwrap().get_block());
+    }
+    for (index, &last_block) in blocks.iter().enumerate() {
+        let reader = server.connect_client().await;
+        let mut feed = reader.export_payments(BlockNumber(1), Some(last_block));
+        let mut actual = Vec::new();
+        while let Some(decided_blocks) = feed.next_blocks().await.unwrap() {
+            actual.extend(decided_blocks.iter().map(|decided| decided.block));
+        }
+        assert_eq!((&actual[..], feed.get_next_block()), (&blocks[..=index], last_block + 1));
+    }
 }
 
 #[tokio::test]
