@@ -42,6 +42,10 @@ outage. The random runs missed this, because they are short and do not bound the
 | Raise the epoch when a node is down | Needs a new kind of sequencer entry, and discards the other replicas' reports. |
 | **Log the entry again when its segment is the oldest needed one** | Chosen. It is local, and the rule for recycling stays the same. |
 
+Three node processes on one machine ran `peak` at 1M/s with 24 shards and the default limits, and one was
+killed with SIGKILL. 140 s later, each survivor had 56 log segments without the change (one run), and
+gained 8 every 20 s. With the change it stayed at 15 or 16 (two runs).
+
 ## Recycling and direct I/O
 
 `cargo run --release -p mergeledger-storage --example log_benchmark`, with 32 MiB segments on a
