@@ -12,8 +12,10 @@ pub enum Lane {
     Compute,
     /// The first round of the next block, while the current one waits.
     Preparation,
-    /// Reads for clients and for siblings.
+    /// Reads for clients, and of the entries that a sibling needs for its current block.
     Query,
+    /// Reads of blocks and snapshots for siblings that catch up.
+    Transfer,
     /// Opening shards, applying effects and writing snapshots.
     Recovery,
     /// The write-ahead log's group commit.
@@ -25,10 +27,11 @@ pub enum Lane {
 }
 
 impl Lane {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Compute,
         Self::Preparation,
         Self::Query,
+        Self::Transfer,
         Self::Recovery,
         Self::Log,
         Self::Sequencer,

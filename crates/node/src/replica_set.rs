@@ -98,6 +98,9 @@ impl ReplicaSet {
                 replicas.filter_map(|replica| replica.create_preparation_task(context)).collect()
             }
             Lane::Query => self.create_query_tasks(context),
+            Lane::Transfer => {
+                replicas.filter_map(|replica| replica.create_transfer_task(context)).collect()
+            }
             Lane::Recovery => replicas
                 .filter_map(|replica| replica.create_recovery_task(byte_limit, context))
                 .collect(),
@@ -134,7 +137,7 @@ impl ReplicaSet {
                 if cost_budget > 0 {
                     self.next_query_shard = ShardId(shard.0 + 1);
                 }
-                tasks.extend(replica.create_sibling_task(context));
+                tasks.extend(replica.create_entry_task(context));
                 tasks.extend(replica.create_query_task(&mut cost_budget, context));
             }
         }

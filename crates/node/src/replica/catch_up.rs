@@ -17,7 +17,7 @@ const MAX_JOINING_LAG_BLOCK_COUNT: u64 = 2;
 
 pub(super) struct CatchUp {
     shard: ShardId,
-    /// Selects the sibling to ask. It advances only when one fails to help.
+    /// Selects the sibling to ask. It advances when one fails to help, or answers slowly.
     sibling_index: usize,
     /// Copying goes on up to the watermark. A replica that stopped as soon as it was within the
     /// execution slack would lose that block's messages with the next cut, and never catch up.
@@ -99,6 +99,7 @@ impl CatchUp {
         log: &mut ShardLog,
         context: &mut Context,
     ) {
+        self.avoid_slow_sibling(context);
         for CopiedBlock { block, ranges, entries, effects } in blocks {
             let is_needed = (execution.get_next_block()..=context.feed.watermark).contains(&block);
             if !is_needed || log.has_block(block) || context.log.is_blocked() {
@@ -139,6 +140,19 @@ impl CatchUp {
     /// Returns how many different siblings have supplied effects for `block`.
     pub fn count_effect_sources(&self, block: BlockNumber) -> usize {
         if block == self.progress.block { self.progress.effect_sources.len() } else { 0 }
+    }
+
+    /// A sibling serves blocks with its spare CPU, so a slow answer shows that it has none.
+    fn avoid_slow_sibling(&mut self, context: &Context) {
+        let timeout = context.limits.fetch_timeout;
+        let is_slow = |request_time| context.has_elapsed(request_time, timeout / 8);
+        let siblings = list_siblings(self.shard, context);
+        if self.progress.block_request_time.is_some_and(is_slow)
+            && let Some(index) = (self.sibling_index + 1).checked_rem(siblings.len())
+            && !context.is_peer_silent(siblings[index], timeout / 2)
+        {
+            self.sibling_index = index;
+        }
     }
 
     fn request_entries(&mut self, log: &mut ShardLog, context: &mut Context) {

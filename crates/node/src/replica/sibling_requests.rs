@@ -4,6 +4,7 @@
 //! entries against the cut, and effects against its digest.
 
 use std::collections::BTreeMap;
+use std::mem;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -62,19 +63,28 @@ impl SiblingRequests {
         self.snapshot_chunks.insert(from, (Arc::clone(shard), request));
     }
 
-    pub fn create_work(&mut self, context: &Context) -> Option<Work> {
-        let can_serve_chunks =
-            !self.snapshot_chunks.is_empty() && context.snapshot_throttle.is_open();
-        if self.entries.is_empty() && self.blocks.is_empty() && !can_serve_chunks {
+    /// A sibling's current block waits for these answers.
+    pub fn create_entry_work(&mut self, context: &Context) -> Option<Work> {
+        Self { entries: mem::take(&mut self.entries), ..Self::default() }.into_work(context)
+    }
+
+    /// These answers are large, and must yield the CPU to this node's own blocks.
+    pub fn create_transfer_work(&mut self, context: &Context) -> Option<Work> {
+        let mut requests = Self { blocks: mem::take(&mut self.blocks), ..Self::default() };
+        if context.snapshot_throttle.is_open() {
+            requests.snapshot_chunks = mem::take(&mut self.snapshot_chunks);
+        }
+        requests.into_work(context)
+    }
+
+    fn into_work(self, context: &Context) -> Option<Work> {
+        if self.entries.is_empty() && self.blocks.is_empty() && self.snapshot_chunks.is_empty() {
             return None;
         }
-        let (mut requests, reader) = (std::mem::take(self), context.log.get_reader());
-        if !can_serve_chunks {
-            self.snapshot_chunks = std::mem::take(&mut requests.snapshot_chunks);
-        }
+        let reader = context.log.get_reader().disable_cache();
         Some(Box::new(move || {
             let mut messages = Vec::new();
-            let result = requests.load_answers(&reader, &mut messages);
+            let result = self.load_answers(&reader, &mut messages);
             ReplicaEvent::Served(messages, result)
         }))
     }

@@ -36,8 +36,13 @@ impl Replica {
         Some(self.create_task(work))
     }
 
-    pub fn create_sibling_task(&mut self, context: &Context) -> Option<Task> {
-        let work = self.sibling_requests.create_work(context)?;
+    pub fn create_entry_task(&mut self, context: &Context) -> Option<Task> {
+        let work = self.sibling_requests.create_entry_work(context)?;
+        Some(self.create_task(work))
+    }
+
+    pub fn create_transfer_task(&mut self, context: &Context) -> Option<Task> {
+        let work = self.sibling_requests.create_transfer_work(context)?;
         Some(self.create_task(work))
     }
 

@@ -87,7 +87,12 @@ impl Log {
         }
         let log = Self {
             spare_file_names: disk.list_files(&format!("{prefix}-spare-"))?,
-            reader: LogReader { disk, options, segments: Arc::new(Mutex::new(segments)) },
+            reader: LogReader {
+                disk,
+                options,
+                segments: Arc::new(Mutex::new(segments)),
+                is_cached: true,
+            },
             writer: None,
             tail: scanner.tail,
             buffer: PageBuffer::default(),
@@ -112,7 +117,7 @@ impl Log {
 
     /// Durably removes the segments numbered below `segment`, except the newest one.
     pub fn remove_segments_before(&mut self, segment: u64) -> Result<(), StorageError> {
-        let LogReader { disk, options, segments } = &self.reader;
+        let LogReader { disk, options, segments, .. } = &self.reader;
         let mut ids: Vec<SegmentId> = segments.lock().values().map(|entry| entry.id).collect();
         ids.pop();
         for id in ids.into_iter().take_while(|id| id.number < segment) {
@@ -157,7 +162,7 @@ impl Log {
     }
 
     fn prepare_active_segment(&mut self) -> Result<Segment, StorageError> {
-        let LogReader { disk, options, segments } = &self.reader;
+        let LogReader { disk, options, segments, .. } = &self.reader;
         let newest = segments.lock().values().next_back().copied();
         let is_writable = |segment: &Segment| {
             self.writer.is_some() && segment.used_bytes < options.segment_bytes.max(1)
@@ -187,9 +192,16 @@ pub struct LogReader {
     disk: Arc<dyn Disk>,
     options: LogOptions,
     segments: Arc<Mutex<BTreeMap<u64, Segment>>>,
+    is_cached: bool,
 }
 
 impl LogReader {
+    /// For scattered records that are read once. Appends bypass the page cache, so a cached read
+    /// would allocate pages for them and for the read-ahead. See `journal/catch-up.md`.
+    pub fn disable_cache(self) -> Self {
+        Self { is_cached: false, ..self }
+    }
+
     /// Returns `None` if the record was removed or is damaged.
     pub fn read_record(&self, location: LogLocation) -> Result<Option<LogRecord>, StorageError> {
         let end = location.offset.saturating_add(location.length.into());
@@ -198,7 +210,12 @@ impl LogReader {
             return Ok(None);
         };
         let mut bytes = vec![0; location.length as usize];
-        let reader = self.disk.open_reader(&id.format_file_name(self.options.name_prefix));
+        let name = id.format_file_name(self.options.name_prefix);
+        let reader = if self.is_cached {
+            self.disk.open_reader(&name)
+        } else {
+            self.disk.open_uncached_reader(&name)
+        };
         if let Err(error) = reader.and_then(|reader| reader.read_at(location.offset, &mut bytes)) {
             return match error.kind() {
                 io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof => Ok(None),
