@@ -51,11 +51,11 @@ impl Context {
 
     /// Returns how many blocks behind the watermark a replica still executes.
     pub fn get_execution_slack(&self) -> u64 {
-        self.feed.convert_to_block_count(self.limits.max_execution_lag)
+        self.feed.config.convert_to_block_count(self.limits.max_execution_lag)
     }
 
     /// Returns how many blocks ahead of a replica its entries and messages are still buffered.
     pub fn get_buffer_window(&self) -> u64 {
-        2 * self.feed.convert_to_block_count(Duration::from_millis(1600)).max(8)
+        2 * self.feed.config.convert_to_block_count(Duration::from_millis(1600)).max(8)
     }
 }

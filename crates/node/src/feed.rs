@@ -77,9 +77,4 @@ impl Feed {
         ids.sort_unstable();
         ids.into()
     }
-
-    /// Rounds up, so the result is at least 1 for a non-zero `duration`.
-    pub fn convert_to_block_count(&self, duration: Duration) -> u64 {
-        duration.as_micros().div_ceil(self.config.block_interval.as_micros().max(1)) as u64
-    }
 }

@@ -199,8 +199,15 @@ impl Node {
 
         let config_version = self.context.feed.config.version;
         let submit_deadline_micros = (self.schedule.get_submit_deadline() - now).as_micros() as u64;
+        let has_spare_capacity = self.requests.admission.has_spare_capacity(&self.context);
         let create_frame = |(connection, responses)| {
-            (connection, ResponseFrame { config_version, submit_deadline_micros, responses })
+            let frame = ResponseFrame {
+                config_version,
+                submit_deadline_micros,
+                has_spare_capacity,
+                responses,
+            };
+            (connection, frame)
         };
         Ok(Outputs {
             peer_frames: self.context.outgoing.take_peer_frames(),
@@ -287,7 +294,8 @@ impl Node {
         }
         if flush == Some(Flush::Deadline) {
             let outstanding_count = self.replicas.iter().map(Replica::get_outstanding_count).sum();
-            self.requests.admission.start_interval(outstanding_count, context);
+            let executed_count = self.replicas.iter_mut().map(Replica::take_executed_count).sum();
+            self.requests.admission.start_interval(outstanding_count, executed_count, context);
             context.snapshot_throttle.start_interval(context.feed.config.block_interval);
             // The last block's effects have waited for this write.
             context.log.request_write();

@@ -31,6 +31,9 @@ pub struct ResponseFrame {
     /// Time from the sending of this frame until the node last accepts operations for the next
     /// cut. The deadline repeats every block interval.
     pub submit_deadline_micros: u64,
+    /// The cluster has no backlog, and the node would admit more operations in this interval. A
+    /// client that was slowed by `Overloaded` may return to its full rate.
+    pub has_spare_capacity: bool,
     pub responses: Vec<(RequestId, Response)>,
 }
 

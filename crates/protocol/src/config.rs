@@ -135,6 +135,11 @@ impl ClusterConfig {
         }
     }
 
+    /// Rounds up, so the result is at least 1 for a non-zero `duration`.
+    pub fn convert_to_block_count(&self, duration: Duration) -> u64 {
+        duration.as_micros().div_ceil(self.block_interval.as_micros().max(1)) as u64
+    }
+
     pub fn get_shard_count(&self) -> ShardCount {
         ShardCount(self.shards.len() as u16)
     }

@@ -67,6 +67,7 @@ async fn serve_connection(
                 _ = sender.send(ResponseFrame {
                     config_version,
                     submit_deadline_micros: 0,
+                    has_spare_capacity: true,
                     responses,
                 });
             };

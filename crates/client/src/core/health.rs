@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_protocol::status::{MAX_SERVING_LAG, NodeStatus};
 use mergeledger_types::{BlockNumber, MonotonicTime};
 
@@ -150,7 +151,7 @@ impl Health {
         &mut self,
         now: MonotonicTime,
         status: &NodeStatus,
-        block_interval: Duration,
+        config: &ClusterConfig,
         progress: &mut ClusterProgress,
     ) {
         let Some(probe) = self.probe.take() else { return };
@@ -159,8 +160,7 @@ impl Health {
             Some(progress.min_round_trip.map_or(round_trip, |min| min.min(round_trip)));
         progress.round_trip_sample_count += 1;
         let is_late = round_trip > progress.get_probe_timeout();
-        let slack_count =
-            MAX_SERVING_LAG.as_micros().div_ceil(block_interval.as_micros().max(1)) as u64;
+        let slack_count = config.convert_to_block_count(MAX_SERVING_LAG);
         if !status.is_serving || status.finished_block + slack_count < probe.reference_block {
             return self.set_condition(now, Condition::Failing);
         }

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 use std::mem;
-use std::time::Duration;
 
 use mergeledger_protocol::client::{Request, RequestFrame, RequestId};
+use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_protocol::status::NodeStatus;
 use mergeledger_types::MonotonicTime;
 
@@ -80,11 +80,11 @@ impl Link {
         &mut self,
         now: MonotonicTime,
         status: &NodeStatus,
-        block_interval: Duration,
+        config: &ClusterConfig,
         progress: &mut ClusterProgress,
     ) {
         let was_failing = self.health.get_condition() >= Condition::Failing;
-        self.health.record_status(now, status, block_interval, progress);
+        self.health.record_status(now, status, config, progress);
         if was_failing && self.health.get_condition() < Condition::Failing {
             self.queues.iter_mut().for_each(|queue| queue.window.end_throttle(now));
         }

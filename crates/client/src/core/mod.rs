@@ -230,17 +230,16 @@ impl ClientCore {
         link.health.record_frame(now);
         link.pacer
             .record_deadline(schedule, now + Duration::from_micros(frame.submit_deadline_micros));
+        if frame.has_spare_capacity {
+            link.get_queue(TaskKind::Batch).window.record_spare_capacity(now);
+        }
         self.dispatcher.progress.last_frame_time = now;
         for (request_id, response) in frame.responses {
             match response {
                 Response::Status(status) if request_id == PROBE_REQUEST_ID => {
                     let Dispatcher { router, progress, .. } = &mut self.dispatcher;
-                    router.get_link(node).record_status(
-                        now,
-                        &status,
-                        schedule.block_interval,
-                        progress,
-                    );
+                    let config = Arc::clone(router.get_config());
+                    router.get_link(node).record_status(now, &status, &config, progress);
                 }
                 response => self.session.handle_response(
                     now,

@@ -1,10 +1,9 @@
 //! Congestion control towards one node, counted in items: operations, or keys to read.
 //!
 //! A rejected request costs the node CPU, so the client limits its items in flight and holds the
-//! rest. The limit shrinks on `Overloaded` and grows with answers, like a TCP congestion window.
-//! See `journal/client-failover.md`.
+//! rest. The limit shrinks on `Overloaded` and grows with answers, like a TCP congestion window,
+//! and is restored when the node reports spare capacity. See `journal/client-failover.md`.
 
-use std::mem;
 use std::time::Duration;
 
 use mergeledger_types::MonotonicTime;
@@ -24,7 +23,8 @@ pub struct Window {
     accepted_count: usize,
     /// Rejections of requests sent up to this time belong to the current overload.
     overload_time: Option<MonotonicTime>,
-    has_answer_since_overload: bool,
+    /// Like `accepted_count`, since the last overload. `None` if there was no answer since.
+    recent_accepted_count: Option<usize>,
     /// Since then the node has accepted nothing, so small frames test it.
     throttle_time: Option<MonotonicTime>,
     resume_time: MonotonicTime,
@@ -38,7 +38,7 @@ impl Window {
             lowest_limit: MIN_LIMIT,
             accepted_count: 0,
             overload_time: None,
-            has_answer_since_overload: true,
+            recent_accepted_count: Some(0),
             throttle_time: None,
             resume_time: MonotonicTime::default(),
         }
@@ -63,8 +63,9 @@ impl Window {
 
     /// Per round trip, a limit that binds grows by 1/8 during congestion, and otherwise doubles.
     pub fn record_answer(&mut self, now: MonotonicTime, item_count: usize, has_backlog: bool) {
-        self.has_answer_since_overload = true;
-        self.accepted_count = self.accepted_count.max(self.in_flight_count + item_count);
+        let accepted_count = self.in_flight_count + item_count;
+        self.accepted_count = self.accepted_count.max(accepted_count);
+        self.recent_accepted_count = self.recent_accepted_count.max(Some(accepted_count));
         self.end_throttle(now);
         if has_backlog {
             let is_congested =
@@ -83,8 +84,10 @@ impl Window {
         if self.overload_time.is_none_or(|time| send_time > time) {
             self.overload_time = Some(now);
             self.delay_sending(now, delay);
-            if mem::take(&mut self.has_answer_since_overload) {
-                self.lowest_limit = (self.limit.min(self.in_flight_count) * 3 / 4).max(MIN_LIMIT);
+            if let Some(accepted_count) = self.recent_accepted_count.take() {
+                // A block's answers arrive together, so `in_flight_count` alone can be near zero.
+                let used_count = accepted_count.max(self.in_flight_count).min(self.limit);
+                self.lowest_limit = (used_count * 3 / 4).max(MIN_LIMIT);
             } else {
                 // Rejections with no answer in between show a stall, not the node's capacity.
                 self.throttle_time.get_or_insert(now);
@@ -106,14 +109,43 @@ impl Window {
     pub fn end_throttle(&mut self, now: MonotonicTime) {
         // After an outage there is a backlog to send, and no evidence of congestion.
         if self.throttle_time.take().is_some_and(|time| now - time >= MIN_OUTAGE_DURATION) {
-            (self.overload_time, self.resume_time) = (None, now);
-            self.limit = self.limit.max(2 * self.accepted_count);
+            self.restore_limit(now);
         }
+    }
+
+    /// The node reports that the cause of its last overload has ended.
+    pub fn record_spare_capacity(&mut self, now: MonotonicTime) {
+        if self.overload_time.is_some() {
+            self.throttle_time = None;
+            self.restore_limit(now);
+        }
+    }
+
+    fn restore_limit(&mut self, now: MonotonicTime) {
+        (self.overload_time, self.resume_time) = (None, now);
+        self.recent_accepted_count.get_or_insert(0);
+        self.limit = self.limit.max(2 * self.accepted_count);
     }
 
     /// Adding a share of the time spent throttled makes the backoff exponential.
     fn delay_sending(&mut self, now: MonotonicTime, delay: Duration) {
         let throttled_duration = self.throttle_time.map_or(Duration::ZERO, |time| now - time);
         self.resume_time = now + delay + (throttled_duration / 4).min(MAX_EXTRA_DELAY);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rejection_just_after_the_answers_of_a_block_keeps_most_of_the_window() {
+        let mut window = Window::new(1 << 19);
+        let now = MonotonicTime::default();
+        window.acquire_items(20_000);
+        window.release_items(20_000);
+        window.record_answer(now, 20_000, false);
+        window.record_overload(now, now, Duration::ZERO);
+        assert_eq!(window.limit, 15_000);
     }
 }

@@ -189,6 +189,18 @@ fn sequencer_election_causes_no_retry() {
 }
 
 #[test]
+fn many_late_nodes_get_few_probes_while_they_answer() {
+    let mut harness = Harness::new(36);
+    harness.link_faults = (1..=36).map(|node| (NodeId(node), LinkFault::Delayed(500))).collect();
+    harness.run_load(3000, PAYMENTS_PER_CALL);
+    let previous_count = harness.core.get_statistics().probe_count;
+    harness.run_load(6000, PAYMENTS_PER_CALL);
+    let probe_count = harness.core.get_statistics().probe_count - previous_count;
+    // Probing each of the 12 late nodes once per round trip would add about 100.
+    assert!(probe_count < 150, "{probe_count} probes");
+}
+
+#[test]
 fn latency_recovers_after_a_stall_with_rejections() {
     let mut harness = start_load(6, 1000);
     harness.cluster.block_capacity = 4000;

@@ -107,11 +107,15 @@ impl FakeCluster {
         let deadline = self.next_cut_time - interval / 10;
         let remaining =
             deadline.checked_sub(now).unwrap_or((deadline + interval).saturating_sub(now));
+        // As on a real node, a backlog is work that is overdue, however little.
+        let last_deadline = self.next_cut_time.saturating_sub(interval + interval / 10);
+        let has_backlog = self.uncut_batches.first().is_some_and(|entry| entry.0 <= last_deadline);
         let mut frames = BTreeMap::<Connection, ResponseFrame>::new();
         for ((connection, id), response) in mem::take(&mut self.responses) {
             let frame = frames.entry(connection).or_default();
             frame.config_version = self.get_node_config(connection.0).version;
             frame.submit_deadline_micros = remaining.as_micros() as u64;
+            frame.has_spare_capacity = !has_backlog && !self.faults.contains_key(&connection.0);
             frame.responses.push((id, response));
         }
         frames

@@ -224,8 +224,11 @@ fn malformed_response_is_unknown() {
         let call = harness.submit_operations(&create_transfers(0..1));
         harness.run_for(1);
         let responses = vec![(harness.sent_frames[0].2.requests.last().unwrap().0, response)];
-        let frame =
-            ResponseFrame { responses, submit_deadline_micros: u64::MAX, config_version: 0 };
+        let frame = ResponseFrame {
+            responses,
+            submit_deadline_micros: u64::MAX,
+            ..ResponseFrame::default()
+        };
         harness.core.handle_frame(harness.get_time(), FIRST_NODE, frame);
         assert_eq!(harness.wait_for_results(call), [SubmitResult::Unknown]);
     }

@@ -16,21 +16,39 @@ const NORMAL_WATERMARK_LAG_BLOCK_COUNT: u64 = 2;
 const BACKLOG_STEP: Duration = DEFAULT_BLOCK_INTERVAL;
 /// The budget as a percentage of the reply rate, for a backlog of 1, 2, ... steps.
 const BUDGET_PERCENTAGES: [usize; 5] = [125, 110, 100, 90, 70];
+/// Up to this backlog, the percentage applies to the peak rate. A stalled sequencer or a brief
+/// pause lowers the reply rate, although the cluster can execute as much as before.
+const MAX_PEAK_RATE_STEP_COUNT: usize = 2;
+/// The peak rate loses its size divided by this per step.
+const PEAK_DECAY_DIVISOR: usize = 32;
 /// Without a backlog, an unused budget loses its size divided by this per step.
 const BUDGET_DECAY_DIVISOR: usize = 16;
 
+#[derive(Default)]
 pub(crate) struct Admission {
     budget: usize,
     admitted_count: usize,
     /// At the start of the interval.
     outstanding_count: usize,
-    /// A moving average of the operations answered per interval.
-    reply_rate: usize,
+    has_backlog: bool,
+    rates: Rates,
+}
+
+/// Operations per interval.
+#[derive(Default)]
+struct Rates {
+    /// A moving average of the operations that this node answered.
+    reply: usize,
+    /// What `reply` would be if every row had the same load. A node without clients of its own must
+    /// be ready for those of a failed sibling.
+    row_share: usize,
+    /// A slowly decaying maximum of both, which outlasts a stall.
+    peak: usize,
 }
 
 impl Admission {
     pub fn new(initial_budget: usize) -> Self {
-        Self { budget: initial_budget, admitted_count: 0, outstanding_count: 0, reply_rate: 0 }
+        Self { budget: initial_budget, ..Self::default() }
     }
 
     pub fn has_capacity(&self, context: &Context) -> bool {
@@ -39,45 +57,84 @@ impl Admission {
                 < context.limits.max_outstanding_operation_count
     }
 
+    pub fn has_spare_capacity(&self, context: &Context) -> bool {
+        !self.has_backlog && self.has_capacity(context)
+    }
+
     pub fn record_admission(&mut self, operation_count: usize) {
         self.admitted_count += operation_count;
     }
 
-    /// `outstanding_count` is the number of accepted operations without a reply.
-    pub fn start_interval(&mut self, outstanding_count: usize, context: &Context) {
+    /// `outstanding_count` is the number of accepted operations without a reply, and
+    /// `executed_count` the number that this node's replicas executed in the last interval.
+    pub fn start_interval(
+        &mut self,
+        outstanding_count: usize,
+        executed_count: usize,
+        context: &Context,
+    ) {
         let admitted_count = std::mem::take(&mut self.admitted_count);
         let answered_count =
             (self.outstanding_count + admitted_count).saturating_sub(outstanding_count);
         self.outstanding_count = outstanding_count;
-        let step_block_count = context.feed.convert_to_block_count(BACKLOG_STEP) as usize;
-        let weight = 4 * step_block_count;
-        self.reply_rate = (self.reply_rate * (weight - 1) + answered_count).div_ceil(weight);
+        let step_block_count = context.feed.config.convert_to_block_count(BACKLOG_STEP) as usize;
+        let row_share = executed_count / usize::from(context.feed.config.row_count);
+        self.rates.record_interval(answered_count, row_share, step_block_count);
 
-        // The watermark shows the backlog of the rows that the ledger depends on, so all nodes see
-        // the same.
-        let interval = context.feed.config.block_interval;
-        let first_excess_block = context.feed.watermark + NORMAL_WATERMARK_LAG_BLOCK_COUNT + 1;
-        let backlog = context.feed.get_block_age(first_excess_block, context.now);
-        let backlog_step_count =
-            (backlog + interval / 2).as_micros() / BACKLOG_STEP.max(interval).as_micros();
+        let backlog_step_count = measure_backlog(context);
+        self.has_backlog = backlog_step_count > 0;
         let initial_budget = context.limits.initial_admission_budget;
         let min_budget = initial_budget.div_ceil(64);
-        tracing::trace!(self.budget, admitted_count, backlog_step_count, "ended an interval");
-        self.budget = match (backlog_step_count as usize).checked_sub(1) {
+        tracing::trace!(
+            self.budget,
+            admitted_count,
+            answered_count,
+            backlog_step_count,
+            "ended an interval"
+        );
+        self.budget = match backlog_step_count.checked_sub(1) {
             None => {
-                let demand = admitted_count.max(self.reply_rate);
+                let demand = admitted_count.max(self.rates.peak);
                 let recovered_budget =
                     (self.budget + self.budget / 4).clamp(min_budget, initial_budget);
                 track_demand(self.budget, demand, step_block_count).max(recovered_budget)
             }
             Some(index) => match BUDGET_PERCENTAGES.get(index) {
-                Some(percentage) => (self.reply_rate * percentage / 100).max(min_budget),
+                Some(percentage) => {
+                    let is_brief = backlog_step_count <= MAX_PEAK_RATE_STEP_COUNT;
+                    let rate = if is_brief { self.rates.peak } else { self.rates.reply };
+                    (rate * percentage / 100).max(min_budget)
+                }
                 // If even empty blocks take longer than the interval, the backlog never drains, and
                 // a budget of 0 would reject every operation forever.
                 None => min_budget.saturating_sub(outstanding_count),
             },
         };
     }
+}
+
+impl Rates {
+    fn record_interval(
+        &mut self,
+        answered_count: usize,
+        row_share: usize,
+        step_block_count: usize,
+    ) {
+        let weight = 4 * step_block_count;
+        self.reply = (self.reply * (weight - 1) + answered_count).div_ceil(weight);
+        self.row_share = (self.row_share * (weight - 1) + row_share).div_ceil(weight);
+        let decay = self.peak.div_ceil(PEAK_DECAY_DIVISOR * step_block_count);
+        self.peak = (self.peak - decay).max(self.reply).max(self.row_share);
+    }
+}
+
+/// Returns the backlog in steps. The watermark shows the backlog of the rows that the ledger depends
+/// on, so all nodes see the same.
+fn measure_backlog(context: &Context) -> usize {
+    let interval = context.feed.config.block_interval;
+    let first_excess_block = context.feed.watermark + NORMAL_WATERMARK_LAG_BLOCK_COUNT + 1;
+    let backlog = context.feed.get_block_age(first_excess_block, context.now);
+    ((backlog + interval / 2).as_micros() / BACKLOG_STEP.max(interval).as_micros()) as usize
 }
 
 /// Returns the next budget of a node without a backlog: 150% of `demand`, reached slowly from above.

@@ -26,7 +26,7 @@ impl Lag {
         let is_brief =
             self.trailing_time.is_none_or(|time| !context.has_elapsed(time, MAX_TRAILING_DURATION));
         let tolerated_block_count =
-            context.feed.convert_to_block_count(MAX_SERVING_LAG) - u64::from(!is_brief);
+            context.feed.config.convert_to_block_count(MAX_SERVING_LAG) - u64::from(!is_brief);
         finished_block + tolerated_block_count >= context.feed.watermark
     }
 }

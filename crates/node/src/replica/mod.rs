@@ -50,6 +50,8 @@ pub(crate) struct Replica {
     phase: Phase,
     /// Files change owner between phases, so a phase's work waits for all earlier tasks to end.
     task_count: usize,
+    /// Operations decided by execution since the last `take_executed_count`.
+    executed_count: usize,
     membership: Membership,
     lag: Lag,
     log: ShardLog,
@@ -75,6 +77,7 @@ impl Replica {
             id,
             phase: Phase::Closed(context.now),
             task_count: 0,
+            executed_count: 0,
             membership: Membership::default(),
             lag: Lag::default(),
             log,
@@ -300,6 +303,10 @@ impl Replica {
 
     pub fn get_outstanding_count(&self) -> usize {
         self.streams.replies.get_outstanding_count()
+    }
+
+    pub fn take_executed_count(&mut self) -> usize {
+        std::mem::take(&mut self.executed_count)
     }
 
     pub fn is_voter(&self) -> bool {

@@ -3,6 +3,7 @@
 
 mod ledger;
 
+mod backlog;
 mod clients;
 mod contention;
 mod duplicates;
