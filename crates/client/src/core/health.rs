@@ -16,6 +16,9 @@ const ROUTINE_PROBE_INTERVAL: Duration = Duration::from_secs(3);
 /// Routine probes are frequent until then, so that one delayed sample cannot shift the flushes.
 const MIN_ROUND_TRIP_SAMPLE_COUNT: u64 = 4;
 const PROBE_TIMEOUT: Duration = Duration::from_millis(250);
+/// A suspected node's probe is good only within this much of the fastest round trip. A batch
+/// crosses a slow link three times, so a delay below `PROBE_TIMEOUT` can already make it late.
+const MAX_RECOVERY_PROBE_DELAY: Duration = Duration::from_millis(100);
 /// TCP retransmits with a long backoff after a partition, so a new connection recovers sooner.
 const RECONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Good probes must span this long before traffic returns. A relapse doubles it.
@@ -159,7 +162,7 @@ impl Health {
         progress.min_round_trip =
             Some(progress.min_round_trip.map_or(round_trip, |min| min.min(round_trip)));
         progress.round_trip_sample_count += 1;
-        let is_late = round_trip > progress.get_probe_timeout();
+        let is_late = round_trip > progress.get_round_trip() + MAX_RECOVERY_PROBE_DELAY;
         let slack_count = config.convert_to_block_count(MAX_SERVING_LAG);
         if !status.is_serving || status.finished_block + slack_count < probe.reference_block {
             return self.set_condition(now, Condition::Failing);

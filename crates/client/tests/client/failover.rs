@@ -132,6 +132,17 @@ fn lookup_flood_during_an_outage_is_held_in_the_client() {
 }
 
 #[test]
+fn suspected_node_gets_no_traffic_while_its_link_stays_slow() {
+    let mut harness = start_load(3, 1000);
+    harness.link_faults.insert(FIRST_NODE, LinkFault::Delayed(400));
+    harness.run_load(2000, PAYMENTS_PER_CALL);
+    harness.link_faults.insert(FIRST_NODE, LinkFault::Delayed(200));
+    let start_millis = harness.now_millis;
+    harness.run_load(8000, PAYMENTS_PER_CALL);
+    assert_eq!(list_batch_receivers(&harness, start_millis), [2, 3].into());
+}
+
+#[test]
 fn node_gets_traffic_again_only_after_steady_probes() {
     let mut harness = start_load(3, 1000);
     harness.link_faults.insert(FIRST_NODE, LinkFault::Paused);
