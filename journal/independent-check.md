@@ -234,3 +234,61 @@ such a reason only while the voters have no quorum, and otherwise names the node
 | `contended` after four deferrals | No payment was refused for that reason. |
 | `credits_frozen`, changed floors and caps, `code` and `reference` over HTTP | The recorder changes only `debits_frozen`, and sets neither field. |
 | Single-operation routes, roles, certificate revocation, import, request limits | The recorder submits batches as admin. |
+
+## Fifth round
+
+A fourth model, which wrote neither the code nor the recorders, repeated the fourth round on commit
+`fafea0f`, on other VMs of the same sizes. Another benchmark ran on further VMs of the same pool.
+
+| Workload | Load | Faults | Payments of `bench` | Account reads | IDs, reads and lookups over HTTP | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| `peak` | 390 s | 22 | 15,600,000 | 788,747 | 322,151; 29,402; 16,082 | 0 |
+| `contended` | 460 s | 19 | 18,400,000 | 953,304 | 347,322; 33,050; 18,517 | 0 |
+
+Each plan ran once, and every fault was injected under load. `bench` resolved its 1,439,854 `unknown`
+results afterwards. F1 committed exactly 30,000 debits in both runs, `audit` passed, the followed feed
+equalled the export, and the first HTTP record still matched after the second plan. The scrub found all 12
+corrupted segments, and they were repaired. No node panicked, and only removed nodes exited. The checkers
+rejected all 9 and 18 falsified records.
+
+Commits stopped at the same six faults as in the fourth round, for 6, 49, 6, 6, 24 and 40 whole seconds.
+The same promises remain unchecked, and so do the exit codes of `node wait`, which the plans do not call.
+This round did not verify that a power loss drops unsynced writes.
+
+### Findings
+
+**Uncached log reads made catch-up many times slower.** The cluster missed 7 of the plans' 14 health
+deadlines, and none in the fourth round. So several faults hit a cluster that was still recovering.
+
+| From the last node's start until the row serves | `b4c8f74` | `fafea0f` |
+| --- | --- | --- |
+| A row is emptied | 6 s | 36 s |
+| A row is rolled back | 3 s | 60 s |
+| All nodes are killed, and a row is emptied | 16 s | about 120 s |
+
+Since `800a7d6`, a sibling opens the segment and makes one direct read for each log record, and at a low
+rate the records are small. On one loaded machine, with 3 nodes, 24 shards, 8,000 payments/s and 570 to
+790 blocks, an emptied node served after 14.0, 20.2 and 18.1 s. The same build with cached reads, starting
+from a cold cache, took 0.7, 1.2 and 1.0 s.
+
+**`has_spare_capacity` multiplies resends under sustained overload.** Three nodes shared two cores of a
+loaded machine, and were offered 3M payments/s for 15 s. Runs alternated between the client of `fafea0f`
+and the same client ignoring the flag.
+
+| Client | Operations sent per payment | Committed per second |
+| --- | --- | --- |
+| Follows the flag | 3.6, 4.2, 2.7 | 1.47M, 1.29M, 2.12M |
+| Ignores the flag | 1.4, 1.6, 1.4 | 1.68M, 1.87M, 1.77M |
+
+By the code, a node without a backlog sets the flag whenever its budget is renewed, even if it rejected
+batches in the last interval. Each client then raises its window to twice its largest count in flight. The
+client's overload tests do not show this: their results are the same if the fake cluster never sets the flag.
+
+**A slow sibling with unusable effects is asked repeatedly.** A slow answer advances the sibling index.
+If its effects are rejected, the timeout advances the index again, which with two siblings selects the
+same one. In the simulator, with one sibling's blocks discarded and its transfer jobs delayed by up to
+400 ms, a restarted node needed 5 s to at least 60 s to serve, over 8 seeds. Without the first advance,
+it needed 2 s.
+
+**`status` can say `unavailable` while the ledger commits.** It counts serving nodes, not replicas. Three
+samples said so while nodes of two rows were recovering or down, and each of those seconds had commits.
