@@ -14,6 +14,8 @@ pub struct NodeStatus {
     pub node: NodeId,
     /// The node follows the sequencer, and all its voting replicas vote and are current.
     pub is_serving: bool,
+    /// A replica was too far behind to serve in the last few seconds, so clients prefer other nodes.
+    pub has_recent_lag: bool,
     pub replica_count: u32,
     pub serving_replica_count: u32,
     /// Replicas that serve with a corrupt history file, until their siblings can do without them.

@@ -31,7 +31,7 @@ pub enum Condition {
     Healthy,
     /// Probes are good, but not yet for long enough.
     Recovering,
-    /// Answers, but late.
+    /// Answers, but late, or was behind a moment ago.
     Slow,
     /// Answers, but is behind or does not serve.
     Failing,
@@ -169,6 +169,7 @@ impl Health {
         }
         progress.record_status(probe.send_time, status, slack_count);
         let condition = match self.condition {
+            _ if status.has_recent_lag => Condition::Slow,
             Condition::Healthy => Condition::Healthy,
             _ if is_late => Condition::Slow,
             Condition::Recovering if now - self.condition_time >= self.recovery_duration => {

@@ -143,6 +143,16 @@ fn suspected_node_gets_no_traffic_while_its_link_stays_slow() {
 }
 
 #[test]
+fn new_client_leaves_a_node_that_recently_lagged_without_resending() {
+    let mut harness = Harness::new(3);
+    harness.cluster.faults.insert(FIRST_NODE, Fault::RecentLag);
+    let start_millis = harness.now_millis;
+    harness.run_load(2000, PAYMENTS_PER_CALL);
+    assert_eq!(list_batch_receivers(&harness, start_millis + 100), [2, 3].into());
+    assert_eq!(harness.core.get_statistics().resent_operation_count, 0);
+}
+
+#[test]
 fn node_gets_traffic_again_only_after_steady_probes() {
     let mut harness = start_load(3, 1000);
     harness.link_faults.insert(FIRST_NODE, LinkFault::Paused);

@@ -30,6 +30,8 @@ pub enum Fault {
     Isolated(BlockNumber),
     /// Executes blocks, but its own batches are never cut.
     IngestStuck,
+    /// Works, but reports that it was behind a moment ago.
+    RecentLag,
     /// Rejects every batch and query.
     Rejecting(Rejection),
     /// Its summaries have another digest.
@@ -185,6 +187,7 @@ impl FakeCluster {
         let finished_block = self.get_node_block(node);
         NodeStatus {
             node,
+            has_recent_lag: self.faults.get(&node) == Some(&Fault::RecentLag),
             is_serving: self.faults.get(&node) != Some(&Fault::Rejecting(Rejection::Unavailable)),
             last_cut_block: self.cut_block.min(finished_block + 1),
             finished_block,

@@ -9,17 +9,28 @@ use crate::context::Context;
 
 /// A healthy replica can trail the watermark this long, and turning clients away makes them resend.
 const MAX_TRAILING_DURATION: Duration = Duration::from_millis(300);
+/// A node that is barely fast enough catches up, and falls behind again within about this time.
+const RECENT_LAG_DURATION: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Lag {
     /// Since then, every feed update has found the replica behind the watermark.
     trailing_time: Option<MonotonicTime>,
+    /// The last feed update that found the replica too far behind to take requests.
+    excess_time: Option<MonotonicTime>,
 }
 
 impl Lag {
     pub fn handle_feed_update(&mut self, finished_block: BlockNumber, context: &Context) {
         let is_trailing = finished_block < context.feed.watermark;
         self.trailing_time = is_trailing.then(|| self.trailing_time.unwrap_or(context.now));
+        if !self.is_tolerable(finished_block, context) {
+            self.excess_time = Some(context.now);
+        }
+    }
+
+    pub fn was_recently_excessive(&self, context: &Context) -> bool {
+        self.excess_time.is_some_and(|time| !context.has_elapsed(time, RECENT_LAG_DURATION))
     }
 
     pub fn is_tolerable(&self, finished_block: BlockNumber, context: &Context) -> bool {

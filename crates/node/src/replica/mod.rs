@@ -340,6 +340,7 @@ impl Replica {
         if self.is_voter() {
             status.replica_count += 1;
             status.serving_replica_count += u32::from(self.is_serving(context));
+            status.has_recent_lag |= self.lag.was_recently_excessive(context);
             status.finished_block = status.finished_block.min(self.get_finished_block());
         }
         if let Some(open) = self.get_open_shard() {

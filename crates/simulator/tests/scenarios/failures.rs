@@ -77,6 +77,20 @@ fn latency_returns_to_normal_without_a_dead_node() {
 }
 
 #[test]
+fn node_reports_its_lag_for_a_while_after_it_has_caught_up() {
+    run_scenario(3, |ledger| {
+        let node = NodeId(ledger.cluster.find_leader().unwrap().0 % 3 + 1);
+        ledger.isolate_node(node);
+        ledger.run_load(Duration::from_secs(2));
+        ledger.cluster.heal_faults();
+        ledger.cluster.wait_until_healthy();
+        assert!(ledger.cluster.get_status(node).unwrap().has_recent_lag);
+        ledger.run_load(Duration::from_secs(4));
+        assert!(!ledger.cluster.get_status(node).unwrap().has_recent_lag);
+    });
+}
+
+#[test]
 fn payments_continue_without_a_whole_row() {
     run_scenario(9, |ledger| {
         for node in ledger.cluster.list_nodes() {
