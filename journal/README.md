@@ -20,6 +20,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [multi-core-nodes](multi-core-nodes.md) | What limits nodes with 8 cores? |
 | Sequencer | [sequencer-messages](sequencer-messages.md) | Which messages and timers give a fast failover at a low cost? |
 | | [voter-recovery](voter-recovery.md) | How does a voter restart when its disk may be old? |
+| | [catch-up](catch-up.md) | How does a replica catch up without delaying its siblings? |
 | | [replica-placement](replica-placement.md) | Which replicas move when nodes change? |
 | Storage | [write-ahead-log](write-ahead-log.md) | How are records synced, recovered and removed? |
 | | [history-store](history-store.md) | How does the duplicate check stay cheap as history grows? |

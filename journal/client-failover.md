@@ -19,6 +19,7 @@ it does worse than the others:
 | No frame for 250 ms after a probe, while another node answers | unreachable | resent |
 | `Unavailable`, not serving, or two blocks behind what the client knew when it probed | failing | resent |
 | Frames arrive, but the probe takes over 250 ms | slow | left alone |
+| Its status says that it lagged in the last 3 s | slow | left alone |
 | Other nodes finished the blocks that should have held a batch | slow | those batches are resent |
 | It rejects every batch while other nodes finish blocks (a full disk) | slow | none |
 
@@ -102,16 +103,68 @@ The noise is as large as the difference, so 1/8 is a compromise between that and
   node has accepted. Returning to the initial 2^19 instead was wrong: heavy overload can look like an
   outage, and with growth of 1/4 the client then sent 643,717 operations instead of 233,925.
 
-## Open: latency after a fault
+## Latency after a fault
 
-At commit `b4c8f74`, on 16 VMs at 2M/s, 2 of 21 faults kept payments waiting for more than 2 s. Both runs
-were verified. Two runs at `d5d2b17` and `875605d` had no such case, so this may be a regression. Between them,
-admission, the probes, the leader's handover and block preparation changed.
+At `b4c8f74`, on 16 VMs at 2M/s, 2 of 21 faults kept payments waiting for more than 2 s. A run with each
+node's budget and each window's limit in the log showed both kinds of case again, and three causes.
 
-| Fault | What the clients saw | Best guess, not tested |
+1. **One rejection emptied a window.** A block's answers arrive together. A rejection just after them found
+   almost nothing in flight, and the limit fell to 3/4 of that. One node's admissions went from 26,000 per
+   interval to 1,000 for 2.2 s, although its budget was back at 131,000.
+2. **A window stayed small for 3 s after the overload had ended**, because it had no way to know that.
+3. **The budget followed a reply rate that a stall had lowered.** After the watermark had stood for 2 s, the
+   budgets restarted from 5,000, and their rejections shrank the windows again. The cluster was idle for most
+   of the 7 s that the recovery took, and the slowest payment waited 5.9 s.
+
+The stall in that run, and probably in the first of the two cases, was a second fault: the sibling of a paused
+node was still catching up after its restart. [Catch-up](catch-up.md) is now faster too.
+
+The scenario in `simulator/tests/scenarios/backlog.rs` pauses two siblings for 2 s under 8,000 payments/s. The table
+gives the time from their resumption to the last late answer, over eight seeds. In the second column, the client's node
+is killed at that moment, and the load moves to nodes that had none.
+
+| Variant | Stall, ms | Stall and failover, ms |
 | --- | --- | --- |
-| A paused node resumes | From that second on p99 grew. Four seconds later commits fell to 0.13M/s and 0.58M/s for a second each, and nodes answered `overloaded`. The slowest payment took 5.1 s. Five later pauses did not repeat it. | The watermark stalled, because a second replica was slow while this one caught up. Another cluster was being overloaded on the same hosts. |
-| The leader is killed | Commits and p50 were normal after 2 s. Then 1% or more of the payments completed with up to 2.6 s, for three seconds. No other cluster was running. | One link's window. After an `overloaded` during the election it grows by only 1/8 per round trip for 3 s, while that node also takes the dead node's share. |
+| Before | 2,686 to 3,644 | 2,382 to 2,859 |
+| **All changes** | 884 to 1,245 | 1,182 to 1,527 |
+| Without `has_spare_capacity` in response frames, which restores a window | 2,484 to 3,644 | 1,395 to 2,848 |
+| Without the [peak rate](overload.md#a-stall-is-not-a-measure-of-capacity) in admission | 1,285 to 1,644 | 1,782 to 1,924 |
+| With a peak of the node's own replies only | 884 to 1,245 | 1,782 to 1,924 |
+| A window shrinks from what is in flight, not from its recent peak | 884 to 1,244 | 1,182 to 1,527 |
 
-The next step is to reproduce the second case in the simulator with a high open-loop rate, and to log each
-window's limit and each node's budget.
+The last change gains nothing here. It stays for the first cause, when the backlog lasts and so no node reports
+spare capacity. On the VMs, a pause of two siblings for 2 s now had a highest latency of 3.0 s, and the backlog
+drained at the cluster's capacity. Near capacity the gain is larger than under faults. On the same 16 VMs, at 4M/s
+for 30 s:
+
+| Build | Committed/s | p99, ms |
+| --- | --- | --- |
+| Before | 3.70M, 3.72M | 3,047, 2,474 |
+| After, before that run | 3.96M, 3.96M | 598, 586 |
+| After, following it | 3.96M, 3.96M, 3.95M | 473, 532, 438 |
+
+At 8M/s offered, they committed 3.58M/s before and 3.56M/s after.
+
+The flag must mean that no work is overdue. A fake node that set it whenever less than one block was queued set it after
+every cut of an overload, and the client then exceeded the tests' limits on resent operations.
+
+## Nodes that are slow, but not by much
+
+**200 ms of network delay** is below the probe timeout, so a suspected node passed its probes and got its traffic
+back. A batch crosses that link three times. In each of three such faults, p99 returned to 730 to 960 ms while the
+delay lasted or as it ended. A suspected node's probe is now good only within 100 ms of the fastest round trip.
+Three further faults had no relapse.
+
+**A node that is barely fast enough** catches up, serves for a second or two, and falls behind again. Two of 100,000
+simulator seeds failed that way, with a node slowed 30 to 41 times: new clients trusted it, and their calls took 500 to
+700 ms. To compare remedies, 6,000 seeds ran with every outage changed to such a slowdown.
+
+| Remedy | Late calls, of about 83,500 | Outages with more than 2, of about 2,630 |
+| --- | --- | --- |
+| None | 301 | 38 |
+| After copying blocks, the status is "not serving" until the replica has kept up for 2 s | 264 | 30 |
+| **For 3 s after any excessive lag, the status has `has_recent_lag`, and clients count the node as slow** | 141 | 13 |
+
+Both seeds passed with the first remedy too, but only because it shifted their schedules; one of the nodes had never
+copied a block. Rejecting batches during such a period was not built: near capacity every replica of a shard can have
+lagged recently, whereas a preference costs nothing when all nodes share it.

@@ -31,3 +31,15 @@ tests at once on 4 cores, those with 50 ms blocks were not: their backlog stayed
 idle cluster rejected a single operation for 30 s. Each of four runs failed several tests that way. At the
 last step a node now admits up to the minimum budget (2,048) of unanswered operations. One further run had
 no such failure. The figures above were not measured again.
+
+## A stall is not a measure of capacity
+
+An election or a missing majority stops the replies, so the reply rate falls although the cluster can execute as much
+as before. A node that had no clients has no rate at all when a sibling's clients fail over to it. Both then got the
+minimum budget just when a backlog had to drain.
+
+The node now also keeps a peak rate: the maximum of its reply rate and of its row's share of the operations that it
+executes, decaying by 1/32 per 200 ms. The budget without a backlog, and for the first two steps of one, comes from
+that peak. Later steps still use the reply rate: replies come in bursts, so the peak is above the mean, and a lasting
+overload would settle next to the step that closes admission.
+[Client failover](client-failover.md#latency-after-a-fault) has each change's gain.

@@ -1,0 +1,39 @@
+# Catch-up beside peak traffic
+
+## Problem
+
+While a restarted node caught up, p99 on 16 one-core VMs at 2M/s rose from 300 ms to 380 to 530 ms for up to 9 s.
+The node's own row was bypassing it, so the cause had to be its siblings. Their job times showed it. The sibling that
+served half of the shards had its query lane busy for 600 to 900 ms of each second. That lane has the priority of
+execution, so its rounds took three to four times as long, and its whole row waited.
+
+The log is written with direct I/O, but was read through the page cache. Each record therefore allocated pages, and
+read ahead into the records of other shards.
+
+## Options
+
+One node was killed for 7 s and restarted. The first three rows are one run each of the same node.
+
+| Variant | Time in which siblings served blocks | Highest p99 of a second in that time |
+| --- | --- | --- |
+| Blocks are read in the query lane | 10 s | 463 ms; nine seconds above 370 ms |
+| A lane of their own, at niceness 10 | 9 s | 582 ms; seven seconds above 360 ms |
+| Also, reads bypass the page cache | 6 s | 614 ms; two seconds above 360 ms |
+| **Also, a replica changes its sibling after an answer that took 125 ms** | not traced | 422, 305, 406, 309 and 342 ms, for five nodes |
+
+The lane alone gains nothing measurable in p99, but client reads no longer queue behind blocks. Uncached reads cut its
+CPU share from 13% to 1.4% in profiles of 8 s, of which the second covered only the last 3 s of the transfer. The faster
+transfer then saturated the one sibling that held all 24 shards, while the other two had finished their part. A sibling
+serves blocks with its spare CPU, so the delay of its answer is the signal that spreads the load.
+
+## What failed
+
+- **Starting transfers only between blocks**, or after 200 ms. In alternating pauses of the same nodes, the highest p99
+  during catch-up was 463, 342, 383 and under 335 ms without it, and 469, 389, 358 and 510 ms with it.
+- **Limiting the rate while the sibling executes slowly**, as for snapshots, was not built. Near capacity execution is
+  always slow, so the replica would never catch up, and its shard would stay one failure from a halt.
+
+## What remains
+
+Catch-up after a pause of 7 s takes about 3 s. A sibling on a slow VM can still be saturated for one of them.
+A restart first scans the log, for 1 to 4 s, and opens the checkpoints, for about 3 s.
