@@ -55,6 +55,9 @@ A leader that was already slow when it was elected first kept its role, because 
 was its only reference. Each push now carries that figure, and a successor uses the lower of its own and
 its predecessor's.
 
+In 1 of 100,000 seeds, a leader's event loop took 316 ms per turn: too short for an election, but a commit ended only every second
+turn, and the handover after three of them came 2.2 s into the fault. A commit that is 250 ms late now counts twice.
+
 ## What atomic jobs hide
 
 The simulator runs a job atomically, but a block's preparation runs beside the rounds of its predecessor.

@@ -10,6 +10,9 @@ use mergeledger_types::MonotonicTime;
 
 /// A slow commit takes this much longer than twice the fastest one.
 const SLOW_COMMIT_MARGIN: Duration = Duration::from_millis(50);
+/// A commit that takes this much longer counts twice. Three of them would stall payments for 2 s,
+/// while the leader's heartbeats still prevent an election.
+const VERY_SLOW_COMMIT_MARGIN: Duration = Duration::from_millis(250);
 const MAX_SLOW_COMMIT_COUNT: u32 = 3;
 
 pub(crate) struct CommitTimer {
@@ -41,12 +44,39 @@ impl CommitTimer {
         let Some(duration) = sample.map(|(_, proposal_time)| now - proposal_time) else { return };
         let min_duration =
             *self.min_duration.insert(self.min_duration.unwrap_or(duration).min(duration));
-        let is_slow =
-            duration > min_duration.min(self.predecessor_min_duration) * 2 + SLOW_COMMIT_MARGIN;
-        self.slow_commit_count = if is_slow { self.slow_commit_count + 1 } else { 0 };
+        let excess = duration.saturating_sub(min_duration.min(self.predecessor_min_duration) * 2);
+        self.slow_commit_count = if excess > SLOW_COMMIT_MARGIN {
+            self.slow_commit_count + 1 + u32::from(excess > VERY_SLOW_COMMIT_MARGIN)
+        } else {
+            0
+        };
     }
 
     pub fn is_leader_slow(&self) -> bool {
         self.slow_commit_count >= MAX_SLOW_COMMIT_COUNT
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_slow_after_commits(durations_millis: &[u64]) -> bool {
+        let mut timer = CommitTimer::new(Some(Duration::from_millis(2)));
+        let mut now = MonotonicTime::default();
+        for (index, &millis) in (1..).zip(durations_millis) {
+            timer.record_proposal(now, index);
+            now = now + Duration::from_millis(millis);
+            timer.record_commit(now, index);
+        }
+        timer.is_leader_slow()
+    }
+
+    #[test]
+    fn very_slow_commit_counts_twice_but_is_not_enough_alone() {
+        assert!(!is_slow_after_commits(&[2, 100, 100]));
+        assert!(is_slow_after_commits(&[2, 100, 100, 100]));
+        assert!(!is_slow_after_commits(&[2, 5000, 2, 600]));
+        assert!(is_slow_after_commits(&[2, 300, 300]));
     }
 }
