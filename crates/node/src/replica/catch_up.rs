@@ -35,6 +35,7 @@ struct BlockProgress {
     entry_request_count: usize,
     block_request_time: Option<MonotonicTime>,
     failed_request_count: usize,
+    has_slow_answer: bool,
     /// A sibling whose checkpoint covers the block.
     snapshot_source: Option<NodeId>,
     /// Siblings whose effects were logged for this block but did not advance the ledger.
@@ -65,6 +66,9 @@ impl CatchUp {
             return None;
         }
         if self.progress.block != block {
+            if self.progress.has_slow_answer {
+                self.avoid_slow_sibling(context);
+            }
             self.progress = BlockProgress { block, ..BlockProgress::default() };
         }
         if execution.can_apply_next_block(log, context) {
@@ -99,7 +103,8 @@ impl CatchUp {
         log: &mut ShardLog,
         context: &mut Context,
     ) {
-        self.avoid_slow_sibling(context);
+        let is_slow = |time| context.has_elapsed(time, context.limits.fetch_timeout / 8);
+        self.progress.has_slow_answer = self.progress.block_request_time.is_some_and(is_slow);
         for CopiedBlock { block, ranges, entries, effects } in blocks {
             let is_needed = (execution.get_next_block()..=context.feed.watermark).contains(&block);
             if !is_needed || log.has_block(block) || context.log.is_blocked() {
@@ -142,14 +147,12 @@ impl CatchUp {
         if block == self.progress.block { self.progress.effect_sources.len() } else { 0 }
     }
 
-    /// A sibling serves blocks with its spare CPU, so a slow answer shows that it has none.
+    /// A sibling serves blocks with its spare CPU, so a slow answer shows that it has none. Call this
+    /// only after the answer has helped; otherwise the timeout selects the next sibling.
     fn avoid_slow_sibling(&mut self, context: &Context) {
-        let timeout = context.limits.fetch_timeout;
-        let is_slow = |request_time| context.has_elapsed(request_time, timeout / 8);
         let siblings = list_siblings(self.shard, context);
-        if self.progress.block_request_time.is_some_and(is_slow)
-            && let Some(index) = (self.sibling_index + 1).checked_rem(siblings.len())
-            && !context.is_peer_silent(siblings[index], timeout / 2)
+        if let Some(index) = (self.sibling_index + 1).checked_rem(siblings.len())
+            && !context.is_peer_silent(siblings[index], context.limits.fetch_timeout / 2)
         {
             self.sibling_index = index;
         }

@@ -18,6 +18,8 @@ use crate::context::Context;
 use crate::log::{BlockSource, EntrySource, ShardLog};
 
 const MAX_ANSWER_BYTES: usize = 8 << 20;
+/// The records of smaller blocks share pages, so one cached read replaces many direct ones.
+const MIN_UNCACHED_BLOCK_BYTES: usize = 32 << 10;
 
 /// A sibling has one request of each kind outstanding, so a newer one replaces the older.
 #[derive(Default)]
@@ -81,7 +83,7 @@ impl SiblingRequests {
         if self.entries.is_empty() && self.blocks.is_empty() && self.snapshot_chunks.is_empty() {
             return None;
         }
-        let reader = context.log.get_reader().disable_cache();
+        let reader = context.log.get_reader();
         Some(Box::new(move || {
             let mut messages = Vec::new();
             let result = self.load_answers(&reader, &mut messages);
@@ -117,6 +119,8 @@ fn load_entries(
 }
 
 fn load_block(source: BlockSource, reader: &LogReader) -> Result<CopiedBlock, ShardError> {
+    let is_large = source.get_byte_count() >= MIN_UNCACHED_BLOCK_BYTES;
+    let reader = &if is_large { reader.clone().disable_cache() } else { reader.clone() };
     let BlockSource { block, ranges, entries, effects } = source;
     Ok(CopiedBlock {
         block,

@@ -196,7 +196,7 @@ pub struct LogReader {
 }
 
 impl LogReader {
-    /// For scattered records that are read once. Appends bypass the page cache, so a cached read
+    /// For large, scattered records that are read once. Appends bypass the page cache, so a cached read
     /// would allocate pages for them and for the read-ahead. See `journal/catch-up.md`.
     pub fn disable_cache(self) -> Self {
         Self { is_cached: false, ..self }
