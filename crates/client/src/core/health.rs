@@ -29,9 +29,9 @@ const MAX_RECOVERY_DURATION: Duration = Duration::from_secs(16);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Condition {
     Healthy,
-    /// Probes are good, but not yet for long enough.
+    /// Probes are good, but not yet for long enough, or the node was behind a moment ago.
     Recovering,
-    /// Answers, but late, or was behind a moment ago.
+    /// Answers, but late.
     Slow,
     /// Answers, but is behind or does not serve.
     Failing,
@@ -169,9 +169,9 @@ impl Health {
         }
         progress.record_status(probe.send_time, status, slack_count);
         let condition = match self.condition {
-            _ if status.has_recent_lag => Condition::Slow,
-            Condition::Healthy => Condition::Healthy,
+            Condition::Healthy if !status.has_recent_lag => Condition::Healthy,
             _ if is_late => Condition::Slow,
+            _ if status.has_recent_lag => Condition::Recovering,
             Condition::Recovering if now - self.condition_time >= self.recovery_duration => {
                 Condition::Healthy
             }

@@ -230,9 +230,7 @@ impl ClientCore {
         link.health.record_frame(now);
         link.pacer
             .record_deadline(schedule, now + Duration::from_micros(frame.submit_deadline_micros));
-        if frame.has_spare_capacity {
-            link.get_queue(TaskKind::Batch).window.record_spare_capacity(now);
-        }
+        link.get_queue(TaskKind::Batch).window.record_capacity(now, frame.has_spare_capacity);
         self.dispatcher.progress.last_frame_time = now;
         for (request_id, response) in frame.responses {
             match response {

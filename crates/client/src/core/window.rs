@@ -4,6 +4,7 @@
 //! rest. The limit shrinks on `Overloaded` and grows with answers, like a TCP congestion window,
 //! and is restored when the node reports spare capacity. See `journal/client-failover.md`.
 
+use std::mem;
 use std::time::Duration;
 
 use mergeledger_types::MonotonicTime;
@@ -12,6 +13,8 @@ const MIN_LIMIT: usize = 1 << 8;
 /// For this long after an overload, the limit grows slowly.
 const CONGESTION_DURATION: Duration = Duration::from_secs(3);
 const MIN_OUTAGE_DURATION: Duration = Duration::from_millis(500);
+/// Covers two default block intervals, at whose start a node renews its budget.
+const MIN_SPARE_DURATION: Duration = Duration::from_millis(450);
 const MAX_EXTRA_DELAY: Duration = Duration::from_millis(200);
 
 pub struct Window {
@@ -28,6 +31,8 @@ pub struct Window {
     /// Since then the node has accepted nothing, so small frames test it.
     throttle_time: Option<MonotonicTime>,
     resume_time: MonotonicTime,
+    /// Since then every frame of the node has reported spare capacity.
+    spare_time: Option<MonotonicTime>,
 }
 
 impl Window {
@@ -41,6 +46,7 @@ impl Window {
             recent_accepted_count: Some(0),
             throttle_time: None,
             resume_time: MonotonicTime::default(),
+            spare_time: None,
         }
     }
 
@@ -109,22 +115,26 @@ impl Window {
     pub fn end_throttle(&mut self, now: MonotonicTime) {
         // After an outage there is a backlog to send, and no evidence of congestion.
         if self.throttle_time.take().is_some_and(|time| now - time >= MIN_OUTAGE_DURATION) {
-            self.restore_limit(now);
+            self.restore_limit(now, 2 * self.accepted_count);
         }
     }
 
-    /// The node reports that the cause of its last overload has ended.
-    pub fn record_spare_capacity(&mut self, now: MonotonicTime) {
-        if self.overload_time.is_some() {
+    /// A node has spare capacity at moments of a lasting overload too. So the congestion ends only
+    /// after a steady report, or if the limit is well below `accepted_count`, which is used once.
+    pub fn record_capacity(&mut self, now: MonotonicTime, has_spare_capacity: bool) {
+        self.spare_time = has_spare_capacity.then(|| self.spare_time.unwrap_or(now));
+        let (Some(spare_time), Some(_)) = (self.spare_time, self.overload_time) else { return };
+        if self.limit < self.accepted_count * 3 / 4 || now - spare_time >= MIN_SPARE_DURATION {
             self.throttle_time = None;
-            self.restore_limit(now);
+            let limit = mem::take(&mut self.accepted_count);
+            self.restore_limit(now, limit);
         }
     }
 
-    fn restore_limit(&mut self, now: MonotonicTime) {
+    fn restore_limit(&mut self, now: MonotonicTime, limit: usize) {
         (self.overload_time, self.resume_time) = (None, now);
         self.recent_accepted_count.get_or_insert(0);
-        self.limit = self.limit.max(2 * self.accepted_count);
+        self.limit = self.limit.max(limit);
     }
 
     /// Adding a share of the time spent throttled makes the backoff exponential.

@@ -109,9 +109,8 @@ impl FakeCluster {
         let deadline = self.next_cut_time - interval / 10;
         let remaining =
             deadline.checked_sub(now).unwrap_or((deadline + interval).saturating_sub(now));
-        // As on a real node, a backlog is work that is overdue, however little.
-        let last_deadline = self.next_cut_time.saturating_sub(interval + interval / 10);
-        let has_backlog = self.uncut_batches.first().is_some_and(|entry| entry.0 <= last_deadline);
+        // As on a real node, this is false at moments of a lasting overload too.
+        let has_backlog = self.count_uncut_operations() >= self.block_capacity;
         let mut frames = BTreeMap::<Connection, ResponseFrame>::new();
         for ((connection, id), response) in mem::take(&mut self.responses) {
             let frame = frames.entry(connection).or_default();
@@ -195,6 +194,10 @@ impl FakeCluster {
         }
     }
 
+    fn count_uncut_operations(&self) -> usize {
+        self.uncut_batches.iter().map(|entry| entry.2.len()).sum()
+    }
+
     fn admit_batch(&mut self, now: Duration, caller: Caller, shard: ShardId, mut batch: &[u8]) {
         let mut operations = OperationTable::default();
         decode_batch(&mut batch, &mut operations).unwrap();
@@ -203,8 +206,7 @@ impl FakeCluster {
             assert_eq!(SHARD_COUNT.get_payment_shard(operation.id), shard);
             assert_eq!(operation.body.validate(), Ok(()));
         }
-        let queued_count: usize = self.uncut_batches.iter().map(|entry| entry.2.len()).sum();
-        if queued_count >= 2 * self.block_capacity {
+        if self.count_uncut_operations() >= 2 * self.block_capacity {
             self.responses.push((caller, Response::Rejected(Rejection::Overloaded)));
         } else if !matches!(
             self.faults.get(&caller.0.0),

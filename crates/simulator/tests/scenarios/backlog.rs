@@ -11,7 +11,6 @@ use crate::ledger::{Ledger, create_leg, run_custom_scenario};
 /// 8,000 payments per second, so a block interval holds several times a client's smallest window.
 const PAYMENTS_PER_CALL: usize = 400;
 const CALL_INTERVAL: Duration = Duration::from_millis(50);
-const RECOVERY_DURATION: Duration = Duration::from_millis(1650);
 
 fn create_parameters(seed: u64) -> ClusterParameters {
     let limits = NodeLimits { initial_admission_budget: 8192, ..NodeLimits::default() };
@@ -29,7 +28,7 @@ fn run_bulk_load(ledger: &mut Ledger, client: usize, duration: Duration) {
 
 /// Pauses two siblings, which stalls the watermark until the client's node rejects batches. If
 /// `has_failover`, that node then dies, and its load moves to nodes that have had none.
-fn check_recovery_from_backlog(has_failover: bool) {
+fn check_recovery_from_backlog(has_failover: bool, recovery_duration: Duration) {
     run_custom_scenario(create_parameters, |ledger| {
         let (client_node, siblings) = (NodeId(1), [NodeId(5), NodeId(6)]);
         let client = ledger.add_client(0, Duration::from_secs(30));
@@ -42,22 +41,22 @@ fn check_recovery_from_backlog(has_failover: bool) {
         if has_failover {
             ledger.cluster.apply_to_node(client_node, NodeAction::Kill);
         }
-        run_bulk_load(ledger, client, RECOVERY_DURATION);
+        run_bulk_load(ledger, client, recovery_duration);
         let calls = ledger.cluster.get_calls();
         let overdue_time = ledger.cluster.get_time() - NORMAL_LATENCY;
         let overdue_count = (calls.iter())
             .filter(|call| call.end_time.is_none() && call.start_time < overdue_time)
             .count();
-        assert_eq!(overdue_count, 0, "the backlog has not drained in {RECOVERY_DURATION:?}");
+        assert_eq!(overdue_count, 0, "the backlog has not drained in {recovery_duration:?}");
     });
 }
 
 #[test]
 fn backlog_drains_soon_after_a_stall() {
-    check_recovery_from_backlog(false);
+    check_recovery_from_backlog(false, Duration::from_millis(1650));
 }
 
 #[test]
 fn backlog_drains_soon_through_nodes_that_had_no_load() {
-    check_recovery_from_backlog(true);
+    check_recovery_from_backlog(true, Duration::from_millis(1950));
 }
