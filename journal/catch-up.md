@@ -28,6 +28,11 @@ serves blocks with its spare CPU, so the delay of its answer is the signal that 
 
 ## What failed
 
+- **Uncached reads of every record.** At 8,000 to 40,000 payments/s the records are small, and catch-up became
+  [6 to 20 times slower](independent-check.md#fifth-round). Only blocks of 32 KiB or more are now read that way. An emptied
+  node of a local cluster served after 1.0, 0.7 and 1.0 s, against 14 to 20 s.
+- **Changing the sibling as soon as a slow answer arrives.** If its effects were rejected, the timeout changed it back.
+  The change now waits until the answer has advanced the replica.
 - **Starting transfers only between blocks**, or after 200 ms. In alternating pauses of the same nodes, the highest p99
   during catch-up was 463, 342, 383 and under 335 ms without it, and 469, 389, 358 and 510 ms with it.
 - **Limiting the rate while the sibling executes slowly**, as for snapshots, was not built. Near capacity execution is

@@ -19,7 +19,7 @@ it does worse than the others:
 | No frame for 250 ms after a probe, while another node answers | unreachable | resent |
 | `Unavailable`, not serving, or two blocks behind what the client knew when it probed | failing | resent |
 | Frames arrive, but the probe takes over 250 ms | slow | left alone |
-| Its status says that it lagged in the last 3 s | slow | left alone |
+| Its status says that it lagged in the last 3 s | recovering | left alone |
 | Other nodes finished the blocks that should have held a batch | slow | those batches are resent |
 | It rejects every batch while other nodes finish blocks (a full disk) | slow | none |
 
@@ -145,8 +145,25 @@ for 30 s:
 
 At 8M/s offered, they committed 3.58M/s before and 3.56M/s after.
 
-The flag must mean that no work is overdue. A fake node that set it whenever less than one block was queued set it after
-every cut of an overload, and the client then exceeded the tests' limits on resent operations.
+### How far the flag may open a window
+
+The figures above are for the first rule: any frame with the flag raised the limit to twice the most that the node had
+ever accepted. A fake node that set the flag after every cut of an overload failed two tests of resent operations. I took
+the fake for wrong and changed it. [A review](independent-check.md#fifth-round) showed that a real node does the same
+whenever it renews its budget, so the first fake is back, and the client changed. These rules all use the accepted count once:
+
+| Restores if the limit is below | or after a steady flag for | To | Sent per outcome in the fake's overload | Stall, ms | With failover, ms |
+| --- | --- | --- | --- | --- | --- |
+| 1/2 of the accepted count | never | that count | 1.05 | 1,437 to 2,725 | 1,384 to 2,848 |
+| 3/4 | never | that count | 1.05 | 1,084 to 1,643 | 1,384 to 2,848 |
+| 3/4 | 250 ms | that count | 1.33 | 1,084 to 1,444 | 1,384 to 1,847 |
+| **3/4** | **450 ms** | **that count** | 1.05 | 1,084 to 1,643 | 1,384 to 1,924 |
+| 3/4 | 450 ms | twice that | 3.35 | 1,085 to 1,444 | 1,384 to 2,046 |
+
+Real nodes still get more resends than without the flag. Three nodes on two cores of a loaded machine, offered 3M/s, were
+sent 2.9, 2.4 and 2.3 operations per payment, and committed 0.96M, 1.56M and 1.07M/s. A client that ignored the flag sent
+1.8, 1.4 and 1.9, for 0.97M, 1.42M and 1.31M/s. The first rule had sent 2.7 to 4.2. The next thing to try is a node that
+withholds the flag for an interval after each rejection.
 
 ## Nodes that are slow, but not by much
 
@@ -163,7 +180,10 @@ simulator seeds failed that way, with a node slowed 30 to 41 times: new clients 
 | --- | --- | --- |
 | None | 301 | 38 |
 | After copying blocks, the status is "not serving" until the replica has kept up for 2 s | 264 | 30 |
-| **For 3 s after any excessive lag, the status has `has_recent_lag`, and clients count the node as slow** | 141 | 13 |
+| **For 3 s after any excessive lag, the status has `has_recent_lag`, and clients prefer other nodes** | 141 | 13 |
+
+Ranking such a node as slow, as measured here, failed one other seed: clients stayed on a very slow node, because its
+siblings had lagged too and ranked the same. It now ranks as recovering, between healthy and slow.
 
 Both seeds passed with the first remedy too, but only because it shifted their schedules; one of the nodes had never
 copied a block. Rejecting batches during such a period was not built: near capacity every replica of a shard can have
