@@ -296,19 +296,24 @@ samples said so while nodes of two rows were recovering or down, and each of tho
 ## Sixth round
 
 A model that wrote neither the code nor the recorders ran the first plan once on commit `0f00f77`, on the same VMs.
-For lack of time, the second plan did not run, and the load lasted 350 s instead of 390 s. Every fault came under
+For lack of time, the load lasted 350 s instead of 390 s. Every fault came under
 load, but the load ended during the restart after the last one, the power loss of all nodes.
 
 | Workload | Load | Faults | Payments of `bench` | Account reads | IDs, reads and lookups over HTTP | Violations |
 | --- | --- | --- | --- | --- | --- | --- |
 | `peak` | 350 s | 22 | 14,000,000 | 733,093 | 297,234; 26,407; 14,843 | 0 |
+| `contended` | 390 s | 19 | 15,600,000 | 808,647 | 298,272; 27,451; 15,816 | 0 |
 
-No step failed, and the cluster met all 6 health deadlines. An emptied row served 7 s after its last node's start, and a
+In the first plan, no step failed, and the cluster met all 6 health deadlines. An emptied row served 7 s after its last node's start, and a
 rolled-back row after 6 s, against 36 and 60 s in the fifth round. Commits stopped for 7 s while the client reached
 only one row, and for 51 s at the power loss of all nodes. All 953,837 `unknown` results were resolved. F1 committed
 exactly 30,000 debits, `audit` passed, the followed feed equalled the export, and no node panicked. The checkers rejected
 all 9 and 18 falsified records. The scrub had repaired 3 of 6 corrupted segments at the last report, 2 minutes before
 the rest were due.
+
+The model that wrote the fixes then restarted that cluster and ran the second plan once, with the plan, the recorders and
+the checkers unchanged. No step failed, the cluster met all 8 health deadlines, and the first HTTP record still matched.
+Commits stopped for 6, 6, 25 and 38 s, at the four faults that take a majority away. The scrub had repaired all 12 segments.
 
 ### The backlog tests still detect each mechanism
 
