@@ -188,3 +188,15 @@ siblings had lagged too and ranked the same. It now ranks as recovering, between
 Both seeds passed with the first remedy too, but only because it shifted their schedules; one of the nodes had never
 copied a block. Rejecting batches during such a period was not built: near capacity every replica of a shard can have
 lagged recently, whereas a preference costs nothing when all nodes share it.
+
+## Open: the end of a network delay
+
+With all of the above, at `0f00f77`, no second of 29 single faults had a p99 above 1,028 ms. That figure came when a
+network delay was *removed*: p99 was 745, 1,028 and 786 ms for three seconds. One of the other three removals had 504 ms, and
+two had nothing. So the rise at the end of a delay, which I had attributed to a relapse, has a second cause. The untested guess is
+that the removal drops the queued packets, and that a connection to that node waits for a retransmission timeout. The next step
+is a trace of the clients' routes and of the row's bypass at that moment.
+
+Two faults of the test itself are worth knowing. A script that asked each node whether it led, and killed it if so, also killed
+the successor, which had been elected before its own check ran. And starting that check on all 16 one-core VMs raised p99 to 490
+to 680 ms by itself, 2 s before the fault.
