@@ -1,4 +1,4 @@
-//! What every role of a node shares.
+//! What every role of a node shares. State with one owner belongs to that role instead.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -8,11 +8,9 @@ use mergeledger_protocol::status::NodeCounters;
 use mergeledger_storage::Store;
 use mergeledger_types::{MonotonicTime, NodeId};
 
-use crate::archive::Archiver;
 use crate::feed::Feed;
 use crate::log::LogWriter;
 use crate::outgoing::Outgoing;
-use crate::scrub::Scrub;
 use crate::throttle::SnapshotThrottle;
 use crate::{NodeError, NodeLimits};
 
@@ -24,12 +22,9 @@ pub(crate) struct Context {
     pub feed: Feed,
     pub log: LogWriter,
     pub store: Store,
-    pub scrub: Scrub,
-    pub archiver: Archiver,
     pub outgoing: Outgoing,
     pub snapshot_throttle: SnapshotThrottle,
     pub counters: NodeCounters,
-    pub backup_status: Option<mergeledger_protocol::backup::BackupStatus>,
     /// When each peer's last frame arrived.
     pub peer_frame_times: BTreeMap<NodeId, MonotonicTime>,
     /// The first fatal error. The next poll returns it instead of any output.

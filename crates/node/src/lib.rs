@@ -15,6 +15,7 @@ mod feed;
 mod identity;
 mod ingest;
 mod job;
+mod lane;
 mod limits;
 mod log;
 mod node;
@@ -31,17 +32,18 @@ mod task_work;
 mod throttle;
 mod trace;
 
-pub use archive::ArchiveLimits;
 pub use backup::{
     BackupSource, RestoreJob, Restorer, StoppedNode, read_ledger_checkpoint,
     write_ledger_checkpoint,
 };
 pub use error::NodeError;
-pub use job::{Job, JobResult, Lane, Task, TaskResult};
-pub use limits::NodeLimits;
+pub use job::{Job, JobResult, Task, TaskResult};
+pub use lane::Lane;
+pub use limits::{ArchiveLimits, NodeLimits};
 pub use mergeledger_executor::HashSeed;
 pub use mergeledger_sequencer::SpeedLimits;
 pub use node::{Node, NodeOptions, Outputs};
 pub use outgoing::ConnectionId;
+pub use replica::RarePaths;
 pub use scrub::ScrubLimits;
-pub use task_work::{RarePaths, TaskWork};
+pub use task_work::TaskWork;

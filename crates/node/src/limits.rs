@@ -7,7 +7,7 @@ use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_sequencer::SequencerLimits;
 use mergeledger_storage::HistoryOptions;
 
-use crate::{ArchiveLimits, ScrubLimits};
+use crate::ScrubLimits;
 
 #[derive(Clone, Debug)]
 pub struct NodeLimits {
@@ -110,6 +110,31 @@ impl Default for NodeLimits {
             query_timeout: Duration::from_secs(1),
             page_size: 1 << 14,
             max_pin_block_count: 1500,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct ArchiveLimits {
+    /// Each shard archives its new blocks this often.
+    pub interval: Duration,
+    /// An object ends with the block that reaches this size.
+    pub object_bytes: u64,
+    /// The next replica takes over a step that has had no effect for this long.
+    pub takeover_timeout: Duration,
+    /// Above this size of the node's segments, the oldest archived ones are deleted. Off by default,
+    /// because the archive then holds the only copy. It bounds the disk, and the time to replace a
+    /// node. See `journal/archive.md`.
+    pub local_history_bytes: Option<u64>,
+}
+
+impl Default for ArchiveLimits {
+    fn default() -> Self {
+        Self {
+            interval: Duration::from_secs(10),
+            object_bytes: 32 << 20,
+            takeover_timeout: Duration::from_secs(5),
+            local_history_bytes: None,
         }
     }
 }

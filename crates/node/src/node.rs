@@ -16,20 +16,21 @@ use mergeledger_sequencer::{FeedUpdate, Sequencer, SequencerOptions, SequencerOu
 use mergeledger_storage::{Disk, ObjectStore, Store};
 use mergeledger_types::{BlockNumber, Lineage, MonotonicTime, NodeId, Principal};
 
-use crate::archive::{self, Archiver};
+use crate::archive::Archiver;
 use crate::backup::{BackupSource, Restore, Restorer};
 use crate::context::Context;
 use crate::exchange::Exchange;
 use crate::feed::Feed;
 use crate::identity::Identity;
 use crate::ingest::{Credits, Flush, FlushSchedule, Intake};
-use crate::job::{Completion, Job, JobResult, Lane, Task};
+use crate::job::{Completion, Job, JobResult, Task};
+use crate::lane::Lane;
 use crate::log::{LogWriteResult, LogWriter, ShardLog};
 use crate::outgoing::{ConnectionId, Outgoing, ReplyAddress};
-use crate::replica::Replica;
+use crate::replica::{Replica, ReplicaOutput};
 use crate::replica_set::ReplicaSet;
 use crate::requests::{RequestHandler, Roles, authenticate_principal};
-use crate::retention::Retention;
+use crate::retention::{Retention, request_backup_checkpoint};
 use crate::scrub::Scrub;
 use crate::status::collect_status;
 use crate::throttle::SnapshotThrottle;
@@ -71,7 +72,9 @@ pub struct Node {
     requests: RequestHandler,
     schedule: FlushSchedule,
     retention: Retention,
+    archiver: Archiver,
     restore: Restore,
+    backup_status: Option<BackupStatus>,
     trace: TraceRing,
     /// The start time of each lane's job in flight.
     busy_lanes: BTreeMap<Lane, MonotonicTime>,
@@ -114,7 +117,7 @@ impl Node {
         Ok(Self {
             sequencer: Sequencer::open(sequencer_options, Arc::clone(&disk), now)?,
             disk,
-            replicas: ReplicaSet::new(shard_logs),
+            replicas: ReplicaSet::new(shard_logs, scrub),
             exchange: Exchange::default(),
             requests: RequestHandler::new(Credits::new(
                 limits.sequencer.initial_admission_limit,
@@ -122,7 +125,9 @@ impl Node {
             )),
             schedule: FlushSchedule::new(now, genesis.block_interval),
             retention: Retention::new(now),
+            archiver,
             restore,
+            backup_status: None,
             trace: TraceRing::default(),
             busy_lanes: BTreeMap::new(),
             compute_time: Duration::ZERO,
@@ -136,13 +141,10 @@ impl Node {
                 feed: Feed::new(genesis),
                 log,
                 store,
-                scrub,
-                archiver,
                 outgoing: Outgoing::new(node),
                 snapshot_throttle: SnapshotThrottle::default(),
                 counters: NodeCounters::default(),
                 peer_frame_times: BTreeMap::new(),
-                backup_status: None,
                 failure: None,
             },
         })
@@ -181,6 +183,8 @@ impl Node {
             sequencer: &mut self.sequencer,
             restore: &mut self.restore,
             exchange: &self.exchange,
+            archiver: &self.archiver,
+            backup_status: self.backup_status.as_ref(),
             trace: &self.trace,
         };
         for (request_id, request) in frame.requests {
@@ -212,16 +216,28 @@ impl Node {
                 Completion::Log(result) => self.handle_log_write(*result),
                 Completion::Sequencer(result) => self.sequencer.handle_write_result(now, result),
                 Completion::Archive(shard, event) => {
-                    archive::handle_event(shard, *event, &mut self.context)
+                    self.archiver.handle_event(shard, *event, &mut self.context)
                 }
                 Completion::Restored(result) => self.restore.handle_result(result),
                 Completion::Replica(shard, event) => {
                     let replica =
                         self.replicas.find_replica(shard).expect("a replica outlives its tasks");
-                    for (round, outbox) in replica.handle_event(event, &mut self.context) {
-                        outboxes_by_round.entry(round).or_default().push((shard, outbox));
-                    }
+                    let output = replica.handle_event(event, &mut self.context);
                     replica.update_votes(&mut self.context);
+                    match output {
+                        Some(ReplicaOutput::Outboxes(outboxes)) => {
+                            for (round, outbox) in outboxes {
+                                outboxes_by_round.entry(round).or_default().push((shard, outbox));
+                            }
+                        }
+                        Some(ReplicaOutput::Scrubbed(step)) => {
+                            self.replicas.record_scrub_step(&step, &mut self.context)
+                        }
+                        Some(ReplicaOutput::ReadFailed(error)) => {
+                            self.archiver.record_read_error(shard, error, &mut self.context)
+                        }
+                        None => {}
+                    }
                 }
             }
         }
@@ -268,7 +284,14 @@ impl Node {
     }
 
     pub fn get_status(&self) -> NodeStatus {
-        collect_status(&self.replicas, &self.sequencer, &self.exchange, &self.context)
+        collect_status(
+            &self.replicas,
+            &self.sequencer,
+            &self.exchange,
+            &self.archiver,
+            self.backup_status.as_ref(),
+            &self.context,
+        )
     }
 
     /// Returns the genesis configuration until the sequencer has registered this process.
@@ -300,7 +323,7 @@ impl Node {
 
     pub fn set_backup_status(&mut self, status: BackupStatus) {
         let deletes_local_history = self.context.limits.archive.local_history_bytes.is_some();
-        self.context.backup_status = Some(BackupStatus { deletes_local_history, ..status });
+        self.backup_status = Some(BackupStatus { deletes_local_history, ..status });
     }
 
     /// Returns `None` until the node has received a cut.
@@ -472,7 +495,7 @@ impl Node {
     }
 
     fn poll_sequencer(&mut self, unix_micros: u64, jobs: &mut Vec<Job>) {
-        self.sequencer.send_archive_votes(self.context.archiver.take_votes());
+        self.sequencer.send_archive_votes(self.archiver.take_votes());
         let mut outputs = Vec::new();
         self.sequencer.poll(self.context.now, unix_micros, &mut outputs);
         for output in outputs {
@@ -553,6 +576,9 @@ impl Node {
         self.exchange.bypass_late_sources(waiters.into_iter(), context);
         // Before that, the replicas that need the log do not exist yet.
         if context.feed.is_registered() {
+            if self.backup_status.is_some() {
+                request_backup_checkpoint(&mut self.replicas, context);
+            }
             self.retention.schedule_checkpoint(&mut self.replicas, context);
             self.retention.recycle_segments(&mut self.replicas, context);
         }
@@ -564,22 +590,31 @@ impl Node {
             if self.busy_lanes.contains_key(&lane) {
                 continue;
             }
-            let tasks = match lane {
-                Lane::Recovery if let Some(task) = self.restore.create_task(&self.context) => {
-                    vec![task]
-                }
-                Lane::Log => self.context.log.create_task(now).into_iter().collect(),
-                Lane::Archive | Lane::ArchiveMaintenance => archive::create_tasks(
-                    lane,
-                    self.sequencer.get_lineage(),
-                    &mut self.replicas,
-                    &mut self.context,
-                ),
-                _ => self.replicas.create_tasks(lane, &mut self.exchange, &mut self.context),
-            };
+            let tasks = self.create_tasks(lane);
             if !tasks.is_empty() {
                 self.busy_lanes.insert(lane, now);
                 jobs.push(Job { lane, tasks });
+            }
+        }
+    }
+
+    fn create_tasks(&mut self, lane: Lane) -> Vec<Task> {
+        let (replicas, context) = (&mut self.replicas, &mut self.context);
+        match lane {
+            Lane::Recovery if let Some(task) = self.restore.create_task(context) => vec![task],
+            Lane::Log => {
+                let work = context.log.create_work(context.now);
+                Vec::from_iter(work.map(|work| Task::new(|| Completion::Log(Box::new(work())))))
+            }
+            Lane::Archive | Lane::ArchiveMaintenance => {
+                let lineage = self.sequencer.get_lineage();
+                let tasks = self.archiver.create_tasks(lane, lineage, replicas, context);
+                tasks.into_iter().map(Task::from).collect()
+            }
+            _ => {
+                let lineage = self.archiver.find_healthy_lineage();
+                let tasks = replicas.create_tasks(lane, lineage, &mut self.exchange, context);
+                tasks.into_iter().map(Task::from).collect()
             }
         }
     }

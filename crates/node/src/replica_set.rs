@@ -6,15 +6,16 @@ use std::collections::BTreeMap;
 
 use mergeledger_protocol::flow::{LagState, NodeProgress};
 use mergeledger_sequencer::FeedUpdate;
-use mergeledger_storage::ShardStore;
-use mergeledger_types::{BlockNumber, MonotonicTime, ShardId};
+use mergeledger_storage::{ScrubStep, ShardStore};
+use mergeledger_types::{BlockNumber, Lineage, MonotonicTime, ShardId};
 
 use crate::context::Context;
 use crate::exchange::Exchange;
 use crate::ingest::{ColdJobUsage, Intake};
-use crate::job::{Lane, Task};
+use crate::lane::Lane;
 use crate::log::ShardLog;
-use crate::replica::Replica;
+use crate::replica::{Replica, ReplicaTask};
+use crate::scrub::Scrub;
 
 /// Keys that one query job reads, so that bulk queries leave the lane to others regularly.
 const QUERY_JOB_COST: usize = 1 << 15;
@@ -26,15 +27,17 @@ pub(crate) struct ReplicaSet {
     /// Where the next job of each lane with a budget starts, so that each shard gets its turn.
     next_shards: BTreeMap<Lane, ShardId>,
     next_background_search_time: MonotonicTime,
+    scrub: Scrub,
 }
 
 impl ReplicaSet {
-    pub fn new(recovered_logs: BTreeMap<ShardId, ShardLog>) -> Self {
+    pub fn new(recovered_logs: BTreeMap<ShardId, ShardLog>, scrub: Scrub) -> Self {
         Self {
             replicas: BTreeMap::new(),
             recovered_logs,
             next_shards: BTreeMap::new(),
             next_background_search_time: MonotonicTime::default(),
+            scrub,
         }
     }
 
@@ -137,9 +140,10 @@ impl ReplicaSet {
     pub fn create_tasks(
         &mut self,
         lane: Lane,
+        archive_lineage: Option<Lineage>,
         exchange: &mut Exchange,
         context: &mut Context,
-    ) -> Vec<Task> {
+    ) -> Vec<ReplicaTask> {
         let byte_limit = self.get_catch_up_share(context);
         let mut cost_budget = QUERY_JOB_COST;
         let replicas = self.replicas.values_mut();
@@ -179,7 +183,9 @@ impl ReplicaSet {
                 replicas.filter_map(|replica| replica.create_transfer_task(context)).collect()
             }
             Lane::Recovery => replicas
-                .filter_map(|replica| replica.create_recovery_task(byte_limit, context))
+                .filter_map(|replica| {
+                    replica.create_recovery_task(byte_limit, archive_lineage, context)
+                })
                 .collect(),
             Lane::Background => {
                 let mut tasks = self.create_background_tasks(context);
@@ -195,8 +201,14 @@ impl ReplicaSet {
         }
     }
 
+    pub fn record_scrub_step(&mut self, step: &ScrubStep, context: &mut Context) {
+        self.scrub.record_step(context.now, step);
+        context.counters.scrubbed_bytes += step.read_bytes;
+        context.counters.scrub_corruption_count += u64::from(step.corrupt_file_name.is_some());
+    }
+
     /// A search locks every shard's store, so one that finds no task is repeated only after a tick.
-    fn create_background_tasks(&mut self, context: &Context) -> Vec<Task> {
+    fn create_background_tasks(&mut self, context: &Context) -> Vec<ReplicaTask> {
         if context.now < self.next_background_search_time {
             return Vec::new();
         }
@@ -210,13 +222,13 @@ impl ReplicaSet {
     }
 
     /// The scrub waits for a replica that is recovering, so a restart makes it skip no shard.
-    fn create_scrub_task(&mut self, context: &mut Context) -> Option<Task> {
-        let first_shard = context.scrub.get_due_shard(context.now)?;
+    fn create_scrub_task(&mut self, context: &mut Context) -> Option<ReplicaTask> {
+        let first_shard = self.scrub.get_due_shard(context.now)?;
         if let Some((_, replica)) = self.replicas.range_mut(first_shard..).next() {
-            return replica.create_scrub_task(context);
+            return replica.create_scrub_task(&mut self.scrub, context);
         }
         if !self.replicas.is_empty() {
-            context.scrub.finish_pass(context.now);
+            self.scrub.finish_pass(context.now);
             context.counters.scrub_pass_count += 1;
         }
         None
@@ -226,8 +238,8 @@ impl ReplicaSet {
     fn create_tasks_in_turn(
         &mut self,
         lane: Lane,
-        mut create_tasks: impl FnMut(&mut Replica) -> [Option<Task>; 2],
-    ) -> Vec<Task> {
+        mut create_tasks: impl FnMut(&mut Replica) -> [Option<ReplicaTask>; 2],
+    ) -> Vec<ReplicaTask> {
         let mut tasks = Vec::new();
         let next_shard = self.next_shards.entry(lane).or_default();
         for range in [*next_shard..ShardId(u16::MAX), ShardId(0)..*next_shard] {

@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use mergeledger_protocol::backup::BackupStatus;
 use mergeledger_protocol::client::{Rejection, Request, Response};
 use mergeledger_protocol::config::AdminCommand;
 use mergeledger_protocol::flow::compute_batch_cost;
 use mergeledger_sequencer::Sequencer;
 use mergeledger_types::{Principal, Role, ShardId};
 
+use crate::archive::Archiver;
 use crate::backup::Restore;
 use crate::context::Context;
 use crate::control::ControlRequests;
@@ -45,6 +47,8 @@ pub(crate) struct Roles<'a> {
     pub sequencer: &'a mut Sequencer,
     pub restore: &'a mut Restore,
     pub exchange: &'a crate::exchange::Exchange,
+    pub archiver: &'a Archiver,
+    pub backup_status: Option<&'a BackupStatus>,
     pub trace: &'a TraceRing,
 }
 
@@ -82,8 +86,14 @@ impl RequestHandler {
             Request::Ping => context.outgoing.send_response(address, Response::Pong),
             Request::GetStatus => {
                 *unmetered_count += 1;
-                let status =
-                    collect_status(roles.replicas, roles.sequencer, roles.exchange, context);
+                let status = collect_status(
+                    roles.replicas,
+                    roles.sequencer,
+                    roles.exchange,
+                    roles.archiver,
+                    roles.backup_status,
+                    context,
+                );
                 context.outgoing.send_response(address, Response::Status(Box::new(status)));
             }
             Request::GetTrace(first_block) => {

@@ -35,7 +35,6 @@ impl Retention {
     }
 
     pub fn schedule_checkpoint(&mut self, replicas: &mut ReplicaSet, context: &Context) {
-        request_backup_checkpoint(replicas, context);
         let replica_count = replicas.iter().len().max(1) as u32;
         let checkpoint_bytes: u64 = replicas.iter().map(Replica::get_checkpoint_bytes).sum();
         let cycle_bytes = context
@@ -103,10 +102,8 @@ impl Retention {
 
 /// The first restore point after an upgrade from rules version 1 waits for a later checkpoint of
 /// every shard, so these are written at once.
-fn request_backup_checkpoint(replicas: &mut ReplicaSet, context: &Context) {
-    let start_block =
-        context.backup_status.as_ref().and(context.feed.config.find_replay_start_block());
-    let Some(start_block) = start_block else { return };
+pub(crate) fn request_backup_checkpoint(replicas: &mut ReplicaSet, context: &Context) {
+    let Some(start_block) = context.feed.config.find_replay_start_block() else { return };
     let is_outdated = |replica: &&mut Replica| {
         replica.get_finished_block() >= start_block
             && replica.get_replaceable_checkpoint_block().is_some_and(|block| block < start_block)

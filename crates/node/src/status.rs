@@ -2,9 +2,10 @@
 
 use std::cmp::Reverse;
 
-use mergeledger_protocol::{flow::LagState, status::NodeStatus};
+use mergeledger_protocol::{backup::BackupStatus, flow::LagState, status::NodeStatus};
 use mergeledger_sequencer::Sequencer;
 
+use crate::archive::Archiver;
 use crate::context::Context;
 use crate::exchange::Exchange;
 use crate::replica_set::ReplicaSet;
@@ -15,6 +16,8 @@ pub(crate) fn collect_status(
     replicas: &ReplicaSet,
     sequencer: &Sequencer,
     exchange: &Exchange,
+    archiver: &Archiver,
+    backup_status: Option<&BackupStatus>,
     context: &Context,
 ) -> NodeStatus {
     let progress = replicas.get_progress(context);
@@ -32,8 +35,8 @@ pub(crate) fn collect_status(
         bypassed_nodes: exchange.list_bypassed_nodes(context),
         routes: (*context.feed.routes).clone(),
         sequencer: sequencer.get_status(),
-        archive: context.archiver.get_status(&context.feed),
-        backup: context.backup_status.clone(),
+        archive: archiver.get_status(&context.feed),
+        backup: backup_status.cloned(),
         counters: context.counters.clone(),
         ..NodeStatus::default()
     };

@@ -3,7 +3,7 @@
 use mergeledger_types::ShardId;
 
 use crate::job::{Completion, TaskResult};
-use crate::replica::{ReplicaEvent, StepResult};
+use crate::replica::{RarePaths, ReplicaEvent, StepResult};
 
 #[derive(Clone, Copy, Debug)]
 pub enum TaskWork {
@@ -24,15 +24,6 @@ pub enum TaskWork {
         byte_count: usize,
     },
     Other,
-}
-
-/// Cases that the simulator must reach, and that no counter of a node shows.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct RarePaths {
-    /// A block with an account update started before its predecessor was finished.
-    pub has_pipelined_account_update: bool,
-    /// A block repeats an ID that was deferred before its replica was opened.
-    pub has_recovered_deferred_repeat: bool,
 }
 
 impl TaskResult {

@@ -33,50 +33,47 @@ impl ArchiveErrors {
         (!messages.is_empty()).then(|| messages.join("; "))
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn clear_error(&mut self, shard: ShardId, source: ErrorSource) {
         self.0.remove(&(source, shard));
     }
-}
 
-pub(super) fn remove_obsolete_errors(context: &mut Context) {
-    let mut errors = std::mem::take(&mut context.archiver.errors.0);
-    errors.retain(|&(source, shard), &mut (time, _)| {
-        let placement = context.feed.config.get_placement(shard);
-        match source {
-            ErrorSource::Upload => placement.replicas.contains(&context.node),
-            ErrorSource::Maintenance => placement.has_holder(context.node),
-            ErrorSource::Scrub => is_scrubbing_replica(shard, context),
-            ErrorSource::Read => !context.has_elapsed(time, READ_ERROR_DURATION),
-        }
-    });
-    context.archiver.errors.0 = errors;
-}
-
-/// Reports `error`, which must be a read failure, if the archive caused it.
-pub(crate) fn record_read_error(shard: ShardId, error: StorageError, context: &mut Context) {
-    record_result::<()>(shard, ErrorSource::Read, Err(error), context);
-}
-
-pub(super) fn record_result<T>(
-    shard: ShardId,
-    source: ErrorSource,
-    result: Result<T, StorageError>,
-    context: &mut Context,
-) -> Option<T> {
-    let errors = &mut context.archiver.errors;
-    match result {
-        Ok(value) => {
-            errors.clear_error(shard, source);
-            return Some(value);
-        }
-        Err(error @ StorageError::Archive { .. }) => {
-            context.counters.archive_failure_count += 1;
-            if errors.0.insert((source, shard), (context.now, error.to_string())).is_none() {
-                tracing::warn!(%error, "an archive request failed");
+    pub fn remove_obsolete_errors(&mut self, context: &Context) {
+        self.0.retain(|&(source, shard), &mut (time, _)| {
+            let placement = context.feed.config.get_placement(shard);
+            match source {
+                ErrorSource::Upload => placement.replicas.contains(&context.node),
+                ErrorSource::Maintenance => placement.has_holder(context.node),
+                ErrorSource::Scrub => is_scrubbing_replica(shard, context),
+                ErrorSource::Read => !context.has_elapsed(time, READ_ERROR_DURATION),
             }
-        }
-        Err(error) if error.is_read_failure() || matches!(error, StorageError::NoSpace) => {}
-        Err(error) => context.stop_node(error),
+        });
     }
-    None
+
+    pub fn record_result<T>(
+        &mut self,
+        shard: ShardId,
+        source: ErrorSource,
+        result: Result<T, StorageError>,
+        context: &mut Context,
+    ) -> Option<T> {
+        match result {
+            Ok(value) => {
+                self.clear_error(shard, source);
+                return Some(value);
+            }
+            Err(error @ StorageError::Archive { .. }) => {
+                context.counters.archive_failure_count += 1;
+                if self.0.insert((source, shard), (context.now, error.to_string())).is_none() {
+                    tracing::warn!(%error, "an archive request failed");
+                }
+            }
+            Err(error) if error.is_read_failure() || matches!(error, StorageError::NoSpace) => {}
+            Err(error) => context.stop_node(error),
+        }
+        None
+    }
 }

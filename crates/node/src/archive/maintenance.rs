@@ -2,7 +2,7 @@
 //! the index, or deletes the oldest segment.
 
 use mergeledger_storage::{DeletionTask, ShardStore, StorageError};
-use mergeledger_types::{BlockNumber, Lineage, ShardId};
+use mergeledger_types::{Lineage, ShardId};
 
 use crate::context::Context;
 use crate::replica::Replica;
@@ -59,31 +59,6 @@ pub(super) fn choose_step(
         replica.request_checkpoint();
     }
     None
-}
-
-/// Returns what a snapshot's receiver leaves in the archive, instead of copying it. Its reads occupy
-/// the recovery lane, so it copies everything unless the archive is current and has no error.
-pub(crate) fn create_snapshot_deletion(
-    shard: ShardId,
-    context: &Context,
-) -> Option<(DeletionTask, BlockNumber)> {
-    /// A new ID that is delayed falls into the ranges of recent blocks, so they are copied.
-    const COPIED_INTERVAL_COUNT: u32 = 2;
-    const MAX_LAG_INTERVAL_COUNT: u32 = 4;
-    let (feed, limits) = (&context.feed, &context.limits.archive);
-    let count_blocks =
-        |interval_count| feed.config.convert_to_block_count(limits.interval * interval_count);
-    let recorded = feed.archive.get_position(shard);
-    let is_usable = limits.local_history_bytes.is_some()
-        && context.archiver.errors.find_message().is_none()
-        && feed.watermark <= recorded.block + count_blocks(MAX_LAG_INTERVAL_COUNT);
-    let task = DeletionTask {
-        lineage: context.archiver.lineage.filter(|_| is_usable)?,
-        recorded,
-        retained_block_count: feed.config.get_id_window(),
-        verifies_content: false,
-    };
-    Some((task, feed.watermark.saturating_sub(count_blocks(COPIED_INTERVAL_COUNT))))
 }
 
 /// One replica of each shard reads whole objects, in the scrub and before it deletes their blocks.

@@ -10,7 +10,6 @@ mod scrub;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use mergeledger_protocol::archive::{ArchivePosition, ArchiveVote};
 use mergeledger_protocol::status::ArchiveStatus;
@@ -20,45 +19,20 @@ use mergeledger_storage::{
 };
 use mergeledger_types::{Lineage, MonotonicTime, ShardId};
 
-pub(crate) use self::errors::record_read_error;
-use self::errors::{ArchiveErrors, ErrorSource, record_result};
-pub(crate) use self::maintenance::create_snapshot_deletion;
+use self::errors::{ArchiveErrors, ErrorSource};
 use self::maintenance::{choose_step, is_scrubbing_replica};
 use self::schedule::UploadSchedule;
 use self::scrub::{ArchiveScrub, ScrubResult};
 use crate::ScrubLimits;
 use crate::context::Context;
 use crate::feed::Feed;
-use crate::job::{Completion, Lane, Task};
+use crate::lane::{Lane, ShardWork};
 use crate::replica_set::ReplicaSet;
 
 /// Votes and errors appear only when a job ends, and siblings take over a step without a vote.
 const MAX_UPLOAD_JOB_TASK_COUNT: usize = 4;
 
-#[derive(Clone, Copy, Debug)]
-pub struct ArchiveLimits {
-    /// Each shard archives its new blocks this often.
-    pub interval: Duration,
-    /// An object ends with the block that reaches this size.
-    pub object_bytes: u64,
-    /// The next replica takes over a step that has had no effect for this long.
-    pub takeover_timeout: Duration,
-    /// Above this size of the node's segments, the oldest archived ones are deleted. Off by default,
-    /// because the archive then holds the only copy. It bounds the disk, and the time to replace a
-    /// node. See `journal/archive.md`.
-    pub local_history_bytes: Option<u64>,
-}
-
-impl Default for ArchiveLimits {
-    fn default() -> Self {
-        Self {
-            interval: Duration::from_secs(10),
-            object_bytes: 32 << 20,
-            takeover_timeout: Duration::from_secs(5),
-            local_history_bytes: None,
-        }
-    }
-}
+type ArchiveWork = ShardWork<ArchiveEvent>;
 
 pub(crate) enum ArchiveEvent {
     /// With the recorded position that the step continues.
@@ -116,61 +90,153 @@ impl Archiver {
             error,
         })
     }
-}
 
-/// `lane` must be idle, and be [`Lane::Archive`] or [`Lane::ArchiveMaintenance`].
-pub(crate) fn create_tasks(
-    lane: Lane,
-    lineage: Option<Lineage>,
-    replicas: &mut ReplicaSet,
-    context: &mut Context,
-) -> Vec<Task> {
-    let search_time = context.archiver.search_times.entry(lane).or_default();
-    let Some(lineage) = lineage.filter(|_| context.now >= *search_time) else { return Vec::new() };
-    *search_time = context.now + context.limits.tick_interval;
-    context.archiver.lineage = Some(lineage);
-    if lane == Lane::Archive {
-        return create_upload_tasks(lineage, replicas, context);
+    /// Returns `None` while the archive has an error.
+    pub fn find_healthy_lineage(&self) -> Option<Lineage> {
+        self.lineage.filter(|_| self.errors.is_empty())
     }
-    errors::remove_obsolete_errors(context);
-    let mut tasks = create_maintenance_tasks(lineage, replicas, context);
-    tasks.extend(create_scrub_task(lineage, replicas, context));
-    tasks
-}
 
-fn create_upload_tasks(
-    lineage: Lineage,
-    replicas: &ReplicaSet,
-    context: &mut Context,
-) -> Vec<Task> {
-    let Some(archive) = context.archiver.archive.clone() else { return Vec::new() };
-    let mut due_tasks = Vec::new();
-    for (shard, store) in replicas.collect_current_stores(context) {
-        let mut schedule = context.archiver.schedules.remove(&shard).unwrap_or_default();
-        if schedule.observe_state(context.feed.archive.get_shard(shard)) {
-            context.archiver.errors.clear_error(shard, ErrorSource::Upload);
+    /// Reports `error`, which must be a read failure, if the archive caused it.
+    pub fn record_read_error(
+        &mut self,
+        shard: ShardId,
+        error: StorageError,
+        context: &mut Context,
+    ) {
+        assert!(error.is_read_failure(), "not a read failure: {error}");
+        self.errors.record_result::<()>(shard, ErrorSource::Read, Err(error), context);
+    }
+
+    /// `lane` must be idle, and be [`Lane::Archive`] or [`Lane::ArchiveMaintenance`].
+    pub fn create_tasks(
+        &mut self,
+        lane: Lane,
+        lineage: Option<Lineage>,
+        replicas: &mut ReplicaSet,
+        context: &mut Context,
+    ) -> Vec<ArchiveWork> {
+        let search_time = self.search_times.entry(lane).or_default();
+        let Some(lineage) = lineage.filter(|_| context.now >= *search_time) else {
+            return Vec::new();
+        };
+        *search_time = context.now + context.limits.tick_interval;
+        self.lineage = Some(lineage);
+        if lane == Lane::Archive {
+            return self.create_upload_tasks(lineage, replicas, context);
         }
-        let due_task = schedule.find_due_task(lineage, shard, context);
-        due_tasks
-            .extend(due_task.map(|(start_time, task)| (start_time, shard, store.clone(), task)));
-        context.archiver.schedules.insert(shard, schedule);
+        self.errors.remove_obsolete_errors(context);
+        let mut tasks = self.create_maintenance_tasks(lineage, replicas, context);
+        tasks.extend(self.create_scrub_task(lineage, replicas, context));
+        tasks
     }
-    due_tasks.sort_by_key(|&(start_time, ..)| start_time);
-    let is_new_archive = !context.feed.archive.has_advanced();
-    let create_upload = |(_, shard, store, task): (_, _, ShardStore, ArchiveTask)| {
-        let archive = Arc::clone(&archive);
-        let needs_object =
-            context.archiver.schedules[&shard].has_sibling_proposed_object(shard, context);
-        create_task(shard, move || {
-            let (lineage, first_block) = (task.lineage, task.base.object_block + 1);
-            let id = HistoryObjectId { lineage, shard, first_block };
-            let header = needs_object.then(|| HistoryObject::read_header(&*archive, id));
-            let result = (header.transpose())
-                .and_then(|_| run_upload_task(&store, &*archive, task, is_new_archive));
-            ArchiveEvent::Advanced(task.base, result)
-        })
-    };
-    due_tasks.into_iter().take(MAX_UPLOAD_JOB_TASK_COUNT).map(create_upload).collect()
+
+    fn create_upload_tasks(
+        &mut self,
+        lineage: Lineage,
+        replicas: &ReplicaSet,
+        context: &mut Context,
+    ) -> Vec<ArchiveWork> {
+        let Some(archive) = self.archive.clone() else { return Vec::new() };
+        let mut due_tasks = Vec::new();
+        for (shard, store) in replicas.collect_current_stores(context) {
+            let schedule = self.schedules.entry(shard).or_default();
+            if schedule.observe_state(context.feed.archive.get_shard(shard)) {
+                self.errors.clear_error(shard, ErrorSource::Upload);
+            }
+            let due_task = schedule.find_due_task(lineage, shard, context);
+            due_tasks.extend(
+                due_task.map(|(start_time, task)| (start_time, shard, store.clone(), task)),
+            );
+        }
+        due_tasks.sort_by_key(|&(start_time, ..)| start_time);
+        let is_new_archive = !context.feed.archive.has_advanced();
+        let create_upload = |(_, shard, store, task): (_, _, ShardStore, ArchiveTask)| {
+            let archive = Arc::clone(&archive);
+            let needs_object = self.schedules[&shard].has_sibling_proposed_object(shard, context);
+            create_task(shard, move || {
+                let (lineage, first_block) = (task.lineage, task.base.object_block + 1);
+                let id = HistoryObjectId { lineage, shard, first_block };
+                let header = needs_object.then(|| HistoryObject::read_header(&*archive, id));
+                let result = (header.transpose())
+                    .and_then(|_| run_upload_task(&store, &*archive, task, is_new_archive));
+                ArchiveEvent::Advanced(task.base, result)
+            })
+        };
+        due_tasks.into_iter().take(MAX_UPLOAD_JOB_TASK_COUNT).map(create_upload).collect()
+    }
+
+    /// Also without an archive, because the catalog may have come from a sibling or an earlier process.
+    fn create_maintenance_tasks(
+        &mut self,
+        lineage: Lineage,
+        replicas: &mut ReplicaSet,
+        context: &mut Context,
+    ) -> Vec<ArchiveWork> {
+        self.retry_times.retain(|_, time| context.now < *time);
+        let replica_count = replicas.iter().len().max(1) as u64;
+        let byte_limit =
+            context.limits.archive.local_history_bytes.map(|bytes| bytes / replica_count);
+        let mut tasks = Vec::new();
+        for replica in replicas.iter_mut() {
+            let shard = replica.get_shard_id();
+            if self.retry_times.contains_key(&shard) {
+                continue;
+            }
+            match choose_step(lineage, (shard, replica), byte_limit, context)
+                .zip(replica.get_store().cloned())
+            {
+                Some((step, store)) => tasks.push(create_task(shard, move || {
+                    ArchiveEvent::Maintained(step.run_step(&store))
+                })),
+                None => self.errors.clear_error(shard, ErrorSource::Maintenance),
+            }
+        }
+        tasks
+    }
+
+    fn create_scrub_task(
+        &mut self,
+        lineage: Lineage,
+        replicas: &ReplicaSet,
+        context: &mut Context,
+    ) -> Option<ArchiveWork> {
+        self.archive.as_ref()?;
+        let has_object = |shard| context.feed.archive.get_position(shard).object_block.0 > 0;
+        let mut stores = replicas.collect_current_stores(context);
+        stores.retain(|&shard, _| is_scrubbing_replica(shard, context) && has_object(shard));
+        let scrub = &mut self.scrub;
+        let shard = scrub.choose_shard(context.now, stores.keys().copied())?;
+        let recorded = context.feed.archive.get_position(shard);
+        let run_step = scrub.create_step((shard, stores[&shard].clone()), lineage, recorded);
+        Some(create_task(shard, move || ArchiveEvent::Scrubbed(run_step())))
+    }
+
+    pub fn handle_event(&mut self, shard: ShardId, event: ArchiveEvent, context: &mut Context) {
+        let retry_time = context.now + context.limits.archive.takeover_timeout;
+        match event {
+            ArchiveEvent::Advanced(base, result) => {
+                self.schedules.entry(shard).or_default().set_retry_time(retry_time);
+                if let Some(ArchiveStep { position, uploaded_bytes }) =
+                    self.errors.record_result(shard, ErrorSource::Upload, result, context).flatten()
+                {
+                    context.counters.archived_bytes += uploaded_bytes.unwrap_or(0);
+                    let (node, is_upload) = (context.node, uploaded_bytes.is_some());
+                    self.votes.push(ArchiveVote { shard, node, base, position, is_upload });
+                }
+            }
+            ArchiveEvent::Maintained(result) => {
+                match self.errors.record_result(shard, ErrorSource::Maintenance, result, context) {
+                    Some(deleted_bytes) => context.counters.deleted_history_bytes += deleted_bytes,
+                    None => drop(self.retry_times.insert(shard, retry_time)),
+                }
+            }
+            ArchiveEvent::Scrubbed(result) => {
+                self.scrub.record_step(context.now, shard, &result);
+                let step = self.errors.record_result(shard, ErrorSource::Scrub, result, context);
+                context.counters.archive_scrubbed_bytes += step.map_or(0, |step| step.0);
+            }
+        }
+    }
 }
 
 /// The second check withholds the vote if the mount was lost during the step.
@@ -192,75 +258,9 @@ fn run_upload_task(
     check_archive_marker(archive, task.lineage).map(|()| step)
 }
 
-/// Also without an archive, because the catalog may have come from a sibling or an earlier process.
-fn create_maintenance_tasks(
-    lineage: Lineage,
-    replicas: &mut ReplicaSet,
-    context: &mut Context,
-) -> Vec<Task> {
-    context.archiver.retry_times.retain(|_, time| context.now < *time);
-    let replica_count = replicas.iter().len().max(1) as u64;
-    let byte_limit = context.limits.archive.local_history_bytes.map(|bytes| bytes / replica_count);
-    let mut tasks = Vec::new();
-    for replica in replicas.iter_mut() {
-        let shard = replica.get_shard_id();
-        if context.archiver.retry_times.contains_key(&shard) {
-            continue;
-        }
-        match choose_step(lineage, (shard, replica), byte_limit, context)
-            .zip(replica.get_store().cloned())
-        {
-            Some((step, store)) => tasks
-                .push(create_task(shard, move || ArchiveEvent::Maintained(step.run_step(&store)))),
-            None => context.archiver.errors.clear_error(shard, ErrorSource::Maintenance),
-        }
-    }
-    tasks
-}
-
-fn create_scrub_task(
-    lineage: Lineage,
-    replicas: &ReplicaSet,
-    context: &mut Context,
-) -> Option<Task> {
-    context.archiver.archive.as_ref()?;
-    let has_object = |shard| context.feed.archive.get_position(shard).object_block.0 > 0;
-    let mut stores = replicas.collect_current_stores(context);
-    stores.retain(|&shard, _| is_scrubbing_replica(shard, context) && has_object(shard));
-    let scrub = &mut context.archiver.scrub;
-    let shard = scrub.choose_shard(context.now, stores.keys().copied())?;
-    let recorded = context.feed.archive.get_position(shard);
-    let run_step = scrub.create_step((shard, stores[&shard].clone()), lineage, recorded);
-    Some(create_task(shard, move || ArchiveEvent::Scrubbed(run_step())))
-}
-
-fn create_task(shard: ShardId, work: impl FnOnce() -> ArchiveEvent + Send + 'static) -> Task {
-    Task::new(move || Completion::Archive(shard, Box::new(work())))
-}
-
-pub(crate) fn handle_event(shard: ShardId, event: ArchiveEvent, context: &mut Context) {
-    let retry_time = context.now + context.limits.archive.takeover_timeout;
-    match event {
-        ArchiveEvent::Advanced(base, result) => {
-            context.archiver.schedules.entry(shard).or_default().set_retry_time(retry_time);
-            if let Some(ArchiveStep { position, uploaded_bytes }) =
-                record_result(shard, ErrorSource::Upload, result, context).flatten()
-            {
-                context.counters.archived_bytes += uploaded_bytes.unwrap_or(0);
-                let (node, is_upload) = (context.node, uploaded_bytes.is_some());
-                context.archiver.votes.push(ArchiveVote { shard, node, base, position, is_upload });
-            }
-        }
-        ArchiveEvent::Maintained(result) => {
-            match record_result(shard, ErrorSource::Maintenance, result, context) {
-                Some(deleted_bytes) => context.counters.deleted_history_bytes += deleted_bytes,
-                None => drop(context.archiver.retry_times.insert(shard, retry_time)),
-            }
-        }
-        ArchiveEvent::Scrubbed(result) => {
-            context.archiver.scrub.record_step(context.now, shard, &result);
-            let step = record_result(shard, ErrorSource::Scrub, result, context);
-            context.counters.archive_scrubbed_bytes += step.map_or(0, |step| step.0);
-        }
-    }
+fn create_task(
+    shard: ShardId,
+    work: impl FnOnce() -> ArchiveEvent + Send + 'static,
+) -> ArchiveWork {
+    ShardWork { shard, work: Box::new(work) }
 }

@@ -13,7 +13,7 @@ use mergeledger_types::{MonotonicTime, ShardId};
 use super::ShardLog;
 use super::record::RecordHeader;
 use crate::NodeLimits;
-use crate::job::{Completion, Task};
+use crate::lane::Work;
 
 /// Records that nobody waits for are written once they reach this size.
 const LAZY_WRITE_BYTES: usize = 4 << 20;
@@ -108,7 +108,7 @@ impl LogWriter {
         self.request_write();
     }
 
-    pub fn create_task(&mut self, now: MonotonicTime) -> Option<Task> {
+    pub fn create_work(&mut self, now: MonotonicTime) -> Option<Work<LogWriteResult>> {
         // A full queue stops the node, so its write must not wait for a request.
         let lazy_write_bytes = LAZY_WRITE_BYTES.min(self.max_queue_bytes);
         let is_due = match self.retry_time {
@@ -119,10 +119,10 @@ impl LogWriter {
         self.is_write_requested = false;
         let records = mem::take(&mut self.queue);
         let (disk, first_retained_segment) = (Arc::clone(&self.disk), self.first_retained_segment);
-        Some(Task::new(move || {
+        Some(Box::new(move || {
             let locations = write_records(&mut log, &records, first_retained_segment);
             let disk_free_bytes = disk.get_free_bytes().unwrap_or(0);
-            Completion::Log(Box::new(LogWriteResult { log, records, locations, disk_free_bytes }))
+            LogWriteResult { log, records, locations, disk_free_bytes }
         }))
     }
 

@@ -10,13 +10,11 @@ use mergeledger_storage::{ScrubStep, StorageError};
 use mergeledger_types::{BlockNumber, NodeId, ShardId, StoredOperation};
 
 use super::cross_check::report_duplicates;
-use super::maintenance::record_scrub_step;
 use super::open_shard::OpenShard;
 use super::shard::{CheckpointExtent, QueuedBlock, Shard, ShardError, StepResult};
 use super::snapshot::SnapshotResult;
 use super::{PendingQuery, Phase, Replica};
 use crate::NodeError;
-use crate::archive::record_read_error;
 use crate::completed_block::CompletedBlock;
 use crate::context::Context;
 use crate::ingest::IdCheckResult;
@@ -51,17 +49,24 @@ pub(crate) enum ReplicaEvent {
     Removed(Result<(), StorageError>),
 }
 
+/// The part of an event that belongs to another role of the node.
+pub(crate) enum ReplicaOutput {
+    /// Messages to publish.
+    Outboxes(Vec<(RoundId, Outbox)>),
+    Scrubbed(ScrubStep),
+    /// The archiver reports the failures that the archive caused.
+    ReadFailed(StorageError),
+}
+
 impl Replica {
-    /// Returns the messages to publish.
     pub fn handle_event(
         &mut self,
         event: ReplicaEvent,
         context: &mut Context,
-    ) -> Vec<(RoundId, Outbox)> {
+    ) -> Option<ReplicaOutput> {
         self.task_count -= 1;
         self.apply_event(event, context).unwrap_or_else(|error| {
-            self.handle_error(error, context);
-            Vec::new()
+            self.handle_error(error, context).map(ReplicaOutput::ReadFailed)
         })
     }
 
@@ -69,7 +74,7 @@ impl Replica {
         &mut self,
         event: ReplicaEvent,
         context: &mut Context,
-    ) -> Result<Vec<(RoundId, Outbox)>, ShardError> {
+    ) -> Result<Option<ReplicaOutput>, ShardError> {
         match (event, &mut self.phase) {
             (ReplicaEvent::Opened(result), Phase::Opening) => {
                 let (shard, checkpoint) = result?;
@@ -84,12 +89,14 @@ impl Replica {
                     context.counters.pipelined_block_count +=
                         u64::from(block > open.execution.get_next_block());
                     open.execution.queue_block(block, queued_block);
-                    return Ok(vec![(RoundId { block, step: 0 }, outbox)]);
+                    let round = RoundId { block, step: 0 };
+                    return Ok(Some(ReplicaOutput::Outboxes(vec![(round, outbox)])));
                 }
             }
             (ReplicaEvent::DeferredDemandsComputed(block, outbox), Phase::Open(open)) => {
                 open.execution.become_idle();
-                return Ok(vec![(open.execution.handle_deferred_demands(block), outbox)]);
+                let round = open.execution.handle_deferred_demands(block);
+                return Ok(Some(ReplicaOutput::Outboxes(vec![(round, outbox)])));
             }
             (
                 ReplicaEvent::Stepped(round, Ok(StepResult::Sent(outbox, early_results))),
@@ -103,7 +110,7 @@ impl Replica {
                         (open.execution.handle_deferred_demands(round.block + 1), outbox)
                     }));
                 }
-                return Ok(outboxes);
+                return Ok(Some(ReplicaOutput::Outboxes(outboxes)));
             }
             (
                 ReplicaEvent::Stepped(_, Ok(StepResult::Completed(mut completed))),
@@ -167,7 +174,7 @@ impl Replica {
             }
             (ReplicaEvent::Maintained(result), Phase::Open(_)) => result?,
             (ReplicaEvent::Scrubbed(result), Phase::Open(_)) => {
-                record_scrub_step(&result?, context)
+                return Ok(Some(ReplicaOutput::Scrubbed(result?)));
             }
             (ReplicaEvent::RepairAdvanced(result), Phase::Open(open)) => {
                 if let Some(request) = result? {
@@ -187,7 +194,7 @@ impl Replica {
             // The replica left the phase that started the task.
             _ => {}
         }
-        Ok(Vec::new())
+        Ok(None)
     }
 
     fn queue_archive_query(&mut self, query: PendingQuery, context: &mut Context) {
@@ -201,7 +208,8 @@ impl Replica {
         result.unwrap_or_else(|rejection| context.outgoing.send_rejection(address, rejection));
     }
 
-    fn handle_error(&mut self, error: ShardError, context: &mut Context) {
+    /// Returns `error` if it is a read failure.
+    fn handle_error(&mut self, error: ShardError, context: &mut Context) -> Option<StorageError> {
         let shard = self.id;
         match (error, &mut self.phase) {
             (ShardError::LostRecord(location), _) => {
@@ -227,15 +235,14 @@ impl Replica {
                 self.enter_phase(Phase::Closed(context.now + FULL_DISK_REOPEN_DELAY), context);
             }
             // The store has marked a corrupt file for repair, so only the task that read it fails.
-            (ShardError::Storage(error), _) if error.is_read_failure() => {
-                record_read_error(shard, error, context)
-            }
+            (ShardError::Storage(error), _) if error.is_read_failure() => return Some(error),
             (ShardError::Storage(StorageError::NoSpace) | ShardError::RejectedEffects(_), _) => {}
             (ShardError::Storage(error), _) => context.stop_node(error),
             (ShardError::Malformed(error), _) => {
                 context.stop_node(NodeError::MalformedInput { shard, error })
             }
         }
+        None
     }
 }
 

@@ -6,8 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use mergeledger_storage::ScrubStep;
-use mergeledger_types::{MonotonicTime, ShardId};
+use mergeledger_types::MonotonicTime;
 
 use super::membership::Membership;
 use super::shard::{CheckpointExtent, Shard};
@@ -91,15 +90,4 @@ impl Maintenance {
     pub fn handle_full_disk(&mut self, now: MonotonicTime) {
         self.retry_time = now + FULL_DISK_RETRY_INTERVAL;
     }
-}
-
-pub(super) fn record_scrub_step(step: &ScrubStep, context: &mut Context) {
-    context.scrub.record_step(context.now, step);
-    context.counters.scrubbed_bytes += step.read_bytes;
-    context.counters.scrub_corruption_count += u64::from(step.corrupt_file_name.is_some());
-}
-
-pub(super) fn create_scrub_work(id: ShardId, shard: &Shard, context: &mut Context) -> Work {
-    let run_step = context.scrub.create_step(id, shard.store.clone());
-    Box::new(move || ReplicaEvent::Scrubbed(run_step()))
 }

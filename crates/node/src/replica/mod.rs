@@ -33,7 +33,7 @@ use mergeledger_sequencer::FeedUpdate;
 use mergeledger_storage::LogLocation;
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
 
-pub(crate) use self::events::ReplicaEvent;
+pub(crate) use self::events::{ReplicaEvent, ReplicaOutput};
 use self::lag::Lag;
 use self::log_leases::LogLeases;
 use self::membership::Membership;
@@ -41,6 +41,7 @@ use self::open_shard::OpenShard;
 pub(crate) use self::queries::PendingQuery;
 use self::quorum_probe::QuorumProbe;
 use self::shard::CheckpointExtent;
+pub use self::shard::RarePaths;
 pub(crate) use self::shard::{Shard, ShardError, StepResult};
 use self::sibling_requests::SiblingRequests;
 use self::snapshot::SnapshotTransfer;
@@ -48,10 +49,11 @@ use self::streams::Streams;
 use crate::context::Context;
 use crate::exchange::Waiter;
 use crate::ingest::{BatchPart, Intake};
+use crate::lane;
 use crate::log::{RecordHeader, ShardLog};
 
-/// Blocking work whose result returns to the replica.
-type Work = Box<dyn FnOnce() -> ReplicaEvent + Send>;
+type Work = lane::Work<ReplicaEvent>;
+pub(crate) type ReplicaTask = lane::ShardWork<ReplicaEvent>;
 
 pub(crate) struct Replica {
     id: ShardId,

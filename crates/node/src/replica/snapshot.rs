@@ -2,11 +2,12 @@
 
 use bytes::Bytes;
 use mergeledger_protocol::peer::ReplicaMessage;
-use mergeledger_storage::{ShardStore, SnapshotProgress, SnapshotReceiver, StorageError};
-use mergeledger_types::{MonotonicTime, NodeId, ShardId};
+use mergeledger_storage::{
+    DeletionTask, ShardStore, SnapshotProgress, SnapshotReceiver, StorageError,
+};
+use mergeledger_types::{BlockNumber, Lineage, MonotonicTime, NodeId, ShardId};
 
 use super::{ReplicaEvent, Work};
-use crate::archive::create_snapshot_deletion;
 use crate::context::Context;
 
 /// After this many unanswered requests in a row, the replica looks for another source.
@@ -52,7 +53,11 @@ impl SnapshotTransfer {
     }
 
     /// Must not be called while a task of this replica is in flight.
-    pub fn create_work(&mut self, context: &Context) -> Option<Work> {
+    pub fn create_work(
+        &mut self,
+        archive_lineage: Option<Lineage>,
+        context: &Context,
+    ) -> Option<Work> {
         if self.receiver.is_none() {
             let (store, shard) = (context.store.clone(), self.shard);
             return Some(Box::new(move || {
@@ -64,7 +69,7 @@ impl SnapshotTransfer {
         }
         let chunk = self.chunk.take()?;
         let mut receiver = self.receiver.take()?;
-        receiver.set_deletion(create_snapshot_deletion(self.shard, context));
+        receiver.set_deletion(create_snapshot_deletion(self.shard, archive_lineage, context));
         Some(Box::new(move || {
             let result = receiver.handle_response(&chunk);
             ReplicaEvent::SnapshotAdvanced(result.map(|progress| (receiver, progress)))
@@ -107,4 +112,29 @@ impl SnapshotTransfer {
         }
         self.request_count <= MAX_REQUEST_COUNT
     }
+}
+
+/// Returns what a snapshot's receiver leaves in the archive, instead of copying it. Its reads occupy
+/// the recovery lane, so it copies everything unless the archive is current and has no error.
+fn create_snapshot_deletion(
+    shard: ShardId,
+    archive_lineage: Option<Lineage>,
+    context: &Context,
+) -> Option<(DeletionTask, BlockNumber)> {
+    /// A new ID that is delayed falls into the ranges of recent blocks, so they are copied.
+    const COPIED_INTERVAL_COUNT: u32 = 2;
+    const MAX_LAG_INTERVAL_COUNT: u32 = 4;
+    let (feed, limits) = (&context.feed, &context.limits.archive);
+    let count_blocks =
+        |interval_count| feed.config.convert_to_block_count(limits.interval * interval_count);
+    let recorded = feed.archive.get_position(shard);
+    let is_usable = limits.local_history_bytes.is_some()
+        && feed.watermark <= recorded.block + count_blocks(MAX_LAG_INTERVAL_COUNT);
+    let task = DeletionTask {
+        lineage: archive_lineage.filter(|_| is_usable)?,
+        recorded,
+        retained_block_count: feed.config.get_id_window(),
+        verifies_content: false,
+    };
+    Some((task, feed.watermark.saturating_sub(count_blocks(COPIED_INTERVAL_COUNT))))
 }

@@ -3,27 +3,28 @@
 use std::sync::Arc;
 
 use mergeledger_storage::ShardStore;
-use mergeledger_types::{BlockNumber, ShardId};
+use mergeledger_types::{BlockNumber, Lineage, ShardId};
 
 use super::shard::Shard;
-use super::{Phase, Replica, ReplicaEvent, Work, maintenance};
+use super::{Phase, Replica, ReplicaEvent, ReplicaTask, Work};
 use crate::context::Context;
 use crate::exchange::Exchange;
 use crate::ingest::{BatchPart, ColdJobUsage, Intake, LookupScope, check_ids};
-use crate::job::{Completion, Lane, Task};
+use crate::lane::Lane;
+use crate::scrub::Scrub;
 
 impl Replica {
     pub fn create_compute_task(
         &mut self,
         exchange: &mut Exchange,
         context: &mut Context,
-    ) -> Option<Task> {
+    ) -> Option<ReplicaTask> {
         let Phase::Open(open) = &mut self.phase else { return None };
         let work = open.execution.create_round_work(&open.shard, &self.log, exchange, context)?;
         Some(self.create_task(work))
     }
 
-    pub fn create_demand_task(&mut self, context: &Context) -> Option<Task> {
+    pub fn create_demand_task(&mut self, context: &Context) -> Option<ReplicaTask> {
         let Phase::Open(open) = &mut self.phase else { return None };
         let work = open.execution.create_demand_work(&open.shard, &self.log, context)?;
         Some(self.create_task(work))
@@ -34,7 +35,7 @@ impl Replica {
         lane: Lane,
         cost_budget: &mut usize,
         context: &Context,
-    ) -> Option<Task> {
+    ) -> Option<ReplicaTask> {
         let Phase::Open(open) = &mut self.phase else { return None };
         let (queue, scope) = match lane {
             Lane::HistoryQuery => (&mut open.history_queries, LookupScope::Disk),
@@ -46,21 +47,21 @@ impl Replica {
         Some(self.create_task(work))
     }
 
-    pub fn create_cross_check_task(&mut self) -> Option<Task> {
+    pub fn create_cross_check_task(&mut self) -> Option<ReplicaTask> {
         let Phase::Open(open) = &mut self.phase else { return None };
         let work = open.cross_check.create_work(&open.shard)?;
         Some(self.create_task(work))
     }
 
-    pub fn create_id_check_task(&mut self) -> Option<Task> {
+    pub fn create_id_check_task(&mut self) -> Option<ReplicaTask> {
         self.create_check_task(LookupScope::Memory, Intake::take_unchecked_parts)
     }
 
-    pub fn create_cold_id_check_task(&mut self, usage: &mut ColdJobUsage) -> Option<Task> {
+    pub fn create_cold_id_check_task(&mut self, usage: &mut ColdJobUsage) -> Option<ReplicaTask> {
         self.create_check_task(LookupScope::Disk, |intake, _| intake.take_cold_parts(usage))
     }
 
-    pub fn create_archive_id_check_task(&mut self) -> Option<Task> {
+    pub fn create_archive_id_check_task(&mut self) -> Option<ReplicaTask> {
         self.create_check_task(LookupScope::Archive, |intake, _| intake.take_archive_parts())
     }
 
@@ -68,7 +69,7 @@ impl Replica {
         &mut self,
         scope: LookupScope,
         take_parts: impl FnOnce(&mut Intake, BlockNumber) -> Option<Vec<BatchPart>>,
-    ) -> Option<Task> {
+    ) -> Option<ReplicaTask> {
         let Phase::Open(open) = &self.phase else { return None };
         let block = open.execution.get_finished_block();
         let (parts, store) =
@@ -78,17 +79,23 @@ impl Replica {
         })))
     }
 
-    pub fn create_entry_task(&mut self, context: &Context) -> Option<Task> {
+    pub fn create_entry_task(&mut self, context: &Context) -> Option<ReplicaTask> {
         let work = self.sibling_requests.create_entry_work(context)?;
         Some(self.create_task(work))
     }
 
-    pub fn create_transfer_task(&mut self, context: &Context) -> Option<Task> {
+    pub fn create_transfer_task(&mut self, context: &Context) -> Option<ReplicaTask> {
         let work = self.sibling_requests.create_transfer_work(context)?;
         Some(self.create_task(work))
     }
 
-    pub fn create_recovery_task(&mut self, byte_limit: usize, context: &Context) -> Option<Task> {
+    /// With `archive_lineage`, a snapshot transfer may leave old blocks in that archive.
+    pub fn create_recovery_task(
+        &mut self,
+        byte_limit: usize,
+        archive_lineage: Option<Lineage>,
+        context: &Context,
+    ) -> Option<ReplicaTask> {
         let id = self.id;
         let work: Work = match &mut self.phase {
             Phase::Open(open) => {
@@ -109,7 +116,7 @@ impl Replica {
                     )
                 })
             }
-            Phase::Receiving(transfer) => transfer.create_work(context)?,
+            Phase::Receiving(transfer) => transfer.create_work(archive_lineage, context)?,
             Phase::Removing => {
                 let store = context.store.clone();
                 Box::new(move || ReplicaEvent::Removed(store.remove_shard(id)))
@@ -119,17 +126,21 @@ impl Replica {
         Some(self.create_task(work))
     }
 
-    pub fn create_background_task(&mut self, context: &Context) -> Option<Task> {
+    pub fn create_background_task(&mut self, context: &Context) -> Option<ReplicaTask> {
         let Phase::Open(open) = &mut self.phase else { return None };
         let work = (open.repair.create_work(&open.shard.store, context))
             .or_else(|| open.maintenance.create_work(&open.shard, &self.membership, context))?;
         Some(self.create_task(work))
     }
 
-    pub fn create_scrub_task(&mut self, context: &mut Context) -> Option<Task> {
+    pub fn create_scrub_task(
+        &mut self,
+        scrub: &mut Scrub,
+        context: &Context,
+    ) -> Option<ReplicaTask> {
         let open = self.get_open_shard().filter(|_| self.is_current(context))?;
-        let work = maintenance::create_scrub_work(self.id, &open.shard, context);
-        Some(self.create_task(work))
+        let run_step = scrub.create_step(self.id, open.shard.store.clone());
+        Some(self.create_task(Box::new(move || ReplicaEvent::Scrubbed(run_step()))))
     }
 
     pub fn get_current_store(&self, context: &Context) -> Option<&ShardStore> {
@@ -144,9 +155,8 @@ impl Replica {
         self.id
     }
 
-    fn create_task(&mut self, work: Work) -> Task {
+    fn create_task(&mut self, work: Work) -> ReplicaTask {
         self.task_count += 1;
-        let id = self.id;
-        Task::new(move || Completion::Replica(id, work()))
+        ReplicaTask { shard: self.id, work }
     }
 }

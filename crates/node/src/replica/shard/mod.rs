@@ -21,6 +21,7 @@ pub(crate) use self::input::CutSource;
 use self::input::{DecodedEntries, LoadedBlock, decode_entries};
 use self::pins::Pins;
 pub(crate) use self::start::QueuedBlock;
+pub use self::start::RarePaths;
 use super::cross_check::take_id_sample;
 use crate::completed_block::{BlockLayout, CompletedBlock, EarlyResults};
 use crate::log::{BlockSource, Frontier};

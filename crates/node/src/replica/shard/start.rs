@@ -13,13 +13,21 @@ use super::{CutSource, Shard, ShardError, StepResult};
 use crate::completed_block::BlockLayout;
 #[cfg(feature = "planted-bugs")]
 use crate::planted_bugs::{PlantedBug, is_planted};
-use crate::task_work::RarePaths;
 
 /// A block whose first demands are computed.
 pub(crate) struct QueuedBlock {
     started: StartedBlock,
     layout: BlockLayout,
     pub rare_paths: RarePaths,
+}
+
+/// Cases that the simulator must reach, and that no counter of a node shows.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RarePaths {
+    /// A block with an account update started before its predecessor was finished.
+    pub has_pipelined_account_update: bool,
+    /// A block repeats an ID that was deferred before its replica was opened.
+    pub has_recovered_deferred_repeat: bool,
 }
 
 impl QueuedBlock {

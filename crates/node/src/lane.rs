@@ -1,0 +1,63 @@
+//! The lanes of a node's blocking work, and the form in which its roles create that work.
+
+use mergeledger_types::ShardId;
+
+/// Blocking work whose result returns to the role that created it.
+pub(crate) type Work<Event> = Box<dyn FnOnce() -> Event + Send>;
+
+pub(crate) struct ShardWork<Event> {
+    pub shard: ShardId,
+    pub work: Work<Event>,
+}
+
+/// The node has at most one job per lane in flight. A lane must not wait for another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lane {
+    /// One later round of the current block, for each shard that is ready.
+    Compute,
+    /// The first demands of a block, also while its predecessor is in its rounds.
+    Demand,
+    /// The ID check of a flush, in memory.
+    IdCheck,
+    /// The ID check of the IDs that need a read from disk.
+    ColdIdCheck,
+    /// Reads of history for clients, and the cross-check of IDs.
+    HistoryQuery,
+    /// Reads of accounts for clients, and of the entries that a sibling needs for its current block.
+    Query,
+    /// Reads of blocks and snapshots for siblings that catch up.
+    Transfer,
+    /// Opening shards, applying effects and writing snapshots.
+    Recovery,
+    /// The write-ahead log's group commit.
+    Log,
+    /// The sequencer's log.
+    Sequencer,
+    /// Checkpoints and history.
+    Background,
+    /// Writes and verifies archive objects.
+    Archive,
+    /// The ID checks and queries that need locally deleted blocks.
+    ArchiveRead,
+    /// Local deletion, the index of deleted blocks, and the archive's scrub.
+    ArchiveMaintenance,
+}
+
+impl Lane {
+    pub const ALL: [Self; 14] = [
+        Self::IdCheck,
+        Self::ColdIdCheck,
+        Self::HistoryQuery,
+        Self::Compute,
+        Self::Demand,
+        Self::Query,
+        Self::Transfer,
+        Self::Recovery,
+        Self::Log,
+        Self::Sequencer,
+        Self::Background,
+        Self::Archive,
+        Self::ArchiveRead,
+        Self::ArchiveMaintenance,
+    ];
+}
