@@ -42,8 +42,10 @@ pub struct NodeLimits {
     /// Further replicas wait for their turn to receive a snapshot.
     pub max_snapshot_transfer_count: usize,
 
-    /// A row of more nodes than this sends the rounds that take no hub through relays.
-    pub relay_row_size: usize,
+    /// Sending and receiving a frame takes as much CPU time as this many more bytes in one do.
+    pub frame_cost_bytes: usize,
+    /// The bytes that one core sends and receives in the time that a hop through a relay takes.
+    pub hop_cost_bytes: usize,
 
     pub log_segment_bytes: u64,
     /// Records waiting for the disk. Above this, the node stops taking entries and executing.
@@ -99,7 +101,8 @@ impl Default for NodeLimits {
             max_execution_lag: Duration::from_millis(600),
             catch_up_bytes: 8 << 20,
             max_snapshot_transfer_count: 4,
-            relay_row_size: 32,
+            frame_cost_bytes: 30 << 10,
+            hop_cost_bytes: 360 << 10,
             log_segment_bytes: 64 << 20,
             max_log_queue_bytes: 256 << 20,
             checkpoint_log_bytes: 512 << 20,

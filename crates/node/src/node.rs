@@ -356,9 +356,7 @@ impl Node {
             PeerMessage::Relay { target, bundle } => {
                 self.exchange.handle_relayed_bundle(from, target, bundle, context)
             }
-            PeerMessage::Hub { stage, bundle } => {
-                self.exchange.handle_hub_bundle(from, stage, bundle, context)
-            }
+            PeerMessage::Hub { .. } => {}
             PeerMessage::Subscribe(subscription) => {
                 self.exchange.handle_subscription(from, subscription, context)
             }

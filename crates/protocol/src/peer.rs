@@ -32,7 +32,7 @@ pub enum PeerMessage {
         target: NodeId,
         bundle: ExchangeBundle,
     },
-    /// Asks the receiver to regroup the messages of `bundle` by destination, and to forward them.
+    /// Only protocol version 2 sends it. It is dropped, so its destinations subscribe to its sources.
     Hub {
         stage: HubStage,
         bundle: ExchangeBundle,

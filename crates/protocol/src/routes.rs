@@ -10,7 +10,7 @@ use crate::config::{ClusterConfig, ShardPlacement};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Routes {
-    /// The nodes that carry the small rounds of their rows. A row without any exchanges directly.
+    /// Only protocol version 2 uses it.
     pub hubs: Vec<NodeId>,
     /// Slow or silent nodes. They still receive and execute every round, but nobody waits for them.
     pub substituted_nodes: Vec<NodeId>,

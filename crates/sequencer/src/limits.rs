@@ -38,8 +38,6 @@ pub struct SequencerLimits {
     pub cut_window_duration: Duration,
     /// The most replicas that one node receives, or hands over, at a time.
     pub max_move_count_per_node: usize,
-    /// A row of more nodes than this exchanges its small rounds through hubs.
-    pub hub_row_size: usize,
     /// The most of a row that is substituted, rounded up. Each substitution loads the siblings.
     pub max_substituted_percent: usize,
     /// `None` gives the nodes of a row equal shares whatever their speeds.
@@ -80,7 +78,6 @@ impl Default for SequencerLimits {
             min_cut_window_block_count: 8,
             cut_window_duration: Duration::from_millis(1600),
             max_move_count_per_node: 2,
-            hub_row_size: 8,
             max_substituted_percent: 25,
             speed: Some(SpeedLimits::default()),
             max_direct_node_count: 24,

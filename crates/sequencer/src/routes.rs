@@ -1,4 +1,4 @@
-//! The leader's choice of the routes for each cut: which nodes are substituted, and which are hubs.
+//! The leader's choice of the routes for each cut: which nodes are substituted.
 //!
 //! A node is judged by its own processing time, so one that only waited for another is not blamed.
 //! Every test is relative to the other nodes, so a stall or a saturated cluster blames nobody.
@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mergeledger_protocol::config::ClusterConfig;
-use mergeledger_protocol::flow::{LagState, LoadReport};
+use mergeledger_protocol::flow::LoadReport;
 use mergeledger_protocol::routes::Routes;
 use mergeledger_types::{MonotonicTime, NodeId, ShardId};
 
@@ -31,25 +31,18 @@ const BUSY_TIME_DIVISOR: u32 = 2;
 const RETURN_SHARE: f64 = 0.7;
 /// A node that still reports is substituted only for a fault that has lasted this long.
 const MIN_FAULT_DURATION: Duration = Duration::from_secs(1);
-/// Each cut moves a node's smoothed processing time by this fraction of the way to the reported one.
-const SMOOTHING_DIVISOR: u32 = 8;
 /// A node is not slow while its excess is below this fraction of the control period.
 const MIN_EXCESS_DIVISOR: u32 = 8;
 /// A node returns after this long without a fault. Each further substitution doubles the backoff.
 const MIN_BACKOFF: Duration = Duration::from_secs(2);
 /// This long after its return, a node's earlier substitutions no longer count.
 const MAX_BACKOFF: Duration = Duration::from_secs(64);
-/// A hub is replaced once its processing time exceeds this multiple of the best candidate's.
-const HUB_REPLACEMENT_RATIO: f64 = 1.5;
-/// Differences below this are noise.
-const MIN_HUB_TIME_DIFFERENCE: Duration = Duration::from_millis(2);
+const MAX_SMALL_ROW_SIZE: usize = 8;
 
 type ProcessingTimes = BTreeMap<NodeId, Duration>;
 
 pub(crate) struct RoutePlanner {
     routes: Arc<Routes>,
-    /// For the choice of hubs, which must not follow noise.
-    smoothed_times: ProcessingTimes,
     /// When each current fault began.
     fault_times: BTreeMap<NodeId, MonotonicTime>,
     backoffs: BTreeMap<NodeId, Backoff>,
@@ -75,7 +68,6 @@ enum Fault {
 struct Member {
     node: NodeId,
     shards: Vec<ShardId>,
-    is_voter: bool,
     report_age: Duration,
     /// `None` until the node's current process has reported to this leader.
     load: Option<LoadReport>,
@@ -89,7 +81,7 @@ impl RoutePlanner {
         let backoff =
             Backoff { duration: MIN_BACKOFF, end_time: now + MIN_BACKOFF, was_slow: true };
         let backoffs = routes.substituted_nodes.iter().map(|&node| (node, backoff)).collect();
-        Self { routes, smoothed_times: BTreeMap::new(), fault_times: BTreeMap::new(), backoffs }
+        Self { routes, fault_times: BTreeMap::new(), backoffs }
     }
 
     pub fn get_routes(&self) -> &Arc<Routes> {
@@ -101,13 +93,10 @@ impl RoutePlanner {
         let times = (rows.iter().flatten())
             .filter_map(|member| Some((member.node, member.processing_time?)))
             .collect();
-        self.smooth_times(&times);
         self.find_faults(&mut rows, &times, context, &state.config);
         self.ignore_brief_faults(&mut rows, context.now);
         let substituted_nodes = self.select_substituted_nodes(&rows, context, &state.config);
-        let large_rows = rows.iter().filter(|row| row.len() > context.limits.hub_row_size);
-        let hubs = large_rows.flat_map(|row| self.select_hubs(row, &substituted_nodes)).collect();
-        let routes = Routes { hubs, substituted_nodes };
+        let routes = Routes { substituted_nodes, ..Routes::default() };
         if routes.substituted_nodes != self.routes.substituted_nodes {
             let members = rows.iter().flatten().filter(|member| routes.is_substituted(member.node));
             let faults: Vec<_> = members.map(|member| (member.node.0, member.fault)).collect();
@@ -117,14 +106,6 @@ impl RoutePlanner {
             tracing::debug!(block = %state.last_block, ?routes, "changing the routes");
             self.routes = Arc::new(routes);
         }
-    }
-
-    fn smooth_times(&mut self, times: &ProcessingTimes) {
-        let smooth_time = |(&node, &time)| {
-            let old_time = self.smoothed_times.get(&node).copied().unwrap_or(time);
-            (node, (old_time * (SMOOTHING_DIVISOR - 1) + time) / SMOOTHING_DIVISOR)
-        };
-        self.smoothed_times = times.iter().map(smooth_time).collect();
     }
 
     fn find_faults(
@@ -144,7 +125,7 @@ impl RoutePlanner {
             let is_behind = |load: LoadReport| {
                 median_block.is_some_and(|median| load.last_block.block + max_lag < median.0)
             };
-            let is_row_small = row.len() <= context.limits.hub_row_size;
+            let is_row_small = row.len() <= MAX_SMALL_ROW_SIZE;
             for member in row {
                 member.fault = if member.report_age > max_age {
                     Some(Fault::Silent)
@@ -255,26 +236,6 @@ impl RoutePlanner {
         let was_slow = was_slow || fault == Fault::Slow;
         self.backoffs.insert(node, Backoff { duration, end_time: now + duration, was_slow });
     }
-
-    /// Returns the fastest `sqrt(n)` nodes, which minimizes a hub's frames. A hub keeps its role
-    /// while it is nearly as good, because each change costs new connections.
-    fn select_hubs(&self, row: &[Member], substituted_nodes: &[NodeId]) -> Vec<NodeId> {
-        let mut candidates: Vec<_> = (row.iter())
-            .filter(|member| member.fault.is_none() && !substituted_nodes.contains(&member.node))
-            .collect();
-        let find_hub_index = |node| self.routes.hubs.iter().position(|&hub| hub == node);
-        candidates.sort_by_cached_key(|member| {
-            let is_hub = find_hub_index(member.node).is_some();
-            let time = self.smoothed_times.get(&member.node).copied().unwrap_or_default();
-            let penalty = time.mul_f64(HUB_REPLACEMENT_RATIO - 1.0) + MIN_HUB_TIME_DIFFERENCE;
-            let is_lagging = member.load.map_or(!is_hub, |load| load.lag == LagState::Lagging);
-            (is_lagging, member.is_voter, if is_hub { time } else { time + penalty })
-        });
-        let mut hubs: Vec<_> =
-            candidates.iter().take(row.len().isqrt()).map(|member| member.node).collect();
-        hubs.sort_unstable();
-        hubs
-    }
 }
 
 fn collect_rows(context: &Context, state: &State, reports: &ReportTable) -> Vec<Vec<Member>> {
@@ -290,7 +251,6 @@ fn collect_rows(context: &Context, state: &State, reports: &ReportTable) -> Vec<
             Member {
                 node,
                 shards,
-                is_voter: state.membership.voters.iter().any(|voter| voter.node == node),
                 report_age: reports.get_report_age(context, node),
                 load,
                 processing_time: load.and_then(|load| load.processing_time),

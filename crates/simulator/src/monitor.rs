@@ -38,7 +38,6 @@ impl Monitor {
             match *message {
                 PeerMessage::Relay { .. } => probes.record_hit(Probe::RelayedBundle),
                 PeerMessage::Subscribe(_) => counts.subscription_count += 1,
-                PeerMessage::Hub { .. } => probes.record_hit(Probe::HubBundle),
                 PeerMessage::Exchange(ref bundle) if bundle.round.step == 4 => {
                     probes.record_hit(Probe::SecondPass);
                 }
@@ -111,9 +110,7 @@ pub(crate) fn describe_frame(frame: &PeerFrame) -> String {
         PeerMessage::Relay { target, bundle } => {
             format!("Relay({:?} {:?} to node {target})", bundle.round, bundle.sources)
         }
-        PeerMessage::Hub { stage, bundle } => {
-            format!("{stage:?}({:?} {:?})", bundle.round, bundle.sources)
-        }
+        PeerMessage::Hub { .. } => "Hub".to_owned(),
         PeerMessage::Subscribe(subscription) => format!("{subscription:?}"),
         PeerMessage::Replica { shard, message } => {
             format!("shard {shard} {}", describe_replica_message(message))

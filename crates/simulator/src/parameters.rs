@@ -154,8 +154,8 @@ fn draw_limits(random: &mut Random) -> NodeLimits {
     sequencer.log_segment_bytes = 4096 * random.draw_log_uniform(1..=16);
     sequencer.max_direct_node_count = random.choose_item(&[3, 24, 24, 24]);
     sequencer.max_move_count_per_node = random.draw_count(1..=4);
-    sequencer.hub_row_size = random.choose_item(&[1, 1, 3, 8]);
-    limits.relay_row_size = random.choose_item(&[1, 32]);
+    (limits.frame_cost_bytes, limits.hop_cost_bytes) =
+        (random.choose_item(&[0, 0, 48, 1 << 20]), random.choose_item(&[0, 32]));
     limits.scrub = ScrubLimits {
         step_bytes: random.draw_log_uniform(2048..=1 << 16),
         step_interval: random.draw_millis(20..=500),

@@ -18,10 +18,10 @@ macro_rules! define_probes {
 
 define_probes! {
     ExecutedBlock, CopiedBlock, InstalledSnapshot, Checkpoint, RecycledLog, Bypass, SecondPass,
-    RelayedBundle, HubBundle, RulesUpgrade, EarlyReply,
+    RelayedBundle, RulesUpgrade, EarlyReply,
     ColdId, SkippedEntry, PipelinedBlock, PipelinedAccountUpdate, RecoveredDeferredRepeat,
     FetchedEntry, Deferral, Replay, Overloaded, LeaderChange, VoterChange, ReplicaMove,
-    Substitution, SubstituteFailure, HubFailure, HubSiblingFailure,
+    Substitution, SubstituteFailure,
     SpeedDrivenMove, SiblingFailureDuringSpeedDrivenMove,
     Commit, Refusal, IdConflict, Cancellation, ContendedRefusal, UnknownOutcome, Read, Lookup,
     Kill, PowerLoss, FailedDiskWrite, EmptiedDisk, SupersededProcess, RolledBackDisk, CorruptedDisk, FullDisk,

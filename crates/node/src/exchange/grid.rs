@@ -49,6 +49,12 @@ impl Grid {
     }
 }
 
+/// Returns how many fewer frames a member sends in one round through a grid than directly.
+pub(super) fn count_saved_frames(member_count: usize) -> usize {
+    let group_count = member_count.isqrt().max(1);
+    member_count + 1 - group_count - member_count.div_ceil(group_count)
+}
+
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;

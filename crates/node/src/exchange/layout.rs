@@ -1,5 +1,4 @@
-//! How the messages of a block reach the nodes of each row: directly, through the relays of a grid,
-//! or through hubs.
+//! How the messages of a block reach the nodes of each row: directly, or through the relays of a grid.
 //!
 //! A layout is a pure function of the configuration and the routes that came with the block's cut,
 //! so nodes agree on it even while they work on different blocks.
@@ -8,13 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use mergeledger_protocol::config::ClusterConfig;
-use mergeledger_protocol::peer::RoundId;
 use mergeledger_protocol::routes::Routes;
 use mergeledger_types::{BlockNumber, NodeId, ShardId};
 
 use super::find_row;
-use super::grid::Grid;
-use super::hubs::HubGroups;
+use super::grid::{Grid, count_saved_frames};
 use crate::context::Context;
 
 #[derive(Default)]
@@ -34,10 +31,6 @@ pub(super) struct Layout {
     other_rows: Vec<RowLayout>,
     /// The sources whose bundles this node forwards to its group as a relay.
     pub relayed_sources: BTreeSet<ShardId>,
-    /// The sources whose bundles this node gathers as a hub.
-    pub gathered_sources: BTreeSet<ShardId>,
-    /// All sources, if this node is a hub.
-    pub scattered_sources: BTreeSet<ShardId>,
 }
 
 #[derive(Default)]
@@ -46,8 +39,10 @@ pub(super) struct RowLayout {
     pub targets: BTreeMap<NodeId, Vec<ShardId>>,
     /// The shards that this node sends to the row, by the row's node whose position it takes.
     pub sent_shards: BTreeMap<NodeId, BTreeSet<ShardId>>,
+    /// `None` if even an empty round is faster without relays.
     pub grid: Option<Grid>,
-    pub hubs: Option<HubGroups>,
+    /// Sending a larger round twice would take longer than the frames that relays save.
+    pub max_relayed_bytes: usize,
 }
 
 impl Layouts {
@@ -83,23 +78,16 @@ impl Layout {
         let Some(row) = find_row(context.node, context) else { return Self::default() };
         let own_row = RowLayout::new(row, context);
         let other_rows = (0..config.row_count).filter(|&other| other != row);
-        let select_sources = |is_selected: &dyn Fn(NodeId) -> bool| {
-            iter_homes(config, row)
-                .filter(|&(_, home)| is_selected(home))
-                .map(|(shard, _)| shard)
-                .collect()
-        };
         let find_relay = |home| own_row.grid.as_ref()?.find_relay(home, context.node);
-        let is_own_hub =
-            |node| own_row.hubs.as_ref().and_then(|hubs| hubs.find_hub(node)) == Some(context.node);
         Self {
             other_rows: other_rows
                 .map(|row| RowLayout::new(row, context))
                 .filter(|layout| !layout.sent_shards.is_empty())
                 .collect(),
-            relayed_sources: select_sources(&|home| find_relay(home) == Some(context.node)),
-            gathered_sources: select_sources(&is_own_hub),
-            scattered_sources: select_sources(&|_| is_own_hub(context.node)),
+            relayed_sources: iter_homes(config, row)
+                .filter(|&(_, home)| find_relay(home) == Some(context.node))
+                .map(|(shard, _)| shard)
+                .collect(),
             own_row,
         }
     }
@@ -112,7 +100,6 @@ impl Layout {
     pub fn is_pushed_directly(&self, source: ShardId, node: NodeId) -> bool {
         self.iter_rows().any(|row| {
             row.grid.is_none()
-                && row.hubs.is_none()
                 && row.targets.contains_key(&node)
                 && row.sent_shards.values().any(|shards| shards.contains(&source))
         })
@@ -134,18 +121,16 @@ impl RowLayout {
                 sent_shards.entry(home).or_default().insert(shard);
             }
         }
-        let has_grid = targets.len() > context.limits.relay_row_size;
+        let limits = &context.limits;
+        let max_relayed_bytes = (count_saved_frames(targets.len()) * limits.frame_cost_bytes)
+            .saturating_sub(limits.hop_cost_bytes * limits.worker_count.get());
         Self {
-            grid: has_grid.then(|| Grid::new(targets.keys().copied().collect(), routes)),
-            hubs: HubGroups::new(&targets, routes),
+            grid: (max_relayed_bytes > 0)
+                .then(|| Grid::new(targets.keys().copied().collect(), routes)),
+            max_relayed_bytes,
             targets,
             sent_shards,
         }
-    }
-
-    /// The first round carries most of a block's bytes, which would make a hub the bottleneck.
-    pub fn find_hubs(&self, round: RoundId) -> Option<&HubGroups> {
-        self.hubs.as_ref().filter(|_| round.step > 0)
     }
 }
 

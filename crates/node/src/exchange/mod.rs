@@ -3,36 +3,34 @@
 //! After the cut, every message is a pure function of the block, so any replica of the source
 //! shard can supply it, and a duplicate is harmless. Nodes push to their own row, and to a row in
 //! which the routes make them a substitute. They subscribe to another row for sources that are late.
-//! In a large row, the first round passes through a relay, and the others through hubs.
+//! A round whose frames would cost more than its bytes passes through relays.
 
 mod bundle;
 mod bypass;
-mod forwarder;
 mod grid;
-mod hubs;
 mod inboxes;
 mod layout;
 mod publisher;
-mod round_buffers;
+mod relay;
 
 use std::time::Duration;
 
 use mergeledger_executor::{Inbox, Outbox};
-use mergeledger_protocol::peer::{ExchangeBundle, HubStage, RoundId, Subscription};
+use mergeledger_protocol::peer::{ExchangeBundle, PeerMessage, RoundId, Subscription};
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
 
 use self::bypass::Bypass;
-use self::forwarder::Forwarder;
 use self::inboxes::Inboxes;
 use self::layout::Layouts;
 use self::publisher::Publisher;
+use self::relay::Relay;
 use crate::context::Context;
 
 #[derive(Default)]
 pub(crate) struct Exchange {
     layouts: Layouts,
     publisher: Publisher,
-    forwarder: Forwarder,
+    relay: Relay,
     inboxes: Inboxes,
     bypass: Bypass,
 }
@@ -79,6 +77,11 @@ impl Exchange {
         }
         if !bundle.is_subscribed {
             self.bypass.handle_pushed_bundle(bundle, &self.layouts, context);
+            let layout = self.layouts.get_layout(bundle.round.block);
+            if bundle.sources.first().is_some_and(|source| layout.relayed_sources.contains(source))
+            {
+                self.relay.record_direct_bundle(bundle);
+            }
         }
         self.inboxes.insert_bundle(bundle, context.feed.config.get_shard_count(), is_needed);
     }
@@ -94,26 +97,16 @@ impl Exchange {
             tracing::debug!(%target, "dropped a relayed bundle for an unknown target");
         } else if is_bundle_valid(from, &bundle, context) {
             let timeout = self.bypass.get_timeout(&self.layouts, context);
-            self.forwarder.insert_relayed_bundle(target, bundle, timeout, context);
-        }
-    }
-
-    pub fn handle_hub_bundle(
-        &mut self,
-        from: NodeId,
-        stage: HubStage,
-        bundle: ExchangeBundle,
-        context: &Context,
-    ) {
-        if is_bundle_valid(from, &bundle, context) {
-            let timeout = self.bypass.get_timeout(&self.layouts, context);
-            self.forwarder.insert_hub_bundle(stage, bundle, timeout, context);
+            self.relay.insert_bundle(target, bundle, context.now, timeout);
         }
     }
 
     pub fn forward_bundles(&mut self, context: &mut Context) {
         let timeout = self.bypass.get_timeout(&self.layouts, context);
-        self.forwarder.forward_due_bundles(&self.layouts, timeout, context);
+        let get_sources = |block| &self.layouts.get_layout(block).relayed_sources;
+        for (target, bundle) in self.relay.take_due_bundles(context.now, timeout, get_sources) {
+            context.outgoing.send_message(target, PeerMessage::Exchange(bundle));
+        }
     }
 
     pub fn handle_subscription(
@@ -141,7 +134,7 @@ impl Exchange {
     ) {
         let late_sources =
             self.bypass.subscribe_to_late_sources(waiters, &self.inboxes, &self.layouts, context);
-        self.forwarder.mark_sources_late(&late_sources);
+        self.relay.mark_sources_late(&late_sources);
     }
 
     /// Drops what nobody can need: a replica behind `oldest_block` copies effects instead.

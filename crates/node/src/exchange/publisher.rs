@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use mergeledger_executor::Outbox;
-use mergeledger_protocol::peer::{HubStage, PeerMessage, RoundId, Subscription};
+use mergeledger_protocol::peer::{PeerMessage, RoundId, Subscription};
 use mergeledger_types::{BlockNumber, NodeId, ShardId};
 
 use super::bundle::pack_bundles;
@@ -100,17 +100,10 @@ fn push_to_row(
     row: &RowLayout,
     context: &mut Context,
 ) {
-    if let Some(hub) = row.find_hubs(round).and_then(|hubs| hubs.find_hub(home)) {
-        let all_shards: Vec<_> = context.feed.config.get_shard_count().iter_shards().collect();
-        for bundle in pack_bundles(round, outboxes, &all_shards, false) {
-            context
-                .outgoing
-                .send_message(hub, PeerMessage::Hub { stage: HubStage::Gather, bundle });
-        }
-        return;
-    }
+    let byte_count: usize = outboxes.iter().map(|(_, outbox)| outbox.get_byte_count()).sum();
+    let grid = row.grid.as_ref().filter(|_| byte_count < row.max_relayed_bytes);
     for (&target, destinations) in &row.targets {
-        let relay = row.grid.as_ref().and_then(|grid| grid.find_relay(home, target));
+        let relay = grid.and_then(|grid| grid.find_relay(home, target));
         for bundle in pack_bundles(round, outboxes, destinations, false) {
             match relay {
                 Some(relay) => {

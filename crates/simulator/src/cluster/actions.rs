@@ -41,17 +41,8 @@ impl Cluster {
         let placements = config.shards.iter().filter(|shard| shard.replicas.contains(&node));
         let mut siblings =
             placements.flat_map(|shard| &shard.replicas).filter(|&&other| other != node);
-        let is_substitute = siblings.clone().any(|&sibling| routes.is_substituted(sibling));
-        let is_failed_hub =
-            |&other| routes.hubs.contains(&other) && self.get_status(other).is_none();
-        for (probe, is_hit) in [
-            (Probe::SubstituteFailure, is_substitute && !routes.is_substituted(node)),
-            (Probe::HubFailure, routes.hubs.contains(&node)),
-            (Probe::HubSiblingFailure, siblings.any(is_failed_hub)),
-        ] {
-            if is_hit {
-                self.record_probe(probe);
-            }
+        if siblings.any(|&sibling| routes.is_substituted(sibling)) && !routes.is_substituted(node) {
+            self.record_probe(Probe::SubstituteFailure);
         }
     }
 

@@ -173,6 +173,8 @@ fn create_scaled_limits(payment_scale: f64) -> NodeLimits {
     }
     for limit in [
         &mut limits.early_flush_bytes,
+        &mut limits.frame_cost_bytes,
+        &mut limits.hop_cost_bytes,
         &mut limits.max_cut_bytes,
         &mut limits.catch_up_bytes,
         &mut limits.max_log_queue_bytes,

@@ -15,8 +15,7 @@ use crate::ledger::{Ledger, run_custom_scenario, run_nearly_empty_blocks};
 /// from the local timeouts.
 fn create_grid_parameters(seed: u64) -> ClusterParameters {
     let mut parameters = ClusterParameters::new(27, 3, 9, seed);
-    parameters.limits.relay_row_size = 1;
-    parameters.limits.sequencer.hub_row_size = usize::MAX;
+    (parameters.limits.frame_cost_bytes, parameters.limits.hop_cost_bytes) = (1 << 20, 0);
     parameters.limits.sequencer.max_substituted_percent = 0;
     parameters
 }
@@ -69,6 +68,26 @@ fn node_sends_one_frame_per_round_to_each_peer_of_its_group_and_column() {
 }
 
 #[test]
+fn rounds_of_both_paths_cause_no_timeout() {
+    let create_parameters = |seed| {
+        let mut parameters = create_grid_parameters(seed);
+        parameters.limits.frame_cost_bytes = 2;
+        parameters
+    };
+    run_custom_scenario(create_parameters, |ledger| {
+        ledger.run_load(Duration::from_secs(1));
+        let bypass_count = count_bypasses(&ledger.cluster);
+        ledger.cluster.take_frame_counts();
+        ledger.run_load(Duration::from_secs(2));
+        assert_eq!(count_bypasses(&ledger.cluster), bypass_count);
+        let counts = ledger.cluster.take_frame_counts();
+        let mean_count = counts.iter().map(|counts| counts.exchange_count).sum::<u64>() / 27;
+        // Ten blocks of three rounds, each with four peers through relays or eight directly.
+        assert!((125..235).contains(&mean_count), "{mean_count} frames per node");
+    });
+}
+
+#[test]
 fn paused_relay_causes_timeouts_only_at_first() {
     run_custom_scenario(create_grid_parameters, |ledger| {
         let relay = NodeId(20 + ledger.seed as u32);
@@ -100,7 +119,7 @@ fn random_faults_in_large_rows_break_no_promise() {
     let report = sweep_seeds(0..read_variable("SEED_COUNT", 10).into(), 2, 3, |seed| {
         run_modified_seed(seed, |parameters| {
             parameters.genesis = ClusterParameters::new(30, 3, 12, seed).genesis;
-            parameters.limits.relay_row_size = 3;
+            parameters.limits.frame_cost_bytes = [1 << 20, 24, 1 << 20][seed as usize % 3];
             parameters.limits.sequencer.max_substituted_percent =
                 [25, 0, 25, 100][seed as usize % 4];
         })
@@ -113,15 +132,9 @@ fn random_faults_in_large_rows_break_no_promise() {
 fn print_frames_per_node_and_block() {
     let node_count = read_variable("CLUSTER_SIZE", 48);
     let shard_count = 120u32.next_multiple_of(node_count / 3) as u16;
-    for (mode, relay_row_size, hub_row_size) in [
-        ("hubs and relays", 0, 0),
-        ("hubs", usize::MAX, 0),
-        ("relays", 0, usize::MAX),
-        ("direct", usize::MAX, usize::MAX),
-    ] {
+    for (mode, frame_cost_bytes) in [("relays", 1 << 30), ("direct", 0)] {
         let mut parameters = ClusterParameters::new(node_count, 3, shard_count, 0);
-        parameters.limits = NodeLimits { relay_row_size, ..NodeLimits::default() };
-        parameters.limits.sequencer.hub_row_size = hub_row_size;
+        parameters.limits = NodeLimits { frame_cost_bytes, ..NodeLimits::default() };
         parameters.max_job_micros = read_variable("MAX_JOB_MICROS", 1000).into();
         let mut cluster = Cluster::new(parameters, 0);
         cluster.wait_until_healthy();

@@ -1,4 +1,4 @@
-//! The routes in the cut: hubs, and substitutes for slow or silent nodes.
+//! The routes in the cut: substitutes for slow or silent nodes.
 
 use std::time::Duration;
 
@@ -10,16 +10,14 @@ use mergeledger_simulator::{
 use mergeledger_types::NodeId;
 
 use crate::ledger::{Ledger, run_custom_scenario};
-use crate::relay::measure_frames_per_block;
 
 /// Below the bypass timeout, so that only the routes avoid the node.
 const SLOW_JOB_DELAY: Duration = Duration::from_millis(60);
 
-/// Rows of four nodes with two shards each, and two hubs. Odd seeds also use relays.
+/// Rows of four nodes with two shards each. Odd seeds also use relays.
 fn create_parameters(row_count: u8, seed: u64) -> ClusterParameters {
     let mut parameters = ClusterParameters::new(4 * u32::from(row_count), row_count, 8, seed);
-    parameters.limits.sequencer.hub_row_size = 1;
-    parameters.limits.relay_row_size = if seed % 2 == 1 { 1 } else { usize::MAX };
+    parameters.limits.frame_cost_bytes = if seed % 2 == 1 { 1 << 20 } else { 0 };
     parameters
 }
 
@@ -47,9 +45,9 @@ fn list_replicas(cluster: &Cluster, node: NodeId) -> Vec<NodeId> {
     replicas
 }
 
-fn choose_hub(ledger: &Ledger) -> NodeId {
-    let hubs = get_routes(&ledger.cluster).hubs;
-    hubs[ledger.seed as usize % hubs.len()]
+fn choose_node(ledger: &Ledger) -> NodeId {
+    let nodes = ledger.cluster.list_nodes();
+    nodes[nodes.len() - 1 - ledger.seed as usize % nodes.len()]
 }
 
 fn set_job_delay(ledger: &mut Ledger, node: NodeId, delay: Duration) {
@@ -64,7 +62,6 @@ fn wait_for_substitution(ledger: &mut Ledger, expected: &[NodeId], timeout: Dura
         let (routes, elapsed_time) =
             (get_routes(&ledger.cluster), ledger.cluster.get_time() - start_time);
         if routes.substituted_nodes == expected {
-            assert!(expected.iter().all(|node| !routes.hubs.contains(node)), "{routes:?}");
             return elapsed_time;
         }
         assert!(elapsed_time < timeout, "expected {expected:?} within {timeout:?}: {routes:?}");
@@ -86,42 +83,26 @@ fn assert_fault_is_hidden(ledger: &mut Ledger, first_call: usize) {
 }
 
 #[test]
-fn node_sends_one_frame_per_small_round_to_its_hub() {
-    let create_parameters = |seed| {
-        let mut parameters = ClusterParameters::new(27, 3, 9, seed);
-        (parameters.limits.relay_row_size, parameters.limits.sequencer.hub_row_size) = (32, 8);
-        parameters
-    };
-    run_custom_scenario(create_parameters, |ledger| {
-        let [(mean, max)] =
-            measure_frames_per_block(&mut ledger.cluster, [|counts| counts.exchange_count]);
-        // The first round has eight frames. In two more, a member sends one, and a hub four.
-        assert!((11.0..=13.0).contains(&mean) && (15.0..=17.5).contains(&max), "{mean}, {max}");
-    });
-}
-
-#[test]
-fn failed_hub_is_substituted_and_returns() {
+fn failed_node_is_substituted_and_returns() {
     run_routes_scenario(3, |ledger| {
-        let (hub, first_call) = (choose_hub(ledger), ledger.cluster.get_calls().len());
+        let (target_node, first_call) = (choose_node(ledger), ledger.cluster.get_calls().len());
         let [fault, repair] = match ledger.seed / 4 {
             0 => [NodeAction::Pause, NodeAction::Resume],
             _ => [NodeAction::Kill, NodeAction::Start],
         };
-        ledger.cluster.apply_to_node(hub, fault);
-        wait_for_substitution(ledger, &[hub], Duration::from_millis(1500));
+        ledger.cluster.apply_to_node(target_node, fault);
+        wait_for_substitution(ledger, &[target_node], Duration::from_millis(1500));
         assert_fault_is_hidden(ledger, first_call);
-        assert_eq!(get_routes(&ledger.cluster).hubs.len(), 6);
-        ledger.cluster.apply_to_node(hub, repair);
+        ledger.cluster.apply_to_node(target_node, repair);
         wait_for_substitution(ledger, &[], Duration::from_secs(10));
     });
 }
 
 #[test]
-fn hub_and_its_sibling_fail_together() {
+fn node_and_its_sibling_fail_together() {
     run_routes_scenario(5, |ledger| {
         let first_call = ledger.cluster.get_calls().len();
-        let failed_nodes = &list_replicas(&ledger.cluster, choose_hub(ledger))[..2];
+        let failed_nodes = &list_replicas(&ledger.cluster, choose_node(ledger))[..2];
         for &node in failed_nodes {
             ledger.cluster.apply_to_node(node, NodeAction::Pause);
             ledger.run_load(Duration::from_millis(100) * (ledger.seed as u32 % 4));
@@ -132,15 +113,17 @@ fn hub_and_its_sibling_fail_together() {
 }
 
 #[test]
-fn hub_that_only_the_leader_reaches_is_bypassed_by_timeouts() {
+fn node_that_only_the_leader_reaches_is_bypassed_by_timeouts() {
     run_routes_scenario(3, |ledger| {
-        let (hub, leader) = (choose_hub(ledger), ledger.cluster.find_leader());
+        let (target_node, leader) = (choose_node(ledger), ledger.cluster.find_leader());
         let mut row = ledger.cluster.list_nodes();
         let get_row = |node| ledger.cluster.get_record(node).row;
-        row.retain(|&node| get_row(node) == get_row(hub) && node != hub && Some(node) != leader);
-        ledger
-            .cluster
-            .apply_action(Action::BlockLinks(row.iter().map(|&node| (hub, node)).collect()));
+        row.retain(|&node| {
+            get_row(node) == get_row(target_node) && node != target_node && Some(node) != leader
+        });
+        ledger.cluster.apply_action(Action::BlockLinks(
+            row.iter().map(|&node| (target_node, node)).collect(),
+        ));
         ledger.run_load(Duration::from_secs(2));
         let first_call = ledger.cluster.get_calls().len();
         ledger.run_load(Duration::from_secs(2));
@@ -152,7 +135,7 @@ fn hub_that_only_the_leader_reaches_is_bypassed_by_timeouts() {
 #[test]
 fn slow_node_is_substituted_and_the_nodes_that_waited_are_not() {
     run_routes_scenario(3, |ledger| {
-        let (node, first_call) = (choose_hub(ledger), ledger.cluster.get_calls().len());
+        let (node, first_call) = (choose_node(ledger), ledger.cluster.get_calls().len());
         set_job_delay(ledger, node, SLOW_JOB_DELAY);
         wait_for_substitution(ledger, &[node], Duration::from_secs(4));
         assert_fault_is_hidden(ledger, first_call);
@@ -166,7 +149,7 @@ fn slow_node_is_substituted_and_the_nodes_that_waited_are_not() {
 #[test]
 fn substitute_of_a_slow_node_fails() {
     run_routes_scenario(3, |ledger| {
-        let replicas = list_replicas(&ledger.cluster, choose_hub(ledger));
+        let replicas = list_replicas(&ledger.cluster, choose_node(ledger));
         set_job_delay(ledger, replicas[0], SLOW_JOB_DELAY);
         wait_for_substitution(ledger, &replicas[..1], Duration::from_secs(4));
         let first_call = ledger.cluster.get_calls().len();
@@ -180,7 +163,7 @@ fn substitute_of_a_slow_node_fails() {
 #[test]
 fn slow_node_returns_when_the_last_substitute_fails() {
     run_routes_scenario(3, |ledger| {
-        let replicas = list_replicas(&ledger.cluster, choose_hub(ledger));
+        let replicas = list_replicas(&ledger.cluster, choose_node(ledger));
         replicas[..2].iter().for_each(|&node| set_job_delay(ledger, node, SLOW_JOB_DELAY));
         wait_for_substitution(ledger, &replicas[..2], Duration::from_secs(5));
         let first_call = ledger.cluster.get_calls().len();
@@ -208,7 +191,7 @@ fn substitutions_are_limited_per_row_and_need_faster_nodes() {
 #[test]
 fn backoff_doubles_for_a_node_that_fails_again() {
     run_routes_scenario(3, |ledger| {
-        let node = choose_hub(ledger);
+        let node = choose_node(ledger);
         let backoffs = [(); 3].map(|()| {
             ledger.cluster.apply_to_node(node, NodeAction::Pause);
             wait_for_substitution(ledger, &[node], Duration::from_secs(2));
