@@ -47,7 +47,7 @@ fn format_version() -> String {
 }
 
 fn main() -> ExitCode {
-    allocator::retain_freed_memory();
+    allocator::configure_allocator();
     let CommandLine { options, command } = CommandLine::parse();
     output::initialize_logging(command.get_default_log_filter(), options.json);
     exit::report_result(command.execute_command(&options))

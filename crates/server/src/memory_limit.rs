@@ -7,8 +7,12 @@ const RESERVED_BYTES: u64 = 1536 << 20;
 const MIN_INDEX_MEMORY_BYTES: u64 = 128 << 20;
 
 /// Returns `None` if the operating system does not report its memory.
+pub fn find_memory_bytes() -> Option<u64> {
+    read_memory_limit(Path::new("/"))
+}
+
 pub(crate) fn choose_index_memory_bytes() -> Option<u64> {
-    read_memory_limit(Path::new("/")).map(compute_index_memory_bytes)
+    find_memory_bytes().map(compute_index_memory_bytes)
 }
 
 fn compute_index_memory_bytes(memory_bytes: u64) -> u64 {

@@ -18,7 +18,7 @@ pub fn raise_open_file_limit() {
 }
 
 /// Adds `increment` to the calling thread's niceness. Only Linux keeps that value per thread.
-pub(crate) fn lower_thread_priority(increment: i32) {
+pub fn lower_thread_priority(increment: i32) {
     if cfg!(target_os = "linux")
         && let Err(error) = rustix::process::nice(increment)
     {

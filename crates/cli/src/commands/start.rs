@@ -6,8 +6,9 @@ use std::path::PathBuf;
 
 use mergeledger_client::{ClientOptions, Profile};
 use mergeledger_gateway::LazyGateway;
-use mergeledger_server::{HttpApi, NodeFile, run_node};
+use mergeledger_server::{HttpApi, NodeFile, count_available_cores, find_memory_bytes, run_node};
 
+use crate::allocator::start_heap_population;
 use crate::exit::{CommandResult, ExitStatus};
 
 #[derive(clap::Args)]
@@ -27,6 +28,15 @@ pub fn run_command(arguments: Arguments) -> CommandResult {
     file.data_directory = arguments.data_directory.unwrap_or(file.data_directory);
     file.worker_count = arguments.worker_count.or(file.worker_count);
     abort_on_panic();
+    // A node on a loopback address shares its machine with the rest of its cluster.
+    if let Some(memory_bytes) =
+        find_memory_bytes().filter(|_| !file.listen_address.ip().is_loopback())
+    {
+        let core_count = file.worker_count.unwrap_or_else(count_available_cores).get();
+        if let Err(error) = start_heap_population(memory_bytes as usize, core_count) {
+            tracing::warn!(%error, "cannot reserve the heap in advance");
+        }
+    }
     let preferred_row = file.genesis.find_node(file.id).map(|node| node.row);
     let options = ClientOptions { preferred_row, ..ClientOptions::default() };
     let gateway = LazyGateway::new(create_gateway_profile(&file), options);
