@@ -1,68 +1,36 @@
-//! Configures `object_store` for an archive's location.
+//! What a directory and an S3 bucket have in common.
 
-use std::{sync::Arc, time::Duration};
+use std::{io, ops::Range, time::Duration};
 
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, S3ConditionalPut};
-use object_store::local::LocalFileSystem;
-use object_store::prefix::PrefixStore;
-use object_store::{ClientConfigKey, ObjectStore, RetryConfig};
+use bytes::Bytes;
 
-use crate::location::{Location, S3Location};
+use crate::ObjectEntry;
 
-/// Callers repeat failed calls, and should report an outage early.
-const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
+/// The limit of S3's `PutObject`.
+const MAX_OBJECT_BYTES: u64 = 5 << 30;
 
-pub fn create_store(location: &Location) -> Result<Arc<dyn ObjectStore>, String> {
-    Ok(match location {
-        Location::Directory(directory) => {
-            // A prefix, unlike the store's root, need not exist yet.
-            let prefix = object_store::path::Path::from_absolute_path(directory);
-            let prefix = prefix.map_err(|error| error.to_string())?;
-            Arc::new(PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix))
-        }
-        Location::S3(location) => {
-            // This fails only if the process already has a provider.
-            #[expect(deprecated, reason = "the alternative provider is a second, large C library")]
-            rustls::crypto::ring::default_provider().install_default().ok();
-            let store = configure_s3(AmazonS3Builder::from_env(), location)?.build();
-            let store = store.map_err(|error| error.to_string())?;
-            Arc::new(PrefixStore::new(store, location.prefix.clone()))
-        }
-    })
+/// Every call blocks, and fails once it has made no progress for the backend's timeout.
+/// [`io::ErrorKind::NotFound`] and [`io::ErrorKind::AlreadyExists`] refer only to the object.
+pub trait Backend: Send + Sync {
+    fn create_object(&self, name: &str, bytes: Bytes) -> io::Result<()>;
+    /// Returns fewer bytes than `range` has if the object ends earlier. `range` must not be empty.
+    fn read_object(&self, name: &str, range: Option<Range<u64>>) -> io::Result<Bytes>;
+    fn list_objects(&self, directory: &str) -> io::Result<Vec<ObjectEntry>>;
+    fn list_directories(&self, directory: &str) -> io::Result<Vec<String>>;
+    fn delete_object(&self, name: &str) -> io::Result<()>;
 }
 
-fn configure_s3(
-    mut builder: AmazonS3Builder,
-    location: &S3Location,
-) -> Result<AmazonS3Builder, String> {
-    let has_keys = builder.get_config_value(&AmazonS3ConfigKey::AccessKeyId).is_some();
-    if !has_keys && !location.uses_instance_credentials {
-        return Err("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or append \
-                    ?credentials=instance to use the role of the machine or container"
-            .to_owned());
-    }
-    if let Some(endpoint) = &location.endpoint {
-        let allows_http = endpoint.starts_with("http://").to_string();
-        builder = builder
-            .with_config(AmazonS3ConfigKey::S3Endpoint, endpoint)
-            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp), allows_http);
-    }
-    if let Some(region) = &location.region {
-        builder = builder.with_region(region);
-    }
-    Ok(builder
-        .with_bucket_name(&location.bucket)
-        .with_conditional_put(S3ConditionalPut::ETagMatch)
-        .with_retry(RetryConfig { retry_timeout: RETRY_TIMEOUT, ..RetryConfig::default() }))
+pub fn create_timeout_error(timeout: Duration) -> io::Error {
+    io::Error::new(io::ErrorKind::TimedOut, format!("the request made no progress for {timeout:?}"))
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn missing_keys_are_an_error() {
-        let message = configure_s3(AmazonS3Builder::new(), &S3Location::default()).unwrap_err();
-        assert!(message.starts_with("set AWS_ACCESS_KEY_ID"), "{message}");
+/// `byte_count` comes from the archive, so a failed allocation must not abort the process.
+pub fn allocate_buffer(byte_count: u64) -> io::Result<Vec<u8>> {
+    let mut buffer = Vec::new();
+    if byte_count > MAX_OBJECT_BYTES || buffer.try_reserve_exact(byte_count as usize).is_err() {
+        return Err(io::Error::other(format!(
+            "its {byte_count} bytes exceed the available memory or the limit of {MAX_OBJECT_BYTES}"
+        )));
     }
+    Ok(buffer)
 }

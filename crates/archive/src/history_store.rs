@@ -30,6 +30,7 @@ fn convert_error(error: ArchiveError) -> io::Error {
     match error {
         ArchiveError::NotFound(_) => io::ErrorKind::NotFound.into(),
         ArchiveError::AlreadyExists(_) => io::ErrorKind::AlreadyExists.into(),
+        ArchiveError::Truncated(_) => io::ErrorKind::UnexpectedEof.into(),
         ArchiveError::Unavailable { message, .. } | ArchiveError::Configuration(message) => {
             io::Error::other(message)
         }

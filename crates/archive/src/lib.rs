@@ -1,22 +1,23 @@
 //! Objects in a directory or an S3-compatible store. This crate does not interpret them.
 //!
-//! A write is atomic, and durable when it returns. Every call blocks, and may be made from any
-//! thread. See `journal/backup.md` for what is assumed of S3.
+//! A write is atomic, and durable when it returns. Every call blocks, may be made from any thread,
+//! and fails once it has made no progress for the timeout.
 
 mod backend;
+mod directory;
 mod history_store;
 mod location;
+mod s3;
 
-use std::ops::Range;
-use std::sync::{Arc, mpsc};
+use std::time::{Duration, SystemTime};
+use std::{io, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use futures_util::TryStreamExt;
-use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode};
-use tokio::runtime::{Builder, Runtime};
 
 pub use self::location::ArchiveUrl;
+use self::{backend::Backend, directory::DirectoryBackend, location::Location, s3::S3Backend};
+
+const DEFAULT_PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Debug, thiserror::Error)]
 pub enum ArchiveError {
@@ -26,6 +27,8 @@ pub enum ArchiveError {
     NotFound(String),
     #[error("archive object {0} already exists with other content")]
     AlreadyExists(String),
+    #[error("archive object {0} is truncated")]
+    Truncated(String),
     /// A write may have taken effect nevertheless.
     #[error("cannot access {name:?} in archive {url}: {message}")]
     Unavailable { url: String, name: String, message: String },
@@ -35,127 +38,105 @@ pub enum ArchiveError {
 pub struct ObjectEntry {
     pub name: String,
     pub byte_count: u64,
+    pub modification_time: SystemTime,
 }
 
 /// A name is a relative path with `/` as its separator.
 #[derive(Clone)]
-pub struct Archive(Arc<Shared>);
-
-struct Shared {
-    url: ArchiveUrl,
-    store: Arc<dyn ObjectStore>,
-    /// `None` only during the drop.
-    runtime: Option<Runtime>,
-}
-
-impl Drop for Shared {
-    /// A plain drop of the runtime would panic in an async context.
-    fn drop(&mut self) {
-        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
-    }
+pub struct Archive {
+    url: Arc<ArchiveUrl>,
+    backend: Arc<dyn Backend>,
 }
 
 impl Archive {
     /// Does not access the archive, so it succeeds also during an outage.
     pub fn open(url: &ArchiveUrl) -> Result<Self, ArchiveError> {
+        Self::open_with_timeout(url, DEFAULT_PROGRESS_TIMEOUT)
+    }
+
+    pub fn open_with_timeout(url: &ArchiveUrl, timeout: Duration) -> Result<Self, ArchiveError> {
         let create_error =
             |message| ArchiveError::Configuration(format!("cannot open archive {url}: {message}"));
-        let store = backend::create_store(&url.location).map_err(create_error)?;
-        let mut builder = Builder::new_multi_thread();
-        let runtime = builder.thread_name("archive").worker_threads(1).enable_all().build();
-        let runtime = Some(runtime.map_err(|error| create_error(error.to_string()))?);
-        Ok(Self(Arc::new(Shared { url: url.clone(), store, runtime })))
+        let backend: Arc<dyn Backend> = match &url.location {
+            Location::Directory(path) => Arc::new(DirectoryBackend::new(path.clone(), timeout)),
+            Location::S3(bucket) => {
+                Arc::new(S3Backend::new(bucket, timeout).map_err(create_error)?)
+            }
+        };
+        Ok(Self { url: Arc::new(url.clone()), backend })
     }
 
     pub fn get_url(&self) -> &ArchiveUrl {
-        &self.0.url
+        &self.url
     }
 
     /// Never replaces an object. Succeeds if an identical one exists, because an attempt that
     /// failed or was retried may have created it. S3 limits `bytes` to 5 GiB.
     pub fn create_object(&self, name: &str, bytes: Bytes) -> Result<(), ArchiveError> {
-        let payload = bytes.clone().into();
-        let result = self.run_request(name, |store, path| async move {
-            store.put_opts(&path, payload, PutMode::Create.into()).await.map(drop)
-        });
-        match result {
+        match self.convert_result(name, self.backend.create_object(name, bytes.clone())) {
             Err(ArchiveError::AlreadyExists(_)) if self.read_object(name)? == bytes => Ok(()),
             result => result,
         }
     }
 
     pub fn read_object(&self, name: &str) -> Result<Bytes, ArchiveError> {
-        self.run_request(name, |store, path| async move { store.get(&path).await?.bytes().await })
+        self.convert_result(name, self.backend.read_object(name, None))
     }
 
-    /// Fails if the object ends before `range.end`.
+    /// Fails with [`ArchiveError::Truncated`] if the object ends before `range.end`.
     pub fn read_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, ArchiveError> {
-        let Range { start, end } = range;
-        let bytes = self
-            .run_request(name, |store, path| async move { store.get_range(&path, range).await })?;
-        let object_end = start + bytes.len() as u64;
-        if object_end != end {
-            let message = format!("the object ends at byte {object_end}, before byte {end}");
-            return Err(self.create_unavailable_error(name, message));
+        if range.is_empty() {
+            return Ok(Bytes::new());
         }
-        Ok(bytes)
+        let bytes =
+            self.convert_result(name, self.backend.read_object(name, Some(range.clone())))?;
+        let is_complete = bytes.len() as u64 == range.end - range.start;
+        is_complete.then_some(bytes).ok_or_else(|| ArchiveError::Truncated(name.to_owned()))
     }
 
     /// Returns the objects at any depth below `directory`, sorted by name.
     pub fn list_objects(&self, directory: &str) -> Result<Vec<ObjectEntry>, ArchiveError> {
-        let mut entries: Vec<_> = self.run_request(directory, |store, path| {
-            let entries = store.list(Some(&path)).map_ok(|metadata| ObjectEntry {
-                name: metadata.location.into(),
-                byte_count: metadata.size,
-            });
-            entries.try_collect()
-        })?;
-        entries.sort();
+        let mut entries = self.convert_listing(directory, self.backend.list_objects(directory))?;
+        let prefix = format!("{directory}/");
+        entries.retain(|entry| directory.is_empty() || entry.name.starts_with(&prefix));
         Ok(entries)
     }
 
     /// Returns the last path components of the directories directly below `directory`, sorted.
     pub fn list_directories(&self, directory: &str) -> Result<Vec<String>, ArchiveError> {
-        let listing = self.run_request(directory, |store, path| async move {
-            store.list_with_delimiter(Some(&path)).await
-        })?;
-        let names = listing.common_prefixes.iter().filter_map(Path::filename);
-        let mut names: Vec<_> = names.map(str::to_owned).collect();
-        names.sort();
-        Ok(names)
+        self.convert_listing(directory, self.backend.list_directories(directory))
     }
 
     /// Succeeds also if the object does not exist.
     pub fn delete_object(&self, name: &str) -> Result<(), ArchiveError> {
-        match self.run_request(name, |store, path| async move { store.delete(&path).await }) {
+        match self.convert_result(name, self.backend.delete_object(name)) {
             Err(ArchiveError::NotFound(_)) => Ok(()),
             result => result,
         }
     }
 
-    fn run_request<T: Send + 'static, F>(
-        &self,
-        name: &str,
-        create_request: impl FnOnce(Arc<dyn ObjectStore>, Path) -> F,
-    ) -> Result<T, ArchiveError>
-    where
-        F: Future<Output = object_store::Result<T>> + Send + 'static,
-    {
-        let runtime = self.0.runtime.as_ref().expect("the runtime exists until the drop");
-        let _context = runtime.enter();
-        let request = create_request(Arc::clone(&self.0.store), name.into());
-        let (sender, receiver) = mpsc::sync_channel(1);
-        runtime.spawn(async move { sender.send(request.await).ok() });
-        receiver.recv().expect("a request does not panic").map_err(|error| match error {
-            object_store::Error::NotFound { .. } => ArchiveError::NotFound(name.to_owned()),
-            object_store::Error::AlreadyExists { .. } => {
-                ArchiveError::AlreadyExists(name.to_owned())
-            }
-            error => self.create_unavailable_error(name, error.to_string()),
+    fn convert_result<T>(&self, name: &str, result: io::Result<T>) -> Result<T, ArchiveError> {
+        result.map_err(|error| match error.kind() {
+            io::ErrorKind::NotFound => ArchiveError::NotFound(name.to_owned()),
+            io::ErrorKind::AlreadyExists => ArchiveError::AlreadyExists(name.to_owned()),
+            io::ErrorKind::UnexpectedEof => ArchiveError::Truncated(name.to_owned()),
+            _ => self.create_unavailable_error(name.to_owned(), error),
         })
     }
 
-    fn create_unavailable_error(&self, name: &str, message: String) -> ArchiveError {
-        ArchiveError::Unavailable { url: self.0.url.to_string(), name: name.to_owned(), message }
+    fn convert_listing<T: Ord>(
+        &self,
+        directory: &str,
+        result: io::Result<Vec<T>>,
+    ) -> Result<Vec<T>, ArchiveError> {
+        let mut items = result
+            .map_err(|error| self.create_unavailable_error(format!("{directory}/"), error))?;
+        items.sort();
+        items.dedup();
+        Ok(items)
+    }
+
+    fn create_unavailable_error(&self, name: String, error: io::Error) -> ArchiveError {
+        ArchiveError::Unavailable { url: self.url.to_string(), name, message: error.to_string() }
     }
 }

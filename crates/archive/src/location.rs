@@ -1,6 +1,7 @@
 //! The URL of an archive. It never contains a secret, so it can be logged.
 
-use std::{fmt, path::PathBuf, str::FromStr};
+use std::path::{Component, PathBuf};
+use std::{fmt, io, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 use url::Url;
@@ -38,11 +39,33 @@ impl ArchiveUrl {
 
     /// Like `from_str`, but also accepts a path that is relative to the working directory.
     pub fn parse_argument(text: &str) -> Result<Self, ArchiveError> {
-        match std::path::absolute(text) {
-            Ok(path) if !text.contains("://") => path.to_string_lossy().parse(),
-            _ => text.parse(),
+        let has_scheme = Url::parse(text) != Err(url::ParseError::RelativeUrlWithoutBase);
+        if has_scheme || text.contains("://") {
+            return text.parse();
         }
+        let create_error =
+            |error| ArchiveError::Configuration(format!("invalid archive path {text:?}: {error}"));
+        resolve_path(text).map_err(create_error)?.to_string_lossy().parse()
     }
+}
+
+/// Returns a path that does not depend on the working directory, or on its continued existence.
+fn resolve_path(text: &str) -> io::Result<PathBuf> {
+    if text.starts_with('~') {
+        return Err(io::Error::other("the shell did not expand ~; write the absolute path"));
+    }
+    let mut path = PathBuf::new();
+    for component in std::path::absolute(text)?.components() {
+        if component != Component::ParentDir {
+            path.push(component);
+            continue;
+        }
+        if path.is_symlink() {
+            path = path.canonicalize()?;
+        }
+        path.pop();
+    }
+    Ok(path)
 }
 
 impl FromStr for ArchiveUrl {
@@ -50,8 +73,34 @@ impl FromStr for ArchiveUrl {
 
     fn from_str(text: &str) -> Result<Self, ArchiveError> {
         let location = parse_location(text).map_err(ArchiveError::Configuration)?;
-        Ok(Self { text: text.to_owned(), location })
+        let text = match (&location, text.split_once('?')) {
+            (Location::S3(bucket), Some((path, _))) => format!("{path}?{}", bucket.format_query()),
+            _ => text.to_owned(),
+        };
+        Ok(Self { text, location })
     }
+}
+
+impl S3Location {
+    fn format_query(&self) -> String {
+        let parameters = [
+            self.endpoint.as_ref().map(|endpoint| format!("endpoint={endpoint}")),
+            self.region.as_ref().map(|region| format!("region={region}")),
+            self.uses_instance_credentials.then(|| "credentials=instance".to_owned()),
+        ];
+        Vec::from_iter(parameters.into_iter().flatten()).join("&")
+    }
+}
+
+/// Drops a user name and a password. No request sends them, and node files may already have them.
+pub(crate) fn parse_endpoint(text: &str) -> Result<String, String> {
+    let url = Url::parse(text).map_err(|error| format!("invalid endpoint: {error}"))?;
+    // A slash in a password moves the rest of it into the path.
+    if !url.has_host() || url.query().or(url.fragment()).is_some() || url.path().contains('@') {
+        return Err("invalid endpoint: expected http(s)://HOST:PORT".to_owned());
+    }
+    let address = url[url::Position::BeforeHost..].trim_end_matches('/');
+    Ok(format!("{}://{address}", url.scheme()))
 }
 
 /// An error quotes `text` only in part, because a mistaken URL may contain a secret.
@@ -62,7 +111,12 @@ fn parse_location(text: &str) -> Result<Location, String> {
     }
     let url = Url::parse(text).map_err(|error| format!("{EXPECTED}: {error}"))?;
     match url.scheme() {
-        "file" => url.to_file_path().map(Location::Directory).map_err(|()| EXPECTED.to_owned()),
+        _ if url.fragment().is_some() => Err(format!("{EXPECTED}; write # as %23")),
+        // The parser would take `file:PATH` for an absolute path, and would drop a query.
+        "file" => (url.to_file_path().ok())
+            .filter(|_| text.contains(":/") && url.query().is_none())
+            .map(Location::Directory)
+            .ok_or_else(|| EXPECTED.to_owned()),
         "s3" => parse_s3_location(&url).map(Location::S3),
         scheme => Err(format!("{EXPECTED}, got the scheme {scheme:?}")),
     }
@@ -83,8 +137,7 @@ fn parse_s3_location(url: &Url) -> Result<S3Location, String> {
     for (key, value) in url.query_pairs() {
         match (&*key, &*value) {
             ("endpoint", _) if value.starts_with("http://") || value.starts_with("https://") => {
-                Url::parse(&value).map_err(|error| format!("invalid endpoint: {error}"))?;
-                location.endpoint = Some(value.into_owned());
+                location.endpoint = Some(parse_endpoint(&value)?);
             }
             ("region", _) => location.region = Some(value.into_owned()),
             ("credentials", "instance") => location.uses_instance_credentials = true,
@@ -144,6 +197,11 @@ mod tests {
         for (text, expected) in [
             ("archive", "absolute path"),
             ("gs://bucket", "the scheme \"gs\""),
+            ("file:backups", "file:///PATH"),
+            ("file:///backups?hidden", "file:///PATH"),
+            ("s3:/bucket", "needs a bucket"),
+            ("s3://bucket?endpoint=http://user:12/hidden@host", "invalid endpoint"),
+            ("s3://bucket?endpoint=http://user:12#hidden@host", "write # as %23"),
             ("s3://", "needs a bucket"),
             ("s3://key:hidden@bucket", "no credentials"),
             ("s3://bucket?secret_key=hidden", "invalid parameter \"secret_key\""),

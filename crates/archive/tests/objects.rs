@@ -1,7 +1,9 @@
 //! The same checks on a directory and on an S3 server.
 
+use std::{process::Command, time::Duration};
+
 use bytes::Bytes;
-use mergeledger_archive::{Archive, ArchiveError, ObjectEntry};
+use mergeledger_archive::{Archive, ArchiveError};
 
 fn check_objects(archive: &Archive) {
     assert_eq!(archive.list_objects("").unwrap(), []);
@@ -16,16 +18,23 @@ fn check_objects(archive: &Archive) {
     assert!(matches!(result, Err(ArchiveError::AlreadyExists(_))), "{result:?}");
     assert_eq!(archive.read_object("a/b/1").unwrap(), content);
     assert_eq!(archive.read_range("a/b/1", 2..5).unwrap(), "234");
-    assert!(archive.read_range("a/b/1", 8..11).is_err());
+    for range in [8..11, 10..11] {
+        let result = archive.read_range("a/b/1", range);
+        assert!(matches!(result, Err(ArchiveError::Truncated(_))), "{result:?}");
+    }
 
-    let expected = ["a/0", "a/b/1"].map(|name| ObjectEntry { name: name.into(), byte_count: 10 });
-    assert_eq!(archive.list_objects("a").unwrap(), expected);
+    let expected = ["a/0", "a/b/1"].map(|name| (name.to_owned(), 10));
+    let list_sizes = || {
+        let entries = archive.list_objects("a").unwrap().into_iter();
+        Vec::from_iter(entries.map(|entry| (entry.name, entry.byte_count)))
+    };
+    assert_eq!(list_sizes(), expected);
     assert_eq!(archive.list_directories("").unwrap(), ["a", "ab"]);
 
     for _ in 0..2 {
         archive.delete_object("a/0").unwrap();
     }
-    assert_eq!(archive.list_objects("a").unwrap(), expected[1..]);
+    assert_eq!(list_sizes(), expected[1..]);
 }
 
 fn check_concurrent_creation(archive: &Archive) {
@@ -46,6 +55,17 @@ fn directory_stores_objects() {
     check_objects(&archive);
     check_concurrent_creation(&archive);
     assert!(directory.path().join("new archive/a/b/1").is_file());
+}
+
+#[test]
+fn blocked_directory_times_out() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("object");
+    assert!(Command::new("mkfifo").arg(&path).status().unwrap().success());
+    let url = directory.path().to_str().unwrap().parse().unwrap();
+    let archive = Archive::open_with_timeout(&url, Duration::from_secs(1)).unwrap();
+    let message = archive.read_object("object").unwrap_err().to_string();
+    assert!(message.contains("no progress for 1s"), "{message}");
 }
 
 #[test]

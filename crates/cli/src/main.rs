@@ -20,6 +20,7 @@ use std::process::ExitCode;
 use clap::Parser;
 use mergeledger_protocol::{PROTOCOL_VERSIONS, rules::RulesVersion};
 use mergeledger_storage::FORMAT_VERSION;
+use rustix::{fs::Mode, process::umask};
 
 use crate::commands::Command;
 use crate::options::GlobalOptions;
@@ -46,7 +47,13 @@ fn format_version() -> String {
     )
 }
 
+/// Archives, indexes and results hold payments. The group's access remains the operator's choice.
+fn deny_other_users_access() {
+    umask(umask(Mode::RWXO) | Mode::RWXO);
+}
+
 fn main() -> ExitCode {
+    deny_other_users_access();
     allocator::configure_allocator();
     let CommandLine { options, command } = CommandLine::parse();
     output::initialize_logging(command.get_default_log_filter(), options.json);

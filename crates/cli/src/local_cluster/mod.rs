@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use mergeledger_archive::ArchiveUrl;
+use mergeledger_archive::{Archive, ArchiveUrl};
 use mergeledger_backup::{RestoreTarget, find_restore_point};
 use mergeledger_client::{AdminCommand, Client, ClientOptions, Profile};
 use mergeledger_server::NodeFile;
@@ -87,8 +87,9 @@ impl LocalCluster {
             return Ok(cluster);
         }
         let mut topology = layout.create_topology()?;
+        // A mistaken option leaves no directory behind.
+        layout.archive.iter().try_for_each(check_archive_access)?;
         if let Some(target) = &restore_target {
-            // A mistaken option leaves no directory behind.
             let shard_count = find_restore_point(target)?.get_shard_count();
             if layout.local_history_mib.is_some() {
                 topology.shard_count = layout.shards.or(shard_count.0.try_into().ok());
@@ -184,7 +185,10 @@ impl LocalCluster {
                 Some(current) => {
                     ensure!(current == *archive, "--archive differs from the cluster's, {current}")
                 }
-                None if is_stopped => self.deployment.set_archive(node.id, archive)?,
+                None if is_stopped => {
+                    check_archive_access(archive)?;
+                    self.deployment.set_archive(node.id, archive)?;
+                }
                 None => bail!("run `mergeledger local stop` before adding --archive"),
             }
         }
@@ -248,6 +252,10 @@ impl LocalCluster {
         let text = serde_json::to_string_pretty(&self.manifest)? + "\n";
         Ok(replace_file(&get_manifest_path(&self.deployment.directory), &text)?)
     }
+}
+
+fn check_archive_access(url: &ArchiveUrl) -> anyhow::Result<()> {
+    Ok(Archive::open(url)?.list_directories("").map(drop)?)
 }
 
 fn get_manifest_path(directory: &Path) -> PathBuf {

@@ -18,7 +18,7 @@ use crate::harness::{BackgroundProcess, RecordedLoad, TestCluster, parse_output,
 use crate::ledger_content::LedgerContent;
 
 const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
-const SMALL_CLUSTER: &str = "--nodes 1 --shards 4 --block-interval 20ms";
+pub const SMALL_CLUSTER: &str = "--nodes 1 --shards 4 --block-interval 20ms";
 
 pub fn parse_block(value: &Value) -> BlockNumber {
     BlockNumber(value.as_u64().unwrap())

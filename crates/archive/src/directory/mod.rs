@@ -1,0 +1,134 @@
+//! Objects as files below a directory, which need not exist yet.
+
+mod request;
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::{ops::Range, time::Duration};
+
+use bytes::Bytes;
+
+use self::request::{ReportProgress, RequestRunner};
+use crate::ObjectEntry;
+use crate::backend::{Backend, allocate_buffer};
+
+/// The unit of progress. A write syncs each one, because the last sync would otherwise transfer
+/// the whole object.
+const CHUNK_BYTES: usize = 4 << 20;
+
+pub struct DirectoryBackend {
+    root: PathBuf,
+    runner: RequestRunner,
+}
+
+impl DirectoryBackend {
+    pub fn new(root: PathBuf, timeout: Duration) -> Self {
+        Self { root, runner: RequestRunner::new(timeout) }
+    }
+}
+
+impl Backend for DirectoryBackend {
+    fn create_object(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+        let path = self.root.join(name);
+        self.runner.run_request(bytes.len(), move |report| create_file(&path, &bytes, report))
+    }
+
+    fn read_object(&self, name: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
+        let (path, range) = (self.root.join(name), range.unwrap_or(0..u64::MAX));
+        self.runner.run_request(0, move |report| read_file(&path, range, report))
+    }
+
+    fn list_objects(&self, directory: &str) -> io::Result<Vec<ObjectEntry>> {
+        let (root, mut directories) = (self.root.clone(), vec![PathBuf::from(directory)]);
+        self.runner.run_request(0, move |report| {
+            let mut entries = Vec::new();
+            while let Some(directory) = directories.pop() {
+                for (name, metadata) in read_directory(&root.join(&directory), report)? {
+                    match metadata.is_dir() {
+                        true => directories.push(directory.join(name)),
+                        false => entries.push(ObjectEntry {
+                            name: directory.join(name).to_string_lossy().into_owned(),
+                            byte_count: metadata.len(),
+                            modification_time: metadata.modified()?,
+                        }),
+                    }
+                }
+            }
+            Ok(entries)
+        })
+    }
+
+    fn list_directories(&self, directory: &str) -> io::Result<Vec<String>> {
+        let path = self.root.join(directory);
+        let entries = self.runner.run_request(0, move |report| read_directory(&path, report))?;
+        Ok(entries.into_iter().filter(|entry| entry.1.is_dir()).map(|entry| entry.0).collect())
+    }
+
+    fn delete_object(&self, name: &str) -> io::Result<()> {
+        let path = self.root.join(name);
+        self.runner.run_request(0, move |_| fs::remove_file(path))
+    }
+}
+
+fn create_file(path: &Path, bytes: &[u8], report_progress: ReportProgress) -> io::Result<()> {
+    let directory = path.parent().expect("an object has a name");
+    create_directories(directory)?;
+    // The umask decides, as for any other file.
+    let permissions = Permissions::from_mode(0o666);
+    let mut file = tempfile::Builder::new().permissions(permissions).tempfile_in(directory)?;
+    for chunk in bytes.chunks(CHUNK_BYTES) {
+        file.write_all(chunk)?;
+        file.as_file().sync_all()?;
+        report_progress()?;
+    }
+    file.persist_noclobber(path)?;
+    File::open(directory)?.sync_all()
+}
+
+/// Unlike `create_dir_all`, makes each new directory durable.
+fn create_directories(path: &Path) -> io::Result<()> {
+    let Some(parent) = path.parent().filter(|_| !path.exists()) else { return Ok(()) };
+    create_directories(parent)?;
+    match fs::create_dir(path) {
+        Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
+        _ => File::open(parent)?.sync_all(),
+    }
+}
+
+fn read_file(path: &Path, range: Range<u64>, report_progress: ReportProgress) -> io::Result<Bytes> {
+    let mut file = File::open(path)?;
+    let byte_count = file.metadata()?.len().min(range.end).saturating_sub(range.start);
+    file.seek(SeekFrom::Start(range.start))?;
+    let (mut section, mut bytes) = (file.take(byte_count), allocate_buffer(byte_count)?);
+    while (&mut section).take(CHUNK_BYTES as u64).read_to_end(&mut bytes)? > 0 {
+        report_progress()?;
+    }
+    Ok(bytes.into())
+}
+
+/// Omits the entries that vanish meanwhile, and those whose names no object can have.
+fn read_directory(
+    path: &Path,
+    report_progress: ReportProgress,
+) -> io::Result<Vec<(String, fs::Metadata)>> {
+    let mut entries = Vec::new();
+    for entry in ignore_not_found(fs::read_dir(path))?.into_iter().flatten() {
+        if let Ok(name) = entry?.file_name().into_string()
+            && !name.starts_with('.')
+            && let Some(metadata) = ignore_not_found(fs::metadata(path.join(&name)))?
+        {
+            entries.push((name, metadata));
+        }
+        report_progress()?;
+    }
+    Ok(entries)
+}
+
+fn ignore_not_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}

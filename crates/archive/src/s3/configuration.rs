@@ -1,0 +1,79 @@
+//! Configures `object_store` from an archive's URL and the environment.
+
+use std::time::Duration;
+
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, S3ConditionalPut};
+use object_store::{ClientConfigKey, RetryConfig};
+
+use super::transport::Connector;
+use crate::location::{S3Location, parse_endpoint};
+
+/// The settings that are part of a request's signature.
+const SIGNED_SETTINGS: [(AmazonS3ConfigKey, &str); 4] = [
+    (AmazonS3ConfigKey::AccessKeyId, "AWS_ACCESS_KEY_ID"),
+    (AmazonS3ConfigKey::SecretAccessKey, "AWS_SECRET_ACCESS_KEY"),
+    (AmazonS3ConfigKey::Token, "AWS_SESSION_TOKEN"),
+    (AmazonS3ConfigKey::Region, "the parameter region, or AWS_REGION,"),
+];
+
+pub fn create_store(location: &S3Location, timeout: Duration) -> Result<AmazonS3, String> {
+    // This fails only if the process already has a provider.
+    #[expect(deprecated, reason = "the alternative provider is a second, large C library")]
+    rustls::crypto::ring::default_provider().install_default().ok();
+    // Callers repeat failed calls, and should report an outage early.
+    let retry = RetryConfig { retry_timeout: timeout / 3, ..RetryConfig::default() };
+    let builder = configure_s3(AmazonS3Builder::from_env(), location)?.with_retry(retry);
+    builder.with_http_connector(Connector { timeout }).build().map_err(|error| error.to_string())
+}
+
+fn configure_s3(
+    mut builder: AmazonS3Builder,
+    location: &S3Location,
+) -> Result<AmazonS3Builder, String> {
+    let has_keys = builder.get_config_value(&AmazonS3ConfigKey::AccessKeyId).is_some();
+    if !has_keys && !location.uses_instance_credentials {
+        return Err("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or append \
+                    ?credentials=instance to use the role of the machine or container"
+            .to_owned());
+    }
+    if let Some(endpoint) = &location.endpoint {
+        let allows_http = endpoint.starts_with("http://").to_string();
+        builder = builder
+            .with_config(AmazonS3ConfigKey::S3Endpoint, endpoint)
+            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp), allows_http);
+    }
+    // An endpoint from the environment appears in error messages too.
+    let mut keys = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint].into_iter();
+    if let Some(endpoint) = keys.find_map(|key| builder.get_config_value(&key)) {
+        builder = builder.with_config(AmazonS3ConfigKey::S3Endpoint, parse_endpoint(&endpoint)?);
+    }
+    if let Some(region) = &location.region {
+        builder = builder.with_region(region);
+    }
+    for (key, name) in SIGNED_SETTINGS {
+        check_setting(name, &builder.get_config_value(&key).unwrap_or_default())?;
+    }
+    Ok(builder.with_bucket_name(&location.bucket).with_conditional_put(S3ConditionalPut::ETagMatch))
+}
+
+/// The error does not quote `value`, which may be a secret.
+fn check_setting(name: &str, value: &str) -> Result<(), String> {
+    let defect = match value.chars().find(|character| character.is_control()) {
+        Some('\n' | '\r') => "a line break",
+        Some(_) => "a control character",
+        None if value.trim() != value => "a leading or trailing space",
+        None => return Ok(()),
+    };
+    Err(format!("{name} contains {defect}; remove it"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn missing_keys_are_an_error() {
+        let message = configure_s3(AmazonS3Builder::new(), &S3Location::default()).unwrap_err();
+        assert!(message.starts_with("set AWS_ACCESS_KEY_ID"), "{message}");
+    }
+}

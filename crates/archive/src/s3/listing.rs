@@ -1,0 +1,49 @@
+//! Removes the keys that no object can have from a page of `ListObjectsV2`.
+//!
+//! `object_store` fails the whole listing for a key with `//` or a control character, and takes the
+//! directory marker `NAME/` for the object `NAME`.
+
+use object_store::client::{HttpError, HttpErrorKind};
+use object_store::path::Path;
+use serde::{Deserialize, Serialize};
+
+/// Another root element, such as a proxy's error page has, must not pass for an empty listing.
+#[derive(Deserialize, Serialize)]
+#[serde(rename_all_fields = "PascalCase")]
+enum Document {
+    ListBucketResult {
+        #[serde(default)]
+        contents: Vec<ListedObject>,
+        #[serde(default)]
+        common_prefixes: Vec<ListedPrefix>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        next_continuation_token: Option<String>,
+    },
+}
+
+#[derive(Deserialize, Serialize)]
+#[serde(rename_all = "PascalCase")]
+struct ListedObject {
+    key: String,
+    size: u64,
+    last_modified: String,
+}
+
+#[derive(Deserialize, Serialize)]
+#[serde(rename_all = "PascalCase")]
+struct ListedPrefix {
+    prefix: String,
+}
+
+pub fn remove_foreign_keys(xml: &[u8]) -> Result<String, HttpError> {
+    let mut document = quick_xml::de::from_reader(xml).map_err(create_decode_error)?;
+    let Document::ListBucketResult { contents, common_prefixes, .. } = &mut document;
+    let is_name = |key: &str| Path::parse(key).is_ok_and(|path| path.as_ref() == key);
+    contents.retain(|object| is_name(&object.key));
+    common_prefixes.retain(|listed| listed.prefix.strip_suffix('/').is_some_and(is_name));
+    quick_xml::se::to_string(&document).map_err(create_decode_error)
+}
+
+fn create_decode_error(error: impl std::error::Error) -> HttpError {
+    HttpError::new_boxed(HttpErrorKind::Decode, format!("malformed listing: {error}").into())
+}

@@ -1,0 +1,120 @@
+//! The HTTP client below `object_store`. A request times out only while no bytes move.
+//!
+//! The library's own client limits the whole request. Its read timeout is no substitute, because it
+//! runs during the upload too.
+
+use std::sync::Arc;
+use std::{convert::Infallible, time::Duration};
+
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use http_body::Frame;
+use http_body_util::{BodyExt, Limited, StreamBody};
+use object_store::ClientOptions;
+use object_store::client::{
+    ClientConfigKey, HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest,
+    HttpResponse, HttpResponseBody, HttpService,
+};
+use tokio::{sync::Notify, time};
+
+use super::listing::remove_foreign_keys;
+use crate::backend::create_timeout_error;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The unit of an upload's progress.
+const CHUNK_BYTES: usize = 64 << 10;
+/// Bounds a listing's page of 1,000 keys, and an error's body.
+const MAX_DOCUMENT_BYTES: usize = 16 << 20;
+
+#[derive(Debug)]
+pub struct Connector {
+    pub timeout: Duration,
+}
+
+impl HttpConnector for Connector {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        let allows_http = options.get_config_value(&ClientConfigKey::AllowHttp);
+        let client = reqwest::Client::builder()
+            .connect_timeout(CONNECT_TIMEOUT)
+            .http1_only()
+            .https_only(allows_http.as_deref() != Some("true"))
+            .user_agent("mergeledger")
+            .build()
+            .map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() })?;
+        Ok(HttpClient::new(Transport { client, timeout: self.timeout }))
+    }
+}
+
+#[derive(Debug)]
+struct Transport {
+    client: reqwest::Client,
+    timeout: Duration,
+}
+
+#[async_trait::async_trait]
+impl HttpService for Transport {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type=2"));
+        let (head, body) = http::Response::from(self.send_request(request).await?).into_parts();
+        let body = StreamBody::new(receive_frames(body, self.timeout));
+        let body = match head.status.is_success() {
+            true if !is_listing => HttpResponseBody::new(body),
+            is_success => {
+                let document = Limited::new(body, MAX_DOCUMENT_BYTES).collect().await;
+                let convert_error = |error| HttpError::new_boxed(HttpErrorKind::Interrupted, error);
+                let document = document.map_err(convert_error)?.to_bytes();
+                if is_success { remove_foreign_keys(&document)?.into() } else { document.into() }
+            }
+        };
+        Ok(HttpResponse::from_parts(head, body))
+    }
+}
+
+impl Transport {
+    async fn send_request(&self, request: HttpRequest) -> Result<reqwest::Response, HttpError> {
+        let (head, body) = request.into_parts();
+        let mut bytes = body.collect().await?.to_bytes();
+        let mut builder = self.client.request(head.method, head.uri.to_string());
+        let progress = Arc::new(Notify::new());
+        if !bytes.is_empty() {
+            builder = builder.header(http::header::CONTENT_LENGTH, bytes.len());
+            let progress = Arc::clone(&progress);
+            // The connection takes a chunk only when its buffers have room.
+            let chunks = std::iter::from_fn(move || {
+                progress.notify_one();
+                let chunk = bytes.split_to(bytes.len().min(CHUNK_BYTES));
+                (!chunk.is_empty()).then_some(Ok::<_, Infallible>(chunk))
+            });
+            builder = builder.body(reqwest::Body::wrap_stream(stream::iter(chunks)));
+        }
+        let wait_for_stall =
+            async { while time::timeout(self.timeout, progress.notified()).await.is_ok() {} };
+        tokio::select! {
+            result = builder.headers(head.headers).send() => result.map_err(convert_error),
+            () = wait_for_stall => Err(create_stall_error(self.timeout)),
+        }
+    }
+}
+
+fn receive_frames(
+    body: reqwest::Body,
+    timeout: Duration,
+) -> impl Stream<Item = Result<Frame<bytes::Bytes>, HttpError>> {
+    let chunks = stream::try_unfold(body.into_data_stream(), move |mut chunks| async move {
+        let chunk = time::timeout(timeout, chunks.next()).await;
+        let chunk = chunk.map_err(|_| create_stall_error(timeout))?.transpose();
+        Ok(chunk.map_err(convert_error)?.map(|chunk| (chunk, chunks)))
+    });
+    chunks.map_ok(Frame::data)
+}
+
+/// Every request of this crate can be repeated, which the kind `Request` allows.
+fn convert_error(error: reqwest::Error) -> HttpError {
+    let kind =
+        if error.is_builder() { HttpErrorKind::InvalidRequest } else { HttpErrorKind::Request };
+    let message = format!("{:#}", anyhow::Error::new(error.without_url()));
+    HttpError::new_boxed(kind, message.into())
+}
+
+fn create_stall_error(timeout: Duration) -> HttpError {
+    HttpError::new(HttpErrorKind::Timeout, create_timeout_error(timeout))
+}

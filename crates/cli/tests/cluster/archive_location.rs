@@ -1,0 +1,71 @@
+//! An archive's URL, credentials and file modes.
+
+use std::fs;
+use std::net::TcpListener;
+use std::os::unix::fs::PermissionsExt;
+
+use crate::backup::{SMALL_CLUSTER, create_backup, read_files};
+use crate::harness::{TestCluster, get_stderr};
+
+#[test]
+fn relative_path_and_file_url_name_the_intended_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, name) = (directory.path(), directory.path().file_name().unwrap().display());
+    for (argument, child) in [
+        (format!("../{name}/first"), "first"),
+        (format!("file:{}/second", path.display()), "second"),
+    ] {
+        create_backup(&TestCluster::start(&format!("{SMALL_CLUSTER} --archive {argument}")));
+        assert!(!read_files(path.join(child)).is_empty());
+    }
+}
+
+#[test]
+fn unusable_archive_is_not_saved() {
+    let cluster = TestCluster::start(SMALL_CLUSTER);
+    cluster.run_json("local stop --directory .");
+    for directory in [".", "new"] {
+        let start = format!("local start --directory {directory} --archive admin.toml");
+        assert!(cluster.run_text(&start, 1).contains("Not a directory"));
+    }
+    assert!(!cluster.get_directory().join("new").exists());
+    cluster.run_json("local start --directory . --archive archive");
+}
+
+#[test]
+fn other_users_cannot_read_the_archive_or_the_index() {
+    let cluster = TestCluster::start(&format!("{SMALL_CLUSTER} --archive archive --indexer"));
+    cluster.import_accounts([(1, 100)]);
+    create_backup(&cluster);
+    cluster.run_json("local stop --directory .");
+    let paths = ["archive", "index.sqlite"].map(|name| cluster.get_directory().join(name));
+    for path in read_files(&paths[0]).keys().chain(&paths) {
+        assert_eq!(fs::metadata(path).unwrap().permissions().mode() & 0o007, 0, "{path:?}");
+    }
+}
+
+#[test]
+fn secrets_are_not_shown_and_a_malformed_one_is_named() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let url = format!("s3://ledger?endpoint=http://user:hidden@{address}");
+    let cluster = TestCluster::start(SMALL_CLUSTER);
+    let run_with_secret = |arguments: &str, secret| {
+        let variables = [("AWS_ACCESS_KEY_ID", "user"), ("AWS_SECRET_ACCESS_KEY", secret)];
+        get_stderr(&cluster.create_command(arguments).envs(variables).output().unwrap())
+    };
+    let text = run_with_secret(&format!("backup list --archive {url}"), "hidden\n");
+    assert!(text.contains("AWS_SECRET_ACCESS_KEY contains a line break"), "{text}");
+
+    cluster.run_json("local stop --directory .");
+    cluster.write_file(
+        "node-1.toml",
+        format!("archive = {url:?}\n") + &cluster.read_file("node-1.toml"),
+    );
+    run_with_secret("local start --directory .", "hidden");
+    let text = text + &cluster.run_text("status --json --profile read.toml", 0);
+    assert!(
+        text.contains(&format!("endpoint=http://{address}")) && !text.contains("hidden"),
+        "{text}"
+    );
+}
