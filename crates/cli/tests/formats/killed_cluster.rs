@@ -217,12 +217,12 @@ fn restore_cap_removals(event: &mut HistoryEvent) {
     }
 }
 
-/// Returns the first block of rules version 2.
+/// Returns the first block of rules version 2 or later.
 async fn wait_for_netting(client: &Client) -> BlockNumber {
     let deadline = Instant::now() + TIMEOUT;
     loop {
         let config = client.get_current_config().await.unwrap();
-        if let Some(activation) = config.rules.iter().find(|activation| activation.version.0 == 2) {
+        if let Some(activation) = config.rules.iter().find(|activation| activation.version.0 >= 2) {
             return activation.first_block;
         }
         assert!(Instant::now() < deadline, "the rules are still {:?}", config.rules);
