@@ -31,7 +31,7 @@ use mergeledger_types::ProtocolVersions;
 use serde::{Serialize, de::DeserializeOwned};
 
 /// A release also accepts the versions of its predecessor, so that rows can be upgraded in turn.
-pub const PROTOCOL_VERSIONS: ProtocolVersions = ProtocolVersions { client: 2..=2, peer: 2..=2 };
+pub const PROTOCOL_VERSIONS: ProtocolVersions = ProtocolVersions { client: 2..=3, peer: 2..=3 };
 
 /// A node closes the connection on a longer request frame. It sends longer frames in fragments.
 pub const MAX_FRAME_BYTES: usize = 64 << 20;

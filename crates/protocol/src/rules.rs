@@ -14,7 +14,10 @@ impl RulesVersion {
     pub const FIRST: Self = Self(1);
     /// Nets a payment's legs, lets a block spend its own credits, and has two rounds per pass.
     pub const NETTING: Self = Self(2);
-    pub const LATEST: Self = Self::NETTING;
+    /// Has the outcomes of [`Self::NETTING`]. While it is active, every node accepts the messages
+    /// and sequencer entries of peer protocol 3.
+    pub const PROTOCOL_3: Self = Self(3);
+    pub const LATEST: Self = Self::PROTOCOL_3;
 
     /// Returns the rounds of one pass. The first two are demand and grant.
     pub const fn get_pass_round_count(self) -> u8 {

@@ -76,6 +76,9 @@ impl ClusterParameters {
         genesis.id_window_block_count = Some(2 * limits.sequencer.get_cut_window(block_interval));
         if random.draw_bool(0.15) {
             genesis.rules[0].version = RulesVersion::FIRST;
+        } else if random.clone().draw_integer(0..=999).is_multiple_of(6) {
+            // Drawn from a clone, so that the other parameters of recorded seeds stay the same.
+            genesis.rules[0].version = RulesVersion::NETTING;
         }
         let mut parameters = Self {
             genesis,

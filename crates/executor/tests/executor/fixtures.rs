@@ -11,6 +11,7 @@ use crate::row::Row;
 fn messages_and_effects_match_fixtures() {
     check_samples("block", create_samples(RulesVersion::FIRST));
     check_samples("block-rules-2", create_samples(RulesVersion::NETTING));
+    check_samples("block-rules-3", create_samples(RulesVersion::PROTOCOL_3));
 }
 
 fn create_samples(version: RulesVersion) -> Vec<(String, Vec<u8>)> {
@@ -27,7 +28,7 @@ fn create_samples(version: RulesVersion) -> Vec<(String, Vec<u8>)> {
     // These take the grants of account 0 and then fail, so a second pass follows.
     bodies.extend(vec![build_transfer(&[(0, 2, 10), (1, 2, 1)]); 3]);
     bodies.extend((1..=6).map(|amount| build_payment(0, 2, amount)));
-    if version == RulesVersion::NETTING {
+    if version >= RulesVersion::NETTING {
         bodies.push(build_transfer(&[(3, 1, 50), (1, 2, 20)]));
     }
     let report = row.execute_bodies(bodies);

@@ -16,6 +16,8 @@ pub struct Row {
     pub history: BTreeMap<PaymentId, StoredOperation>,
     /// Earlier blocks execute under rules version 1.
     pub first_netting_block: BlockNumber,
+    /// Applies from `first_netting_block` on.
+    rules_version: RulesVersion,
     next_id: u128,
 }
 
@@ -58,6 +60,7 @@ impl Row {
             ledgers: ledgers.collect(),
             history: BTreeMap::new(),
             first_netting_block: BlockNumber(0),
+            rules_version: RulesVersion::LATEST,
             next_id: 1 << 64,
         }
     }
@@ -79,8 +82,7 @@ impl Row {
     }
 
     pub fn use_rules_version(mut self, version: RulesVersion) -> Self {
-        self.first_netting_block =
-            BlockNumber(if version == RulesVersion::FIRST { u64::MAX } else { 0 });
+        self.rules_version = version;
         self
     }
 
@@ -117,7 +119,7 @@ impl Row {
             rules_version: if block < self.first_netting_block {
                 RulesVersion::FIRST
             } else {
-                RulesVersion::NETTING
+                self.rules_version
             },
             timestamp_micros: block.0 * 200_000,
             assets: [ASSET, OTHER_ASSET].into(),
