@@ -1,11 +1,156 @@
-"""The manual's recipes, which hold their own assertions."""
+"""The manual's recipes, which hold their own assertions, and their reruns, races and refusals."""
 
 import re
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from datetime import timedelta
+from functools import partial
 from pathlib import Path
+from types import ModuleType
+
+import pytest
+from conftest import ACCOUNT_IDS
+
+from mergeledger import Client, CreateAccount, Leg, Mint, Transfer, UpdateAccount, generate_id
 
 
-def test_recipes_run(client):
+@pytest.fixture(scope="module")
+def recipes(cluster):
     text = (Path(__file__).parents[3] / "docs" / "recipes.md").read_text()
     blocks = re.findall(r"^```python\n(.*?)^```", text, re.DOTALL | re.MULTILINE)
     assert len(blocks) == text.count("\n## ") + 1
-    exec("\n".join(blocks), {"client": client})
+    module = ModuleType("recipes")
+    with Client(cluster.urls, cluster.token) as module.client:
+        exec("\n".join(blocks), vars(module))
+        yield module
+
+
+@pytest.fixture(autouse=True)
+def holding_account(recipes, client):
+    """A new holding account with other customers' money, so that its floor prevents nothing."""
+    recipes.HOLDS = next(ACCOUNT_IDS)
+    client.submit(CreateAccount(recipes.HOLDS, 1))
+    assert client.submit(Mint(recipes.HOLDS, 10_000, 1)).status == "committed"
+
+
+def commit_transfer(recipes, payer, payee, amount):
+    return recipes.commit_operation(generate_id(), Transfer([Leg(payer, payee, amount, 1)])).id
+
+
+def get_balances(client, *account_ids):
+    return [account.balance for account in client.get_accounts(account_ids)]
+
+
+@contextmanager
+def freeze_credits(client, account):
+    client.submit(UpdateAccount(account, credits_frozen=True))
+    yield
+    client.submit(UpdateAccount(account, credits_frozen=False))
+
+
+def test_capture_and_release_race_and_retry_with_new_keys(recipes, client, accounts):
+    customer, merchant = accounts
+    hold = commit_transfer(recipes, customer, recipes.HOLDS, 100)
+    steps = [recipes.commit_refund, partial(recipes.commit_capture, to_account=merchant)]
+    for expected_error_count in [1, 2]:
+        with ThreadPoolExecutor() as pool:
+            futures = [pool.submit(step, generate_id(), hold) for step in steps]
+        reasons = [error.result.reason for future in futures if (error := future.exception())]
+        assert reasons == ["exceeds_payment"] * expected_error_count
+    assert sorted(get_balances(client, *accounts, recipes.HOLDS)) == [0, 100, 10_000]
+
+
+def test_capture_cannot_exceed_its_hold(recipes, client, accounts):
+    customer, merchant = accounts
+    hold = commit_transfer(recipes, customer, recipes.HOLDS, 20)
+    with pytest.raises(recipes.NotCommittedError, match="amount 25 exceeds the remainder 20"):
+        recipes.commit_capture("a", hold, to_account=merchant, amount=25)
+    recipes.commit_capture("a", hold, to_account=merchant, amount=20)
+    assert get_balances(client, *accounts) == [80, 20]
+
+
+def test_refused_hold_cannot_be_released(recipes, client, accounts):
+    with pytest.raises(recipes.NotCommittedError, match="insufficient_funds") as refusal:
+        commit_transfer(recipes, accounts[0], recipes.HOLDS, 2000)
+    with pytest.raises(recipes.NotCommittedError, match="payment_not_settleable"):
+        recipes.commit_refund("a", refusal.value.result.id)
+    with pytest.raises(recipes.NotCommittedError, match="payment_not_found"):
+        recipes.commit_refund("a", generate_id())
+    assert get_balances(client, *accounts) == [100, 0]
+
+
+def test_second_refund_cannot_exceed_the_order(recipes, client, accounts):
+    order = commit_transfer(recipes, *accounts, 10)
+    commit_transfer(recipes, *accounts, 90)
+    recipes.commit_refund("a", order, amount=4)
+    with pytest.raises(recipes.NotCommittedError, match="exceeds_payment"):
+        recipes.commit_refund("b", order, amount=50)
+    with pytest.raises(recipes.NotCommittedError, match="id_conflict"):
+        recipes.commit_refund("a", order, amount=5)
+    assert get_balances(client, *accounts) == [4, 96]
+
+
+@pytest.mark.parametrize("name", ["refund", "sweep", "close"])
+def test_refused_step_is_repeated_and_commits_once(recipes, client, accounts, name):
+    customer, merchant = accounts
+    order = commit_transfer(recipes, customer, merchant, 30)
+    run_step = {
+        "refund": partial(recipes.commit_refund, "a", order, amount=10),
+        "sweep": partial(recipes.sweep_account, generate_id(), merchant, customer),
+        "close": partial(recipes.close_account, merchant, customer),
+    }[name]
+    with freeze_credits(client, customer):
+        for _ in range(2):
+            with pytest.raises(recipes.NotCommittedError, match="account_frozen"):
+                run_step()
+    with ThreadPoolExecutor() as pool:
+        for future in [pool.submit(run_step) for _ in range(3)]:
+            future.result()
+    client.submit(Mint(merchant, 5, 1))
+    run_step()
+    assert client.get_account(customer).balance == (80 if name == "refund" else 100)
+
+
+def test_payroll_rerun_pays_only_the_refused_salaries(recipes, client, accounts):
+    salaries = dict.fromkeys(accounts, 10)
+    with freeze_credits(client, accounts[1]):
+        assert [result.account for result in recipes.pay_salaries("02", salaries)] == [accounts[1]]
+    for _ in range(2):
+        assert recipes.pay_salaries("02", salaries) == []
+    assert get_balances(client, *accounts) == [110, 10]
+
+
+def test_only_the_remainders_of_expired_holds_are_released(recipes, client, accounts):
+    customer, merchant = accounts
+    holds = [commit_transfer(recipes, customer, recipes.HOLDS, 20) for _ in range(4)]
+    recipes.commit_capture("a", holds[0], to_account=merchant)
+    recipes.commit_capture("a", holds[1], to_account=merchant, amount=5)
+    to_time = client.get_payment(holds[2]).timestamp + timedelta(microseconds=1)
+    with freeze_credits(client, customer):
+        assert len(recipes.release_expired_holds(to_time)) == 2
+    for _ in range(2):
+        assert recipes.release_expired_holds(to_time) == []
+        assert get_balances(client, *accounts, recipes.HOLDS) == [55, 25, 10_020]
+
+
+def test_closing_pays_out_open_holds_after_a_crash_at_each_write(
+    recipes, client, accounts, monkeypatch
+):
+    customer, payout_account = accounts
+    holds = [commit_transfer(recipes, customer, recipes.HOLDS, 20) for _ in range(2)]
+    recipes.commit_refund("a", holds[0], amount=5)
+    send_request, sent_writes = recipes.client._transport.send_request, set()
+
+    def crash_after_new_write(path, body, *arguments, **options):
+        reply = send_request(path, body, *arguments, **options)
+        if body is not None and (path, body) not in sent_writes:
+            sent_writes.add((path, body))
+            raise InterruptedError
+        return reply
+
+    monkeypatch.setattr(recipes.client._transport, "send_request", crash_after_new_write)
+    for _ in range(5):
+        with pytest.raises(InterruptedError):
+            recipes.close_account(customer, payout_account)
+    assert recipes.close_account(customer, payout_account) == []
+    assert get_balances(client, *accounts, recipes.HOLDS) == [0, 100, 10_000]

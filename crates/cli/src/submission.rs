@@ -69,11 +69,15 @@ pub async fn submit_operation(
         }
     };
     let line = format!("{}: {summary}", text.escape_debug());
-    // Exit code 1 would tell the caller that nothing was applied, and so to pay again.
-    if let Err(error) = print_result(options, &ResultResponse::new(Some(text), &result), &line) {
-        _ = writeln!(io::stderr(), "{line}\nwarning: cannot write to stdout: {error}");
-    }
+    print_submission_result(options, &ResultResponse::new(Some(text), &result), &line);
     Ok(status)
+}
+
+/// Never fails: exit code 1 would tell the caller that nothing was applied, and so to pay again.
+pub fn print_submission_result(options: &GlobalOptions, value: &impl serde::Serialize, text: &str) {
+    if let Err(error) = print_result(options, value, text) {
+        _ = writeln!(io::stderr(), "{text}\nwarning: cannot write to stdout: {error}");
+    }
 }
 
 pub fn format_outcome(outcome: &Outcome) -> String {

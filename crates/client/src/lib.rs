@@ -32,6 +32,7 @@ mod pin;
 mod profile;
 mod results;
 mod scan;
+mod settlement;
 
 pub use audit::AuditReport;
 pub use client::{Client, ResultStream};
@@ -57,6 +58,10 @@ pub use options::{ClientOptions, Consistency};
 pub use profile::Profile;
 pub use results::{AccountAtBlock, AccountsAtBlock, BatchResult, SubmitResult};
 pub use scan::AccountScan;
+pub use settlement::{
+    LegPortion, MAX_SETTLEMENT_COUNT, PaymentLeg, Settlement, SettlementError, SettlementRequest,
+    SettlementState,
+};
 use uuid::{ContextV7, Timestamp, Uuid};
 
 pub use crate::core::ClientStatistics;

@@ -18,6 +18,7 @@ mod payments;
 mod problem;
 mod query_parameters;
 mod reads;
+mod settlements;
 mod statements;
 mod submission;
 mod token;
@@ -86,6 +87,9 @@ fn create_routes() -> OpenApiRouter<SharedGateway> {
         .routes(routes!(payments::create_payment, statements::find_payments))
         .routes(routes!(payments::get_payment))
         .routes(routes!(payments::cancel_payment))
+        .routes(routes!(settlements::refund_payment))
+        .routes(routes!(settlements::capture_payment))
+        .routes(routes!(settlements::list_settlements))
         .routes(routes!(feed::read_feed))
         .routes(routes!(accounts::create_account, accounts::list_accounts))
         .routes(routes!(accounts::get_account, accounts::update_account))

@@ -7,8 +7,8 @@ use mergeledger_schema::request::integer_schema::{
     InitialCeilingInput, InitialFloorInput, U16Input, U64Input, U128Input, create_range_pattern,
 };
 use mergeledger_schema::request::{
-    AccountPatch, AccountSettings, AccountTarget, BurnRequest, LegRequest, MintRequest,
-    TransferRequest,
+    AccountPatch, AccountSettings, AccountTarget, BurnRequest, CaptureRequest, LegRequest,
+    MintRequest, RefundLegRequest, RefundRequest, TransferRequest,
 };
 use mergeledger_schema::{MAX_ID_BYTES, OperationType};
 use utoipa::openapi::schema::{
@@ -48,7 +48,13 @@ impl Modify for BearerScheme {
 
 /// The derive cannot see that the parser rejects unknown fields, because it uses `serde_ignored`.
 pub(crate) fn exclude_unknown_fields(document: &mut serde_json::Value) {
-    for name in [AccountPatch::name(), LegRequest::name()] {
+    for name in [
+        AccountPatch::name(),
+        CaptureRequest::name(),
+        LegRequest::name(),
+        RefundLegRequest::name(),
+        RefundRequest::name(),
+    ] {
         document["components"]["schemas"][&*name]["additionalProperties"] = false.into();
     }
 }
@@ -106,6 +112,30 @@ pub(crate) struct LookupProblems;
 impl IntoResponses for LookupProblems {
     fn responses() -> Responses {
         describe_problems(&[(404, "Not found"), (422, "`min_block` is far ahead of the ledger")])
+    }
+}
+
+pub(crate) struct SettlementProblems;
+
+impl IntoResponses for SettlementProblems {
+    fn responses() -> Responses {
+        let mut responses = WriteProblems::responses();
+        responses.extend(describe_problems(&[
+            (404, "The payment has no outcome yet"),
+            (422, "The payment does not allow the settlement, or the ledger refused it"),
+        ]));
+        responses
+    }
+}
+
+pub(crate) struct SettlementListProblems;
+
+impl IntoResponses for SettlementListProblems {
+    fn responses() -> Responses {
+        describe_problems(&[
+            (404, "The payment has no outcome yet"),
+            (422, "It is not a committed transfer, or `min_block` is far ahead of the ledger"),
+        ])
     }
 }
 

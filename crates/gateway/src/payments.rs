@@ -47,18 +47,14 @@ pub(crate) async fn create_payment(
 
 fn choose_id(key: IdempotencyKey, envelope: &Envelope) -> Result<OperationId, FieldError> {
     let body_id = envelope.has_id().then(|| envelope.parse_id()).transpose()?;
-    match (key.0, body_id) {
+    match (&key.0, body_id) {
         (Some(key), Some(id)) if key.id != id => {
             Err(FieldError::new("id", format!("differs from the header {IDEMPOTENCY_KEY}")))
         }
-        (Some(key), _) => Ok(key),
         (None, Some(id)) => {
             Ok(OperationId { id, text: envelope.id.as_deref().unwrap_or_default().to_owned() })
         }
-        (None, None) => {
-            let message = "missing header; without it, a retry could pay twice";
-            Err(FieldError::new(IDEMPOTENCY_KEY, message))
-        }
+        _ => key.require_key(),
     }
 }
 
@@ -108,6 +104,8 @@ pub(crate) async fn cancel_payment(
     submit_operation(&caller, parse_path_id(path)?, Body::Cancel).await
 }
 
-fn parse_path_id(path: Result<Path<String>, PathRejection>) -> Result<OperationId, Problem> {
+pub(crate) fn parse_path_id(
+    path: Result<Path<String>, PathRejection>,
+) -> Result<OperationId, Problem> {
     Ok(path?.parse().map_err(|message: String| FieldError::new("id", message))?)
 }

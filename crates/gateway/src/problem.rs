@@ -42,6 +42,9 @@ pub(crate) struct ProblemResponse {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     account: Option<Decimal<u64>>,
+    /// True if the refusal was stored by an earlier request.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    replayed: bool,
 }
 
 impl Problem {
@@ -69,7 +72,8 @@ impl Problem {
     }
 
     pub fn with_result(mut self, result: ResultResponse) -> Self {
-        let ResultResponse { id, block, reason, account, .. } = result;
+        let ResultResponse { id, block, reason, account, replayed, .. } = result;
+        self.0.replayed = replayed;
         (self.0.id, self.0.block, self.0.reason, self.0.account) = (id, block, reason, account);
         self
     }

@@ -19,6 +19,11 @@ pub(crate) type SubmitResponse = Result<(StatusCode, Json<ResultResponse>), Prob
 pub(crate) struct IdempotencyKey(pub Option<OperationId>);
 
 impl IdempotencyKey {
+    pub fn require_key(self) -> Result<OperationId, FieldError> {
+        let message = "missing header; without it, a retry could pay twice";
+        self.0.ok_or_else(|| FieldError::new(IDEMPOTENCY_KEY, message))
+    }
+
     pub fn unwrap_or_generate(self) -> OperationId {
         self.0.unwrap_or_else(|| generate_payment_id().into())
     }

@@ -14,7 +14,17 @@ from mergeledger.operations import (
     derive_uuid,
     generate_id,
 )
-from mergeledger.results import Account, Entry, EntryPage, FeedPage, Payment, Result, Status
+from mergeledger.results import (
+    Account,
+    Entry,
+    EntryPage,
+    FeedPage,
+    Payment,
+    Result,
+    SettlementList,
+    SettlementResult,
+    Status,
+)
 
 __all__ = [
     "Account",
@@ -33,6 +43,8 @@ __all__ = [
     "Operation",
     "Payment",
     "Result",
+    "SettlementList",
+    "SettlementResult",
     "Status",
     "Transfer",
     "UnavailableError",

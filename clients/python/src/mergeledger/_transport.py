@@ -42,7 +42,7 @@ class Transport:
         process_id = os.getpid()
         if (pool := self._pools.get(process_id)) is None:
             pool = urllib3.PoolManager(
-                len(self._urls), self._headers, maxsize=_POOL_SIZE, ssl_context=self._ssl_context
+                len(self._urls), maxsize=_POOL_SIZE, ssl_context=self._ssl_context
             )
             self._pools = {process_id: pool}
         return pool
@@ -55,6 +55,7 @@ class Transport:
         wait_seconds: float = 0,
         *,
         has_sent: bool = False,
+        idempotency_key: str | None = None,
     ) -> dict[str, Any]:
         """Send a GET, or a POST of `body`, until a gateway answers or `deadline` passes.
 
@@ -62,6 +63,7 @@ class Transport:
         `CertificateError` promises that nothing was sent, so `has_sent` rules it out.
         """
         attempt_timeout = self._attempt_timeout + max(wait_seconds, 0)
+        key_header = {} if idempotency_key is None else {"Idempotency-Key": idempotency_key}
         backoff = _FIRST_BACKOFF_SECONDS
         failure = "no attempt was made"
         untrusted_indices = set()
@@ -73,6 +75,7 @@ class Transport:
                     "GET" if body is None else "POST",
                     self._urls[url_index] + path,
                     body=body,
+                    headers=self._headers | key_header,
                     timeout=urllib3.Timeout(total=min(remaining, attempt_timeout)),
                     retries=False,
                 )
@@ -117,5 +120,5 @@ def _decode_response(response: urllib3.BaseHTTPResponse) -> dict[str, Any]:
     except ValueError as error:
         raise ApiError(response.status, "not_json", repr(response.data[:200])) from error
     if response.status >= 300:
-        raise ApiError(response.status, fields.get("code", ""), fields.get("detail", ""))
+        raise ApiError(response.status, fields.get("code", ""), fields.get("detail", ""), fields)
     return fields

@@ -3,7 +3,7 @@
 import json
 import threading
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import datetime
 from typing import Any, Self
 from urllib.parse import urlencode
@@ -11,7 +11,17 @@ from urllib.parse import urlencode
 from mergeledger._transport import Transport
 from mergeledger.errors import ApiError, UnavailableError
 from mergeledger.operations import Cancel, Operation, derive_uuid
-from mergeledger.results import Account, Entry, EntryPage, FeedPage, Payment, Result
+from mergeledger.results import (
+    Account,
+    Entry,
+    EntryPage,
+    FeedPage,
+    Payment,
+    Result,
+    SettlementList,
+    SettlementResult,
+    Status,
+)
 
 _MAX_REQUEST_BYTES = 32 << 20
 _UNKNOWN_RETRY_SECONDS = 0.1
@@ -84,6 +94,49 @@ class Client:
     def cancel_payment(self, payment_id: str) -> Result:
         """Return the final outcome of `payment_id`, which is `cancelled` if it had none."""
         return self.submit(Cancel(id=payment_id))
+
+    def refund_payment(
+        self,
+        payment_id: str,
+        *,
+        key: str,
+        amount: int | None = None,
+        legs: Mapping[int, int | None] | None = None,
+    ) -> SettlementResult:
+        """Refund a payment, or release a hold. Each `key` applies at most once to a payment.
+
+        Pass `amount` for a payment with one leg, or `legs`, which maps a leg's index to an amount
+        or to `None` for its remainder. The default is the remainder of every leg.
+        """
+        body: dict[str, Any] = _encode_parameters(amount=amount)
+        if legs is not None:
+            body["legs"] = [_encode_parameters(leg=index, amount=legs[index]) for index in legs]
+        return self._settle_payment(f"{derive_uuid(payment_id)}/refunds", key, body)
+
+    def capture_payment(
+        self,
+        payment_id: str,
+        *,
+        key: str,
+        to_account: int,
+        amount: int | None = None,
+        leg: int | None = None,
+        release_remainder: bool = False,
+    ) -> SettlementResult:
+        """Pay `amount` of a hold, by default its remainder, to `to_account`.
+
+        `leg` is the index of one of several legs. `release_remainder` also refunds the rest of
+        that leg, atomically. Each `key` applies at most once to a payment.
+        """
+        body: dict[str, Any] = _encode_parameters(to=to_account, amount=amount, leg=leg)
+        body["release_remainder"] = release_remainder
+        return self._settle_payment(f"{derive_uuid(payment_id)}/captures", key, body)
+
+    def list_settlements(self, payment_id: str) -> SettlementList:
+        """Read a payment's settlements. Raise `ApiError` unless it is a committed transfer."""
+        reply = self._read_path(f"/v1/payments/{derive_uuid(payment_id)}/settlements", current=True)
+        remainders = [int(leg["remainder"]) for leg in reply["legs"]]
+        return SettlementList(remainders, list(map(Payment.decode_json, reply["settlements"])))
 
     def get_account(self, account_id: int, *, current: bool = True) -> Account | None:
         """Read one account. See `get_accounts`."""
@@ -176,6 +229,28 @@ class Client:
             yield from map(Payment.decode_json, reply["payments"])
             if (cursor := reply["next_cursor"]) is None:
                 return
+
+    def _settle_payment(self, path: str, key: str, body: dict[str, Any]) -> SettlementResult:
+        # The header carries the key's UUID, so the gateway cannot detect an empty key.
+        if not key:
+            return SettlementResult("", "invalid", field="key", message="key must not be empty")
+        try:
+            reply = self._transport.send_request(
+                f"/v1/payments/{path}",
+                json.dumps(body).encode(),
+                time.monotonic() + self._timeout,
+                idempotency_key=derive_uuid(key),
+            )
+        except UnavailableError as error:
+            return SettlementResult("", "unknown", message=str(error))
+        except ApiError as error:
+            if error.status != 422 and error.code not in ("invalid_request", "payment_not_found"):
+                raise
+            status: Status = "refused" if error.status == 422 else "invalid"
+            reply = {"id": "", **error.fields}
+            reply.update(status=status, reason=error.code, message=error.detail)
+        self._observe_block(reply.get("block", 0))
+        return SettlementResult.decode_json(reply)
 
     def _split_batches(self, operations: Iterable[Operation]) -> Iterator[list[_EncodedOperation]]:
         batch: list[_EncodedOperation] = []

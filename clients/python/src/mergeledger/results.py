@@ -1,6 +1,6 @@
 """What submissions and reads return."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import datetime
 from typing import Any, Literal, Self
 
@@ -11,6 +11,13 @@ Status = Literal["committed", "refused", "invalid", "unknown"]
 
 def _parse_optional_integer(text: str | None) -> int | None:
     return None if text is None else int(text)
+
+
+def _decode_legs(fields: dict[str, Any]) -> tuple[Leg, ...]:
+    return tuple(
+        Leg(int(leg["from"]), int(leg["to"]), int(leg["amount"]), leg["asset"])
+        for leg in fields.get("legs", ())
+    )
 
 
 @dataclass(frozen=True)
@@ -84,16 +91,35 @@ class Payment:
 
     @classmethod
     def decode_json(cls, fields: dict[str, Any]) -> Self:
-        legs = tuple(
-            Leg(int(leg["from"]), int(leg["to"]), int(leg["amount"]), leg["asset"])
-            for leg in fields.get("legs", ())
-        )
-        return cls(fields["type"], Result.decode_json(fields), legs, fields)
+        return cls(fields["type"], Result.decode_json(fields), _decode_legs(fields), fields)
 
     @property
     def timestamp(self) -> datetime:
         """The time of the block that decided the operation."""
         return datetime.fromisoformat(self.fields["timestamp"])
+
+
+@dataclass(frozen=True)
+class SettlementResult(Result):
+    """The result of a refund or capture. After `unknown`, repeat the call with the same key.
+
+    `id` is the UUID of the settlement's own transfer, or empty if none is known to be stored.
+    Only a committed result has `legs`.
+    """
+
+    legs: tuple[Leg, ...] = ()
+
+    @classmethod
+    def decode_json(cls, fields: dict[str, Any]) -> Self:
+        return replace(super().decode_json(fields), legs=_decode_legs(fields))
+
+
+@dataclass(frozen=True)
+class SettlementList:
+    """The remainder of each leg, and the committed and refused settlements, oldest first."""
+
+    remainders: list[int]
+    settlements: list[Payment]
 
 
 @dataclass(frozen=True)

@@ -19,6 +19,7 @@ mod local;
 mod node;
 mod pay;
 mod payment;
+mod settlement;
 mod start;
 mod statement;
 mod status;

@@ -6,6 +6,7 @@ use mergeledger_schema::response::{PaymentResponse, ResultResponse, Status};
 use mergeledger_schema::{OperationId, parse_reference};
 use mergeledger_types::{Body, StoredOperation};
 
+use super::settlement;
 use crate::assets::format_amount;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::options::GlobalOptions;
@@ -29,6 +30,15 @@ pub enum Arguments {
         /// The UUID or the text that the operation was submitted with
         id: OperationId,
     },
+    /// Pay all or part of a payment back, or release a hold (exit code 3 if it exceeds the remainder)
+    Refund(settlement::RefundArguments),
+    /// Pay all or part of a hold to a third account (exit code 3 if it exceeds the remainder)
+    Capture(settlement::CaptureArguments),
+    /// Show the remainder of each leg of a payment, and its refunds and captures
+    Settlements {
+        /// The ID of the payment or hold
+        id: OperationId,
+    },
 }
 
 pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> CommandResult {
@@ -39,6 +49,9 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
         Arguments::Cancel { id } => {
             submit_operation(options, &client, id.into(), Body::Cancel).await
         }
+        Arguments::Refund(arguments) => settlement::run_refund(options, &client, arguments).await,
+        Arguments::Capture(arguments) => settlement::run_capture(options, &client, arguments).await,
+        Arguments::Settlements { id } => settlement::print_settlements(options, &client, id).await,
     }
 }
 
@@ -97,7 +110,7 @@ async fn print_matches(options: &GlobalOptions, client: Client, reference: u128)
     Ok(ExitStatus::Success)
 }
 
-fn describe_body(client: &Client, stored: &StoredOperation) -> Vec<String> {
+pub fn describe_body(client: &Client, stored: &StoredOperation) -> Vec<String> {
     let format_amount = |amount: u64, asset| format_amount(client, amount.into(), asset);
     let line = match &stored.operation.body {
         Body::Transfer { legs, .. } => {

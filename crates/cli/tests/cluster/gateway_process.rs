@@ -13,14 +13,14 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use crate::harness::{BackgroundProcess, TestCluster, get_stderr, wait_until};
 use crate::http_client::HttpClient;
 
-struct GatewayProcess {
-    process: BackgroundProcess,
+pub struct GatewayProcess {
+    pub process: BackgroundProcess,
     address: String,
-    http: HttpClient,
+    pub http: HttpClient,
 }
 
 impl GatewayProcess {
-    fn start(cluster: &TestCluster, arguments: &str) -> Self {
+    pub fn start(cluster: &TestCluster, arguments: &str) -> Self {
         let log_path = cluster.get_directory().join("gateway.log");
         let mut command =
             cluster.create_command(&format!("gateway --json --listen 127.0.0.1:0 {arguments}"));

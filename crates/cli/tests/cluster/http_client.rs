@@ -1,6 +1,6 @@
 //! An HTTP caller of one node's gateway.
 
-use std::{io::Write, net::TcpStream};
+use std::{io::Write, net::TcpStream, time::Duration};
 
 use serde_json::Value;
 use ureq::http::{HeaderMap, Request};
@@ -35,13 +35,17 @@ impl HttpReply {
     }
 }
 
+fn create_agent(timeout: Duration) -> ureq::Agent {
+    let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
+    config.timeout_global(Some(timeout)).build().into()
+}
+
 impl HttpClient {
     /// Uses the admin token. `node_index` starts at 0.
     pub fn new(cluster: &TestCluster, node_index: usize) -> Self {
         let manifest = cluster.read_manifest();
-        let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
         Self {
-            agent: config.timeout_global(Some(TIMEOUT)).build().into(),
+            agent: create_agent(TIMEOUT),
             url: manifest["nodes"][node_index]["http_url"].as_str().unwrap().to_owned(),
             token: manifest["token"].as_str().unwrap().to_owned(),
         }
@@ -49,6 +53,10 @@ impl HttpClient {
 
     pub fn with_token(&self, token: &str) -> Self {
         Self { token: token.to_owned(), ..self.clone() }
+    }
+
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { agent: create_agent(timeout), ..self.clone() }
     }
 
     /// Opens a connection and sends `text`, unless the node closes it first.
@@ -68,6 +76,15 @@ impl HttpClient {
 
     /// `route` is a method and a path, such as `GET /v1/assets`. An empty token is not sent.
     pub fn send_request(&self, route: &str, key: Option<&str>, body: impl ToString) -> HttpReply {
+        self.try_send_request(route, key, body).unwrap()
+    }
+
+    pub fn try_send_request(
+        &self,
+        route: &str,
+        key: Option<&str>,
+        body: impl ToString,
+    ) -> anyhow::Result<HttpReply> {
         let (method, path) = route.split_once(' ').unwrap();
         let mut request = Request::builder().method(method).uri(format!("{}{path}", self.url));
         if !self.token.is_empty() {
@@ -80,9 +97,9 @@ impl HttpClient {
             "GET" => self.agent.run(request.body(()).unwrap()),
             _ => self.agent.run(request.body(body.to_string()).unwrap()),
         };
-        let (parts, body) = response.unwrap().into_parts();
-        let body = serde_json::from_reader(std::io::BufReader::new(body.into_reader())).unwrap();
-        HttpReply { status: parts.status.as_u16(), headers: parts.headers, body }
+        let (parts, body) = response?.into_parts();
+        let body = serde_json::from_reader(std::io::BufReader::new(body.into_reader()))?;
+        Ok(HttpReply { status: parts.status.as_u16(), headers: parts.headers, body })
     }
 
     pub fn get_path(&self, path: &str) -> HttpReply {

@@ -28,6 +28,7 @@ mod operations;
 mod request_checks;
 mod resources;
 mod scrub;
+mod settlements;
 mod statements;
 mod trace;
 mod upgrade;

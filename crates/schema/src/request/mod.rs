@@ -7,6 +7,7 @@ mod account;
 pub mod integer_schema;
 mod json;
 mod payment;
+mod settlement;
 mod valid_transfer;
 
 use std::borrow::Cow;
@@ -21,6 +22,9 @@ pub use self::account::{
 };
 use self::json::{convert_error, parse_object, require_object};
 pub use self::payment::{BurnRequest, LegRequest, MintRequest, TransferRequest};
+pub use self::settlement::{
+    CaptureRequest, RefundLegRequest, RefundRequest, parse_capture, parse_refund,
+};
 pub use self::valid_transfer::ValidTransfer;
 use crate::{FieldError, OperationId, OperationType};
 

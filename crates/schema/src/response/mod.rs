@@ -4,8 +4,10 @@ mod account;
 mod entry;
 mod payment;
 mod result;
+mod settlement;
 
 pub use account::{AccountListResponse, AccountResponse, AssetResponse};
 pub use entry::{BalanceResponse, EntryResponse};
 pub use payment::{LegResponse, PaymentResponse};
 pub use result::{ResultResponse, Status};
+pub use settlement::{SettlementListResponse, SettlementResponse};

@@ -1,0 +1,171 @@
+//! Refunds, releases and captures, which sum to at most the amount of their payment's leg.
+//!
+//! Settlement n of a payment is a transfer whose ID derives from the payment's ID and n. A caller
+//! submits n only after it has read the outcomes of all lower indices. Outcomes are immutable and an
+//! ID has one, so that is a compare-and-swap: a stale read only causes `IdConflict`.
+
+mod encoding;
+mod error;
+mod request;
+mod state;
+#[cfg(test)]
+mod tests;
+
+use mergeledger_types::{Operation, PaymentId, RefusalReason, StoredOperation};
+
+use self::encoding::{Fingerprint, SettlementRecord};
+pub use self::error::SettlementError;
+pub use self::request::{LegPortion, SettlementRequest};
+pub use self::state::{PaymentLeg, SettlementState};
+use crate::{BatchResult, Client, ClientError, Consistency, SubmitResult};
+
+/// The limit on a payment's committed settlements, all of which each call reads. A settlement that
+/// takes the whole remainder of its legs is exempt, so that a hold can always be released.
+pub const MAX_SETTLEMENT_COUNT: usize = 1000;
+
+/// The final outcome of a key, which can be a refusal.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Settlement {
+    /// The transfer. Its ID is not the key.
+    pub stored: StoredOperation,
+    /// Whether an earlier call is known to have decided it.
+    pub is_replay: bool,
+}
+
+impl Client {
+    /// Refunds or captures part of the committed transfer `payment`. `key` has one outcome among
+    /// the settlements of that payment, so a repeat is safe, and an attempt after a refusal needs
+    /// a new key.
+    pub async fn settle_payment(
+        &self,
+        payment: PaymentId,
+        key: PaymentId,
+        request: &SettlementRequest,
+    ) -> Result<Settlement, SettlementError> {
+        let ledger = ClusterLedger { client: self, consistency: Consistency::Current };
+        self.apply_timeout(settle_payment(&ledger, payment, key, request)).await
+    }
+
+    /// Reads the settlements of the committed transfer `payment`, and the remainder of each leg.
+    pub async fn read_settlements(
+        &self,
+        payment: PaymentId,
+        consistency: Consistency,
+    ) -> Result<SettlementState, SettlementError> {
+        let ledger = ClusterLedger { client: self, consistency };
+        self.apply_timeout(SettlementState::read(&ledger, payment)).await
+    }
+
+    async fn apply_timeout<T>(
+        &self,
+        calls: impl Future<Output = Result<T, SettlementError>>,
+    ) -> Result<T, SettlementError> {
+        tokio::time::timeout(self.get_timeout(), calls).await.map_err(|_| ClientError::Timeout)?
+    }
+}
+
+async fn settle_payment(
+    ledger: &impl Ledger,
+    payment: PaymentId,
+    key: PaymentId,
+    request: &SettlementRequest,
+) -> Result<Settlement, SettlementError> {
+    let fingerprint = Fingerprint::new(key, request);
+    let mut state = SettlementState::read(ledger, payment).await?;
+    loop {
+        if let Some(stored) = find_key_outcome(&state, fingerprint)? {
+            return Ok(Settlement { stored: stored.clone(), is_replay: true });
+        }
+        let legs = request.plan_legs(&state.legs)?;
+        let index = (0..).take_while(|index| state.settlements.contains_key(index)).count() as u32;
+        let record = SettlementRecord { payment, index, fingerprint, legs };
+        check_settlement_count(&state, &record)?;
+        let operation = record.encode_operation();
+        let results = ledger.submit_operation(operation.clone()).await;
+        match results.get_result(0) {
+            SubmitResult::Decided { outcome, is_replay } => {
+                let reason = outcome.get_refusal().map(|refusal| refusal.reason);
+                if reason != Some(RefusalReason::IdConflict)
+                    && reason != Some(RefusalReason::Cancelled)
+                {
+                    return Ok(Settlement {
+                        stored: StoredOperation { operation, outcome },
+                        is_replay,
+                    });
+                }
+            }
+            SubmitResult::Invalid(error) => return Err(error.into()),
+            SubmitResult::Forbidden { required_role } => {
+                return Err(SettlementError::Forbidden { required_role });
+            }
+            SubmitResult::Unknown => {
+                return Err(results.unknown_cause.unwrap_or(ClientError::Timeout).into());
+            }
+        }
+        // Another operation has the index. A cancel stores no key, so it is not this key's outcome.
+        state.refresh_settlements(ledger, payment).await?;
+    }
+}
+
+fn find_key_outcome(
+    state: &SettlementState,
+    fingerprint: Fingerprint,
+) -> Result<Option<&StoredOperation>, SettlementError> {
+    for stored in state.settlements.values() {
+        match SettlementRecord::decode_operation(&stored.operation) {
+            Some(record) if record.fingerprint == fingerprint => return Ok(Some(stored)),
+            Some(record) if record.fingerprint.key_hash == fingerprint.key_hash => {
+                return Err(SettlementError::KeyConflict);
+            }
+            _ => {}
+        }
+    }
+    Ok(None)
+}
+
+fn check_settlement_count(
+    state: &SettlementState,
+    record: &SettlementRecord,
+) -> Result<(), SettlementError> {
+    let outcomes = state.settlements.values().map(|stored| stored.outcome);
+    let committed_count = outcomes.filter(|outcome| outcome.get_refusal().is_none()).count();
+    let takes_remainder = |leg_index: usize| {
+        let legs = record.legs.iter().filter(|leg| leg.0 == leg_index);
+        legs.map(|leg| leg.1.amount).sum::<u64>() == state.legs[leg_index].remainder
+    };
+    if committed_count < MAX_SETTLEMENT_COUNT
+        || record.legs.iter().all(|leg| takes_remainder(leg.0))
+    {
+        Ok(())
+    } else {
+        Err(SettlementError::TooManySettlements)
+    }
+}
+
+/// The calls that settlements need, so that tests can interleave them deterministically.
+trait Ledger {
+    async fn find_operations(
+        &self,
+        ids: &[PaymentId],
+    ) -> Result<Vec<Option<StoredOperation>>, ClientError>;
+
+    async fn submit_operation(&self, operation: Operation) -> BatchResult;
+}
+
+struct ClusterLedger<'a> {
+    client: &'a Client,
+    consistency: Consistency,
+}
+
+impl Ledger for ClusterLedger<'_> {
+    async fn find_operations(
+        &self,
+        ids: &[PaymentId],
+    ) -> Result<Vec<Option<StoredOperation>>, ClientError> {
+        self.client.find_payments(ids, self.consistency).await
+    }
+
+    async fn submit_operation(&self, operation: Operation) -> BatchResult {
+        self.client.submit_batch([operation].into_iter().collect()).await
+    }
+}

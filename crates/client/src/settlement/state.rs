@@ -1,0 +1,155 @@
+//! Reads a payment and its settlements, and computes the remainders.
+
+use std::collections::BTreeMap;
+
+use futures_util::future::try_join;
+use mergeledger_types::{AccountId, BlockNumber, Body, Leg, PaymentId, StoredOperation};
+
+use super::encoding::{SettlementRecord, derive_settlement_id};
+use super::{Ledger, SettlementError};
+
+/// A read ends at this many unused indices. Callers leave no gap, but after a restore an operator
+/// may replay only the committed settlements.
+const MIN_LOOKAHEAD_COUNT: u32 = 4;
+
+/// A committed transfer's legs, and its settlements so far.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SettlementState {
+    pub legs: Vec<PaymentLeg>,
+    /// By index, which is the order of their outcomes. It includes the refused ones.
+    pub settlements: BTreeMap<u32, StoredOperation>,
+    /// The newest block among the outcomes of the payment and its settlements.
+    pub block: BlockNumber,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PaymentLeg {
+    pub leg: Leg,
+    /// The account that a refund pays: `leg.from` or, for a capture, the payer of the hold.
+    pub payer: AccountId,
+    /// The amount that can still be settled. It is 0 for a leg that is itself a refund.
+    pub remainder: u64,
+}
+
+impl PaymentLeg {
+    pub(super) fn is_refund(&self) -> bool {
+        self.leg.to == self.payer
+    }
+}
+
+impl SettlementState {
+    pub(super) async fn read(
+        ledger: &impl Ledger,
+        payment: PaymentId,
+    ) -> Result<Self, SettlementError> {
+        let known = BTreeMap::new();
+        let lookup = find_new_settlements(ledger, payment, &known);
+        let (mut state, settlements) = try_join(read_payment(ledger, payment), lookup).await?;
+        state.add_settlements(payment, settlements);
+        Ok(state)
+    }
+
+    pub(super) async fn refresh_settlements(
+        &mut self,
+        ledger: &impl Ledger,
+        payment: PaymentId,
+    ) -> Result<(), SettlementError> {
+        let settlements = find_new_settlements(ledger, payment, &self.settlements).await?;
+        self.add_settlements(payment, settlements);
+        Ok(())
+    }
+
+    fn add_settlements(&mut self, payment: PaymentId, settlements: BTreeMap<u32, StoredOperation>) {
+        for stored in settlements.values() {
+            self.block = self.block.max(stored.outcome.get_block());
+            let record = SettlementRecord::decode_operation(&stored.operation);
+            let record = record.filter(|record| record.payment == payment);
+            for (position, leg) in get_committed_legs(stored).unwrap_or(&[]).iter().enumerate() {
+                let source = match &record {
+                    Some(record) => self.legs.get_mut(record.legs[position].0),
+                    // A row that was replayed without its code and reference has moved money too.
+                    None => (self.legs.iter_mut())
+                        .find(|source| source.leg.to == leg.from && source.remainder > 0),
+                };
+                if let Some(source) = source {
+                    source.remainder = source.remainder.saturating_sub(leg.amount);
+                }
+            }
+        }
+        self.settlements.extend(settlements);
+    }
+}
+
+fn get_committed_legs(stored: &StoredOperation) -> Result<&[Leg], SettlementError> {
+    match (&stored.operation.body, stored.outcome.get_refusal()) {
+        (_, Some(refusal)) => Err(SettlementError::PaymentRefused(refusal.reason)),
+        (Body::Transfer { legs, .. }, None) => Ok(legs),
+        _ => Err(SettlementError::NotTransfer),
+    }
+}
+
+/// Returns the state of `payment` before any settlement.
+async fn read_payment(
+    ledger: &impl Ledger,
+    payment: PaymentId,
+) -> Result<SettlementState, SettlementError> {
+    let stored = ledger.find_operations(&[payment]).await?.pop().flatten();
+    let stored = stored.ok_or(SettlementError::PaymentNotFound)?;
+    let payers = find_payers(ledger, stored.clone()).await?;
+    let create_leg = |(&leg, payer): (&Leg, AccountId)| {
+        let payment_leg = PaymentLeg { leg, payer, remainder: 0 };
+        PaymentLeg {
+            remainder: if payment_leg.is_refund() { 0 } else { leg.amount },
+            ..payment_leg
+        }
+    };
+    Ok(SettlementState {
+        legs: get_committed_legs(&stored)?.iter().zip(payers).map(create_leg).collect(),
+        settlements: BTreeMap::new(),
+        block: stored.outcome.get_block(),
+    })
+}
+
+/// Follows each leg of `stored` back to a transfer that is not a settlement, and returns its payer.
+async fn find_payers(
+    ledger: &impl Ledger,
+    mut stored: StoredOperation,
+) -> Result<Vec<AccountId>, SettlementError> {
+    let mut sources: Vec<_> = get_committed_legs(&stored)?.iter().copied().enumerate().collect();
+    while let Some(record) = SettlementRecord::decode_operation(&stored.operation)
+        && let Some(parent) = ledger.find_operations(&[record.payment]).await?.pop().flatten()
+        && let Ok(parent_legs) = get_committed_legs(&parent)
+        && record.legs.iter().all(|&(leg_index, _)| leg_index < parent_legs.len())
+    {
+        for source in &mut sources {
+            let leg_index = record.legs[source.0].0;
+            *source = (leg_index, parent_legs[leg_index]);
+        }
+        stored = parent;
+    }
+    Ok(sources.into_iter().map(|(_, leg)| leg.from).collect())
+}
+
+/// Doubles the range of indices until a lookup finds nothing new.
+async fn find_new_settlements(
+    ledger: &impl Ledger,
+    payment: PaymentId,
+    known: &BTreeMap<u32, StoredOperation>,
+) -> Result<BTreeMap<u32, StoredOperation>, SettlementError> {
+    let mut found = BTreeMap::new();
+    loop {
+        let last_index = known.keys().next_back().max(found.keys().next_back());
+        let lookahead_count = MIN_LOOKAHEAD_COUNT.max(found.len() as u32);
+        let (indices, ids): (Vec<_>, Vec<_>) = (0..last_index.map_or(0, |index| index + 1)
+            + lookahead_count)
+            .filter(|index| !known.contains_key(index) && !found.contains_key(index))
+            .map(|index| (index, derive_settlement_id(payment, index)))
+            .unzip();
+        let operations = ledger.find_operations(&ids).await?;
+        if operations.iter().all(Option::is_none) {
+            return Ok(found);
+        }
+        let entries = indices.into_iter().zip(operations);
+        found.extend(entries.filter_map(|(index, stored)| Some((index, stored?))));
+    }
+}
