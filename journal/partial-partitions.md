@@ -39,9 +39,20 @@ only a new client's first batches wait there.
 A node without replicas counted as serving even while its reports were lost. A client with an old configuration then waited 3 s for
 the current block there. The node now reports the lag itself, and rejects that request.
 
-## Open: a node that cannot send to its relay
+## A node that cannot send to its relay
 
-The leader serves such a node directly for 5 s, and then finds the fault again after 750 ms. If the watermark needs that node's reports,
-it stalls that long in every cycle (1 of 100,000 simulator seeds, and a test with one row of 48 nodes). Staying direct until a copy of a
-report has passed the relay ended the cycle, but changed the choice of relays, and failed the test in which half of the nodes cannot send
-to the leader. It is not in use.
+The leader served such a node directly for 5 s, and then found the fault again after 750 ms. If the watermark needed that node's reports,
+it stalled that long in every cycle (2 of 200,000 simulator seeds).
+
+| Option | Result |
+| --- | --- |
+| Stay direct until a copy of a report has passed the relay | Ended the cycle, but changed the choice of relays, and failed the test in which half of the nodes cannot send to the leader |
+| **Each report takes both relays, and the proxy is the only fallback** | One failed link costs nothing. Two cost one report timeout, once |
+
+A proxy needs no expiry timer, because the node goes on using its relays, and each push says whether those copies arrive. The leader itself is
+the first candidate, so a group that loses both relays has the same gap of 302 ms as with the direct path. That removed the 5 s of direct service,
+the reduced pushes to nodes that are down, the node's own timer for direct reports, and the report of a stalled push.
+
+With two paths, a relay's own report no longer shows that it can reach the leader. So the leader replaces a relay that forwards nothing for a
+report timeout, and selects it again only after the rest of its group has failed too. At first a relay also lost its role when it became a voter.
+That moved a node to two relays that it could not reach, 10 s into an outage (599 ms), so a working relay now stays.

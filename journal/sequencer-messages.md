@@ -56,21 +56,25 @@ leader's last append, so the candidate lost. It now waits for the fsync, and the
 
 ## Relays
 
-Above 24 nodes, groups of `sqrt(2 * nodes)` have two relays each, and both forward every push. The
+Direct reports lowered the p99 at 33M/s on 48 eight-core machines from 459 to 332 ms. On 192 one-core machines they gained nothing, and cuts
+came up to 60 ms late. So a leader serves 24 nodes per core directly, which is 5% of its CPU, and at most 192. A measured CPU share was not used:
+the cost is in the kernel and the I/O threads, and the path would change exactly at peak load.
+
+In larger clusters, groups of `sqrt(2 * nodes)` have two relays each, and both forward every push. The
 alternative, one relay and a timeout, saves each node one message, but delays a whole group whenever its
-relay stalls. Reports go through the relay that delivered the newest push, and are flushed 100, 25, 10
-and 4 ms before the cut.
+relay stalls. Each report takes both relays. A relay forwards as soon as every member that is not overdue has reported. Otherwise it
+waits for two thirds of the time to the cut, so a late member makes no other report miss it.
+
+Before, a report took one relay, which forwarded at four fixed times. Messages per block, with the earlier counts in parentheses:
 
 | Nodes | Leader | Busiest relay | Median node |
 | --- | --- | --- | --- |
-| 48 | 37 | 24 | 3 |
-| 192 | 60 | 47 | 3 |
-| 192, without relays | 437 | | 2 |
-| 999 | 124 | 104 | 3 |
+| 48 | 40 (37) | 30 (24) | 4 (3) |
+| 192 | 77 (60) | 53 (47) | 4 (3) |
+| 192, without relays | 439 | | 2 |
+| 999 | 179 (124) | 108 (104) | 4 (3) |
 
-One failed relay delays no cut; reports already sent to it miss one block. If both fail, their nodes ask
-the leader after 300 ms, for a gap of 302 ms. The leader complies only if the node really missed a push.
-Otherwise a stall of the leader would switch every node to direct messages just when it is slowest.
+One failed relay delays no cut and no report. If both fail, their nodes use [a proxy](partial-partitions.md#a-node-that-cannot-send-to-its-relay).
 
 What failed:
 
@@ -83,7 +87,7 @@ What failed:
 Every node gets the whole cut, 15 kB at 999 nodes with every stream active, twice, and applies one map
 update per stream. The leader sends 46 copies and four appends, 730 kB per block, and a relay 630 kB.
 At the target machines' 275 us per frame and 9 ns per byte, split between the two ends, the leader spends
-about 17 ms per block on its 125 messages and 3 ms on their bytes.
+about 25 ms per block on its 179 messages and 3 ms on their bytes.
 
 Sending a node only its own shards' ranges was not built. It would save those 3 ms, but a relay could no
 longer repair a gap or supply a snapshot, because it would lack the other shards' state.
@@ -102,10 +106,10 @@ Such requests are now spread over 2 ms per node less 250 ms, so nothing is delay
 | Traffic | Bound |
 | --- | --- |
 | Probes from and to nodes that are not voters | The first at the node's offset in the spread, then one per three spreads. Only the coordinator probes back, once per round. |
-| Reports of a missing push | The first at the node's offset, then one per two spreads. |
+| Requests for a proxy | The first at twice the node's offset, then one per two spreads. |
 | A repeated request for the feed | Goes to the leader only after the node's offset. |
 | Repeated registrations and current-block requests | One per spread. |
-| Direct pushes | 64 per push, in turns. |
+| Pushes through proxies | 64 per push. |
 | Current-block answers | 64 per barrier and 1,000 per second, oldest first. |
 
 | 999 nodes, 300 us per message and end, simulated time | Result |

@@ -64,15 +64,20 @@ impl Context {
             }
             let payload = encoded.get_or_insert_with(|| Bytes::from(encode(message)));
             self.outputs.push(SequencerOutput::Send { to, message: payload.clone() });
-            if message.is_leader_traffic()
-                && let Some(ProxyRoute { proxy, .. }) = self.proxy_routes.find_route(self.now, to)
-            {
-                self.send_message(
-                    proxy,
-                    Message::Forward { destination: to, payload: payload.clone() },
-                );
+            if message.is_leader_traffic() {
+                self.send_through_proxy(to, message);
             }
         }
+    }
+
+    /// Returns false, and sends nothing, if `destination` has no proxy.
+    pub fn send_through_proxy(&mut self, destination: NodeId, message: &Message) -> bool {
+        let Some(route) = self.proxy_routes.find_route(self.now, destination) else { return false };
+        self.send_message(
+            route.proxy,
+            Message::Forward { destination, payload: encode(message).into() },
+        );
+        true
     }
 
     /// For `duration`, sends the leader traffic for `destination` also through `proxy`.

@@ -137,6 +137,7 @@ impl Leader {
         }
         match message {
             Message::Reports(reports) => {
+                self.distributor.relays.record_reports(context, from, proxy);
                 for report in reports {
                     self.handle_report(context, report, proxy.is_some());
                 }
@@ -157,11 +158,7 @@ impl Leader {
     }
 
     fn handle_report(&mut self, context: &mut Context, report: NodeReport, is_proxied: bool) {
-        let NodeReport { node, stalled_push_sequence, .. } = report;
-        if stalled_push_sequence.is_some_and(|last| self.distributor.has_missed_push(context, last))
-        {
-            self.announce_leader(context, node);
-        }
+        let node = report.node;
         self.reports.insert_report(context, &self.state, report, is_proxied);
         let mut members = self.state.membership.iter_members().filter(|member| member.node == node);
         if members.any(|member| self.reports.is_member_obsolete(&self.state, member)) {

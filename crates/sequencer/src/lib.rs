@@ -4,9 +4,9 @@
 //!
 //! | Role | When | Modules |
 //! | --- | --- | --- |
-//! | Follower of the feed | Always | `follower`, `requests`, `relay`, `proxy` |
+//! | Follower of the feed | Always | `follower`, `requests`, `router`, `relay`, `proxy` |
 //! | Member of the Raft group | When the leader selects it | `voter`, `consensus`, `persistence` |
-//! | Leader | When elected | `leader`, `cuts`, `admission`, `routes`, `distribution`, `reconfiguration`, `placement`, `rebalancing`, `speed` |
+//! | Leader | When elected | `leader`, `cuts`, `admission`, `routes`, `distribution`, `relay_selection`, `reconfiguration`, `placement`, `rebalancing`, `speed` |
 //! | Participant in recovery | While it knows no leader | `recovery`, `revocations` |
 //!
 //! The *feed* is the committed Raft log. Every node applies it to the same state machine (`state`).
@@ -45,9 +45,11 @@ mod rebalancing;
 mod reconfiguration;
 mod recovery;
 mod relay;
+mod relay_selection;
 mod reports;
 mod requests;
 mod revocations;
+mod router;
 mod routes;
 mod sequencer;
 mod speed;

@@ -1,8 +1,13 @@
 //! Timeouts and bounds.
 
-use std::time::Duration;
+use std::{num::NonZeroUsize, time::Duration};
 
 use mergeledger_protocol::{flow::PLAIN_PAYMENT_COST, rules::RulesVersion};
+
+/// A node costs its leader three messages per block, of 140 us each: 5% of a core for this many.
+const DIRECT_NODE_COUNT_PER_CORE: usize = 24;
+/// Beyond this, the limit is the leader's bandwidth: the bytes of a push grow quadratically.
+const MAX_MESSAGING_CORE_COUNT: usize = 8;
 
 /// The default values are those of the product. Simulations use smaller ones.
 #[derive(Clone, Debug)]
@@ -47,8 +52,7 @@ pub struct SequencerLimits {
     /// Where every node may address the same one, as in an outage, the requests are spread over this
     /// time per node, less `keepalive_interval`. Up to 125 nodes, the default delays nothing.
     pub request_spread_per_node: Duration,
-    /// The most nodes that get one push directly, besides through their relays, or the answer of
-    /// one barrier.
+    /// The most nodes that get the answer of one barrier.
     pub max_fan_out_count: usize,
     /// Applied entries kept in memory. A node that lags by more receives a snapshot.
     pub retained_entry_count: usize,
@@ -80,7 +84,7 @@ impl Default for SequencerLimits {
             max_move_count_per_node: 2,
             max_substituted_percent: 25,
             speed: Some(SpeedLimits::default()),
-            max_direct_node_count: 24,
+            max_direct_node_count: DIRECT_NODE_COUNT_PER_CORE,
             request_spread_per_node: Duration::from_millis(2),
             max_fan_out_count: 64,
             retained_entry_count: 64,
@@ -93,6 +97,12 @@ impl Default for SequencerLimits {
 }
 
 impl SequencerLimits {
+    /// Sets how many nodes this node serves without relays while it leads.
+    pub fn set_core_count(&mut self, core_count: NonZeroUsize) {
+        self.max_direct_node_count =
+            DIRECT_NODE_COUNT_PER_CORE * core_count.get().min(MAX_MESSAGING_CORE_COUNT);
+    }
+
     /// Returns the greatest distance, in blocks, between the last cut and the watermark.
     pub fn get_cut_window(&self, block_interval: Duration) -> u64 {
         let block_count = self.cut_window_duration.as_micros() / block_interval.as_micros().max(1);

@@ -23,7 +23,7 @@ pub(crate) enum Message {
     Feed(Feed),
     /// Asks any node for the committed entries after a position, or for a snapshot.
     FetchFeed(Option<LogPosition>),
-    /// From a node to its relay.
+    /// From a node to each of its relays.
     RelayReport(NodeReport),
     /// From a node or a relay to the leader.
     Reports(Vec<NodeReport>),
@@ -146,6 +146,7 @@ pub(crate) struct Push {
     pub route: Route,
 }
 
+/// Only a node of peer protocol 2 reads `is_primary`: it reports through that relay alone.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Route {
     Direct,
@@ -162,7 +163,7 @@ pub(crate) struct NodeReport {
     pub load: LoadReport,
     pub voter: VoterStatus,
     pub max_rules_version: RulesVersion,
-    /// If the next push is overdue, the sequence number of the last one received.
+    /// Unused. A leader of peer protocol 2 serves a node directly if this names a missed push.
     pub stalled_push_sequence: Option<u64>,
 }
 

@@ -4,13 +4,15 @@
 //! one message per node and retry, spread over all nodes. A push through the candidate confirms it.
 //! From then on, both ends send their traffic through it as well as on the usual path, and each
 //! forwarded message renews the route. The routes expire once the usual path works again.
+//!
+//! If both relays of a node fail, its first candidate is the leader itself.
 
 use mergeledger_protocol::config::NodeRecord;
 use mergeledger_types::{MonotonicTime, NodeId};
 
 use crate::context::Context;
 use crate::message::Message;
-use crate::relay::Router;
+use crate::router::Router;
 
 /// Bounds the connections that a node opens during a long outage.
 const MAX_CANDIDATE_COUNT: u64 = 16;
@@ -22,6 +24,8 @@ pub(crate) struct ProxySelector {
     /// `Some` during a search.
     retry_timer: Option<MonotonicTime>,
     request_count: u64,
+    /// `request_count` at the start of the search.
+    first_request_count: u64,
 }
 
 impl ProxySelector {
@@ -43,11 +47,16 @@ impl ProxySelector {
             self.retry_timer = None;
             return None;
         }
+        if self.retry_timer.is_none() {
+            self.first_request_count = self.request_count;
+        }
+        let leader =
+            router.find_untried_leader().filter(|_| self.request_count == self.first_request_count);
         // A saturated leader finds every report overdue, and then gets every node's request.
         let timer = self.retry_timer.get_or_insert(context.now + context.get_request_offset() * 2);
         let retry_delay = context.limits.retry_interval + context.get_request_spread() * 2;
         if context.poll_timer(timer, retry_delay) {
-            let candidate = self.select_next_candidate(context, nodes);
+            let candidate = leader.or(self.select_next_candidate(context, nodes));
             context.broadcast_message(candidate, &Message::RequestProxy);
         }
         None

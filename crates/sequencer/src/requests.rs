@@ -10,7 +10,7 @@ use mergeledger_types::{BlockNumber, MonotonicTime, NodeId};
 use crate::SequencerOutput;
 use crate::context::Context;
 use crate::message::{Message, NodeReport, RequestId, VoterStatus};
-use crate::relay::Router;
+use crate::router::Router;
 use crate::state::{Registration, State};
 
 /// Further requests are dropped without an answer, like those that time out.
@@ -21,7 +21,6 @@ pub(crate) struct Reporter {
     replicas: Vec<ReplicaReport>,
     load: LoadReport,
     voter: VoterStatus,
-    stalled_push_sequence: Option<u64>,
     sequence: u64,
     report_timer: MonotonicTime,
     registration_timer: MonotonicTime,
@@ -63,15 +62,10 @@ impl Reporter {
             }
             return;
         }
-        let stalled_push_sequence = router.poll_stall(context);
-        if voter != self.voter || stalled_push_sequence != self.stalled_push_sequence {
+        if std::mem::replace(&mut self.voter, voter) != voter {
             self.expire_timers();
         }
-        (self.voter, self.stalled_push_sequence) = (voter, stalled_push_sequence);
-        // Such a report bypasses the relays, and every node sends one if the leader is silent.
-        let extra_delay = stalled_push_sequence.map(|_| context.get_request_spread() * 2);
-        let report_interval = context.limits.keepalive_interval + extra_delay.unwrap_or_default();
-        if context.poll_timer(&mut self.report_timer, report_interval) {
+        if context.poll_timer(&mut self.report_timer, context.limits.keepalive_interval) {
             self.sequence += 1;
             let report = NodeReport {
                 node,
@@ -80,7 +74,7 @@ impl Reporter {
                 load: self.load,
                 voter,
                 max_rules_version: context.limits.max_rules_version,
-                stalled_push_sequence,
+                stalled_push_sequence: None,
             };
             router.send_report(context, report);
         }

@@ -21,8 +21,9 @@ use crate::message::{Feed, Leadership, Message, Promise, RecoveryStatus};
 use crate::persistence::{WriteQueue, WriteResult};
 use crate::proxy::ProxySelector;
 use crate::recovery::{RecoveredState, Recovery, has_all_revocations};
-use crate::relay::Router;
+use crate::relay::REPORT_DELAY_DIVISOR;
 use crate::requests::{CommandQueue, CurrentBlockQueue, Reporter};
+use crate::router::Router;
 use crate::voter::Voter;
 use crate::{FoundingPermit, SequencerOptions, SequencerOutput};
 
@@ -216,7 +217,11 @@ impl Sequencer {
     /// Returns how much earlier than on a direct link the node must report to reach the next cut.
     /// Zero unless its reports pass through a relay.
     pub fn get_report_delay(&self) -> Duration {
-        self.router.get_report_delay(self.genesis.block_interval)
+        if self.router.has_relay() {
+            self.genesis.block_interval / REPORT_DELAY_DIVISOR
+        } else {
+            Duration::ZERO
+        }
     }
 
     /// Returns the cost per second that this node may accept.
@@ -309,7 +314,7 @@ impl Sequencer {
                     context.send_message(from, Message::Feed(Feed { content, push: None }));
                 }
             }
-            Message::RelayReport(report) => self.router.collect_report(report),
+            Message::RelayReport(report) => self.router.relay.collect_report(report),
             Message::CurrentBlock { id, block } => {
                 self.current_blocks.handle_response(context, id, block)
             }

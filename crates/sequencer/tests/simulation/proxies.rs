@@ -119,3 +119,52 @@ fn node_behind_a_relay_gets_answers_through_a_proxy() {
         cluster.wait_until("the current block", from_millis(timeout_millis), has_answer);
     }
 }
+
+/// With one row, the watermark needs the reports of every node.
+fn launch_row_with_relays() -> (Cluster, NodeId, Vec<NodeId>) {
+    let mut cluster = Cluster::launch(&create_genesis(48, 1, 48));
+    cluster.run_for(from_secs(6));
+    cluster.reset_counters();
+    cluster.run_for(from_secs(1));
+    let (voters, mut nodes) = (cluster.list_voters(), cluster.list_nodes());
+    nodes.retain(|node| !voters.contains(node));
+    let node = NodeId(20);
+    let get_sent_bytes = |node: &NodeId| cluster.machines[node].sent_bytes;
+    nodes.retain(|relay| {
+        (13..=24).contains(&relay.0) && get_sent_bytes(relay) > 10 * get_sent_bytes(&node)
+    });
+    assert_eq!(nodes.len(), 2, "the relays of node {node}: {nodes:?}");
+    (cluster, node, nodes)
+}
+
+fn check_steady_progress(cluster: &mut Cluster) {
+    for _ in 0..60 {
+        cluster.wait_for_progress(from_millis(450));
+    }
+}
+
+#[test]
+fn watermark_never_waits_for_a_node_that_cannot_send_to_one_relay() {
+    for relay_index in 0..2 {
+        let (mut cluster, node, relays) = launch_row_with_relays();
+        cluster.conditions.blocked_links.insert((node, relays[relay_index]));
+        check_steady_progress(&mut cluster);
+    }
+}
+
+#[test]
+fn watermark_waits_only_once_for_a_node_that_cannot_send_to_either_relay() {
+    let (mut cluster, node, relays) = launch_row_with_relays();
+    cluster.conditions.blocked_links.extend(relays.iter().map(|&relay| (node, relay)));
+    cluster.wait_for_progress(from_millis(1400));
+    check_steady_progress(&mut cluster);
+}
+
+#[test]
+fn relays_that_cannot_send_to_the_leader_are_replaced_without_a_stall() {
+    let (mut cluster, _, relays) = launch_row_with_relays();
+    for relay in relays {
+        cluster.conditions.blocked_links.insert((relay, cluster.get_leader()));
+        check_steady_progress(&mut cluster);
+    }
+}

@@ -51,6 +51,20 @@ fn messages_per_node_grow_with_the_square_root_of_the_node_count() {
 }
 
 #[test]
+fn leader_uses_relays_only_above_24_nodes_per_core() {
+    for (node_count, core_count, is_direct) in [(96, 8, true), (96, 3, false), (240, 64, false)] {
+        let mut limits = SequencerLimits::default();
+        limits.set_core_count(core_count.try_into().unwrap());
+        let message_count = measure_messages_per_block(node_count, limits.max_direct_node_count);
+        assert_eq!(
+            message_count >= 2 * u64::from(node_count),
+            is_direct,
+            "{node_count} nodes, {core_count} cores"
+        );
+    }
+}
+
+#[test]
 fn a_failure_of_any_one_node_but_the_leader_delays_no_cut() {
     let mut cluster = Cluster::launch(&create_genesis(30, 3, 30));
     let leader = cluster.get_leader();

@@ -110,6 +110,33 @@ fn payments_continue_while_the_leader_is_cut_from_two_siblings() {
     }
 }
 
+/// A sibling is down, so the watermark needs every report of the node.
+#[test]
+fn payments_continue_while_a_node_cannot_send_to_one_of_its_relays() {
+    let create_parameters = |seed| {
+        let mut parameters = ClusterParameters::new(9, 3, 6, seed);
+        parameters.limits.sequencer.max_direct_node_count = 3;
+        parameters
+    };
+    run_custom_scenario(create_parameters, |ledger| {
+        let (leader, config) = (ledger.cluster.find_leader().unwrap(), ledger.cluster.get_config());
+        let placements: Vec<_> =
+            config.shards.iter().filter(|shard| !shard.has_holder(leader)).collect();
+        let mut siblings = placements[ledger.seed as usize % placements.len()].replicas.clone();
+        siblings.rotate_left(ledger.seed as usize % 3);
+        let row = ledger.cluster.get_record(siblings[0]).row;
+        ledger.client = ledger.add_client(row, Duration::from_secs(10));
+        ledger.cluster.apply_to_node(siblings[1], NodeAction::Kill);
+        let nodes = ledger.cluster.list_nodes().into_iter();
+        let others = nodes.filter(|node| *node != leader && !siblings.contains(node));
+        ledger
+            .cluster
+            .apply_action(Action::BlockLinks(others.map(|other| (siblings[0], other)).collect()));
+        check_load_latency(ledger, Duration::from_secs(3), MAX_OUTAGE_LATENCY);
+        check_load_latency(ledger, Duration::from_secs(15), NORMAL_LATENCY);
+    });
+}
+
 #[test]
 fn leader_whose_quorum_needs_a_stalled_disk_transfers_the_leadership() {
     let create_parameters = |seed| ClusterParameters::new(5, 5, 2, seed);
