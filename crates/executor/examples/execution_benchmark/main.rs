@@ -14,7 +14,7 @@ use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_types::*;
 use rand::{SeedableRng, rngs::StdRng};
 
-use crate::worker::{Exchange, Sample, Worker, measure_call};
+use crate::worker::{Exchange, PHASE_COUNT, Sample, Worker, measure_call};
 use crate::workload::{Workload, WorkloadName, generate_id, get_account_id};
 
 #[global_allocator]
@@ -40,9 +40,6 @@ struct Arguments {
     blocks: usize,
     #[arg(long, default_value_t = RulesVersion::LATEST.0)]
     rules_version: u16,
-    /// Overrides the pass limit of the rules version.
-    #[arg(long)]
-    passes: Option<u8>,
     /// The caps and refills of the contended workloads, as a fraction of the expected demand.
     #[arg(long, default_value_t = 0.9)]
     cap_ratio: f64,
@@ -89,6 +86,7 @@ fn main() {
     });
     println!("{arguments:?}");
     print_costs(&samples);
+    print_skew(&samples.payments, arguments.blocks);
     print_outcomes(&samples);
     print_queries(&ledgers, &workload, ShardCount(arguments.shards));
 }
@@ -106,9 +104,6 @@ fn run_worker(
         .collect();
     let mut worker =
         Worker { ledgers, exchange, rules_version: RulesVersion(arguments.rules_version) };
-    if let Some(pass_count) = arguments.passes {
-        worker.ledgers.iter_mut().for_each(|(_, ledger)| ledger.set_max_pass_count(pass_count));
-    }
     let mut rng = StdRng::seed_from_u64(arguments.seed << 16 | u64::from(thread));
 
     let [creations, mints] =
@@ -145,39 +140,72 @@ fn sum_samples<'a>(
 }
 
 fn sum_nanoseconds(sample: &Sample) -> usize {
-    sample.durations.iter().sum::<Duration>().as_nanos() as usize
+    (sample.durations.iter().sum::<Duration>() + sample.inbox_duration).as_nanos() as usize
+}
+
+/// The median resists the noise of a shared machine.
+fn compute_median(samples: &[Sample], get_value: impl Fn(&Sample) -> f64) -> f64 {
+    let mut values: Vec<_> = samples.iter().map(get_value).collect();
+    values.sort_by(f64::total_cmp);
+    values.get(values.len() / 2).copied().unwrap_or(f64::NAN)
+}
+
+/// Lists the value of each phase that some block reached.
+fn format_phases(samples: &[Sample], get_value: impl Fn(usize) -> f64) -> String {
+    let phases = (0..PHASE_COUNT)
+        .filter(|&phase| samples.iter().any(|sample| !sample.durations[phase].is_zero()));
+    format!("{:.1?}", Vec::from_iter(phases.map(get_value)))
 }
 
 fn print_costs(samples: &Samples) {
-    let compute_mean = |samples: &[Sample], get_value: fn(&Sample) -> usize| {
+    let payments = &samples.payments[..];
+    let compute_mean = |samples: &[Sample], get_value: &dyn Fn(&Sample) -> usize| {
         sum_samples(samples, get_value) / sum_samples(samples, |sample| sample.operation_count)
     };
-    // The median resists the noise of a shared machine.
-    let compute_median = |get_nanoseconds: &dyn Fn(&Sample) -> usize| {
-        let compute_cost =
-            |sample: &Sample| get_nanoseconds(sample) as f64 / sample.operation_count as f64;
-        let mut costs: Vec<_> = samples.payments.iter().map(compute_cost).collect();
-        costs.sort_by(f64::total_cmp);
-        costs.get(costs.len() / 2).copied().unwrap_or(f64::NAN)
+    let compute_cost = |get_nanoseconds: &dyn Fn(&Sample) -> usize| {
+        compute_median(payments, |sample| {
+            get_nanoseconds(sample) as f64 / sample.operation_count as f64
+        })
     };
-    let [demand, grant, selection, later, commit] = std::array::from_fn(|phase| {
-        compute_median(&|sample| sample.durations[phase].as_nanos() as usize)
-    });
     println!(
-        "ns per payment: median {:.1}, mean {:.1}; demand {demand:.1}, grant {grant:.1}, selection {selection:.1}, later steps {later:.1}, commit {commit:.1}",
-        compute_median(&sum_nanoseconds),
-        compute_mean(&samples.payments, sum_nanoseconds),
+        "ns per payment: median {:.1}, mean {:.1}; inboxes {:.1}, steps and commit {}",
+        compute_cost(&sum_nanoseconds),
+        compute_mean(payments, &sum_nanoseconds),
+        compute_cost(&|sample| sample.inbox_duration.as_nanos() as usize),
+        format_phases(payments, |phase| {
+            compute_cost(&|sample| sample.durations[phase].as_nanos() as usize)
+        }),
     );
     println!(
-        "bytes per payment: demands {:.2}, other messages {:.2}, effects {:.2}",
-        compute_mean(&samples.payments, |sample| sample.demand_bytes),
-        compute_mean(&samples.payments, |sample| sample.other_message_bytes),
-        compute_mean(&samples.payments, |sample| sample.effects_bytes),
+        "bytes per payment: {:.2} in {:.3} messages, effects {:.2}; steps {}",
+        compute_mean(payments, &|sample| sample.message_bytes.iter().sum()),
+        compute_mean(payments, &|sample| sample.message_count),
+        compute_mean(payments, &|sample| sample.effects_bytes),
+        format_phases(payments, |step| compute_mean(payments, &|sample| sample.message_bytes
+            [step])),
     );
     println!(
         "ns per creation {:.0}, per mint {:.0}",
-        compute_mean(&samples.creations, sum_nanoseconds),
-        compute_mean(&samples.mints, sum_nanoseconds),
+        compute_mean(&samples.creations, &sum_nanoseconds),
+        compute_mean(&samples.mints, &sum_nanoseconds),
+    );
+}
+
+/// `samples` has `block_count` consecutive samples of each worker.
+fn print_skew(samples: &[Sample], block_count: usize) {
+    let compute_ratio = |sample: &Sample, duration: Duration| {
+        duration.div_duration_f64(sample.durations.iter().sum())
+            * sample.shard_durations.len() as f64
+    };
+    let shard_ratios = samples.chunks(block_count.max(1)).flat_map(|samples| {
+        (0..samples[0].shard_durations.len()).map(move |index| {
+            compute_median(samples, |sample| compute_ratio(sample, sample.shard_durations[index]))
+        })
+    });
+    println!(
+        "time relative to a worker's mean shard: busiest shard {:.2}, slowest shard of each step {:.2}",
+        shard_ratios.fold(f64::NAN, f64::max),
+        compute_median(samples, |sample| compute_ratio(sample, sample.max_durations.iter().sum())),
     );
 }
 
@@ -204,6 +232,7 @@ fn print_queries(ledgers: &[(ShardId, ShardLedger)], workload: &Workload, shard_
     let mut rng = StdRng::seed_from_u64(0);
     let [mut read_time, mut encode_time, mut decode_time, mut summary_time] = [Duration::ZERO; 4];
     let (mut account_count, mut memory_bytes, mut checkpoint_bytes) = (0, 0, 0);
+    let mut digest = 0;
     for (shard, ledger) in ledgers {
         let ids =
             std::iter::repeat_with(|| get_account_id(workload.generate_wallet_number(&mut rng)));
@@ -230,6 +259,7 @@ fn print_queries(ledgers: &[(ShardId, ShardLedger)], workload: &Workload, shard_
             summary,
             loaded.expect("the checkpoint is valid").summarize_block(ledger.get_block())
         );
+        digest ^= summary.expect("the newest block is readable").digest;
         account_count += ledger.get_account_count();
         memory_bytes += ledger.get_memory_bytes();
         checkpoint_bytes += checkpoint.len() as u64;
@@ -237,7 +267,7 @@ fn print_queries(ledgers: &[(ShardId, ShardLedger)], workload: &Workload, shard_
     let [encode_time, decode_time, summary_time] =
         [encode_time, decode_time, summary_time].map(|time| time / ledgers.len() as u32);
     println!(
-        "per shard: checkpoint {encode_time:.1?}, load {decode_time:.1?}, summary {summary_time:.1?}; per account: {} bytes of memory, {} of checkpoint; {} ns per read of a past block",
+        "per shard: checkpoint {encode_time:.1?}, load {decode_time:.1?}, summary {summary_time:.1?}; per account: {} bytes of memory, {} of checkpoint; {} ns per read of a past block; digest {digest:x}",
         memory_bytes / account_count,
         checkpoint_bytes / account_count,
         read_time.as_nanos() as usize / (READ_COUNT * ledgers.len()),

@@ -10,6 +10,8 @@ use rustix::time::{ClockId, clock_gettime};
 
 use crate::workload::{ASSET, get_submission_block};
 
+pub const PHASE_COUNT: usize = MAX_STEP_COUNT as usize + 1;
+
 /// The newest outbox of every shard.
 pub struct Exchange {
     pub outboxes: RwLock<Vec<Outbox>>,
@@ -19,12 +21,19 @@ pub struct Exchange {
 /// One worker's figures for one block. Durations are the CPU time of calls into the executor.
 #[derive(Default)]
 pub struct Sample {
-    /// By the step that the call sends: 0, 1, 2, and all later ones; and then the commit.
-    pub durations: [Duration; 5],
+    /// By the step that the call sends; the last element is the commit.
+    pub durations: [Duration; PHASE_COUNT],
+    /// The longest of the calls that each element of `durations` sums.
+    pub max_durations: [Duration; PHASE_COUNT],
+    /// Of all calls, in the order of the worker's shards.
+    pub shard_durations: Vec<Duration>,
+    pub inbox_duration: Duration,
     pub operation_count: usize,
     pub round_count: usize,
-    pub demand_bytes: usize,
-    pub other_message_bytes: usize,
+    /// By step.
+    pub message_bytes: [usize; PHASE_COUNT],
+    /// Each non-empty message also takes about two bytes in a bundle's layout.
+    pub message_count: usize,
     pub effects_bytes: usize,
     pub refused_count: usize,
     pub contended_count: usize,
@@ -54,9 +63,10 @@ impl Worker<'_> {
         &mut self,
         mut generate_operations: impl FnMut(ShardId, BlockNumber) -> OperationTable,
     ) -> Sample {
-        let mut sample = Sample::default();
+        let shard_durations = vec![Duration::ZERO; self.ledgers.len()];
+        let mut sample = Sample { shard_durations, ..Sample::default() };
         let mut outboxes = Vec::new();
-        for (shard, ledger) in &mut self.ledgers {
+        for (index, (shard, ledger)) in self.ledgers.iter_mut().enumerate() {
             let block = ledger.get_block() + 1;
             let operations = generate_operations(*shard, block);
             sample.operation_count += operations.len();
@@ -69,25 +79,25 @@ impl Worker<'_> {
                 stored: Vec::new(),
                 skipped_indices: Vec::new(),
             };
-            outboxes.push(measure_call(&mut sample.durations[0], || ledger.begin_block(input)));
+            let mut duration = Duration::ZERO;
+            outboxes.push(measure_call(&mut duration, || ledger.begin_block(input)));
+            sample.record_call(index, 0, duration);
         }
         for step in 0.. {
-            let byte_count =
-                if step == 0 { &mut sample.demand_bytes } else { &mut sample.other_message_bytes };
-            *byte_count += outboxes.iter().map(Outbox::get_byte_count).sum::<usize>();
+            sample.message_bytes[step] = outboxes.iter().map(Outbox::get_byte_count).sum();
             sample.round_count += 1;
-            let inboxes = self.exchange_messages(std::mem::take(&mut outboxes));
-            for ((_, ledger), inbox) in self.ledgers.iter_mut().zip(inboxes) {
+            let inboxes = self.exchange_messages(std::mem::take(&mut outboxes), &mut sample);
+            for (index, ((_, ledger), inbox)) in self.ledgers.iter_mut().zip(inboxes).enumerate() {
                 let mut duration = Duration::ZERO;
                 match measure_call(&mut duration, || ledger.advance_block(&inbox))
                     .expect("messages are valid")
                 {
                     Progress::Send(outbox) => {
-                        sample.durations[(step + 1).min(3)] += duration;
+                        sample.record_call(index, step + 1, duration);
                         outboxes.push(outbox);
                     }
                     Progress::Finished(finished) => {
-                        sample.durations[4] += duration;
+                        sample.record_call(index, PHASE_COUNT - 1, duration);
                         sample.count_outcomes(&finished);
                     }
                 }
@@ -99,20 +109,32 @@ impl Worker<'_> {
         sample
     }
 
-    fn exchange_messages(&self, outboxes: Vec<Outbox>) -> Vec<Inbox> {
+    fn exchange_messages(&self, outboxes: Vec<Outbox>, sample: &mut Sample) -> Vec<Inbox> {
         for ((shard, _), outbox) in self.ledgers.iter().zip(outboxes) {
             self.exchange.outboxes.write().expect("no worker panics")[shard.to_index()] = outbox;
         }
         self.exchange.barrier.wait();
         let outboxes = self.exchange.outboxes.read().expect("no worker panics").clone();
         self.exchange.barrier.wait();
-        let collect_inbox =
-            |shard| outboxes.iter().map(|outbox| outbox.get_message(shard)).collect();
-        self.ledgers.iter().map(|&(shard, _)| collect_inbox(shard)).collect()
+        let collect_inbox = |&(shard, _): &(ShardId, ShardLedger)| {
+            let messages = outboxes.iter().map(|outbox| outbox.get_message(shard));
+            messages
+                .inspect(|bytes| sample.message_count += usize::from(!bytes.is_empty()))
+                .collect()
+        };
+        measure_call(&mut sample.inbox_duration, || {
+            self.ledgers.iter().map(collect_inbox).collect()
+        })
     }
 }
 
 impl Sample {
+    fn record_call(&mut self, shard_index: usize, phase: usize, duration: Duration) {
+        self.durations[phase] += duration;
+        self.max_durations[phase] = self.max_durations[phase].max(duration);
+        self.shard_durations[shard_index] += duration;
+    }
+
     fn count_outcomes(&mut self, finished: &FinishedBlock) {
         let DecidedBlock { block, refusals, .. } = &finished.decided;
         self.effects_bytes += finished.effects.len();

@@ -8,6 +8,7 @@ use crate::Arguments;
 pub const ASSET: AssetId = AssetId(1);
 const HOT_ACCOUNT_COUNT: u64 = 300;
 const MESH_ACCOUNT_COUNT: u64 = 30;
+const FEE_ACCOUNT_NUMBER: u64 = 271;
 const POOL_COUNT: u64 = 20;
 const AMOUNT_OCTAVE_COUNT: u32 = 17;
 const MEAN_AMOUNT: f64 = 1.5 * (1 << AMOUNT_OCTAVE_COUNT) as f64 / AMOUNT_OCTAVE_COUNT as f64;
@@ -22,6 +23,12 @@ pub enum WorkloadName {
     CappedMesh,
     /// Half of the payments enter, leave or connect 20 pools that have a floor and a ceiling.
     Pools,
+    /// `peak` in which each payment to a merchant has a second leg, with a fee from the merchant.
+    Checkout,
+    /// Every payment debits one source, which is refilled with `--cap-ratio` of the demand.
+    Payroll,
+    /// `peak` in which a third of the wallets are nearly empty.
+    Refusals,
 }
 
 #[derive(PartialEq, Eq)]
@@ -128,19 +135,27 @@ impl Workload {
 
     /// One wallet in 80 is nearly empty, so that about 1% of payments are refused.
     pub fn build_opening_mint(&self, number: u64) -> Body {
+        let Arguments { workload, shards, payments, cap_ratio, .. } = self.arguments;
+        let empty_interval = if workload == WorkloadName::Refusals { 3 } else { 80 };
         let amount = match number {
+            0 if workload == WorkloadName::Payroll => {
+                (cap_ratio * f64::from(shards) * payments as f64 * MEAN_AMOUNT) as u64
+            }
             _ if self.is_refilled(number) => self.compute_hot_cap(number),
-            ..POOL_COUNT if self.arguments.workload == WorkloadName::Pools => 1,
-            _ if number.is_multiple_of(80) => 1,
+            ..POOL_COUNT if workload == WorkloadName::Pools => 1,
+            _ if number.is_multiple_of(empty_interval) => 1,
             _ => 1 << 30,
         };
         build_mint(number, amount)
     }
 
     fn is_refilled(&self, number: u64) -> bool {
-        self.arguments.workload == WorkloadName::Contended
-            && number < HOT_ACCOUNT_COUNT
-            && get_hot_role(number) == HotRole::Payroll
+        match self.arguments.workload {
+            WorkloadName::Contended => {
+                number < HOT_ACCOUNT_COUNT && get_hot_role(number) == HotRole::Payroll
+            }
+            workload => workload == WorkloadName::Payroll && number == 0,
+        }
     }
 
     pub fn generate_block(
@@ -150,16 +165,11 @@ impl Workload {
         rng: &mut StdRng,
     ) -> OperationTable {
         let Arguments { workload, payments, shards, .. } = self.arguments;
-        let is_multi_leg = matches!(workload, WorkloadName::Contended | WorkloadName::CappedMesh);
         let mut operations = OperationTable::default();
         operations.reserve_rows(payments * 11 / 10);
         for _ in 0..payments {
-            let leg_count = if is_multi_leg { rng.random_range(1..=4) } else { 1 };
-            let legs = (0..leg_count).map(|_| self.generate_leg(rng)).collect();
-            let operation = Operation {
-                id: generate_id(block, rng),
-                body: Body::Transfer { legs, code: 0, reference: 0 },
-            };
+            let body = self.generate_transfer(rng);
+            let operation = Operation { id: generate_id(block, rng), body };
             if workload == WorkloadName::Contended && rng.random_bool(0.05) {
                 operations.push_operation(operation.clone());
             }
@@ -181,7 +191,32 @@ impl Workload {
         rng.random_range(HOT_ACCOUNT_COUNT..self.arguments.accounts)
     }
 
-    fn generate_leg(&self, rng: &mut StdRng) -> Leg {
+    fn generate_transfer(&self, rng: &mut StdRng) -> Body {
+        let workload = self.arguments.workload;
+        let is_multi_leg = matches!(workload, WorkloadName::Contended | WorkloadName::CappedMesh);
+        let leg_count = if is_multi_leg { rng.random_range(1..=4) } else { 1 };
+        let legs = (0..leg_count).flat_map(|_| {
+            let leg @ (_, to, amount) = self.generate_leg(rng);
+            let has_fee = workload == WorkloadName::Checkout
+                && to < HOT_ACCOUNT_COUNT
+                && get_hot_role(to) == HotRole::Merchant;
+            [leg].into_iter().chain(has_fee.then_some((
+                to,
+                FEE_ACCOUNT_NUMBER,
+                amount.div_ceil(50),
+            )))
+        });
+        let legs = legs.map(|(from, to, amount)| Leg {
+            from: get_account_id(from),
+            to: get_account_id(to),
+            amount,
+            asset: ASSET,
+        });
+        Body::Transfer { legs: legs.collect(), code: 0, reference: 0 }
+    }
+
+    /// Returns the numbers of the debited and the credited account, and the amount.
+    fn generate_leg(&self, rng: &mut StdRng) -> (u64, u64, u64) {
         let wallet = self.generate_wallet_number(rng);
         let (from, to) = match self.arguments.workload {
             WorkloadName::CappedMesh => {
@@ -193,7 +228,13 @@ impl Workload {
             }
             WorkloadName::SingleHot if rng.random() => (0, wallet),
             WorkloadName::SingleHot => (wallet, 0),
-            WorkloadName::Peak | WorkloadName::Contended if rng.random_bool(0.8) => {
+            WorkloadName::Payroll => (0, wallet),
+            WorkloadName::Peak
+            | WorkloadName::Contended
+            | WorkloadName::Checkout
+            | WorkloadName::Refusals
+                if rng.random_bool(0.8) =>
+            {
                 let quantile: f64 = rng.random();
                 let hot = self.cumulative_shares.partition_point(|&share| share < quantile) as u64;
                 match get_hot_role(hot) {
@@ -208,7 +249,6 @@ impl Workload {
             return self.generate_leg(rng);
         }
         let octave_start = 1 << rng.random_range(0..AMOUNT_OCTAVE_COUNT);
-        let amount = rng.random_range(octave_start..2 * octave_start);
-        Leg { from: get_account_id(from), to: get_account_id(to), amount, asset: ASSET }
+        (from, to, rng.random_range(octave_start..2 * octave_start))
     }
 }
