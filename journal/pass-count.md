@@ -9,7 +9,7 @@ its payments, and 1.7% twice or more, which alone puts p99 above 500 ms.
 
 All figures are from `examples/execution_benchmark` in `crates/executor`: 120 shards, amounts log-uniform
 over 17 octaves, one seed, 100 blocks unless stated. Counts are deterministic. Times were taken on a
-loaded machine and are only indicative.
+loaded machine and are only indicative. `--passes` exists up to commit `e72dacc`.
 
 ```
 --workload contended --accounts 8000000 --payments 3333 --blocks 100 --threads 3 --passes N

@@ -23,7 +23,7 @@ use crate::versions::{BeforeImage, Snapshot};
 use crate::worklist::Worklist;
 use crate::{
     BlockInput, BlockResults, BlockStatistics, FinishedBlock, HashSeed, IdSet, Inbox, Outbox,
-    Progress, READABLE_BLOCK_COUNT, version1,
+    Progress, READABLE_BLOCK_COUNT,
 };
 
 /// One shard's accounts, deferred queue, supply totals and digest.
@@ -37,7 +37,6 @@ pub struct ShardLedger {
     /// Consecutive, and ending with that of the newest block.
     before_images: VecDeque<BeforeImage>,
     oldest_pinned_block: Option<BlockNumber>,
-    max_pass_count: Option<u8>,
 }
 
 impl ShardLedger {
@@ -62,23 +61,11 @@ impl ShardLedger {
             staged_block: None,
             before_images: VecDeque::new(),
             oldest_pinned_block: None,
-            max_pass_count: None,
         }
     }
 
     pub fn encode_checkpoint(&self) -> Vec<u8> {
         self.state.encode_checkpoint()
-    }
-
-    /// Overrides [`crate::MAX_PASS_COUNT`], for the measurements in `journal/pass-count.md`. Outcomes
-    /// depend on `max_pass_count`, so all replicas of all shards must agree.
-    pub fn set_max_pass_count(&mut self, max_pass_count: u8) {
-        let limit = u8::MAX / version1::ROUND_COUNT;
-        assert!(
-            (1..=limit).contains(&max_pass_count),
-            "max_pass_count must be 1 to {limit}, got {max_pass_count}"
-        );
-        self.max_pass_count = Some(max_pass_count);
     }
 
     /// Returns the newest committed block.
@@ -211,11 +198,7 @@ impl ShardLedger {
     }
 
     fn get_options(&self) -> LedgerOptions {
-        LedgerOptions {
-            shard_count: self.state.shard_count,
-            max_pass_count: self.max_pass_count,
-            seed: self.state.table.get_seed(),
-        }
+        LedgerOptions { shard_count: self.state.shard_count, seed: self.state.table.get_seed() }
     }
 
     fn get_next_link(&self) -> ChainLink {

@@ -13,18 +13,16 @@ pub const VERSION1_MAX_PASS_COUNT: u8 = 3;
 #[derive(Clone, Copy)]
 pub struct LedgerOptions {
     pub shard_count: ShardCount,
-    /// Overrides the limit of the rules version.
-    pub max_pass_count: Option<u8>,
     pub seed: HashSeed,
 }
 
 impl LedgerOptions {
     pub fn select_rules(self, rules_version: RulesVersion) -> ExecutionOptions {
-        let Self { shard_count, max_pass_count, seed } = self;
-        let max_pass_count = max_pass_count.unwrap_or(match rules_version {
+        let Self { shard_count, seed } = self;
+        let max_pass_count = match rules_version {
             RulesVersion::FIRST => VERSION1_MAX_PASS_COUNT,
             _ => MAX_PASS_COUNT,
-        });
+        };
         ExecutionOptions { rules_version, shard_count, max_pass_count, seed }
     }
 }

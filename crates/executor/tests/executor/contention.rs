@@ -181,9 +181,8 @@ fn only_the_demand_round_has_bytes_when_all_grants_are_full() {
 
 /// Returns a row of two shards, and a payment for each in the next block's priority order. Both
 /// demand the one unit of account 0, and the first fails at its other debit.
-fn create_competing_payments(pass_count: u8) -> (Row, Vec<Operation>) {
+fn create_competing_payments() -> (Row, Vec<Operation>) {
     let mut row = Row::with_balances(2, &[1, 0, 0]);
-    row.ledgers.iter_mut().for_each(|ledger| ledger.set_max_pass_count(pass_count));
     let first_shard = get_first_shard_of_block_2();
     let operations = vec![
         build_operation(find_id(&row, first_shard), build_transfer(&[(0, 2, 1), (1, 2, 1)])),
@@ -194,7 +193,7 @@ fn create_competing_payments(pass_count: u8) -> (Row, Vec<Operation>) {
 
 #[test]
 fn second_pass_grants_what_the_first_released() {
-    let (mut row, operations) = create_competing_payments(2);
+    let (mut row, operations) = create_competing_payments();
     let report = row.execute_block(&operations);
     assert_eq!((report.outboxes.len(), report.results[1]), (5, None));
     assert_eq!(row.get_balances(), [0, 0, 1]);
@@ -218,32 +217,54 @@ fn second_pass_grants_small_payments_first() {
     assert_eq!(row.get_balances(), [94, 0, 6]);
 }
 
+const SINK: u64 = SHARD_COUNT as u64 + 1;
+
+/// Payment `i`, on the `i`th shard of the cyclic grant order, needs the only unit of accounts `i`
+/// and `i + 1`. Each holds the grant that its successor lacks, so a pass decides only the start of
+/// each undecided run.
+fn create_chain() -> (Row, Vec<Operation>) {
+    let row = Row::with_balances(SHARD_COUNT, &[1; SHARD_COUNT as usize + 2]);
+    let mut shards: Vec<u64> = (0..SHARD_COUNT.into()).collect();
+    shards.sort_by_key(|shard| shard.reverse_bits());
+    let build_link = |index: u64| {
+        build_operation(
+            find_id(&row, shards[index as usize]),
+            build_transfer(&[(index, SINK, 1), (index + 1, SINK, 1)]),
+        )
+    };
+    let operations = (0..SHARD_COUNT.into()).map(build_link).collect();
+    (row, operations)
+}
+
 #[test]
 fn deferred_id_keeps_its_content_and_is_resolved_in_a_later_block() {
-    let (mut row, operations) = create_competing_payments(1);
-    let deferred = &operations[1];
+    let (mut row, operations) = create_chain();
+    let outcome = Outcome::Committed { block: BlockNumber(3) };
+    row.execute_block(&operations);
+    row.execute_block(&[]);
+    let index = operations
+        .iter()
+        .position(|it| row.history.get(&it.id).is_some_and(|stored| stored.outcome == outcome))
+        .unwrap();
+
+    let (mut row, deferred) = (create_chain().0, &operations[index]);
     let cancel = Operation { id: deferred.id, body: Body::Cancel };
     let report =
         row.execute_block(&[&operations[..], &[deferred.clone(), cancel.clone()]].concat());
-    assert_eq!(report.results[1..], [Some(OperationResult::Deferred); 3]);
+    assert_eq!(report.results[index], Some(OperationResult::Deferred));
+    assert_eq!(report.results[operations.len()..], [Some(OperationResult::Deferred); 2]);
     assert!(!row.history.contains_key(&deferred.id));
 
-    row.ledgers.iter_mut().for_each(|ledger| ledger.set_max_pass_count(2));
-    let conflicting = Operation { id: deferred.id, body: build_mint(2, 1) };
-    let report = row.execute_block(&[
-        conflicting,
-        cancel,
-        deferred.clone(),
-        build_operation(99, build_payment(0, 1, 1)),
-    ]);
-    let outcome = Outcome::Committed { block: BlockNumber(3) };
+    let conflicting = Operation { id: deferred.id, body: build_mint(index as u64, 1) };
+    let competing = build_operation(u128::MAX, build_payment(index as u64, SINK, 1));
+    let report = row.execute_block(&[conflicting, cancel, deferred.clone(), competing]);
     let expected = [
         OperationResult::Refused(Refusal { reason: RefusalReason::IdConflict, account: None }),
         OperationResult::Replayed(outcome),
         OperationResult::Replayed(outcome),
         OperationResult::Refused(Refusal {
             reason: RefusalReason::InsufficientFunds,
-            account: Some(AccountId(0)),
+            account: Some(AccountId(index as u64)),
         }),
     ];
     assert_eq!(report.results, expected.map(Some));
@@ -251,26 +272,12 @@ fn deferred_id_keeps_its_content_and_is_resolved_in_a_later_block() {
         report.finished[row.shard_count.get_payment_shard(deferred.id).to_index()].resolved,
         [(deferred.id, outcome)]
     );
-    assert_eq!(row.get_balances(), [0, 0, 1]);
+    assert_eq!(row.get_balances()[index..][..2], [0, 0]);
 }
 
 #[test]
 fn payment_is_refused_as_contended_at_the_maximum_age_despite_repeats() {
-    // Payment `i`, on the `i`th shard of the grant order, needs the only unit of accounts `i` and
-    // `i + 1`. Each holds the grant that its successor lacks, so a pass decides only the start
-    // of each undecided run.
-    let sink = u64::from(SHARD_COUNT) + 1;
-    let mut row = Row::with_balances(SHARD_COUNT, &[1; SHARD_COUNT as usize + 2]);
-    let mut shards: Vec<u64> = (0..SHARD_COUNT.into()).collect();
-    shards.sort_by_key(|shard| shard.reverse_bits());
-    let build_link = |index: u64| {
-        build_operation(
-            find_id(&row, shards[index as usize]),
-            build_transfer(&[(index, sink, 1), (index + 1, sink, 1)]),
-        )
-    };
-    let operations: Vec<_> = (0..SHARD_COUNT.into()).map(build_link).collect();
-
+    let (mut row, operations) = create_chain();
     let last_block = row.get_block() + 1 + u64::from(MAX_AGE);
     while row.get_block() < last_block {
         row.execute_block(&operations);

@@ -30,9 +30,8 @@ fn create_fixture(seed: u64) -> Fixture {
         row.execute_block(operations);
     }
     let (checkpoint, shard_count) = (row.ledgers[0].encode_checkpoint(), row.shard_count);
-    let mut ledger =
+    let ledger =
         ShardLedger::decode_checkpoint(ShardId(0), shard_count, HashSeed(2), &checkpoint).unwrap();
-    ledger.set_max_pass_count(scenario.max_pass_count);
     let input = row.build_inputs(operations).swap_remove(0);
     Fixture { ledger, shard_count, checkpoint, input, report: row.execute_block(operations) }
 }

@@ -3,15 +3,38 @@
 use mergeledger_fixtures::check_samples;
 use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_types::*;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::generators::generate_scenario;
 use crate::operations::*;
-use crate::row::Row;
+use crate::row::{Row, collect_messages};
 
 #[test]
 fn messages_and_effects_match_fixtures() {
     check_samples("block", create_samples(RulesVersion::FIRST));
     check_samples("block-rules-2", create_samples(RulesVersion::NETTING));
     check_samples("block-rules-3", create_samples(RulesVersion::PROTOCOL_3));
+}
+
+/// The hashes are those of release 0.2.0.
+#[test]
+fn random_blocks_of_released_rules_have_the_released_messages_and_effects() {
+    let actual = [RulesVersion::FIRST, RulesVersion::NETTING].map(|version| {
+        let mut hash = 0;
+        for scenario in (0..100).map(generate_scenario) {
+            let mut row = scenario.create_row().use_rules_version(version);
+            for report in scenario.blocks.iter().map(|operations| row.execute_block(operations)) {
+                for (shard, finished) in report.finished.iter().enumerate() {
+                    let messages =
+                        report.outboxes.iter().flat_map(|step| collect_messages(step, shard));
+                    let parts = messages.chain([finished.effects.clone()]);
+                    hash = parts.fold(hash, |hash, bytes| xxh3_64_with_seed(&bytes, hash));
+                }
+            }
+        }
+        hash
+    });
+    assert_eq!(actual, [6946622687116062162, 15916249283859923225]);
 }
 
 fn create_samples(version: RulesVersion) -> Vec<(String, Vec<u8>)> {

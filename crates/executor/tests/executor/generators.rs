@@ -1,6 +1,6 @@
 //! Seeded random ledgers with few accounts, tight limits and repeated IDs.
 
-use mergeledger_executor::MAX_PASS_COUNT;
+use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_types::*;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
@@ -10,8 +10,8 @@ use crate::row::Row;
 
 pub struct Scenario {
     shard_count: u16,
-    /// Often below the default, under which a deferral is too rare to be covered.
-    pub max_pass_count: u8,
+    /// Applies from `first_netting_block` on.
+    rules_version: RulesVersion,
     first_netting_block: BlockNumber,
     /// Ends with enough empty blocks to decide every deferred payment.
     pub blocks: Vec<Vec<Operation>>,
@@ -19,14 +19,13 @@ pub struct Scenario {
 
 impl Scenario {
     pub fn create_row(&self) -> Row {
-        let mut row = Row::new(self.shard_count);
-        row.ledgers.iter_mut().for_each(|ledger| ledger.set_max_pass_count(self.max_pass_count));
+        let mut row = Row::new(self.shard_count).use_rules_version(self.rules_version);
         row.first_netting_block = self.first_netting_block;
         row
     }
 
     pub fn create_reference(&self) -> Reference {
-        Reference::new(ShardCount(self.shard_count), self.max_pass_count, self.first_netting_block)
+        Reference::new(ShardCount(self.shard_count), self.first_netting_block)
     }
 }
 
@@ -42,7 +41,7 @@ struct Generator {
 
 pub fn generate_scenario(seed: u64) -> Scenario {
     let mut rng = StdRng::seed_from_u64(seed);
-    let shard_count = *[1, 2, 5, 16].choose(&mut rng).unwrap();
+    let shard_count = *[1, 2, 5, 16, 40].choose(&mut rng).unwrap();
     let (account_count, block_size) =
         *[(3, 20), (6, 40), (10, 100), (20, 500), (400, 400)].choose(&mut rng).unwrap();
     let outlier_probability = *[0.0, 0.02, 0.2].choose(&mut rng).unwrap();
@@ -60,15 +59,46 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     let mut blocks = vec![opening_block.collect()];
     for _ in 0..7 {
         let operation_count = generator.rng.random_range(0..block_size);
-        blocks.push((0..operation_count).map(|_| generator.generate_operation()).collect());
+        let mut block =
+            Vec::from_iter((0..operation_count).map(|_| generator.generate_operation()));
+        if generator.rng.random() {
+            block.extend(generator.generate_chain(ShardCount(shard_count)));
+        }
+        blocks.push(block);
     }
     blocks.extend(vec![Vec::new(); mergeledger_executor::MAX_AGE.into()]);
-    let max_pass_count = generator.rng.random_range(1..=MAX_PASS_COUNT);
+    let rules_version = RulesVersion(generator.rng.random_range(2..=3));
     let first_netting_block = BlockNumber(*[0, 0, 5, u64::MAX].choose(&mut generator.rng).unwrap());
-    Scenario { shard_count, max_pass_count, first_netting_block, blocks }
+    Scenario { shard_count, rules_version, first_netting_block, blocks }
 }
 
 impl Generator {
+    /// Returns a payment for each shard in grant order, which needs all funds of two new accounts
+    /// and shares one of them with its successor. A pass decides only the start of such a chain, so
+    /// the block defers the rest of a long one.
+    fn generate_chain(&mut self, shard_count: ShardCount) -> Vec<Operation> {
+        let (sink, amount) = (self.rng.random_range(1 << 20..1 << 60), self.rng.random_range(1..9));
+        let open_account = |account| {
+            let (id, balance, limits) = (AccountId(account), amount as i64, Limits::default());
+            let account = Account { id, asset: ASSET, balance, limits, reference: 0 };
+            build_operation(self.rng.random(), Body::OpenAccount(account))
+        };
+        let accounts = sink..sink + u64::from(shard_count.0) + 2;
+        let mut operations = Vec::from_iter(accounts.map(open_account));
+        let mut shards = Vec::from_iter(shard_count.iter_shards());
+        shards.sort_by_key(|shard| shard.0.reverse_bits());
+        for (account, shard) in (sink + 1..).zip(shards) {
+            let id = std::iter::repeat_with(|| self.rng.random())
+                .find(|&id| shard_count.get_payment_shard(PaymentId(id)) == shard);
+            let other_payee = self.rng.random_range(0..self.account_count);
+            let payee = if self.rng.random_bool(0.1) { other_payee } else { sink };
+            let body = build_transfer(&[(account, sink, amount), (account + 1, payee, amount)]);
+            self.submitted.push(build_operation(id.unwrap(), body));
+            operations.extend(self.submitted.last().cloned());
+        }
+        operations
+    }
+
     fn generate_operation(&mut self) -> Operation {
         let recent_operations = &self.submitted[self.submitted.len().saturating_sub(100)..];
         let earlier = recent_operations.choose(&mut self.rng).cloned();

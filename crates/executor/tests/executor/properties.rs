@@ -196,7 +196,6 @@ proptest! {
                 let committed_state = (replica.encode_checkpoint(), replica.summarize_block(block));
                 if is_reloaded {
                     *replica = ShardLedger::decode_checkpoint(ShardId(shard as u16), row.shard_count, HashSeed(seed), &committed_state.0).unwrap();
-                    replica.set_max_pass_count(scenario.max_pass_count);
                 }
                 stage_block(replica, shard, input.clone(), &report, step_count.min(last_step));
                 if is_aborted {
@@ -259,8 +258,7 @@ fn scenarios_reach_every_stored_refusal_and_a_repeat_of_a_deferred_id() {
                 .filter_map(|stored| Some(stored.outcome.get_refusal()?.reason)),
         );
     }
-    reasons.remove(&RefusalReason::Contended);
-    assert_eq!(reasons.len(), 11, "{reasons:?}");
+    assert_eq!(reasons.len(), 12, "{reasons:?}");
     assert!(deferred_repeat_count > 10, "deferred_repeat_count is {deferred_repeat_count}");
 }
 

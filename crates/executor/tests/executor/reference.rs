@@ -24,7 +24,6 @@ pub struct Payment {
 
 pub struct Reference {
     shard_count: ShardCount,
-    max_pass_count: u8,
     first_netting_block: BlockNumber,
     block: BlockNumber,
     /// The IDs that the newest block decided. With netting, a serial ledger agrees in this order.
@@ -78,22 +77,9 @@ pub fn get_bounds(
 }
 
 impl Reference {
-    pub fn new(
-        shard_count: ShardCount,
-        max_pass_count: u8,
-        first_netting_block: BlockNumber,
-    ) -> Self {
+    pub fn new(shard_count: ShardCount, first_netting_block: BlockNumber) -> Self {
         let (block, serial_order, accounts, history, deferred) = Default::default();
-        Self {
-            shard_count,
-            max_pass_count,
-            first_netting_block,
-            block,
-            serial_order,
-            accounts,
-            history,
-            deferred,
-        }
+        Self { shard_count, first_netting_block, block, serial_order, accounts, history, deferred }
     }
 
     /// Returns a result per operation; `None` is a first commit.
@@ -130,7 +116,8 @@ impl Reference {
             .into_iter()
             .map(|(operation, age)| Payment { operation, age, tier: 0 })
             .collect();
-        for pass in 0..self.max_pass_count {
+        let pass_count = if self.block < self.first_netting_block { 3 } else { 4 };
+        for pass in 0..pass_count {
             payments = if self.block < self.first_netting_block {
                 self.execute_version1_pass(payments, &mut used)
             } else {
