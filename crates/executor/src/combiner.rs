@@ -55,12 +55,12 @@ pub struct CombinedDemands {
 }
 
 impl CombinedDemands {
-    /// Returns the net and the gross amount of `link`, indexed by `Limit`. Requires netting.
+    /// Returns the net and the gross amount of a link, indexed by `Limit`. Requires netting.
     #[inline(always)]
-    pub fn get_amounts(&self, link: &DeltaLink) -> [u128; 2] {
-        match link.amount.checked_sub(WIDE_LINK_FLAG) {
+    pub fn get_amounts(&self, link_amount: u64) -> [u128; 2] {
+        match link_amount.checked_sub(WIDE_LINK_FLAG) {
             Some(index) => self.wide_links[index as usize],
-            None => [link.amount.into(); 2],
+            None => [link_amount.into(); 2],
         }
     }
 
@@ -75,7 +75,9 @@ impl CombinedDemands {
         }
         for link in &self.links {
             if let Some(index) = amounts[link.demand_index as usize].get_wide_index() {
-                for (demand, amount) in wide_amounts[index].iter_mut().zip(self.get_amounts(link)) {
+                for (demand, amount) in
+                    wide_amounts[index].iter_mut().zip(self.get_amounts(link.amount))
+                {
                     demand.add_amount(amount);
                 }
             }

@@ -96,7 +96,7 @@ impl DemandAmounts {
 }
 
 /// The exact sum and minimum of the positive amounts that a demand asks of one limit.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct LimitDemand {
     pub total: u128,
     pub smallest: u128,
@@ -310,18 +310,21 @@ pub struct ReceivedDemands<'a> {
     pub suffixes: Vec<(ShardId, &'a [u8])>,
 }
 
+impl Default for ReceivedDemands<'_> {
+    fn default() -> Self {
+        let ranks = std::array::from_fn(|_| RankDemands::default());
+        Self { ranks, entry_counts: Vec::new(), wide_amounts: Vec::new(), suffixes: Vec::new() }
+    }
+}
+
 impl<'a> ReceivedDemands<'a> {
     pub fn decode(
         inbox: &'a Inbox,
         shard_count: ShardCount,
         order: ShardOrder,
     ) -> Result<Self, DecodeError> {
-        let mut received = Self {
-            ranks: std::array::from_fn(|_| RankDemands::default()),
-            entry_counts: vec![0; shard_count.to_usize()],
-            wide_amounts: Vec::new(),
-            suffixes: Vec::new(),
-        };
+        let mut received =
+            Self { entry_counts: vec![0; shard_count.to_usize()], ..Self::default() };
         let newest = &mut received.ranks[usize::from(Rank::new(0, Tier::FIRST).0)];
         newest.accounts.reserve(inbox.get_byte_count() / TYPICAL_DEMAND_BYTES);
         newest.demands.reserve(inbox.get_byte_count() / TYPICAL_DEMAND_BYTES);
@@ -401,7 +404,7 @@ impl RankDemands {
 }
 
 #[inline(always)]
-fn decode_amounts(
+pub fn decode_amounts(
     input: &mut &[u8],
     wide_amounts: &mut Vec<WideAmounts>,
 ) -> Result<DemandAmounts, DecodeError> {

@@ -8,75 +8,86 @@ use mergeledger_types::{Account, RefusalReason, ShardId};
 
 use crate::delta::{Limit, Side};
 use crate::demand::{LimitDemand, ReceivedDemand, ReceivedDemands};
-use crate::message::{Budget, Grant, GrantRecord, ShortGrant};
+use crate::message::{Budget, Grant, GrantRecord, MessagesBuilder, ShortGrant};
+use crate::options::ExecutionOptions;
 use crate::owner::{Owner, Target};
 use crate::sort::sort_by_radix;
 use crate::table::AccountTable;
 
-type Record = (ShardId, GrantRecord<Grant>);
 type TargetedDemand<'a> = (Target, &'a ReceivedDemand);
 
-fn create_record(demand: &ReceivedDemand, grant: Grant) -> Record {
-    (demand.source, GrantRecord::Demand { entry_index: demand.entry_index, grant })
+const EXCEEDED_ALLOWANCE: DecodeError =
+    DecodeError::Malformed("unreleased demands exceed an allowance");
+
+#[inline(always)]
+fn push_grant(records: &mut MessagesBuilder, demand: &ReceivedDemand, grant: Grant) {
+    let record = GrantRecord::Demand { entry_index: demand.entry_index, grant };
+    records.push_record(demand.source, &record);
 }
 
-/// Reserves every demand in full, and appends a record for each that is not granted in full.
-pub fn grant_demands(
+/// Reserves every demand in full, and refuses those without an account. Returns the demands for the
+/// accounts whose gross usage exceeds an allowance of the snapshot, in priority order.
+pub fn reserve_demands<'a>(
     owner: &mut Owner,
     table: &mut AccountTable,
-    received: &ReceivedDemands,
-    has_reserves: bool,
-    records: &mut Vec<Record>,
-) {
-    // An account whose gross usage fits the snapshot's allowances needs no division.
+    received: &'a ReceivedDemands,
+    records: &mut MessagesBuilder,
+) -> Vec<TargetedDemand<'a>> {
     let mut usage_indices = Vec::new();
+    let mut targets = Vec::with_capacity(received.ranks.iter().map(|it| it.demands.len()).sum());
     owner.reserve_demands(table, received, |demand, target, remaining| {
         let total = received.get_limit_demand(demand, Limit::Cap).total;
-        let mut refuse = |reason| records.push(create_record(demand, Grant::Refused(reason)));
-        match target {
-            _ if total <= remaining.into() => {}
-            Target::ACCOUNT_NOT_FOUND => refuse(RefusalReason::AccountNotFound),
-            Target::ASSET_MISMATCH => refuse(RefusalReason::AssetMismatch),
-            _ => usage_indices.push(target.get_usage_index()),
+        if total > remaining.into() {
+            handle_excess(demand, target, &mut usage_indices, records);
         }
+        targets.push(target);
         total
     });
     if usage_indices.is_empty() {
-        return;
+        return Vec::new();
     }
-    let share_indices = vec![0; owner.get_shard_count().to_usize()];
-    let mut division =
-        Division { received, has_reserves, share_indices, shares: Vec::new(), entries: Vec::new() };
-    let demands = collect_demands(owner, received, &usage_indices);
-    owner.prefetch_accounts(table, &usage_indices);
-    for demands in
-        demands.chunk_by(|left, right| left.0.get_usage_index() == right.0.get_usage_index())
-    {
-        let (target, record_count) = (demands[0].0, records.len());
-        let (account, used_amounts) = owner.get_usage(table, target.get_usage_index());
-        division.divide_account(&account, used_amounts, demands, records);
-        (record_count..records.len()).for_each(|_| owner.count_exception(target));
-        owner.divided_usage_indices.push(target.get_usage_index());
-    }
-}
-
-/// Returns the demands for `usage_indices`, by usage index and then in priority order.
-fn collect_demands<'a>(
-    owner: &Owner,
-    received: &'a ReceivedDemands,
-    usage_indices: &[usize],
-) -> Vec<TargetedDemand<'a>> {
     let mut is_selected = vec![false; owner.get_usage_count()];
-    usage_indices.iter().for_each(|&index| is_selected[index] = true);
-    let mut demands = Vec::from_iter(received.iter_demands().filter_map(|demand| {
-        let target = owner.find_target(demand.source, demand.entry_index).ok()?;
-        is_selected.get(target.get_usage_index())?.then_some((target, demand))
-    }));
-    sort_by_radix(&mut demands, is_selected.len() as u32, |entry| entry.0.get_usage_index() as u32);
+    usage_indices.retain(|&index| !std::mem::replace(&mut is_selected[index], true));
+    owner.divided_usage_indices.append(&mut usage_indices);
+    let (mut demands, mut targets) = (Vec::new(), &targets[..]);
+    for rank in &received.ranks {
+        let pairs = targets.iter().copied().zip(&rank.demands);
+        demands
+            .extend(pairs.filter(|pair| is_selected.get(pair.0.get_usage_index()) == Some(&true)));
+        targets = &targets[rank.demands.len()..];
+    }
     demands
 }
 
-/// Checks, after a pass's releases, that the requesters stayed within their grants.
+#[inline(never)]
+fn handle_excess(
+    demand: &ReceivedDemand,
+    target: Target,
+    usage_indices: &mut Vec<usize>,
+    records: &mut MessagesBuilder,
+) {
+    let reason = match target {
+        Target::ACCOUNT_NOT_FOUND => RefusalReason::AccountNotFound,
+        Target::ASSET_MISMATCH => RefusalReason::AssetMismatch,
+        _ => return usage_indices.push(target.get_usage_index()),
+    };
+    push_grant(records, demand, Grant::Refused(reason));
+}
+
+/// Returns the renewals in priority order. They are reserved already.
+pub fn target_renewals<'a>(
+    owner: &mut Owner,
+    received: &'a ReceivedDemands,
+) -> Result<Vec<TargetedDemand<'a>>, DecodeError> {
+    let target_renewal = |demand: &'a ReceivedDemand| {
+        let target = owner.find_target(demand.source, demand.entry_index)?;
+        owner.count_exceptions(target, 1);
+        Ok((target, demand))
+    };
+    received.iter_demands().map(target_renewal).collect()
+}
+
+/// Checks, after a block's last releases, that the requesters stayed within their grants.
 pub fn check_divided_accounts(owner: &Owner, table: &AccountTable) -> Result<(), DecodeError> {
     owner.prefetch_accounts(table, &owner.divided_usage_indices);
     let is_valid = owner.divided_usage_indices.iter().all(|&usage_index| {
@@ -86,7 +97,7 @@ pub fn check_divided_accounts(owner: &Owner, table: &AccountTable) -> Result<(),
             .iter()
             .all(|&amount| amount >= 0)
     });
-    is_valid.then_some(()).ok_or(DecodeError::Malformed("unreleased demands exceed an allowance"))
+    is_valid.then_some(()).ok_or(EXCEEDED_ALLOWANCE)
 }
 
 /// Returns what each side and limit allows after commits of the gross `used_amounts`.
@@ -104,9 +115,11 @@ fn compute_unused_allowances(account: &Account, used_amounts: [u128; 2]) -> [[i1
 }
 
 /// Divides one account at a time, and reuses its buffers.
-struct Division<'a> {
+pub struct Division<'a> {
     received: &'a ReceivedDemands<'a>,
-    has_reserves: bool,
+    is_first_pass: bool,
+    has_renewals: bool,
+    records: &'a mut MessagesBuilder,
     /// By source. Valid only if the share at that index has the same source.
     share_indices: Vec<usize>,
     shares: Vec<Share>,
@@ -121,68 +134,125 @@ struct Share {
     /// By side and limit, over all ranks.
     totals: [[u128; 2]; 2],
     budget: Budget,
-    is_budget_sent: bool,
+    /// By side, the entry of the last record. The renewals of one entry need only one.
+    answered_entries: [Option<u32>; 2],
     /// For the limit that is being divided.
     granted_amount: u128,
     unassigned_reserve: u128,
 }
 
 impl<'a> Division<'a> {
+    pub fn new(
+        received: &'a ReceivedDemands<'a>,
+        is_first_pass: bool,
+        options: ExecutionOptions,
+        records: &'a mut MessagesBuilder,
+    ) -> Self {
+        Self {
+            received,
+            is_first_pass,
+            has_renewals: options.has_renewals(),
+            records,
+            share_indices: vec![0; options.shard_count.to_usize()],
+            shares: Vec::new(),
+            entries: Vec::new(),
+        }
+    }
+
+    /// Adds the grant records for `demands`, which are all of the pass's for their accounts.
+    pub fn divide_accounts(
+        mut self,
+        owner: &mut Owner,
+        table: &AccountTable,
+        mut demands: Vec<TargetedDemand<'a>>,
+    ) -> Result<(), DecodeError> {
+        let get_usage_index = |demand: &TargetedDemand| demand.0.get_usage_index() as u32;
+        sort_by_radix(&mut demands, owner.get_usage_count() as u32, get_usage_index);
+        for demands in
+            demands.chunk_by(|left, right| get_usage_index(left) == get_usage_index(right))
+        {
+            let (target, record_count) = (demands[0].0, self.records.get_record_count());
+            let (account, used_amounts) = owner.get_usage(table, target.get_usage_index());
+            self.divide_account(&account, used_amounts, demands)?;
+            owner.count_exceptions(target, self.records.get_record_count() - record_count);
+        }
+        Ok(())
+    }
+
     /// `used_amounts` includes `demands`.
     fn divide_account(
         &mut self,
         account: &Account,
         mut used_amounts: [u128; 2],
         demands: &[TargetedDemand<'a>],
-        records: &mut Vec<Record>,
-    ) {
+    ) -> Result<(), DecodeError> {
         self.shares.clear();
         self.entries.clear();
+        let mut totals = [[0; 2]; 2];
         for &(_, demand) in demands {
             let side = demand.side as usize;
-            used_amounts[side] -= self.received.get_limit_demand(demand, Limit::Cap).total;
+            let amounts =
+                Limit::ALL.map(|limit| self.received.get_limit_demand(demand, limit).total);
+            used_amounts[side] = (used_amounts[side].checked_sub(amounts[Limit::Cap as usize]))
+                .ok_or(DecodeError::Malformed("renewal exceeds the reserved amount"))?;
             if [account.limits.debits_frozen, account.limits.credits_frozen][side] {
-                records.push(create_record(demand, Grant::Refused(RefusalReason::AccountFrozen)));
-            } else {
-                self.add_entry(demand);
+                push_grant(self.records, demand, Grant::Refused(RefusalReason::AccountFrozen));
+                continue;
+            }
+            for totals in [&mut totals[side], &mut self.add_entry(demand).totals[side]] {
+                *totals = [totals[0] + amounts[0], totals[1] + amounts[1]];
             }
         }
-        let allowances = compute_unused_allowances(account, used_amounts);
+        let (allowances, mut is_limited) =
+            (compute_unused_allowances(account, used_amounts), false);
         for side in Side::ALL {
             for limit in Limit::ALL {
-                let allowance = u128::try_from(allowances[side as usize][limit as usize]);
-                self.divide_limit(side, limit, allowance.expect("commits are within the limits"));
+                let allowance = u128::try_from(allowances[side as usize][limit as usize])
+                    .map_err(|_| EXCEEDED_ALLOWANCE)?;
+                if totals[side as usize][limit as usize] > allowance {
+                    self.divide_limit(side, limit, allowance);
+                    is_limited = true;
+                }
             }
         }
+        if is_limited {
+            self.push_budgets();
+        }
+        Ok(())
+    }
+
+    fn push_budgets(&mut self) {
         for &(share_index, demand) in &self.entries {
-            let Share { budget, is_budget_sent, .. } = &mut self.shares[share_index];
-            if budget.as_flattened().iter().any(Option::is_some) {
-                let is_shared = std::mem::replace(is_budget_sent, true);
-                let grant = if is_shared { Grant::Shared } else { Grant::Limited(*budget) };
-                records.push(create_record(demand, grant));
-            }
+            let Share { budget, answered_entries, .. } = &mut self.shares[share_index];
+            let is_budget_sent = answered_entries.iter().any(Option::is_some);
+            let last_entry = answered_entries[demand.side as usize].replace(demand.entry_index);
+            let grant = match *budget {
+                _ if last_entry == Some(demand.entry_index) => continue,
+                [[None, None], [None, None]] if self.has_renewals && self.is_first_pass => {
+                    Grant::Full
+                }
+                [[None, None], [None, None]] => continue,
+                _ if is_budget_sent => Grant::Shared,
+                [[Some(grant), None], [None, None]] if self.has_renewals => Grant::Floor(grant),
+                budget => Grant::Limited(budget),
+            };
+            push_grant(self.records, demand, grant);
         }
     }
 
-    fn add_entry(&mut self, demand: &'a ReceivedDemand) {
+    fn add_entry(&mut self, demand: &'a ReceivedDemand) -> &mut Share {
         let share_index = &mut self.share_indices[demand.source.to_index()];
         if self.shares.get(*share_index).is_none_or(|share| share.source != demand.source) {
             *share_index = self.shares.len();
             self.shares.push(Share { source: demand.source, ..Share::default() });
         }
-        for limit in Limit::ALL {
-            self.shares[*share_index].totals[demand.side as usize][limit as usize] +=
-                self.received.get_limit_demand(demand, limit).total;
-        }
         self.entries.push((*share_index, demand));
+        &mut self.shares[*share_index]
     }
 
     /// Grants each share its reserve, and the rest of `allowance` in priority order.
     fn divide_limit(&mut self, side: Side, limit: Limit, allowance: u128) {
         let get_total = |share: &Share| share.totals[side as usize][limit as usize];
-        if self.shares.iter().map(get_total).sum::<u128>() <= allowance {
-            return;
-        }
         let mut remaining = allowance - self.assign_reserves(side, limit, allowance);
         for &(share_index, demand) in self.entries.iter().filter(|entry| entry.1.side == side) {
             let LimitDemand { total, smallest } = self.received.get_limit_demand(demand, limit);
@@ -199,7 +269,7 @@ impl<'a> Division<'a> {
         for share in self.shares.iter_mut().filter(|share| share.granted_amount < get_total(share))
         {
             share.budget[side as usize][limit as usize] =
-                Some(ShortGrant { amount: share.granted_amount, unused_allowance });
+                Some(ShortGrant { amount: share.granted_amount as u64, unused_allowance });
         }
     }
 
@@ -207,13 +277,14 @@ impl<'a> Division<'a> {
     /// offsets, because a shard needs some headroom before it can alternate debits and credits.
     /// Returns the sum. Weights are clamped, so that one oversized delta cannot zero the others.
     fn assign_reserves(&mut self, side: Side, limit: Limit, allowance: u128) -> u128 {
-        let max_weight = if self.has_reserves && limit == Limit::Headroom { allowance } else { 0 };
+        let max_weight = if self.is_first_pass && limit == Limit::Headroom { allowance } else { 0 };
         let get_weight =
             |share: &Share, side: Side| share.totals[side as usize][limit as usize].min(max_weight);
         let weight_sum: u128 = self.shares.iter().map(|share| get_weight(share, side)).sum();
         let assign_reserve = |share: &mut Share| {
             let offset_weight = get_weight(share, side).min(get_weight(share, side.get_opposite()));
-            let reserve = (allowance * offset_weight).checked_div(weight_sum).unwrap_or(0);
+            let reserve =
+                if offset_weight == 0 { 0 } else { allowance * offset_weight / weight_sum };
             (share.granted_amount, share.unassigned_reserve) = (reserve, reserve);
             reserve
         };

@@ -5,7 +5,7 @@
 //!
 //! | Round | Sender | Content |
 //! | --- | --- | --- |
-//! | demand, at even steps | requester | total and smallest delta per key and rank; in the first pass, account operations; later, the previous pass's releases |
+//! | demand, at even steps | requester | total and smallest delta per key and rank; in the first pass, account operations; later, only for limited accounts, and the previous pass's releases |
 //! | grant, at odd steps | owner | grants below the demand, with the unused allowance; refusals of account operations |
 //!
 //! A block ends with a demand round without demands. Blocks that were cut under rules version 1
@@ -21,6 +21,7 @@ mod demand;
 mod division;
 mod effects;
 mod execution;
+mod grants;
 mod hash;
 mod id_set;
 mod inbox;
@@ -32,6 +33,7 @@ mod owner;
 mod pipeline;
 mod priority;
 mod release;
+mod renewal;
 mod replay;
 mod requester;
 mod rounds;

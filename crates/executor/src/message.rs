@@ -9,7 +9,7 @@ use mergeledger_protocol::{DecodeError, encode_into};
 use mergeledger_types::{RefusalReason, ShardCount, ShardId};
 use serde::{Deserialize, Serialize};
 
-use crate::sort::sort_by_radix;
+use crate::sort::convert_counts_to_offsets;
 
 /// One step's message for each destination shard. Cheap to clone.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -46,12 +46,12 @@ impl Messages {
         self.bytes.is_empty()
     }
 
-    /// Calls `write_suffix` after each message, in order of destination. `expected_bytes` estimates
-    /// the suffixes without their headers.
+    /// Calls `write_suffix` with the destination and the length of each message, in order.
+    /// `expected_bytes` estimates the suffixes without their headers.
     pub fn append_suffixes(
         self,
         expected_bytes: usize,
-        mut write_suffix: impl FnMut(ShardId, &mut Vec<u8>),
+        mut write_suffix: impl FnMut(ShardId, usize, &mut Vec<u8>),
     ) -> Self {
         let mut bytes =
             Vec::with_capacity(self.bytes.len() + expected_bytes + 4 * self.offsets.len());
@@ -59,7 +59,7 @@ impl Messages {
         offsets.push(0);
         for destination in (0..self.offsets.len() - 1).map(|index| ShardId(index as u16)) {
             bytes.extend_from_slice(self.get_message(destination));
-            write_suffix(destination, &mut bytes);
+            write_suffix(destination, self.get_message(destination).len(), &mut bytes);
             offsets.push(bytes.len() as u32);
         }
         Self::from_sparse_offsets(bytes, offsets)
@@ -106,20 +106,52 @@ impl Outbox {
         shard_count: ShardCount,
         records: &[(ShardId, R)],
     ) -> Self {
-        if records.is_empty() {
-            return Self::default();
-        }
-        let mut order: Vec<u32> = (0..records.len() as u32).collect();
-        sort_by_radix(&mut order, shard_count.0.into(), |&index| {
-            records[index as usize].0.0.into()
-        });
-        let mut bytes = Vec::with_capacity(records.len() * 8);
+        let mut builder = MessagesBuilder::default();
+        records.iter().for_each(|(destination, record)| builder.push_record(*destination, record));
+        Self::from_messages(builder.build_messages(shard_count))
+    }
+}
+
+/// Takes records in any order of destinations. Those of one message keep their order.
+#[derive(Default)]
+pub struct MessagesBuilder {
+    bytes: Vec<u8>,
+    /// The destination and the length of each record in `bytes`.
+    records: Vec<(ShardId, u32)>,
+}
+
+impl MessagesBuilder {
+    #[inline]
+    pub fn push_record(&mut self, destination: ShardId, record: &impl Serialize) {
+        self.write_record(destination, |output| encode_into(record, output));
+    }
+
+    #[inline(always)]
+    pub fn write_record(&mut self, destination: ShardId, write: impl FnOnce(&mut Vec<u8>)) {
+        let start = self.bytes.len();
+        write(&mut self.bytes);
+        self.records.push((destination, (self.bytes.len() - start) as u32));
+    }
+
+    pub fn get_record_count(&self) -> usize {
+        self.records.len()
+    }
+
+    pub fn build_messages(self, shard_count: ShardCount) -> Messages {
+        // Each cursor ends at the end of its message.
         let mut offsets = vec![0; shard_count.to_usize() + 1];
-        for (destination, record) in order.iter().map(|&index| &records[index as usize]) {
-            encode_into(record, &mut bytes);
-            offsets[destination.to_index() + 1] = bytes.len() as u32;
+        let cursors = &mut offsets[1..];
+        self.records.iter().for_each(|&(shard, length)| cursors[shard.to_index()] += length);
+        convert_counts_to_offsets(cursors);
+        let (mut bytes, mut input) = (vec![0; self.bytes.len()], &self.bytes[..]);
+        for (destination, length) in self.records {
+            let (cursor, record) =
+                (&mut cursors[destination.to_index()], &input[..length as usize]);
+            bytes[*cursor as usize..][..record.len()].copy_from_slice(record);
+            *cursor += length;
+            input = &input[record.len()..];
         }
-        Self::from_messages(Messages::from_sparse_offsets(bytes, offsets))
+        Messages::from_sparse_offsets(bytes, offsets)
     }
 }
 
@@ -138,6 +170,11 @@ pub enum Grant {
     Limited(Budget),
     /// The demand shares the last budget of the message.
     Shared,
+    /// The demand is granted in full, but another shard's is not, so it must be renewed. Only in
+    /// the first pass, and from rules version 3 on.
+    Full,
+    /// A budget whose only short grant is the floor's, from rules version 3 on.
+    Floor(ShortGrant),
 }
 
 /// By side and limit. `None` grants the shard's whole demand.
@@ -145,7 +182,7 @@ pub type Budget = [[Option<ShortGrant>; 2]; 2];
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct ShortGrant {
-    pub amount: u128,
+    pub amount: u64,
     /// What the limit allowed before this pass's grants.
     pub unused_allowance: u64,
 }

@@ -40,4 +40,9 @@ impl ExecutionOptions {
     pub fn has_netting(self) -> bool {
         self.rules_version >= RulesVersion::NETTING
     }
+
+    /// See the module `renewal`.
+    pub fn has_renewals(self) -> bool {
+        self.rules_version >= RulesVersion::PROTOCOL_3
+    }
 }

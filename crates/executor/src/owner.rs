@@ -32,7 +32,7 @@ pub struct Owner {
     usages: Vec<Usage>,
     /// The usages whose reservations exceeded an allowance of the snapshot in any pass.
     pub divided_usage_indices: Vec<usize>,
-    /// The current pass's demands, by entry number.
+    /// The demands that were reserved last, by entry number.
     targets: Vec<Target>,
     offsets: EntryOffsets,
 }
@@ -84,10 +84,6 @@ impl Owner {
         }
     }
 
-    pub fn get_shard_count(&self) -> ShardCount {
-        self.shard_count
-    }
-
     pub fn get_usage_count(&self) -> usize {
         self.usages.len()
     }
@@ -97,8 +93,11 @@ impl Owner {
         inbox: &'a Inbox,
         sequence: ShardSequence,
     ) -> Result<ReceivedDemands<'a>, DecodeError> {
-        let order = ShardOrder::new(self.shard_count, self.block, sequence);
-        ReceivedDemands::decode(inbox, self.shard_count, order)
+        ReceivedDemands::decode(inbox, self.shard_count, self.get_shard_order(sequence))
+    }
+
+    pub fn get_shard_order(&self, sequence: ShardSequence) -> ShardOrder {
+        ShardOrder::new(self.shard_count, self.block, sequence)
     }
 
     /// Applies the suffixes of the first pass, and returns the refusals.
@@ -257,7 +256,7 @@ impl Owner {
         Allowance::compute(balance, &limits, side, 0).get_amount()
     }
 
-    /// Returns the target of a demand of the current pass.
+    /// Returns the target of one of the demands that were reserved last.
     #[inline]
     pub fn find_target(&self, source: ShardId, entry_index: u32) -> Result<Target, DecodeError> {
         Ok(self.targets[self.offsets.get_entry_number(source, entry_index)?])
@@ -275,10 +274,11 @@ impl Owner {
         usages.for_each(|usage| table.prefetch_record(usage.account_index));
     }
 
-    /// Counts a record about `target` in the statistics.
-    pub fn count_exception(&mut self, target: Target) {
+    /// Counts records about `target` in the statistics.
+    pub fn count_exceptions(&mut self, target: Target, record_count: usize) {
         if let Some(usage) = self.usages.get_mut(target.get_usage_index()) {
-            usage.exception_count = usage.exception_count.saturating_add(1);
+            usage.exception_count =
+                usage.exception_count.saturating_add(record_count.try_into().unwrap_or(u16::MAX));
         }
     }
 
@@ -291,7 +291,7 @@ impl Owner {
                 *used_amount = (used_amount.checked_sub(amount))
                     .ok_or(DecodeError::Malformed("release exceeds the reserved amount"))?;
             }
-            self.count_exception(target);
+            self.count_exceptions(target, 1);
         }
         Ok(())
     }

@@ -15,7 +15,7 @@ use crate::sort::sort_by_radix;
 pub struct Tier(u8);
 
 impl Tier {
-    const COUNT: u8 = 8;
+    pub const COUNT: u8 = 8;
     pub const FIRST: Self = Self(0);
 
     /// Returns the tier of a delta that fits `unused_amount`. A payment has its deltas' highest.
@@ -24,6 +24,10 @@ impl Tier {
         let ratio_bits =
             unused_amount.checked_div(amount).and_then(u64::checked_ilog2).unwrap_or(0);
         Self((Self::COUNT - 1).saturating_sub(ratio_bits as u8 / 2))
+    }
+
+    pub fn to_index(self) -> usize {
+        self.0.into()
     }
 }
 
@@ -37,6 +41,11 @@ impl Rank {
     #[inline(always)]
     pub fn new(age: u8, tier: Tier) -> Self {
         Self((MAX_AGE - age) * Tier::COUNT + tier.0)
+    }
+
+    #[inline(always)]
+    pub fn with_tier(self, tier: Tier) -> Self {
+        Self(self.0 / Tier::COUNT * Tier::COUNT + tier.0)
     }
 }
 

@@ -6,7 +6,8 @@
 //! | each released demand, by ascending entry index | a varint of `index_difference << 1 \| is_wide` |
 //! | its uncommitted gross amount | a varint of the low half; if `is_wide`, one of the high half |
 //!
-//! A source without demands omits a suffix that has no release.
+//! A source without demands omits a suffix that has no release. After renewals, the first byte is
+//! also the marker, and the suffix is omitted as well if a renewal in the message implies it.
 
 use mergeledger_protocol::DecodeError;
 use mergeledger_protocol::varint::{decode_varint, push_varint};
@@ -16,15 +17,20 @@ use crate::combiner::CombinedDemands;
 use crate::delta::Limit;
 use crate::demand::SUFFIX_MARKER;
 use crate::message::Messages;
+use crate::options::ExecutionOptions;
 use crate::sort::sort_by_radix;
 
 const TYPICAL_RELEASE_BYTES: usize = 4;
+
+/// Starts a suffix after renewals. Its low bit is set if the source has demands.
+const SHORT_MARKER: u8 = SUFFIX_MARKER - 1;
 
 /// Appends the releases of `link_indices`, which are links of `demands`, to the next pass's `messages`.
 pub fn append_releases(
     messages: Messages,
     demands: &CombinedDemands,
     link_indices: &[u32],
+    options: ExecutionOptions,
 ) -> Messages {
     let has_demands = !messages.is_empty();
     if link_indices.is_empty() && !has_demands {
@@ -35,13 +41,18 @@ pub fn append_releases(
         |&index: &u32| (layout.get_entry_number(links[index as usize].demand_index), index);
     let mut releases: Vec<(u32, u32)> = link_indices.iter().map(get_release).collect();
     sort_by_radix(&mut releases, layout.get_demand_count() as u32, |release| release.0);
-    let get_amount =
-        |&(_, index): &(u32, u32)| demands.get_amounts(&links[index as usize])[Limit::Cap as usize];
+    let get_amount = |&(_, index): &(u32, u32)| {
+        demands.get_amounts(links[index as usize].amount)[Limit::Cap as usize]
+    };
     let mut unsent = &releases[..];
-    let write_suffix = |owner: ShardId, output: &mut Vec<u8>| {
+    let write_suffix = |owner: ShardId, message_length: usize, output: &mut Vec<u8>| {
         let entries = layout.get_entry_range(owner);
         let count = unsent.iter().take_while(|release| (release.0 as usize) < entries.end).count();
-        if has_demands || count > 0 {
+        if options.has_renewals() {
+            if count > 0 || (has_demands && message_length == 0) {
+                output.push(SHORT_MARKER | u8::from(has_demands));
+            }
+        } else if has_demands || count > 0 {
             output.extend([SUFFIX_MARKER, has_demands.into()]);
         }
         let mut previous_number = entries.start as u32;
@@ -81,7 +92,7 @@ pub fn visit_releases(
         let high_half = if word & 1 != 0 { decode_varint(&mut input)? } else { 0 };
         visit(entry_index, u128::from(high_half) << 64 | u128::from(low_half))?;
     }
-    Ok(has_demands != 0)
+    Ok(has_demands & 1 != 0)
 }
 
 #[cfg(test)]

@@ -13,6 +13,7 @@ use crate::inbox::Inbox;
 use crate::message::{GrantRecord, Messages, Outbox};
 use crate::options::ExecutionOptions;
 use crate::priority::Tier;
+use crate::renewal::RenewedPayments;
 use crate::sort::sort_by_radix;
 use crate::worklist::{DeferredQueue, Disposition, Position, Worklist};
 
@@ -28,20 +29,30 @@ pub struct Requester {
     pub demands: CombinedDemands,
     /// In the order in which they were sent.
     account_requests: Vec<AccountRequest>,
+    /// Present in a pass of renewals, in which `demands` are still those of the first pass.
+    pub renewed: Option<RenewedPayments>,
 }
 
 /// The payments that a pass leaves for the next one.
 #[derive(Default)]
 pub struct UndecidedPayments {
-    /// In order of position, each with its tier for the next pass.
-    pub payments: Vec<(Position, Tier)>,
-    link_count: usize,
+    /// In order of position.
+    pub payments: Vec<UndecidedPayment>,
+    pub link_count: usize,
+}
+
+pub struct UndecidedPayment {
+    pub position: Position,
+    pub links: Range<u32>,
+    /// For the next pass.
+    pub tier: Tier,
 }
 
 impl UndecidedPayments {
-    pub fn push_payment(&mut self, links: &[DeltaLink], tier: Tier) {
-        self.payments.push((links[0].position, tier));
+    #[inline]
+    pub fn push_payment(&mut self, position: Position, links: Range<u32>, tier: Tier) {
         self.link_count += links.len();
+        self.payments.push(UndecidedPayment { position, links, tier });
     }
 
     /// Ends the last pass: defers each payment, or refuses it at [`MAX_AGE`].
@@ -52,7 +63,7 @@ impl UndecidedPayments {
     ) {
         let contended =
             Disposition::Refused(Refusal { reason: RefusalReason::Contended, account: None });
-        dispositions.extend(self.payments.iter().map(|&(position, _)| {
+        dispositions.extend(self.payments.iter().map(|&UndecidedPayment { position, .. }| {
             let is_expired = worklist.get_item(position).age == MAX_AGE;
             (position, if is_expired { contended } else { Disposition::Deferred })
         }));
@@ -87,17 +98,17 @@ impl Requester {
             operation.expect("an account request names an account operation")
         };
         let outbox = append_account_operations(messages, &mut requests, get_operation, options);
-        (Self { demands, account_requests: requests }, outbox)
+        (Self { demands, account_requests: requests, renewed: None }, outbox)
     }
 
-    /// Starts a later pass. Returns its demand messages, and the demands of the previous pass.
+    /// Starts a later pass without renewals. Returns its messages, and the previous pass's demands.
     pub fn start_later_pass(
         &mut self,
         worklist: Worklist,
         undecided: &UndecidedPayments,
         options: ExecutionOptions,
     ) -> (Messages, CombinedDemands) {
-        let payments = undecided.payments.iter().copied();
+        let payments = undecided.payments.iter().map(|payment| (payment.position, payment.tier));
         let (demands, messages) = combine_deltas(worklist, payments, undecided.link_count, options);
         self.account_requests = Vec::new();
         (messages, std::mem::replace(&mut self.demands, demands))
@@ -143,16 +154,15 @@ impl Requester {
         }
     }
 
-    /// Returns the links of each payment with a demand whose element of `marks` is not 0.
-    pub fn collect_marked_payments(&self, marks: &[u32]) -> Vec<Range<usize>> {
-        let links = if marks.is_empty() { &[] } else { &self.demands.links[..] };
-        let (mut payments, mut end) = (Vec::new(), 0);
-        let is_marked = |link: &DeltaLink| marks[link.demand_index as usize] != 0;
+    /// Returns the links of each payment with a demand index for which `is_marked` holds.
+    pub fn collect_marked_payments(&self, is_marked: impl Fn(u32) -> bool) -> Vec<Range<u32>> {
+        let (links, mut payments, mut end) = (&self.demands.links, Vec::new(), 0);
+        let is_marked = |link: &DeltaLink| is_marked(link.demand_index);
         while let Some(index) = links[end..].iter().position(is_marked).map(|index| end + index) {
             let is_same_payment = |link: &&DeltaLink| link.position == links[index].position;
             let earlier_count = links[..index].iter().rev().take_while(is_same_payment).count();
             end = index + links[index..].iter().take_while(is_same_payment).count();
-            payments.push(index - earlier_count..end);
+            payments.push((index - earlier_count) as u32..end as u32);
         }
         payments
     }
@@ -171,7 +181,7 @@ fn append_account_operations(
     }
     sort_by_radix(requests, options.shard_count.0.into(), |request| request.owner.0.into());
     let mut unsent = requests.iter().peekable();
-    let write_suffix = |owner, output: &mut Vec<u8>| {
+    let write_suffix = |owner, _, output: &mut Vec<u8>| {
         let requests = std::iter::from_fn(|| unsent.next_if(|request| request.owner == owner));
         encode_suffix(requests.map(&get_operation), output);
     };

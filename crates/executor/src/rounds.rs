@@ -1,16 +1,18 @@
 //! The two rounds of a pass. The owner reserves every demand in full, and the next demand round
-//! releases what did not commit. So between passes a usage holds exactly the committed amounts.
+//! releases what did not commit and is not renewed. So a usage holds exactly the committed amounts
+//! and those of the undecided payments.
 
 use mergeledger_protocol::{DecodeError, rules::RulesVersion};
 
 use crate::demand::ReceivedDemands;
-use crate::division::{check_divided_accounts, grant_demands};
+use crate::division::{Division, check_divided_accounts, reserve_demands, target_renewals};
 use crate::inbox::Inbox;
-use crate::message::Outbox;
+use crate::message::{Grant, MessagesBuilder, Outbox};
 use crate::options::ExecutionOptions;
 use crate::owner::Owner;
 use crate::priority::ShardSequence;
 use crate::release::{append_releases, visit_releases};
+use crate::renewal::{RenewedPayments, decode_renewals};
 use crate::requester::Requester;
 use crate::selection::{Exclusions, decide_payments};
 use crate::table::AccountTable;
@@ -40,26 +42,35 @@ pub fn advance_step(input: StepInput) -> Result<Option<Outbox>, DecodeError> {
 
 fn handle_demands(input: StepInput) -> Result<Option<Outbox>, DecodeError> {
     let StepInput { step, options, inbox, table, owner, .. } = input;
-    let received = owner.decode_demands(inbox, ShardSequence::Interleaved)?;
-    let mut records = Vec::new();
+    let is_renewal = step > 0 && options.has_renewals();
+    let received = if is_renewal {
+        decode_renewals(inbox, owner)?
+    } else {
+        owner.decode_demands(inbox, ShardSequence::Interleaved)?
+    };
+    let mut records = MessagesBuilder::default();
     if step == 0 {
-        records = owner.apply_account_operations(table, &received)?;
-    } else if !apply_releases(owner, table, &received)? {
-        return Ok(None);
+        for (source, refusal) in owner.apply_account_operations::<Grant>(table, &received)? {
+            records.push_record(source, &refusal);
+        }
+    } else if !apply_releases(owner, &received)? {
+        return check_divided_accounts(owner, table).map(|()| None);
     } else if step / ROUND_COUNT == options.max_pass_count {
         return Err(DecodeError::Malformed("request for a pass after the last"));
     }
-    grant_demands(owner, table, &received, step == 0, &mut records);
-    Ok(Some(Outbox::from_records(options.shard_count, &records)))
+    let demands = if is_renewal {
+        target_renewals(owner, &received)?
+    } else {
+        reserve_demands(owner, table, &received, &mut records)
+    };
+    Division::new(&received, step == 0, options, &mut records)
+        .divide_accounts(owner, table, demands)?;
+    Ok(Some(Outbox::from_messages(records.build_messages(options.shard_count))))
 }
 
 /// Returns whether any shard has demands, which is equal on all shards.
-fn apply_releases(
-    owner: &mut Owner,
-    table: &AccountTable,
-    received: &ReceivedDemands,
-) -> Result<bool, DecodeError> {
-    let (mut releases, mut has_demands) = (Vec::new(), false);
+fn apply_releases(owner: &mut Owner, received: &ReceivedDemands) -> Result<bool, DecodeError> {
+    let (mut releases, mut has_demands) = (Vec::new(), received.iter_demands().next().is_some());
     releases.reserve(received.suffixes.iter().map(|suffix| suffix.1.len() / 2).sum());
     for &(source, suffix) in &received.suffixes {
         has_demands |= visit_releases(suffix, |entry_index, amount| {
@@ -68,7 +79,6 @@ fn apply_releases(
         })?;
     }
     owner.release_amounts(&releases)?;
-    check_divided_accounts(owner, table)?;
     Ok(has_demands)
 }
 
@@ -76,13 +86,25 @@ fn handle_grants(input: StepInput) -> Result<Outbox, DecodeError> {
     let StepInput { step, options, inbox, worklist, dispositions, requester, .. } = input;
     // The payments that the previous pass left undecided.
     dispositions.retain(|entry| entry.1 != Disposition::Deferred);
-    let Exclusions { mut undecided, released_links } =
-        decide_payments(requester, inbox, dispositions)?;
-    if step / ROUND_COUNT + 1 == options.max_pass_count {
+    let renewed = requester.renewed.take();
+    let Exclusions { mut undecided, limited, refused_links: mut released_links } =
+        decide_payments(requester, renewed, inbox, dispositions)?;
+    let is_last_pass = step / ROUND_COUNT + 1 == options.max_pass_count;
+    if is_last_pass || !options.has_renewals() {
+        released_links.extend(undecided.payments.iter().flat_map(|payment| payment.links.clone()));
+    }
+    if is_last_pass {
         std::mem::take(&mut undecided).defer_payments(worklist, dispositions);
     }
     dispositions
-        .extend(undecided.payments.iter().map(|payment| (payment.0, Disposition::Deferred)));
-    let (messages, previous_demands) = requester.start_later_pass(worklist, &undecided, options);
-    Ok(Outbox::from_messages(append_releases(messages, &previous_demands, &released_links)))
+        .extend(undecided.payments.iter().map(|payment| (payment.position, Disposition::Deferred)));
+    let messages = if options.has_renewals() {
+        let renewed = requester.renewed.insert(RenewedPayments { undecided, limited });
+        let messages = renewed.encode_renewals(&requester.demands, options.shard_count);
+        append_releases(messages, &requester.demands, &released_links, options)
+    } else {
+        let (messages, previous) = requester.start_later_pass(worklist, &undecided, options);
+        append_releases(messages, &previous, &released_links, options)
+    };
+    Ok(Outbox::from_messages(messages))
 }

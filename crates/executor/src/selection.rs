@@ -7,14 +7,16 @@
 use std::ops::Range;
 
 use mergeledger_protocol::DecodeError;
-use mergeledger_types::{Refusal, RefusalReason};
+use mergeledger_types::Refusal;
 
-use crate::combiner::{CombinedDemands, DeltaLink};
-use crate::delta::{Key, Limit, Side};
+use crate::combiner::CombinedDemands;
+use crate::delta::{Limit, Side};
+use crate::grants::{Grants, LimitedDemands, is_short_grant};
 use crate::inbox::Inbox;
-use crate::message::{Budget, Grant, ShortGrant};
-use crate::priority::Tier;
+use crate::priority::{Rank, Tier};
+use crate::renewal::RenewedPayments;
 use crate::requester::{Requester, UndecidedPayments};
+use crate::sort::sort_by_radix;
 use crate::worklist::{Disposition, Position};
 
 /// Bounds the scans of the excluded payments, each of which can spend the previous one's credits.
@@ -26,238 +28,256 @@ const MAX_TRIM_COUNT: usize = 32;
 /// Added to each grant of a ceiling during such an attempt. It exceeds any sum of amounts.
 const CEILING_OFFSET: u128 = 1 << 120;
 
+const HEADROOM: usize = Limit::Headroom as usize;
+
 /// What a pass did not commit.
 #[derive(Default)]
 pub struct Exclusions {
     pub undecided: UndecidedPayments,
-    /// The index of each link of a refused or undecided payment.
-    pub released_links: Vec<u32>,
+    pub limited: LimitedDemands,
+    /// The index of each link of a refused payment.
+    pub refused_links: Vec<u32>,
 }
 
-/// Adds the refusals to `dispositions`. A payment that is neither refused nor undecided committed.
+/// Decides the payments of `renewed`, or else all of the requester's. Adds the refusals to
+/// `dispositions`. A payment that is neither refused nor undecided committed.
 pub fn decide_payments(
     requester: &Requester,
+    renewed: Option<RenewedPayments>,
     inbox: &Inbox,
     dispositions: &mut Vec<(Position, Disposition)>,
 ) -> Result<Exclusions, DecodeError> {
-    let mut grants = Grants::decode(requester, inbox, dispositions)?;
-    let mut payments = requester.collect_marked_payments(&grants.numbers);
-    grants.remove_commits(&mut payments);
-    payments.sort_by_key(|range| range.start);
-
-    let (demands, mut exclusions) = (&requester.demands, Exclusions::default());
-    exclusions.undecided.payments.reserve(payments.len());
-    exclusions.released_links.reserve(payments.iter().map(Range::len).sum());
-    for range in payments {
-        exclusions.released_links.extend(range.start as u32..range.end as u32);
-        let links = &demands.links[range];
-        match grants.find_refusal(links) {
-            Some(refusal) => dispositions.push((links[0].position, Disposition::Refused(refusal))),
-            None => exclusions.undecided.push_payment(links, grants.compute_tier(links)),
+    let (undecided, limited) = renewed.map(|renewed| (renewed.undecided, renewed.limited)).unzip();
+    let mut limited = limited.unwrap_or_default();
+    let grants = Grants::decode(requester, inbox, &mut limited, dispositions)?;
+    if grants.are_all_full() {
+        return Ok(Exclusions::default());
+    }
+    let demands = &requester.demands;
+    let mut selection = match undecided {
+        Some(undecided) => {
+            let payments = undecided.payments.iter().map(|it| (it.links.clone(), Some(it.tier)));
+            Selection::new(demands, grants, &limited, payments)
+        }
+        None => {
+            let has_budget = |index| grants.first_indices[limited.get_number(index)] != 0;
+            let payments = requester.collect_marked_payments(has_budget);
+            Selection::new(demands, grants, &limited, payments.iter().map(|it| (it.clone(), None)))
+        }
+    };
+    let mut exclusions = Exclusions { limited, ..Exclusions::default() };
+    for index in selection.commit_payments() {
+        let payment = &selection.payments[index as usize];
+        let (position, links) = (payment.position, payment.links.clone());
+        match selection.compute_tier(payment) {
+            Ok(tier) => exclusions.undecided.push_payment(position, links, tier),
+            Err(refusal) => {
+                dispositions.push((position, Disposition::Refused(refusal)));
+                exclusions.refused_links.extend(links);
+            }
         }
     }
     Ok(exclusions)
 }
 
-struct Grants<'a> {
-    demands: &'a CombinedDemands,
-    budgets: Vec<Result<Budget, RefusalReason>>,
-    /// By demand index: 0 for a full grant, or 1 + an index into `budgets`. Empty if `budgets` is.
-    numbers: Vec<u32>,
+/// A delta whose demand has a budget.
+#[derive(Clone, Copy, Default)]
+struct BudgetedDelta {
+    grant_index: u32,
+    demand_index: u32,
+    /// As in its link.
+    amount: u64,
 }
 
-impl<'a> Grants<'a> {
-    fn decode(
-        requester: &'a Requester,
-        inbox: &Inbox,
-        dispositions: &mut Vec<(Position, Disposition)>,
-    ) -> Result<Self, DecodeError> {
-        let (demands, mut budgets, mut numbers) = (&requester.demands, Vec::new(), Vec::new());
-        let mut last_budget = None;
-        requester.visit_grants(inbox, dispositions, |demand_index, grant| {
-            let Key { account, asset, .. } = demands.keys[demand_index as usize].to_key();
-            let next_number = budgets.len() as u32 + 1;
-            numbers.resize(demands.keys.len(), 0);
-            numbers[demand_index as usize] = next_number;
-            match grant {
-                Grant::Refused(reason) => budgets.push(Err(reason)),
-                Grant::Limited(budget) => {
-                    budgets.push(Ok(budget));
-                    last_budget = Some(((account, asset), next_number));
-                }
-                Grant::Shared => match last_budget {
-                    Some((key, number)) if key == (account, asset) => {
-                        numbers[demand_index as usize] = number
-                    }
-                    _ => {
-                        return Err(DecodeError::Malformed(
-                            "shared grant follows no budget of its account",
-                        ));
-                    }
-                },
+/// A payment that needs a short grant.
+struct Payment {
+    position: Position,
+    links: Range<u32>,
+    deltas: Range<u32>,
+    rank: Rank,
+}
+
+struct Selection<'a> {
+    demands: &'a CombinedDemands,
+    grants: Grants,
+    /// In order of position.
+    payments: Vec<Payment>,
+    deltas: Vec<BudgetedDelta>,
+}
+
+#[inline(always)]
+fn get_slice<'a, T>(items: &'a [T], range: &Range<u32>) -> &'a [T] {
+    &items[range.start as usize..range.end as usize]
+}
+
+impl<'a> Selection<'a> {
+    /// Takes each payment's links, and its tier if that differs from the rank of its demands.
+    /// Commits those that need no short grant first, because they can only increase the budgets.
+    fn new(
+        demands: &'a CombinedDemands,
+        grants: Grants,
+        limited: &LimitedDemands,
+        payments: impl ExactSizeIterator<Item = (Range<u32>, Option<Tier>)> + Clone,
+    ) -> Self {
+        let deltas = vec![BudgetedDelta::default(); payments.clone().map(|it| it.0.len()).sum()];
+        let mut selection =
+            Self { demands, grants, payments: Vec::with_capacity(payments.len()), deltas };
+        let mut delta_count = 0;
+        for (links, tier) in payments {
+            let first_delta = delta_count;
+            // Without a branch, because it is unpredictable which deltas have a budget.
+            for link in get_slice(&demands.links, &links) {
+                let (demand_index, amount) = (link.demand_index, link.amount);
+                let grant_index = selection.grants.first_indices[limited.get_number(demand_index)];
+                selection.deltas[delta_count] = BudgetedDelta { grant_index, demand_index, amount };
+                delta_count += usize::from(grant_index != 0);
             }
-            Ok(())
-        })?;
-        Ok(Self { demands, budgets, numbers })
-    }
-
-    /// Commits the payments that fit, in a serial order, and removes their links from `payments`.
-    fn remove_commits(&mut self, payments: &mut Vec<Range<usize>>) {
-        let CombinedDemands { keys, links, .. } = self.demands;
-        // Payments without a short grant go first, because they can only increase the budgets.
-        payments.retain(|range| !self.try_commit(&links[range.clone()], |_, _| false));
-        payments
-            .sort_by_key(|range| keys[links[range.start].demand_index as usize].class.get_rank().0);
-        self.sweep_payments(payments, drop);
-        let has_ceiling = self.budgets.iter_mut().any(|budget| find_ceiling(budget).is_some());
-        if has_ceiling && self.commit_net_of_ceilings(payments) {
-            self.sweep_payments(payments, drop);
+            let (mut rank, mut needs_short_grant) = (Rank(0), false);
+            for delta in &mut selection.deltas[first_delta..delta_count] {
+                let class = demands.keys[delta.demand_index as usize].class;
+                delta.grant_index += class.get_side() as u32;
+                rank = tier.map_or(class.get_rank(), |tier| class.get_rank().with_tier(tier));
+                let [headroom, cap] = selection.grants.amounts[delta.grant_index as usize];
+                let has_net_amount = demands.get_amounts(delta.amount)[HEADROOM] > 0;
+                needs_short_grant |=
+                    has_net_amount & is_short_grant(headroom) | is_short_grant(cap);
+            }
+            let deltas = first_delta as u32..delta_count as u32;
+            if needs_short_grant {
+                let position = demands.links[links.start as usize].position;
+                selection.payments.push(Payment { position, links, deltas, rank });
+            } else {
+                selection.spend_grants(deltas);
+                delta_count = first_delta;
+            }
         }
+        selection
     }
 
-    /// Commits the payments that fit, and moves each from `payments` to `handle_commit`.
-    fn sweep_payments(
-        &mut self,
-        payments: &mut Vec<Range<usize>>,
-        mut handle_commit: impl FnMut(Range<usize>),
-    ) {
-        let links = &self.demands.links;
+    /// Commits the payments that fit, in a serial order. Returns the others' indices, ascending.
+    fn commit_payments(&mut self) -> Vec<u32> {
+        let payment_count = self.payments.len() as u32;
+        let mut indices = Vec::from_iter(0..payment_count);
+        let is_in_rank_order = self.payments.is_sorted_by_key(|payment| payment.rank.0);
+        if !is_in_rank_order {
+            let get_rank = |&index: &u32| self.payments[index as usize].rank.0.into();
+            sort_by_radix(&mut indices, Rank::COUNT.into(), get_rank);
+        }
+        self.sweep_payments(&mut indices, drop);
+        if !self.grants.ceiling_indices.is_empty() && self.commit_net_of_ceilings(&mut indices) {
+            self.sweep_payments(&mut indices, drop);
+        }
+        if !is_in_rank_order {
+            sort_by_radix(&mut indices, payment_count, |&index| index);
+        }
+        indices
+    }
+
+    /// Commits the payments that fit, and moves each from `indices` to `handle_commit`.
+    fn sweep_payments(&mut self, indices: &mut Vec<u32>, mut handle_commit: impl FnMut(u32)) {
         for _ in 0..MAX_SWEEP_COUNT {
-            let payment_count = payments.len();
-            let try_commit = |range: &mut Range<usize>| {
-                self.try_commit(&links[range.clone()], |amount, grant| amount <= grant.amount)
-            };
-            payments.extract_if(.., try_commit).for_each(&mut handle_commit);
-            if payments.len() == payment_count {
+            let mut has_increased_grant = false;
+            indices.retain(|&index| {
+                let deltas = self.payments[index as usize].deltas.clone();
+                let is_committed = get_slice(&self.deltas, &deltas).iter().all(|delta| {
+                    let [net_amount, gross_amount] = self.demands.get_amounts(delta.amount);
+                    let [headroom, cap] = self.grants.amounts[delta.grant_index as usize];
+                    (net_amount <= headroom) & (gross_amount <= cap)
+                });
+                if is_committed {
+                    has_increased_grant |= self.spend_grants(deltas);
+                    handle_commit(index);
+                }
+                !is_committed
+            });
+            if !has_increased_grant {
                 break;
             }
         }
     }
 
+    /// Commits a payment that fits. Returns whether that increased a short grant.
+    #[inline(always)]
+    fn spend_grants(&mut self, deltas: Range<u32>) -> bool {
+        let mut has_increased_grant = false;
+        for delta in get_slice(&self.deltas, &deltas) {
+            let [net_amount, gross_amount] = self.demands.get_amounts(delta.amount);
+            let [headroom, cap] = &mut self.grants.amounts[delta.grant_index as usize];
+            *headroom -= net_amount;
+            *cap -= gross_amount;
+            let opposite = &mut self.grants.amounts[delta.grant_index as usize ^ 1][HEADROOM];
+            *opposite += net_amount;
+            has_increased_grant |= is_short_grant(*opposite);
+        }
+        has_increased_grant
+    }
+
     /// Sweeps without ceilings, and repeats that without the last credits of each account that ends
     /// above its grant. Returns false, and changes nothing, if every attempt has such an account.
-    fn commit_net_of_ceilings(&mut self, payments: &mut Vec<Range<usize>>) -> bool {
-        let (initial_budgets, mut candidates) = (self.budgets.clone(), payments.clone());
+    fn commit_net_of_ceilings(&mut self, indices: &mut Vec<u32>) -> bool {
+        let (initial_amounts, mut candidates) = (self.grants.amounts.clone(), indices.clone());
+        let mut commits = Vec::with_capacity(indices.len());
         for _ in 0..MAX_TRIM_COUNT {
-            for amount in self.budgets.iter_mut().filter_map(find_ceiling) {
-                *amount = amount.saturating_add(CEILING_OFFSET);
+            for &index in &self.grants.ceiling_indices {
+                self.grants.amounts[index][HEADROOM] += CEILING_OFFSET;
             }
-            let mut commits = Vec::new();
-            self.sweep_payments(&mut candidates.clone(), |range| commits.push(range));
+            commits.clear();
+            self.sweep_payments(&mut candidates.clone(), |index| commits.push(index));
             let excess_credits = self.find_excess_credits(&commits);
             if excess_credits.is_empty() {
-                for amount in self.budgets.iter_mut().filter_map(find_ceiling) {
+                for &index in &self.grants.ceiling_indices {
+                    let amount = &mut self.grants.amounts[index][HEADROOM];
                     *amount = amount.checked_sub(CEILING_OFFSET).expect("no credit is in excess");
                 }
-                remove_payments(payments, commits);
+                self.remove_payments(indices, &commits);
                 return true;
             }
-            remove_payments(&mut candidates, excess_credits);
-            self.budgets.clone_from(&initial_budgets);
+            self.remove_payments(&mut candidates, &excess_credits);
+            self.grants.amounts.clone_from(&initial_amounts);
         }
         false
     }
 
     /// Returns the last of `commits` that credit each account beyond the grant of its ceiling, and
     /// adds those credits back to that grant.
-    fn find_excess_credits(&mut self, commits: &[Range<usize>]) -> Vec<Range<usize>> {
+    fn find_excess_credits(&mut self, commits: &[u32]) -> Vec<u32> {
         let mut excess_credits = Vec::new();
-        for range in commits.iter().rev() {
-            for link in &self.demands.links[range.clone()] {
-                if let Some((index, Side::Credit)) = self.locate_budget(link)
-                    && let Some(amount @ ..CEILING_OFFSET) = find_ceiling(&mut self.budgets[index])
-                {
-                    *amount += self.demands.get_amounts(link)[Limit::Headroom as usize];
-                    excess_credits.push(range.clone());
+        for &index in commits.iter().rev() {
+            for delta in get_slice(&self.deltas, &self.payments[index as usize].deltas) {
+                let amount = &mut self.grants.amounts[delta.grant_index as usize][HEADROOM];
+                let is_credit = Side::from_low_bit(delta.grant_index.into()) == Side::Credit;
+                if is_credit & (*amount < CEILING_OFFSET) {
+                    *amount += self.demands.get_amounts(delta.amount)[HEADROOM];
+                    excess_credits.push(index);
                 }
             }
         }
         excess_credits
     }
 
-    /// Commits a payment if `is_allowed` holds for each of its amounts that has a short grant.
-    #[inline]
-    fn try_commit(
-        &mut self,
-        links: &[DeltaLink],
-        is_allowed: impl Fn(u128, &ShortGrant) -> bool,
-    ) -> bool {
-        if links.iter().any(|link| self.find_failure(link, &is_allowed).is_some()) {
-            return false;
-        }
-        for link in links {
-            let Some((index, side)) = self.locate_budget(link) else { continue };
-            let budget = self.budgets[index].as_mut().expect("a refused demand is a failure");
-            let amounts @ [net_amount, _] = self.demands.get_amounts(link);
-            for (grant, amount) in budget[side as usize].iter_mut().zip(amounts) {
-                grant.iter_mut().for_each(|grant| grant.amount -= amount);
-            }
-            if let Some(grant) = &mut budget[side.get_opposite() as usize][Limit::Headroom as usize]
+    fn remove_payments(&self, indices: &mut Vec<u32>, removed_indices: &[u32]) {
+        let mut is_removed = vec![false; self.payments.len()];
+        removed_indices.iter().for_each(|&index| is_removed[index as usize] = true);
+        indices.retain(|&index| !is_removed[index as usize]);
+    }
+
+    /// Returns the tier of an excluded payment in the next pass, or its refusal.
+    #[inline(always)]
+    fn compute_tier(&self, payment: &Payment) -> Result<Tier, Refusal> {
+        let (mut tier, mut first_failure) = (Tier::FIRST, None);
+        for delta in get_slice(&self.deltas, &payment.deltas) {
+            let side = Side::from_low_bit(delta.grant_index.into());
+            let amounts = self.demands.get_amounts(delta.amount);
+            match self.grants.refusal_rules[delta.grant_index as usize].compute_tier(side, amounts)
             {
-                grant.amount = grant.amount.saturating_add(net_amount);
+                Ok(delta_tier) => tier = tier.max(delta_tier),
+                Err(reason) => {
+                    let failure = (self.demands.keys[delta.demand_index as usize].to_key(), reason);
+                    first_failure = Some(first_failure.map_or(failure, |first| failure.min(first)));
+                }
             }
         }
-        true
+        first_failure
+            .map_or(Ok(tier), |(key, reason)| Err(Refusal { reason, account: Some(key.account) }))
     }
-
-    #[inline]
-    fn locate_budget(&self, link: &DeltaLink) -> Option<(usize, Side)> {
-        let index = self.numbers[link.demand_index as usize].checked_sub(1)?;
-        Some((index as usize, self.demands.keys[link.demand_index as usize].class.get_side()))
-    }
-
-    /// Returns why the demand of `link` is refused, or the reason of its first limit that has a
-    /// positive amount and a short grant for which `is_allowed` is false.
-    #[inline]
-    fn find_failure(
-        &self,
-        link: &DeltaLink,
-        mut is_allowed: impl FnMut(u128, &ShortGrant) -> bool,
-    ) -> Option<RefusalReason> {
-        let (index, side) = self.locate_budget(link)?;
-        let grants = match &self.budgets[index] {
-            Ok(budget) => &budget[side as usize],
-            Err(reason) => return Some(*reason),
-        };
-        let amounts = self.demands.get_amounts(link);
-        let limit = Limit::ALL.into_iter().find(|&limit| {
-            let (amount, grant) = (amounts[limit as usize], grants[limit as usize].as_ref());
-            amount > 0 && grant.is_some_and(|grant| !is_allowed(amount, grant))
-        });
-        limit.map(|limit| limit.get_refusal_reason(side))
-    }
-
-    fn find_refusal(&self, links: &[DeltaLink]) -> Option<Refusal> {
-        let failures = links.iter().filter_map(|link| {
-            let reason =
-                self.find_failure(link, |amount, grant| amount <= grant.unused_allowance.into())?;
-            Some((self.demands.keys[link.demand_index as usize].to_key(), reason))
-        });
-        failures.min().map(|(key, reason)| Refusal { reason, account: Some(key.account) })
-    }
-
-    /// Requires a payment that is not refused.
-    fn compute_tier(&self, links: &[DeltaLink]) -> Tier {
-        let mut tier = Tier::FIRST;
-        for link in links {
-            self.find_failure(link, |amount, grant| {
-                tier = tier.max(Tier::from_share(amount as u64, grant.unused_allowance));
-                true
-            });
-        }
-        tier
-    }
-}
-
-/// Returns what remains of the short grant of the budget's ceiling.
-fn find_ceiling(budget: &mut Result<Budget, RefusalReason>) -> Option<&mut u128> {
-    let grant = &mut budget.as_mut().ok()?[Side::Credit as usize][Limit::Headroom as usize];
-    Some(&mut grant.as_mut()?.amount)
-}
-
-fn remove_payments(payments: &mut Vec<Range<usize>>, mut removed: Vec<Range<usize>>) {
-    removed.sort_by_key(|range| range.start);
-    payments.retain(|payment| {
-        removed.binary_search_by_key(&payment.start, |range| range.start).is_err()
-    });
 }

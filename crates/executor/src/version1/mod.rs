@@ -66,7 +66,7 @@ fn handle_demands(input: StepInput) -> Result<Outbox, DecodeError> {
         short_targets.push(target);
         grant.into()
     });
-    short_targets.into_iter().for_each(|target| owner.count_exception(target));
+    short_targets.into_iter().for_each(|target| owner.count_exceptions(target, 1));
     Ok(Outbox::from_records(options.shard_count, &records))
 }
 
@@ -88,7 +88,7 @@ fn handle_releases(input: StepInput, is_last_pass: bool) -> Result<Outbox, Decod
         let allowance = get_unused_allowance(owner, table, target);
         has_fitting_delta |= smallest_excluded <= allowance.get_amount();
         records.push((source, ResidualRecord::Unused { entry_index, allowance }));
-        owner.count_exception(target);
+        owner.count_exceptions(target, 1);
     }
     if has_fitting_delta && !is_last_pass {
         let shards = options.shard_count.iter_shards();

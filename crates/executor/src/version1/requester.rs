@@ -98,7 +98,9 @@ impl Pass {
     /// the amount of each excluded delta that had a full grant.
     fn spend_grants(&mut self, requester: &Requester, worklist: Worklist) -> Vec<(u32, u128)> {
         let mut released_deltas = Vec::new();
-        for range in requester.collect_marked_payments(&self.short_grants.numbers) {
+        let has_short_grant = |index| self.short_grants.find_grant(index).is_some();
+        for range in requester.collect_marked_payments(has_short_grant) {
+            let range = range.start as usize..range.end as usize;
             let links = &requester.demands.links[range.clone()];
             let is_committed = links.iter().enumerate().all(|(index, link)| {
                 let grant = self.short_grants.find_grant(link.demand_index);
@@ -134,7 +136,7 @@ impl Pass {
             let links = &requester.demands.links[range.clone()];
             let position = links[0].position;
             if let Some(tier) = self.compute_next_tier(worklist, links) {
-                undecided.push_payment(links, tier);
+                undecided.push_payment(position, range.start as u32..range.end as u32, tier);
             } else {
                 collect_deltas(worklist.get_item(position), &mut deltas);
                 dispositions

@@ -87,6 +87,7 @@ fn exchange_bytes_of_dry_accounts_have_one_limit_for_all_payment_counts() {
     check_exchange_bytes(RulesVersion::FIRST, 400, 12);
     // There is a fourth pass, and the block's mints return its excluded payments to the second.
     check_exchange_bytes(RulesVersion::NETTING, 700, 9);
+    check_exchange_bytes(RulesVersion::PROTOCOL_3, 500, 9);
 }
 
 fn check_exchange_bytes(
@@ -122,6 +123,19 @@ fn check_exchange_bytes(
     }
     assert_eq!(max_round_count, expected_round_count);
     assert!(deferred_count > 0);
+}
+
+#[test]
+fn later_passes_send_nothing_for_the_unlimited_accounts_of_payments_that_commit() {
+    const PAYEE_COUNT: u64 = 10_000;
+    let mut row = Row::with_balances(4, &[0; PAYEE_COUNT as usize + 1]);
+    row.commit_bodies([build_mint(0, 1)]);
+    // The first pass grants one unit, and the second this block's mint.
+    let payments = (1..=PAYEE_COUNT).map(|payee| build_payment(0, payee, 1));
+    let report = row.execute_bodies(payments.chain([build_mint(0, PAYEE_COUNT)]));
+    assert_eq!((count_results(&report, None), report.outboxes.len()), (report.results.len(), 5));
+    let byte_count: usize = report.outboxes[1..].iter().flatten().map(Outbox::get_byte_count).sum();
+    assert!(byte_count < 100, "{byte_count} bytes after the first demands");
 }
 
 #[test]
@@ -182,7 +196,7 @@ fn only_the_demand_round_has_bytes_when_all_grants_are_full() {
 /// Returns a row of two shards, and a payment for each in the next block's priority order. Both
 /// demand the one unit of account 0, and the first fails at its other debit.
 fn create_competing_payments() -> (Row, Vec<Operation>) {
-    let mut row = Row::with_balances(2, &[1, 0, 0]);
+    let row = Row::with_balances(2, &[1, 0, 0]);
     let first_shard = get_first_shard_of_block_2();
     let operations = vec![
         build_operation(find_id(&row, first_shard), build_transfer(&[(0, 2, 1), (1, 2, 1)])),

@@ -1,0 +1,125 @@
+//! The demands of a later pass from rules version 3 on.
+//!
+//! An undecided payment keeps its reservations. An account that had no short grant in the first pass
+//! has none later, because every subset of its demands fits. So a later pass only *renews* the
+//! demands for the other accounts: it states which part of their reservations is undecided, by rank.
+//! Renewals, grants and releases of all passes name the entries of the first pass.
+//!
+//! A message is a sequence of renewals, and then an optional suffix of releases:
+//!
+//! | Part | Encoding |
+//! | --- | --- |
+//! | rank | one byte |
+//! | entry index | a varint |
+//! | the smallest delta and `total - smallest`, or 0 and [`WideAmounts`] | as in a demand |
+
+use mergeledger_protocol::varint::{decode_varint, push_varint};
+use mergeledger_protocol::{DecodeError, encode_into};
+use mergeledger_types::{AssetId, ShardCount};
+
+use crate::combiner::CombinedDemands;
+use crate::demand::{ReceivedDemand, ReceivedDemands, WideAmounts, decode_amounts};
+use crate::grants::LimitedDemands;
+use crate::inbox::{Inbox, Message};
+use crate::message::{Messages, MessagesBuilder};
+use crate::owner::Owner;
+use crate::priority::{Rank, ShardSequence, Tier};
+use crate::requester::UndecidedPayments;
+
+/// What a pass leaves for the next one at the requester.
+pub struct RenewedPayments {
+    pub undecided: UndecidedPayments,
+    pub limited: LimitedDemands,
+}
+
+struct Renewal {
+    demand_index: u32,
+    tier: Tier,
+    amounts: WideAmounts,
+}
+
+impl RenewedPayments {
+    pub fn encode_renewals(&self, demands: &CombinedDemands, shard_count: ShardCount) -> Messages {
+        let mut builder = MessagesBuilder::default();
+        for Renewal { demand_index, tier, amounts } in self.combine_deltas(demands) {
+            let (owner, entry_index) = demands.layout.locate_demand(demand_index);
+            builder.write_record(owner, |output| {
+                output.push(demands.keys[demand_index as usize].class.get_rank().with_tier(tier).0);
+                push_varint(entry_index.into(), output);
+                push_amounts(amounts, output);
+            });
+        }
+        builder.build_messages(shard_count)
+    }
+
+    fn combine_deltas(&self, demands: &CombinedDemands) -> Vec<Renewal> {
+        let mut renewals = Vec::new();
+        if self.undecided.payments.is_empty() {
+            return renewals;
+        }
+        // Collected without a branch, because it is unpredictable which deltas are limited.
+        let (mut deltas, mut delta_count) = (vec![(0, Tier::FIRST); self.undecided.link_count], 0);
+        for payment in &self.undecided.payments {
+            for link_index in payment.links.clone() {
+                deltas[delta_count] = (link_index, payment.tier);
+                let demand_index = demands.links[link_index as usize].demand_index;
+                delta_count += usize::from(self.limited.get_number(demand_index) != 0);
+            }
+        }
+        // By number and tier: 0, or 1 + an index into `renewals`.
+        let mut slots = vec![[0u32; Tier::COUNT as usize]; self.limited.demand_indices.len() + 1];
+        for &(link_index, tier) in &deltas[..delta_count] {
+            let link = &demands.links[link_index as usize];
+            let slot = &mut slots[self.limited.get_number(link.demand_index)][tier.to_index()];
+            if *slot == 0 {
+                let amounts = WideAmounts::default();
+                renewals.push(Renewal { demand_index: link.demand_index, tier, amounts });
+                *slot = renewals.len() as u32;
+            }
+            let totals = &mut renewals[*slot as usize - 1].amounts;
+            for (total, amount) in totals.iter_mut().zip(demands.get_amounts(link.amount)) {
+                total.add_amount(amount);
+            }
+        }
+        renewals
+    }
+}
+
+fn push_amounts(amounts @ [net, gross]: WideAmounts, output: &mut Vec<u8>) {
+    if net == gross && u64::try_from(gross.total).is_ok() {
+        push_varint(gross.smallest as u64, output);
+        push_varint((gross.total - gross.smallest) as u64, output);
+    } else {
+        push_varint(0, output);
+        encode_into(&amounts, output);
+    }
+}
+
+/// Returns the renewals as demands without accounts or assets. Each has a usage in `owner`.
+pub fn decode_renewals<'a>(
+    inbox: &'a Inbox,
+    owner: &Owner,
+) -> Result<ReceivedDemands<'a>, DecodeError> {
+    let mut received = ReceivedDemands::default();
+    let order = owner.get_shard_order(ShardSequence::Interleaved);
+    for Message { source, padded_bytes, length } in inbox.iter_messages(order) {
+        let (mut input, later_length) = (padded_bytes, padded_bytes.len() - length);
+        while input.len() > later_length && input[0] < Rank::COUNT {
+            let rank = &mut received.ranks[usize::from(input[0])];
+            input = &input[1..];
+            let entry_index = decode_varint(&mut input)?.try_into().unwrap_or(u32::MAX);
+            let amounts = decode_amounts(&mut input, &mut received.wide_amounts)?;
+            let target = owner.find_target(source, entry_index)?;
+            if target.get_usage_index() >= owner.get_usage_count() {
+                return Err(DecodeError::Malformed("renewal names a refused demand"));
+            }
+            let (asset, side) = (AssetId(0), target.get_side());
+            rank.demands.push(ReceivedDemand { amounts, asset, entry_index, source, side });
+        }
+        let suffix_length = input.len().checked_sub(later_length).ok_or(DecodeError::Truncated)?;
+        if suffix_length > 0 {
+            received.suffixes.push((source, &input[..suffix_length]));
+        }
+    }
+    Ok(received)
+}
