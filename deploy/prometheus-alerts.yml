@@ -1,5 +1,6 @@
 # Prometheus rules for one cluster. They expect a scrape job named "mergeledger" that lists every
 # node's HTTP address, with `scheme: https` and the cluster's authority.pem as `tls_config.ca_file`.
+# The scrape interval may be up to 2 minutes.
 groups:
   - name: mergeledger
     rules:
@@ -16,11 +17,22 @@ groups:
             or vector(0)
           )
 
+      # Compares each reachable node's last two samples, because a short range may hold only one.
       - alert: MergeledgerHalted
-        expr: max(changes(mergeledger_watermark_block[1m])) == 0 or absent(mergeledger_watermark_block)
+        expr: |
+          max(idelta(mergeledger_watermark_block[5m]) and mergeledger_watermark_block) <= 0
+          or absent(mergeledger_watermark_block)
+        for: 1m
         labels: {severity: critical}
         annotations:
           summary: No block became durable for a minute. `mergeledger status` names the cause.
+
+      # The range keeps the alert firing after a restart has reset the counter.
+      - alert: MergeledgerDuplicateId
+        expr: max_over_time(mergeledger_duplicate_ids_total[1d]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} found an ID with two outcomes. `mergeledger audit --from-block 1` lists all."
 
       - alert: MergeledgerNoFailureTolerance
         expr: mergeledger:tolerable_row_failures < 1
@@ -89,6 +101,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot use the archive, or found a bad object. `mergeledger status` names it."
+
+      - alert: MergeledgerBackupError
+        expr: mergeledger_backup_error > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot extend the backup, or found it incomplete. `mergeledger status` shows why."
 
       - alert: MergeledgerBackupOutdated
         expr: time() - max(mergeledger_restorable_time_seconds) > 120 and on() count(mergeledger_archive_lag_seconds) > 0

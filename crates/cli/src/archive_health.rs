@@ -9,6 +9,9 @@ use serde::Serialize;
 /// A failing archive makes every node report an error.
 const MAX_PRINTED_ERROR_COUNT: usize = 3;
 
+/// An archive can also be too slow, or hang, without an error.
+const MAX_NORMAL_LAG_MILLIS: u64 = 60_000;
+
 #[derive(Serialize)]
 pub struct ArchiveHealth {
     /// The newest block that is verified in the archive for every shard.
@@ -33,6 +36,10 @@ impl ArchiveHealth {
             lag_millis: newest.lag_millis,
             errors: statuses.filter_map(describe_error).collect(),
         })
+    }
+
+    pub fn is_degraded(&self) -> bool {
+        !self.errors.is_empty() || self.lag_millis > MAX_NORMAL_LAG_MILLIS
     }
 }
 

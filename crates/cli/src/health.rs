@@ -5,10 +5,11 @@ use std::fmt;
 
 use indicatif::HumanBytes;
 use mergeledger_client::{Client, ClientError, ClusterConfig, NodeRecord, NodeStatus};
-use mergeledger_types::{BlockNumber, NodeId};
+use mergeledger_types::{BlockNumber, Lineage, NodeId};
 use serde::Serialize;
 
 use crate::archive_health::ArchiveHealth;
+use crate::indexer_health::IndexerHealth;
 use crate::output::{Table, join_items};
 
 /// Statuses are sampled at different instants, and a block takes time to execute.
@@ -39,6 +40,12 @@ pub struct ClusterHealth {
     /// The newest restore point that a reachable node has written since its start.
     pub restorable_block: Option<BlockNumber>,
     pub backup_error: Option<String>,
+    /// The ledger that this one was restored from, and its last restored block.
+    pub restored_lineage: Option<Lineage>,
+    pub restored_block: Option<BlockNumber>,
+    pub indexer: Option<IndexerHealth>,
+    /// Nodes that have found an ID with two outcomes since their start.
+    pub duplicate_id_nodes: Vec<NodeId>,
     pub nodes: Vec<NodeHealth>,
 }
 
@@ -46,7 +53,7 @@ pub struct ClusterHealth {
 #[serde(rename_all = "snake_case")]
 pub enum ClusterState {
     Healthy,
-    /// Some node does not serve or vote, or has a corrupt file or an archive error, but the ledger commits.
+    /// A node, the archive, the backup or the indexer has a fault, but the ledger commits.
     Degraded,
     /// A shard or the sequencer has no serving majority.
     Unavailable,
@@ -75,6 +82,16 @@ impl ClusterHealth {
         Self::assess_samples(&client.get_cached_config(), samples)
     }
 
+    pub async fn fetch_with_indexer(client: &Client) -> Self {
+        let mut health = Self::fetch(client).await;
+        health.indexer = IndexerHealth::fetch(client, health.block).await;
+        let has_error = health.indexer.as_ref().is_some_and(|indexer| indexer.error.is_some());
+        if has_error && health.state == ClusterState::Healthy {
+            health.state = ClusterState::Degraded;
+        }
+        health
+    }
+
     fn assess_samples(config: &ClusterConfig, samples: Vec<NodeSample>) -> Self {
         let statuses = || samples.iter().filter_map(|sample| sample.1.as_ref().ok());
         let newest = statuses()
@@ -100,12 +117,19 @@ impl ClusterHealth {
 
         let has_corruption = statuses().any(|status| status.corrupt_replica_count > 0);
         let archive = ArchiveHealth::from_statuses(statuses());
-        let has_archive_error = archive.as_ref().is_some_and(|archive| !archive.errors.is_empty());
+        let has_archive_error = archive.as_ref().is_some_and(ArchiveHealth::is_degraded);
+        let has_duplicate_id = |status: &&NodeStatus| status.counters.duplicate_id_count > 0;
+        let duplicate_id_nodes: Vec<_> =
+            statuses().filter(has_duplicate_id).map(|status| status.node).collect();
 
         let backups = || statuses().filter_map(|status| status.backup.as_ref());
         let restorable_block =
             backups().map(|backup| backup.restorable_block).max().filter(|block| block.0 > 0);
         let backup_error = backups().find_map(|backup| backup.error.clone());
+        let has_fault = has_corruption
+            || has_archive_error
+            || backup_error.is_some()
+            || !duplicate_id_nodes.is_empty();
         // A deposed leader may still answer, with an older cut.
         let moves = (statuses().filter(|status| status.sequencer.pending_moves.is_some()))
             .max_by_key(|status| status.last_cut_block)
@@ -124,7 +148,7 @@ impl ClusterHealth {
                 Some(_) if serving_nodes.len() < nodes.len() || !waiting_for.is_empty() => {
                     ClusterState::Degraded
                 }
-                Some(_) if has_corruption || has_archive_error => ClusterState::Degraded,
+                Some(_) if has_fault => ClusterState::Degraded,
                 Some(_) => ClusterState::Healthy,
             },
             block,
@@ -143,6 +167,10 @@ impl ClusterHealth {
             archive,
             restorable_block,
             backup_error,
+            restored_lineage: config.origin.map(|origin| origin.lineage),
+            restored_block: config.origin.map(|origin| origin.restored_block),
+            indexer: None,
+            duplicate_id_nodes,
             nodes,
         }
     }
@@ -209,12 +237,26 @@ impl fmt::Display for ClusterHealth {
         writeln!(output, "Tolerates   {tolerable_failure_count} more node failure(s)")?;
         let leader = self.leader.map_or("none".to_owned(), |leader| leader.to_string());
         writeln!(output, "Sequencer   leader {leader}, voters {}", join_items(&self.voters))?;
+        if let Some((lineage, block)) = self.restored_lineage.zip(self.restored_block) {
+            writeln!(output, "Restored    from lineage {lineage}, through block {block}")?;
+        }
+        if self.archive.is_none() && self.nodes.iter().any(|node| node.status.is_some()) {
+            writeln!(output, "Archive     none: this ledger has no archive, and so no backup")?;
+        }
         self.archive.iter().try_for_each(|archive| archive.fmt(output))?;
         if let Some(block) = self.restorable_block {
             writeln!(output, "Backup      restorable through block {block}")?;
         }
         if let Some(error) = &self.backup_error {
             writeln!(output, "Backup      failing: {error}")?;
+        }
+        self.indexer.iter().try_for_each(|indexer| indexer.fmt(output))?;
+        if !self.duplicate_id_nodes.is_empty() {
+            let nodes = join_items(&self.duplicate_id_nodes);
+            writeln!(
+                output,
+                "Duplicates  nodes {nodes} found an ID with two outcomes; run `audit`"
+            )?;
         }
         for reason in &self.waiting_for {
             writeln!(output, "Waiting for {reason}")?;
@@ -285,6 +327,26 @@ mod tests {
             let samples = config.nodes.iter().map(create_sample).collect();
             let health = ClusterHealth::assess_samples(&config, samples);
             assert_eq!((health.state, health.tolerable_failure_count), expected, "{down_nodes:?}");
+        }
+    }
+
+    #[test]
+    fn faults_beside_the_payment_path_degrade_the_state() {
+        let config = create_config();
+        for (fields, expected) in [
+            (r#"{"archive": {"lag_millis": 25000}}"#, ClusterState::Healthy),
+            (r#"{"archive": {"lag_millis": 61000}}"#, ClusterState::Degraded),
+            (r#"{"backup": {"error": "denied"}}"#, ClusterState::Degraded),
+            (r#"{"counters": {"duplicate_id_count": 1}}"#, ClusterState::Degraded),
+        ] {
+            let create_sample = |record: &NodeRecord| {
+                let fields = serde_json::from_str(fields).unwrap();
+                let mut status = NodeStatus { node: record.id, is_serving: true, ..fields };
+                status.sequencer.voters = vec![NodeId(1)];
+                (record.clone(), Ok(status))
+            };
+            let samples = config.nodes.iter().map(create_sample).collect();
+            assert_eq!(ClusterHealth::assess_samples(&config, samples).state, expected, "{fields}");
         }
     }
 

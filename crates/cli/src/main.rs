@@ -9,6 +9,7 @@ mod durable_file;
 mod exit;
 mod export_cursor;
 mod health;
+mod indexer_health;
 mod local_cluster;
 mod options;
 mod output;

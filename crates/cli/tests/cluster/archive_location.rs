@@ -69,3 +69,13 @@ fn secrets_are_not_shown_and_a_malformed_one_is_named() {
         "{text}"
     );
 }
+
+/// See systemd.exec(5) for the directives that make other paths read-only or private.
+#[test]
+fn systemd_unit_can_write_a_directory_archive() {
+    let lines = Vec::from_iter(include_str!("../../../../deploy/mergeledger.service").lines());
+    assert!(lines.contains(&"User=mergeledger"));
+    for directive in ["DynamicUser=", "ProtectSystem=strict", "ProtectHome=", "PrivateTmp="] {
+        assert!(!lines.iter().any(|line| line.starts_with(directive)), "{directive}");
+    }
+}

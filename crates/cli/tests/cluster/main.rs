@@ -30,5 +30,6 @@ mod resources;
 mod scrub;
 mod settlements;
 mod statements;
+mod status;
 mod trace;
 mod upgrade;

@@ -34,7 +34,7 @@ struct WatchReport<'a> {
 /// Fails if the cluster is unavailable, but not if it is merely degraded.
 pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> CommandResult {
     let client = options.connect_client().await?;
-    let health = ClusterHealth::fetch(&client).await;
+    let health = ClusterHealth::fetch_with_indexer(&client).await;
     if arguments.watch {
         return watch_cluster(options, &client, health).await;
     }
@@ -50,7 +50,7 @@ async fn watch_cluster(
     let mut previous_time = Instant::now();
     loop {
         tokio::time::sleep(WATCH_INTERVAL).await;
-        let (health, now) = (ClusterHealth::fetch(client).await, Instant::now());
+        let (health, now) = (ClusterHealth::fetch_with_indexer(client).await, Instant::now());
         let activity = Activity::measure(&previous.nodes, &health.nodes, now - previous_time);
         if !options.json {
             let separator = if io::stdout().is_terminal() { CLEAR_SCREEN } else { "\n" };

@@ -1,0 +1,48 @@
+//! What `status` says about the parts of a cluster that payments do not need.
+
+use std::fs;
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::backup::{SMALL_CLUSTER, create_backup, get_archive_path, restore_cluster};
+use crate::harness::{TestCluster, wait_until};
+
+#[track_caller]
+fn wait_until_degraded(cluster: &TestCluster, expected: &str) {
+    wait_until(expected, || {
+        let text = cluster.run_text("status", 0);
+        text.contains("degraded") && text.contains(expected)
+    });
+}
+
+#[test]
+fn paused_or_dead_indexer_degrades_the_cluster() {
+    let cluster = TestCluster::start(&format!("{SMALL_CLUSTER} --indexer"));
+    let pid = Pid::from_raw(cluster.read_manifest()["indexer"]["pid"].as_i64().unwrap() as i32);
+    cluster.wait_until_healthy();
+    for (signal, expected) in [(Signal::STOP, "did not answer"), (Signal::KILL, "is unreachable")] {
+        kill_process(pid.unwrap(), signal).unwrap();
+        wait_until_degraded(&cluster, expected);
+    }
+    cluster.restart_nodes();
+    cluster.wait_until_healthy();
+}
+
+#[test]
+fn missing_archive_and_failing_checkpoint_uploads_are_reported() {
+    let origin = TestCluster::start(&format!("{SMALL_CLUSTER} --archive archive"));
+    create_backup(&origin);
+    let (cluster, block) = restore_cluster(&get_archive_path(&origin), SMALL_CLUSTER);
+    assert!(cluster.run_text("status", 0).contains("this ledger has no archive"));
+    assert_eq!(cluster.get_health()["restored_block"], block.0);
+
+    let lineage = cluster.get_node_statuses()[0].sequencer.lineage.unwrap();
+    let directory = format!("{}/{lineage}/backup", get_archive_path(&cluster));
+    fs::create_dir_all(&directory).unwrap();
+    fs::write(format!("{directory}/checkpoints"), "not a directory").unwrap();
+    cluster.run_json("local stop --directory .");
+    cluster.run_json("local start --directory . --archive archive");
+    wait_until_degraded(&cluster, "backup/checkpoints");
+    fs::remove_file(format!("{directory}/checkpoints")).unwrap();
+    cluster.wait_until_healthy();
+}
