@@ -1,5 +1,7 @@
 //! The backups in an archive, and the choice between them.
 
+use std::ops::Range;
+
 use anyhow::{Context, bail, ensure};
 use mergeledger_archive::Archive;
 use mergeledger_types::{BlockNumber, Lineage};
@@ -27,6 +29,22 @@ pub fn list_backups(archive: &Archive) -> anyhow::Result<Vec<Backup>> {
     Ok(backups)
 }
 
+/// Returns the block ranges that the ledger of `point` has skipped.
+pub(crate) fn list_gaps(point: &RestorePoint, points: &[RestorePoint]) -> Vec<Range<BlockNumber>> {
+    let Some(origin) = point.origin else { return Vec::new() };
+    let is_restored_parent = |other: &&RestorePoint| {
+        other.lineage == origin.lineage
+            && other.origin.is_some_and(|earlier| earlier.base_block < origin.base_block)
+    };
+    let mut gaps = match points.iter().find(is_restored_parent) {
+        Some(parent) if point.earlier_gaps.is_empty() => list_gaps(parent, points),
+        _ => point.earlier_gaps.clone(),
+    };
+    gaps.retain(|gap| gap.start <= origin.restored_block);
+    gaps.push(origin.get_gap());
+    gaps
+}
+
 /// Chooses among `points`, which ascend. Without `lineage`, the choice must not be a guess: one
 /// ledger has to be the successor of all others that have `block`.
 pub(crate) fn select_point(
@@ -47,6 +65,19 @@ pub(crate) fn select_point(
             "--to-block is {block}, but the last restorable block is {newest_block}"
         );
         candidates.retain(|point| block <= point.get_block());
+        let find_gap =
+            |point| list_gaps(point, points).into_iter().find(|gap| gap.contains(&block));
+        let newest = *candidates.last().expect("the newest point reaches the block");
+        candidates.retain(|point| find_gap(point).is_none());
+        if let Some(gap) = find_gap(newest).filter(|_| candidates.is_empty()) {
+            bail!(
+                "--to-block is {block}, but no backup has that block: a restore made lineage {} \
+                 skip from block {} to block {}; see `mergeledger backup list`",
+                newest.lineage,
+                gap.start.saturating_sub(1),
+                gap.end
+            );
+        }
         // The earlier blocks of a restored ledger belong to its origin, if that is present too.
         let has_block =
             |point: &&RestorePoint| point.origin.is_none_or(|origin| origin.base_block <= block);
@@ -88,7 +119,7 @@ mod tests {
         let create_origin = |(lineage, block)| Origin {
             lineage: Lineage(lineage),
             restored_block: BlockNumber(block),
-            base_block: BlockNumber(1000),
+            base_block: BlockNumber(1000 * lineage),
             timestamp_micros: block,
             inherits_history: false,
             plan_hash: 1,
@@ -97,6 +128,7 @@ mod tests {
             id: Lineage(lineage),
             lineage: Lineage(lineage),
             origin: parent.map(create_origin),
+            earlier_gaps: Vec::new(),
             assets: Vec::new(),
             positions: vec![ArchivePosition { block: BlockNumber(block), ..Default::default() }],
             inherited: Vec::new(),
@@ -111,7 +143,12 @@ mod tests {
     fn selects_only_an_unambiguous_ledger() {
         let (first, restored) = (create_point(1, 50, None), create_point(2, 1020, Some((1, 50))));
         let (continued, unrelated) = (create_point(1, 60, None), create_point(3, 70, None));
+        let third = create_point(3, 2020, Some((2, 1020)));
         let cases = [
+            (vec![&first, &restored], None, Some(500), Err("skip from block 50 to block 1000")),
+            (vec![&continued, &restored], None, Some(55), Ok((1, 60))),
+            (vec![&continued, &restored], Some(2), Some(55), Err("no backup has that block")),
+            (vec![&restored, &third], None, Some(500), Err("skip from block 50 to block 1000")),
             (vec![&first], None, None, Ok((1, 50))),
             (vec![&first, &continued], None, Some(7), Ok((1, 60))),
             (vec![&first, &restored], None, None, Ok((2, 1020))),

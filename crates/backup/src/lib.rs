@@ -10,6 +10,7 @@ mod objects;
 mod offline;
 mod parallel;
 mod plan;
+mod replay;
 mod restore;
 mod uploader;
 
@@ -17,5 +18,9 @@ pub use catalog::{Backup, list_backups};
 pub use objects::{PointName, RestorePoint};
 pub use offline::back_up_directories;
 pub use plan::{RestoreTarget, find_restore_point, plan_restore};
+pub use replay::{
+    LedgerModel, ReplayPlan, ReplayPlanner, ReplayStep, Suspension, SuspensionPhase,
+    list_named_accounts,
+};
 pub use restore::restore_shards;
 pub use uploader::Uploader;

@@ -3,7 +3,7 @@
 //! Each is its content, the format version (4 bytes), and a checksum (8 bytes) that is seeded with
 //! the object's name, little-endian.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use anyhow::{Context, ensure};
 use mergeledger_archive::{Archive, ArchiveError};
@@ -23,6 +23,9 @@ pub struct RestorePoint {
     pub id: Lineage,
     pub lineage: Lineage,
     pub origin: Option<Origin>,
+    /// See [`mergeledger_protocol::backup::OriginDetails`]. Empty also if the writer lacked them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier_gaps: Vec<Range<BlockNumber>>,
     pub assets: Vec<Asset>,
     /// Indexed by shard.
     pub positions: Vec<ArchivePosition>,
@@ -54,6 +57,7 @@ impl RestorePoint {
             id,
             lineage,
             origin: config.origin,
+            earlier_gaps: Vec::new(),
             assets: config.assets.clone(),
             positions,
             inherited: Vec::new(),

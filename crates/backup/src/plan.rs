@@ -7,13 +7,13 @@ use mergeledger_archive::{Archive, ArchiveUrl};
 use mergeledger_protocol::archive::{
     ArchivePosition, ArchiveState, InheritedHistory, ShardArchive,
 };
-use mergeledger_protocol::backup::{Origin, RestoreRequest};
+use mergeledger_protocol::backup::{Origin, OriginDetails, RestoreRequest};
 use mergeledger_protocol::extensible;
 use mergeledger_types::{BlockNumber, Lineage};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::catalog::{list_backups, select_point};
+use crate::catalog::{list_backups, list_gaps, select_point};
 use crate::history::ShardHistory;
 use crate::objects::{BackupObjects, RestorePoint};
 use crate::parallel::{REQUEST_THREAD_COUNT, map_in_parallel};
@@ -84,6 +84,8 @@ pub fn plan_restore(
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     let base_blocks = points.iter().map(|point| compute_base_block(point, now));
     let base_block = base_blocks.max().expect("a point is selected");
+    let mut earlier_gaps = list_gaps(point, points);
+    earlier_gaps.retain(|gap| gap.start <= restored_block);
     let origin = Origin {
         lineage: point.lineage,
         restored_block,
@@ -94,6 +96,7 @@ pub fn plan_restore(
     };
     Ok(RestoreRequest {
         origin,
+        origin_details: Some(OriginDetails { shard_count: point.get_shard_count(), earlier_gaps }),
         assets: point.assets.clone(),
         archive: archive_state,
         plan: plan.into(),

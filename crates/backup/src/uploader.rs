@@ -82,6 +82,9 @@ impl Uploader {
         let last_cut = (last_cut.block, last_cut.timestamp_micros);
         let mut point = RestorePoint::new((*lineage, *lineage), config, positions, last_cut);
         point.inherited.clone_from(&archive.inherited);
+        point
+            .earlier_gaps
+            .extend(source.origin_details.iter().flat_map(|details| details.earlier_gaps.clone()));
         let (objects, name) =
             (BackupObjects { archive: &self.archive, id: *lineage }, point.get_name());
         Self::check_marker(objects, source)?;

@@ -7,6 +7,7 @@ mod encoder;
 pub mod export;
 pub mod import;
 mod rows;
+pub mod saved_outcomes;
 
 use std::{io, path::PathBuf};
 
@@ -21,6 +22,8 @@ pub enum BulkError {
     /// The file as a whole is unusable. An error in one row is a result, not a `BulkError`.
     #[error("line {line}: {message}")]
     Malformed { line: u64, message: String },
+    #[error("JSON row {number}: {message}")]
+    MalformedRow { number: usize, message: String },
     #[error("the input must be a regular file, because it is read once to check and once to apply")]
     NotRegularFile,
     #[error("the file changed during the import; run the command again once the file is complete")]

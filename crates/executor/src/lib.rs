@@ -61,6 +61,7 @@ pub use inbox::Inbox;
 pub use ledger::ShardLedger;
 pub use message::Outbox;
 pub use pipeline::{BlockStarter, StartedBlock};
+pub use priority::compute_first_shard;
 pub use replay::{Replay, ReplayError, find_overlapping_shards};
 
 /// The passes that a block may take. What is undecided after them is deferred.

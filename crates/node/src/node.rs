@@ -289,6 +289,7 @@ impl Node {
             &self.sequencer,
             &self.exchange,
             &self.archiver,
+            &self.restore,
             self.backup_status.as_ref(),
             &self.context,
         )
@@ -328,7 +329,7 @@ impl Node {
 
     /// Returns `None` until the node has received a cut.
     pub fn get_backup_source(&self) -> Option<BackupSource> {
-        BackupSource::collect(&self.sequencer, &self.context)
+        BackupSource::collect(&self.sequencer, &self.restore, &self.context)
     }
 
     /// Prepares a clean stop. The driver should go on polling until its frames and jobs are done.

@@ -91,6 +91,7 @@ impl RequestHandler {
                     roles.sequencer,
                     roles.exchange,
                     roles.archiver,
+                    roles.restore,
                     roles.backup_status,
                     context,
                 );

@@ -6,6 +6,7 @@ use mergeledger_protocol::{backup::BackupStatus, flow::LagState, status::NodeSta
 use mergeledger_sequencer::Sequencer;
 
 use crate::archive::Archiver;
+use crate::backup::Restore;
 use crate::context::Context;
 use crate::exchange::Exchange;
 use crate::replica_set::ReplicaSet;
@@ -17,6 +18,7 @@ pub(crate) fn collect_status(
     sequencer: &Sequencer,
     exchange: &Exchange,
     archiver: &Archiver,
+    restore: &Restore,
     backup_status: Option<&BackupStatus>,
     context: &Context,
 ) -> NodeStatus {
@@ -37,6 +39,7 @@ pub(crate) fn collect_status(
         sequencer: sequencer.get_status(),
         archive: archiver.get_status(&context.feed),
         backup: backup_status.cloned(),
+        origin_details: restore.get_origin_details(),
         counters: context.counters.clone(),
         ..NodeStatus::default()
     };

@@ -1,7 +1,9 @@
 //! The restore of a backup into a cluster that has no ledger yet.
 
+use std::ops::Range;
+
 use bytes::Bytes;
-use mergeledger_types::{BlockNumber, Lineage};
+use mergeledger_types::{BlockNumber, Lineage, ShardCount};
 use serde::{Deserialize, Serialize};
 
 use crate::archive::ArchiveState;
@@ -25,9 +27,27 @@ pub struct Origin {
     pub plan_hash: u64,
 }
 
+impl Origin {
+    /// Returns the blocks that the restore has skipped.
+    pub fn get_gap(&self) -> Range<BlockNumber> {
+        self.restored_block + 1..self.base_block
+    }
+}
+
+/// Extends [`Origin`], whose encoding is fixed. Only the nodes that took part in the restore have it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OriginDetails {
+    /// Of the origin. It determines the order of one block's account updates.
+    pub shard_count: ShardCount,
+    /// The blocks before the restored one that earlier restores have skipped.
+    pub earlier_gaps: Vec<Range<BlockNumber>>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RestoreRequest {
     pub origin: Origin,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub origin_details: Option<OriginDetails>,
     pub assets: Vec<Asset>,
     /// The first state of the new ledger's archive.
     pub archive: ArchiveState,

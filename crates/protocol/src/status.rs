@@ -41,6 +41,8 @@ pub struct NodeStatus {
     /// `None` if the node has no archive.
     pub archive: Option<ArchiveStatus>,
     pub backup: Option<crate::backup::BackupStatus>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub origin_details: Option<crate::backup::OriginDetails>,
     pub counters: NodeCounters,
 }
 

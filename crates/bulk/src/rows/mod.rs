@@ -146,10 +146,9 @@ pub(crate) struct RowReader {
 }
 
 impl RowReader {
-    /// Detects the format from the content. The encoding is UTF-8, or what a byte-order mark says.
+    /// Detects the format from the content.
     pub fn new(source: impl Read + Send + 'static, columns: Columns) -> Result<Self, BulkError> {
-        let mut text =
-            DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(source);
+        let mut text = decode_text(source);
         let mut prefix = Vec::new();
         (&mut text).take(MAX_ROW_BYTES as u64).read_to_end(&mut prefix)?;
         let (line, error, names) = (0, None, columns.names);
@@ -188,6 +187,11 @@ impl RowReader {
             Decoder::JsonLines(_) => 1,
         })
     }
+}
+
+/// The encoding is UTF-8, or what a byte-order mark says.
+pub(crate) fn decode_text(source: impl Read) -> impl Read {
+    DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(source)
 }
 
 /// Explains why a file has no header.

@@ -23,10 +23,11 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
     let (mut value, mut text) =
         (json!({"lineage": lineage}), format!("founded the ledger of lineage {lineage}"));
     if target.is_some()
-        && let Some(origin) = options.connect_client().await?.get_current_config().await?.origin
+        && let Some(origin) = &options.connect_client().await?.get_current_config().await?.origin
     {
         value["restored_block"] = json!(origin.restored_block);
-        text = format!("{text}\n{}", describe_origin(&origin));
+        value["restored_lineage"] = json!(origin.lineage);
+        text = format!("{text}\n{}", describe_origin(origin));
     }
     print_result(options, &value, text)?;
     Ok(ExitStatus::Success)

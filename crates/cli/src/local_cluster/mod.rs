@@ -14,7 +14,7 @@ use mergeledger_archive::{Archive, ArchiveUrl};
 use mergeledger_backup::{RestoreTarget, find_restore_point};
 use mergeledger_client::{AdminCommand, Client, ClientOptions, Profile};
 use mergeledger_server::NodeFile;
-use mergeledger_types::{AssetId, BlockNumber, NodeId};
+use mergeledger_types::{AssetId, BlockNumber, Lineage, NodeId};
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +48,8 @@ pub struct Manifest {
     restore_target: Option<RestoreTarget>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     restored_block: Option<BlockNumber>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    restored_lineage: Option<Lineage>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -114,6 +116,7 @@ impl LocalCluster {
             indexer: None,
             restore_target,
             restored_block: None,
+            restored_lineage: None,
             profile: deployment.get_profile_path("admin"),
             token: std::fs::read_to_string(deployment.get_token_path())?.trim().to_owned(),
             nodes: genesis

@@ -33,6 +33,7 @@ impl LocalCluster {
         let Ok(origin) = result else { return self.stop_nodes().await.and(result) };
         self.manifest.needs_bootstrap = false;
         self.manifest.restored_block = origin.map(|origin| origin.restored_block);
+        self.manifest.restored_lineage = origin.map(|origin| origin.lineage);
         self.save_manifest()?;
         Ok(origin)
     }

@@ -164,6 +164,26 @@ fn restores_an_earlier_block_and_a_restored_ledger() {
 }
 
 #[test]
+fn block_that_a_restore_has_skipped_is_not_restored() {
+    let first = TestCluster::start(&format!("{SMALL_CLUSTER} --archive archive"));
+    first.import_accounts([(1, 100)]);
+    let (archive, backup) = (get_archive_path(&first), first.run_json("backup create"));
+    first.run_json("local stop --directory .");
+    let (second, block) =
+        restore_cluster(&archive, &format!("{SMALL_CLUSTER} --archive {archive}"));
+    assert_eq!(second.read_manifest()["restored_lineage"], backup["lineage"]);
+    create_backup(&second);
+    // This archive has no backup of the ledger that skipped the blocks.
+    let (third, _) = restore_cluster(&archive, &format!("{SMALL_CLUSTER} --archive archive"));
+    create_backup(&third);
+    for archive in [archive, get_archive_path(&third)] {
+        let start = format!("local start --directory . --restore-from {archive} --to-block 500000");
+        let text = TestCluster::create_directory().run_text(&start, 1);
+        assert!(text.contains(&format!("skip from block {block} to block 1000000")), "{text}");
+    }
+}
+
+#[test]
 fn restored_cluster_rejects_old_credentials_and_cursors() {
     let origin = TestCluster::start(&format!("{SMALL_CLUSTER} --archive archive"));
     origin.import_accounts([(1, 100), (2, 0)]);

@@ -25,6 +25,7 @@ mod lineage;
 mod malformed_files;
 mod membership;
 mod operations;
+mod replay;
 mod request_checks;
 mod resources;
 mod scrub;

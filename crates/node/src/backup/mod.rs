@@ -6,6 +6,7 @@ mod stopped_node;
 use std::sync::Arc;
 
 use mergeledger_protocol::archive::ArchiveState;
+use mergeledger_protocol::backup::OriginDetails;
 use mergeledger_protocol::{config::ClusterConfig, cut::Cut, decode_prefix, encode};
 use mergeledger_sequencer::Sequencer;
 use mergeledger_storage::{Checkpoint, ShardStore, StorageError, Store};
@@ -25,6 +26,7 @@ pub struct BackupSource {
     pub is_leader: bool,
     pub config: Arc<ClusterConfig>,
     pub archive: Arc<ArchiveState>,
+    pub origin_details: Option<OriginDetails>,
     pub last_cut: Arc<Cut>,
     /// Since the process started.
     pub written_log_bytes: u64,
@@ -32,7 +34,11 @@ pub struct BackupSource {
 }
 
 impl BackupSource {
-    pub(crate) fn collect(sequencer: &Sequencer, context: &Context) -> Option<Self> {
+    pub(crate) fn collect(
+        sequencer: &Sequencer,
+        restore: &Restore,
+        context: &Context,
+    ) -> Option<Self> {
         let Context { node, feed, log, store, .. } = context;
         Some(Self {
             node: *node,
@@ -40,6 +46,7 @@ impl BackupSource {
             is_leader: sequencer.get_status().leader == Some(*node),
             config: Arc::clone(&feed.config),
             archive: Arc::clone(&feed.archive),
+            origin_details: restore.get_origin_details(),
             last_cut: Arc::clone(feed.find_cut(feed.last_block)?),
             written_log_bytes: log.get_written_bytes(),
             store: store.clone(),

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use bytes::Bytes;
 use mergeledger_executor::HashSeed;
-use mergeledger_protocol::backup::{Origin, RestoreProgress, RestoreRequest};
+use mergeledger_protocol::backup::{Origin, OriginDetails, RestoreProgress, RestoreRequest};
 use mergeledger_protocol::client::Rejection;
 use mergeledger_protocol::extensible;
 use mergeledger_sequencer::{FoundingPermit, Sequencer};
@@ -83,6 +83,11 @@ impl Restore {
 
     pub fn get_stored_block(&self) -> BlockNumber {
         self.stored_block
+    }
+
+    pub fn get_origin_details(&self) -> Option<OriginDetails> {
+        let Stage::Complete(request) = &self.stage else { return None };
+        request.origin_details.clone()
     }
 
     /// Starts the restore of `request`, unless it is complete or any restore is running.

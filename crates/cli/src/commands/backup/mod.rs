@@ -1,5 +1,7 @@
 //! `mergeledger backup`.
 
+mod replay;
+
 use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -37,6 +39,8 @@ pub enum Arguments {
         #[arg(long, value_name = "URL", value_parser = ArchiveUrl::parse_argument)]
         archive: Option<ArchiveUrl>,
     },
+    /// After a restore, give the lost operations their saved outcomes again, before callers return
+    Replay(replay::Arguments),
 }
 
 pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> CommandResult {
@@ -57,6 +61,7 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
             };
             block_in_place(|| print_restore_points(options, &url))?;
         }
+        Arguments::Replay(arguments) => return replay::run_command(options, arguments).await,
     }
     Ok(ExitStatus::Success)
 }

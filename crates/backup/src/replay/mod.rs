@@ -1,0 +1,278 @@
+//! Orders saved operations, so that a restored ledger gives each its saved outcome again.
+//! See `journal/replay-after-restore.md`.
+//!
+//! The whole plan precedes the first submission, so a row that cannot be reproduced uses up no ID.
+
+mod model;
+mod suspension;
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+
+use anyhow::{bail, ensure};
+use mergeledger_executor::compute_first_shard;
+use mergeledger_types::{
+    Account, AccountId, BlockNumber, Body, Limits, Operation, Refusal, RefusalReason, ShardCount,
+    StoredOperation,
+};
+
+pub use self::model::{LedgerModel, list_named_accounts};
+use self::model::{Side, Usage, compute_deltas, compute_headroom};
+use self::suspension::UNBOUNDED_RANGE;
+pub use self::suspension::{Suspension, SuspensionPhase};
+
+/// A block whose payments need more steps gets suspensions instead.
+const MAX_PAYMENT_STEP_COUNT: usize = 64;
+/// In a block's first steps, a payment waits if it would remove the cause of a pending refusal.
+const REFUSAL_PRIORITY_STEP_COUNT: usize = 8;
+
+/// Operations whose outcomes depend neither on their order, nor on whether they share a block.
+pub struct ReplayStep {
+    /// Every account that they name, as it must be before the step.
+    pub accounts: BTreeMap<AccountId, Option<Account>>,
+    /// Each with its expected refusal.
+    pub operations: Vec<(Operation, Option<Refusal>)>,
+}
+
+#[derive(Default)]
+pub struct ReplayPlan {
+    /// A step starts once the previous one is decided.
+    pub steps: Vec<ReplayStep>,
+    /// Refusals whose cause holds before no step. The last step cancels their IDs instead.
+    pub cancelled_refusals: Vec<StoredOperation>,
+    pub suspension_count: usize,
+}
+
+pub struct ReplayPlanner {
+    model: LedgerModel,
+    /// Of the ledger that decided the operations, if the restore has recorded it.
+    shard_count: Option<ShardCount>,
+    /// Each with the update that ends it.
+    suspensions: BTreeMap<Suspension, Body>,
+    /// Those of the current block that have no step yet.
+    refusals: Vec<StoredOperation>,
+    plan: ReplayPlan,
+}
+
+impl ReplayPlanner {
+    /// `suspensions` are those that an earlier run has not ended, with the bodies of their records.
+    pub fn new(
+        model: LedgerModel,
+        shard_count: Option<ShardCount>,
+        suspensions: BTreeMap<Suspension, Body>,
+    ) -> Self {
+        Self { model, shard_count, suspensions, refusals: Vec::new(), plan: ReplayPlan::default() }
+    }
+
+    /// The IDs of `saved` must be distinct, and unused in the ledger.
+    pub fn create_plan(mut self, saved: Vec<StoredOperation>) -> anyhow::Result<ReplayPlan> {
+        let mut blocks: BTreeMap<_, Vec<_>> =
+            self.suspensions.keys().map(|suspension| (suspension.block, Vec::new())).collect();
+        for stored in saved {
+            blocks.entry(stored.outcome.get_block()).or_default().push(stored);
+        }
+        let mut late_refusals = Vec::new();
+        for (block, operations) in blocks {
+            self.plan_block(block, operations)?;
+            // A refusal changes nothing, so it can follow any later block.
+            self.refusals.append(&mut late_refusals);
+            self.plan_refusals();
+            late_refusals.append(&mut self.refusals);
+        }
+        let create_cancel =
+            |stored: &StoredOperation| Operation { id: stored.operation.id, body: Body::Cancel };
+        self.push_step(late_refusals.iter().map(create_cancel).collect());
+        Ok(ReplayPlan { cancelled_refusals: late_refusals, ..self.plan })
+    }
+
+    fn plan_block(
+        &mut self,
+        block: BlockNumber,
+        saved: Vec<StoredOperation>,
+    ) -> anyhow::Result<()> {
+        let (mut account_operations, mut payments) = (Vec::new(), Vec::new());
+        for stored in saved {
+            match stored.operation.body {
+                _ if stored.outcome.get_refusal().is_some() => self.refusals.push(stored),
+                Body::Transfer { .. } | Body::Mint(_) | Body::Burn(_) => {
+                    payments.push(stored.operation)
+                }
+                _ => account_operations.push(stored.operation),
+            }
+        }
+        self.plan_account_operations(block, account_operations)?;
+        self.plan_payments(&mut payments, REFUSAL_PRIORITY_STEP_COUNT);
+        self.start_suspensions(block, &payments);
+        self.plan_payments(&mut payments, 0);
+        payments.iter().try_for_each(|payment| self.check_commit(block, payment))?;
+        ensure!(payments.is_empty(), "the payments of block {block} exceed a cap per block");
+        self.end_suspensions(block)
+    }
+
+    /// An account gets one operation per step: its creation, and then its updates in their order.
+    fn plan_account_operations(
+        &mut self,
+        block: BlockNumber,
+        mut operations: Vec<Operation>,
+    ) -> anyhow::Result<()> {
+        if self.shard_count.is_none() {
+            check_updates_commute(block, &operations)?;
+        }
+        operations.sort_by_cached_key(|operation| {
+            let rank = self.shard_count.map(|count| {
+                let first_shard = compute_first_shard(count, block);
+                count.get_payment_shard(operation.id).0.wrapping_sub(first_shard.0)
+            });
+            (matches!(operation.body, Body::UpdateAccount { .. }), rank, operation.id)
+        });
+        while !operations.is_empty() {
+            let mut accounts = HashSet::new();
+            let is_first =
+                |operation: &mut Operation| accounts.insert(list_named_accounts(&operation.body));
+            let step: Vec<_> = operations.extract_if(.., is_first).collect();
+            step.iter().try_for_each(|operation| self.check_commit(block, operation))?;
+            self.plan_refusals();
+            self.push_step(step);
+        }
+        Ok(())
+    }
+
+    /// Leaves the payments that fit no step in `payments`.
+    fn plan_payments(&mut self, payments: &mut Vec<Operation>, priority_step_count: usize) {
+        for index in 0..MAX_PAYMENT_STEP_COUNT {
+            self.plan_refusals();
+            let refusals = self.refusals.iter().filter(|_| index < priority_step_count);
+            let delayed_sides = refusals.filter_map(find_relieving_side).collect();
+            let mut step = self.take_fitting_payments(payments, &delayed_sides);
+            if step.is_empty() {
+                step = self.take_fitting_payments(payments, &HashSet::new());
+            }
+            if step.is_empty() {
+                return;
+            }
+            self.push_step(step);
+        }
+    }
+
+    fn take_fitting_payments(
+        &self,
+        payments: &mut Vec<Operation>,
+        delayed_sides: &HashSet<(AccountId, Side)>,
+    ) -> Vec<Operation> {
+        let mut usage = Usage::default();
+        let try_add_payment = |Operation { body, .. }: &mut Operation| {
+            let is_delayed = compute_deltas(body).iter().any(|delta| {
+                delta.amounts.net > 0 && delayed_sides.contains(&(delta.account, delta.side))
+            });
+            let is_added = !is_delayed && self.model.predict_refusal(body, &usage).is_none();
+            if is_added {
+                usage.add_payment(body);
+            }
+            is_added
+        };
+        payments.extract_if(.., try_add_payment).collect()
+    }
+
+    fn plan_refusals(&mut self) {
+        let reproducible = self.refusals.extract_if(.., |stored| {
+            self.model.predict_refusal(&stored.operation.body, &Usage::default())
+                == stored.outcome.get_refusal()
+        });
+        let step = reproducible.map(|stored| stored.operation).collect();
+        self.push_step(step);
+    }
+
+    fn start_suspensions(&mut self, block: BlockNumber, payments: &[Operation]) {
+        let (mut usage, mut ranges) = (Usage::default(), BTreeSet::new());
+        payments.iter().for_each(|payment| usage.add_payment(&payment.body));
+        for ((id, side), amounts) in usage.0 {
+            if let Some(account @ Account { limits, .. }) = self.model.accounts.get(&id)
+                && amounts.net > compute_headroom(account, side)
+                && (limits.floor, limits.ceiling) != UNBOUNDED_RANGE
+            {
+                ranges.insert((Suspension { block, account: id }, (limits.floor, limits.ceiling)));
+            }
+        }
+        let (mut records, mut starts) = (Vec::new(), Vec::new());
+        for (suspension, range) in ranges {
+            let record = suspension.create_update(SuspensionPhase::Record, range);
+            self.suspensions.insert(suspension, record.body.clone());
+            records.push(record);
+            starts.push(suspension.create_update(SuspensionPhase::Start, UNBOUNDED_RANGE));
+        }
+        self.plan.suspension_count += starts.len();
+        self.push_step(records);
+        self.push_step(starts);
+    }
+
+    fn end_suspensions(&mut self, block: BlockNumber) -> anyhow::Result<()> {
+        let mut step = Vec::new();
+        for (suspension, body) in self.suspensions.extract_if(.., |key, _| key.block == block) {
+            let Account { id, balance, .. } = self.model.accounts[&suspension.account];
+            ensure!(
+                self.model.predict_refusal(&body, &Usage::default()).is_none(),
+                "the payments of block {block} would take account {id} to the balance {balance}, \
+                 outside its limits; the files lack an operation of that account"
+            );
+            step.push(Operation { id: suspension.derive_id(SuspensionPhase::End), body });
+        }
+        self.push_step(step);
+        Ok(())
+    }
+
+    fn check_commit(&self, block: BlockNumber, operation: &Operation) -> anyhow::Result<()> {
+        let refusal = self.model.predict_refusal(&operation.body, &Usage::default());
+        let Some(Refusal { reason, account }) = refusal else { return Ok(()) };
+        let advice = match reason {
+            RefusalReason::AssetNotFound => "register its asset with `mergeledger asset create`",
+            _ => "the files lack an operation of that account",
+        };
+        bail!(
+            "operation {} committed in block {block}, but would now get {reason} at account {}; {advice}",
+            operation.id,
+            account.expect("a cancel never commits")
+        )
+    }
+
+    fn push_step(&mut self, operations: Vec<Operation>) {
+        if operations.is_empty() {
+            return;
+        }
+        let ids = operations.iter().flat_map(|operation| list_named_accounts(&operation.body));
+        let accounts = ids.map(|id| (id, self.model.accounts.get(&id).copied())).collect();
+        let add_refusal = |operation: Operation| {
+            let refusal = self.model.predict_refusal(&operation.body, &Usage::default());
+            (operation, refusal)
+        };
+        let operations: Vec<_> = operations.into_iter().map(add_refusal).collect();
+        let commits = operations.iter().filter(|(_, refusal)| refusal.is_none());
+        commits.for_each(|(operation, _)| self.model.apply_commit(&operation.body));
+        self.plan.steps.push(ReplayStep { accounts, operations });
+    }
+}
+
+/// Returns the side whose payments can remove the cause of the refusal.
+fn find_relieving_side(stored: &StoredOperation) -> Option<(AccountId, Side)> {
+    let Refusal { reason, account } = stored.outcome.get_refusal()?;
+    match reason {
+        RefusalReason::InsufficientFunds => Some((account?, Side::Credit)),
+        RefusalReason::CeilingExceeded => Some((account?, Side::Debit)),
+        _ => None,
+    }
+}
+
+fn check_updates_commute(block: BlockNumber, operations: &[Operation]) -> anyhow::Result<()> {
+    let mut patches = BTreeMap::<_, Vec<_>>::new();
+    for operation in operations {
+        let Body::UpdateAccount { account, patch } = &operation.body else { continue };
+        let apply_patches =
+            |first, second| Limits::default().apply_patch(first).apply_patch(second);
+        let earlier = patches.entry(account).or_default();
+        ensure!(
+            earlier.iter().all(|&other| apply_patches(patch, other) == apply_patches(other, patch)),
+            "block {block} has conflicting updates of account {account}, and the restore has not \
+             recorded their order; restore again with this version"
+        );
+        earlier.push(patch);
+    }
+    Ok(())
+}

@@ -1,0 +1,214 @@
+//! `backup replay`, with rows that were saved after the restored block.
+
+use std::process::Command;
+
+use mergeledger_client::generate_payment_id;
+use mergeledger_types::{
+    AccountId, AssetId, Body, Leg, Limits, LimitsPatch, NodeId, Operation, RefusalReason,
+};
+use serde_json::{Value, json};
+
+use crate::backup::{SMALL_CLUSTER, create_backup, restore_cluster};
+use crate::harness::{BackgroundProcess, RecordedLoad, TestCluster, wait_until};
+use crate::ledger_content::LedgerContent;
+
+const MERCHANT: u64 = 1;
+
+/// Returns a running ledger, and a restored copy that gets none of its later operations.
+fn create_origin_and_copy(
+    origin_arguments: &str,
+    copy_arguments: &str,
+) -> (TestCluster, TestCluster) {
+    let origin = TestCluster::start(&format!("{origin_arguments} --archive archive"));
+    origin.import_accounts([(MERCHANT, 0), (2, 10), (3, 0)]);
+    create_backup(&origin);
+    origin.run_json("local stop --directory .");
+    let mut command = Command::new("cp");
+    command.args(["-r", "archive", "copy"]).current_dir(origin.get_directory());
+    assert!(command.status().unwrap().success());
+    origin.restart_nodes();
+    let (copy, _) =
+        restore_cluster(&format!("{}/copy", origin.get_directory().display()), copy_arguments);
+    (origin, copy)
+}
+
+#[tokio::main]
+async fn submit_bodies(cluster: &TestCluster, bodies: impl IntoIterator<Item = Body>) {
+    let operations = bodies.into_iter().map(|body| Operation { id: generate_payment_id(), body });
+    let results = cluster.connect_client().await.submit_batch(operations.collect()).await;
+    assert!(results.iter_results().all(|result| result.get_outcome().is_some()));
+}
+
+fn create_transfer(from: u64, to: u64, amounts: &[u64]) -> Body {
+    let (from, to) = (AccountId(from), AccountId(to));
+    let legs = amounts.iter().map(|&amount| Leg { from, to, amount, asset: AssetId(1) });
+    Body::Transfer { legs: legs.collect(), code: 7, reference: u128::MAX - u128::from(from.0) }
+}
+
+fn save_export(origin: &TestCluster, copy: &TestCluster, name: &str, arguments: &str) {
+    copy.write_file(name, origin.run_command(&format!("export payments {arguments}")).stdout);
+}
+
+/// Returns how many refusals became cancels.
+#[track_caller]
+fn assert_is_reproduced(copy: &TestCluster, origin: &TestCluster) -> usize {
+    let (actual, expected) = (LedgerContent::read(copy), LedgerContent::read(origin));
+    assert!(actual.accounts == expected.accounts);
+    let mut cancel_count = 0;
+    for (id, (expected, _)) in &expected.operations {
+        let actual = &actual.operations[id].0;
+        if actual.operation == expected.operation {
+            assert_eq!(actual.outcome.get_refusal(), expected.outcome.get_refusal());
+        } else {
+            assert!(
+                actual.operation.body == Body::Cancel && expected.outcome.get_refusal().is_some()
+            );
+            cancel_count += 1;
+        }
+    }
+    cancel_count
+}
+
+#[test]
+fn deposits_payments_refunds_freezes_and_cancels_are_reproduced() {
+    let (origin, copy) =
+        create_origin_and_copy(SMALL_CLUSTER, "--nodes 1 --shards 7 --block-interval 20ms");
+    let (customers, asset) = (|| 100..300, AssetId(1));
+    let create_update = |id, patch| Body::UpdateAccount { account: AccountId(id), patch };
+    submit_bodies(&origin, customers().map(|id| Body::create_account(AccountId(id), asset)));
+    submit_bodies(&origin, [create_transfer(100, MERCHANT, &[5])]);
+    submit_bodies(&origin, customers().map(|id| Body::create_mint(AccountId(id), 100, asset)));
+    submit_bodies(&origin, customers().map(|id| create_transfer(id, MERCHANT, &[90, 10])));
+    submit_bodies(&origin, customers().map(|id| create_transfer(MERCHANT, id, &[40])));
+    for is_frozen in [true, false, true] {
+        let patch = LimitsPatch { debits_frozen: Some(is_frozen), ..LimitsPatch::default() };
+        submit_bodies(&origin, [create_update(100, patch)]);
+        submit_bodies(&origin, [Body::create_burn(AccountId(100), 1, asset), Body::Cancel]);
+    }
+    let create_patch = |ceiling| LimitsPatch { ceiling: Some(ceiling), ..LimitsPatch::default() };
+    submit_bodies(&origin, (1000..1020).map(|ceiling| create_update(101, create_patch(ceiling))));
+    origin.import_accounts([(4, 50), (5, 0)]);
+
+    let (mut pages, mut query) = (String::new(), String::new());
+    loop {
+        let text = origin.send_http_get(NodeId(1), &format!("/v1/feed?limit=300{query}")).1;
+        let page: Value = serde_json::from_str(&text).unwrap();
+        (pages, query) =
+            (pages + &text, format!("&cursor={}", page["next_cursor"].as_str().unwrap()));
+        if page["operations"] == json!([]) {
+            break;
+        }
+    }
+    copy.write_file("pages.json", pages);
+    save_export(&origin, &copy, "all.jsonl", "--format jsonl");
+    save_export(&origin, &copy, "all.csv", "");
+    let rows = copy.read_file("all.jsonl");
+    let rows = rows.lines().filter(|row| !(row.contains("mint") && row.contains(r#""299""#)));
+    copy.write_file("gap.jsonl", Vec::from_iter(rows).join("\n"));
+
+    let content = LedgerContent::read(&copy);
+    for (arguments, expected) in [
+        ("gap.jsonl", "account 299 to the balance -100"),
+        ("all.csv", "which a CSV export omits"),
+        ("all.jsonl --profile pay.toml", "needs the role admin"),
+    ] {
+        let text = copy.run_text(&format!("backup replay {arguments}"), 1);
+        assert!(text.contains(expected), "{text}");
+    }
+    assert_eq!(copy.run_json("backup replay all.jsonl all.csv --dry-run")["committed"], 826);
+    LedgerContent::read(&copy).assert_equal(&content);
+
+    let report = copy.run_json("backup replay pages.json");
+    assert_eq!([&report["committed"], &report["refused"], &report["suspensions"]], [826, 6, 0]);
+    assert_eq!(assert_is_reproduced(&copy, &origin), 0);
+    assert_eq!(copy.run_json("backup replay all.csv")["already_stored"], 835);
+}
+
+#[test]
+fn contended_load_is_reproduced() {
+    let (origin, copy) = create_origin_and_copy("--nodes 1 --shards 4", SMALL_CLUSTER);
+    RecordedLoad::start(&origin, "contended", 3).assert_promises_hold();
+    // These accounts turn over many times within a block, against a floor, a ceiling and a cap.
+    let limits =
+        Limits { floor: -5, ceiling: 9, debit_cap_per_block: Some(200), ..Limits::default() };
+    let create_account = |id| Body::CreateAccount {
+        account: AccountId(id),
+        asset: AssetId(1),
+        limits,
+        reference: 0,
+    };
+    submit_bodies(&origin, (10..15).map(create_account));
+    for _ in 0..5 {
+        let create_payment = |index: u64| {
+            create_transfer(10 + index % 5, 10 + (index + 1 + index % 3) % 5, &[1 + index % 7])
+        };
+        submit_bodies(&origin, (0..500).map(create_payment));
+    }
+    submit_bodies(
+        &origin,
+        [Body::CreateAccount {
+            account: AccountId(15),
+            asset: AssetId(1),
+            limits: Limits { floor: -999, ..limits },
+            reference: 0,
+        }],
+    );
+    submit_bodies(&origin, vec![create_transfer(15, MERCHANT, &[150]); 6]);
+    save_export(&origin, &copy, "all.jsonl", "--format jsonl");
+
+    assert!(copy.run_text("backup replay all.jsonl", 1).contains("register its asset"));
+    for line in origin.run_text("asset list", 0).lines().skip(1) {
+        let [id, code, scale] = [0, 1, 2].map(|index| line.split_whitespace().nth(index).unwrap());
+        copy.run_json(&format!("asset create --id {id} --code {code} --scale {scale}"));
+    }
+    let text = copy.run_text("backup replay all.jsonl", 1);
+    assert!(text.contains("pass --cancel-refusals"), "{text}");
+    assert_eq!(LedgerContent::read(&copy).operations.len(), 3);
+    let report = copy.run_json("backup replay all.jsonl --cancel-refusals");
+    assert_eq!(report["cancelled_refusals"], assert_is_reproduced(&copy, &origin));
+    copy.assert_audit_passes();
+}
+
+#[test]
+fn interrupted_suspension_is_ended_by_the_next_run() {
+    let (_origin, copy) =
+        create_origin_and_copy(SMALL_CLUSTER, "--nodes 1 --shards 1 --block-interval 1s");
+    // The first row takes the funds that the other two need.
+    let rows = [(1, 2, 1), (2, 2, 3), (3, 3, 2)].map(|(id, from, to)| {
+        format!("00000000-0000-7000-8000-{id:012},transfer,{from},{to},10,1,committed,9000,,,,,\n")
+    });
+    let header =
+        "id,kind,from,to,amount,asset,status,block,reason,account,code,reference,timestamp\n";
+    copy.write_file("repeated.csv", [header, &rows[0], &rows[0]].concat());
+    assert!(copy.run_text("backup replay repeated.csv", 1).contains("may be equal legs"));
+
+    copy.write_file("rows.csv", header.to_owned() + &rows.concat());
+    let process = BackgroundProcess::spawn(&mut copy.create_command("backup replay rows.csv"));
+    wait_until("the floor is suspended", || {
+        copy.run_text("account get 2 --json", 0).contains(&i64::MIN.to_string())
+    });
+    drop(process);
+    wait_until("the replay ends", || copy.run_command("backup replay rows.csv").status.success());
+    let accounts = LedgerContent::read(&copy).accounts.into_values();
+    let expected = [10, 0, 0].map(|balance| (balance, Limits::default()));
+    assert_eq!(Vec::from_iter(accounts.map(|account| (account.balance, account.limits))), expected);
+}
+
+#[test]
+fn retry_that_preceded_the_replay_is_reported() {
+    let (origin, copy) = create_origin_and_copy(SMALL_CLUSTER, SMALL_CLUSTER);
+    let payment = "pay --id order --from 3 --to 1 --amount 5 --asset 1";
+    origin.run_json("mint --to 3 --amount 5 --asset 1");
+    origin.run_json(payment);
+    save_export(&origin, &copy, "all.csv", "");
+    copy.run_text(payment, 3);
+    let text = copy.run_text("backup replay all.csv", 1);
+    assert!(
+        text.contains("another outcome")
+            && text.contains(RefusalReason::InsufficientFunds.as_str()),
+        "{text}"
+    );
+    assert_eq!(copy.export_balances()[&3], 0);
+    save_export(&origin, &origin, "all.csv", "");
+    assert!(origin.run_text("backup replay all.csv", 1).contains("was not restored"));
+}
