@@ -7,7 +7,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use mergeledger_protocol::archive::ArchiveVote;
 use mergeledger_protocol::config::AdminCommand;
@@ -19,7 +18,6 @@ use crate::admission::AdmissionController;
 use crate::archive::evaluate_vote;
 use crate::barriers::Barriers;
 use crate::commands::validate_command;
-use crate::commit_timer::CommitTimer;
 use crate::consensus::RaftMember;
 use crate::context::Context;
 use crate::cuts::CutScheduler;
@@ -46,7 +44,6 @@ pub(crate) struct Leader {
     cuts: CutScheduler,
     admission: AdmissionController,
     routes: RoutePlanner,
-    commit_timer: CommitTimer,
     barriers: Barriers,
     distributor: FeedDistributor,
     pushed_position: LogPosition,
@@ -65,7 +62,6 @@ impl Leader {
         context: &Context,
         leadership: Leadership,
         state: State,
-        predecessor_commit_duration: Option<Duration>,
         admission_limit: u64,
         routes: Arc<Routes>,
     ) -> Self {
@@ -84,7 +80,6 @@ impl Leader {
                 context.limits.initial_admission_limit,
             ),
             routes: RoutePlanner::new(context.now, Arc::clone(&routes)),
-            commit_timer: CommitTimer::new(predecessor_commit_duration),
             barriers: Barriers::default(),
             distributor: FeedDistributor::new(leadership, admission_limit, routes),
             pushed_position: LogPosition { index, ..state.position },
@@ -202,14 +197,7 @@ impl Leader {
 
     /// Makes the decisions that are due, and hands all proposals to `member` as one batch.
     pub fn poll_decisions(&mut self, context: &mut Context, member: &mut RaftMember) {
-        if self.commit_timer.is_leader_slow(context.now, member.get_committed_index()) {
-            member.transfer_leadership(context);
-            if member.get_leading_term().is_none() {
-                return tracing::warn!(
-                    "the sequencer's leader is slow, and transfers the leadership"
-                );
-            }
-        }
+        self.distributor.min_commit_duration = member.commit_timer.get_min_duration();
         if let Some(entry) =
             self.cuts.poll_cut(context, &self.state, &self.reports, member.get_clocks())
         {
@@ -218,7 +206,6 @@ impl Leader {
                 self.propose_entry(Entry::ArchiveVotes(votes));
             }
             self.propose_entry(entry);
-            self.commit_timer.record_proposal(context.now, self.state.position.index);
             let loads = self.reports.list_recent_loads(context);
             self.admission.update_limit(loads, &self.state.config.get_timing());
             self.distributor.admission_limit = self.admission.get_limit();
@@ -289,7 +276,6 @@ impl Leader {
     pub fn publish_commits(&mut self, context: &mut Context, follower: &Follower) -> bool {
         let committed = follower.get_state().expect("the leader follows its own log");
         let committed_index = committed.position.index;
-        self.commit_timer.record_commit(context.now, committed_index);
         self.barriers.answer_requests(context, committed);
         let removed_nodes =
             self.dropped_nodes.extract_if(.., |node| committed.removed_nodes.contains(node));
@@ -308,7 +294,6 @@ impl Leader {
         let base = std::mem::replace(&mut self.pushed_position, committed.position);
         let content = follower.create_content(Some(base)).expect("the follower has a state");
         let time_to_cut = self.cuts.get_time_to_next_cut(context.now);
-        self.distributor.min_commit_duration = self.commit_timer.get_min_duration();
         self.distributor.push_feed(context, committed, &self.reports, &content, time_to_cut);
         true
     }

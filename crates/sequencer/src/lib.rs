@@ -21,7 +21,6 @@ mod attestation;
 mod backup;
 mod barriers;
 mod commands;
-mod commit_timer;
 mod consensus;
 mod context;
 mod cuts;

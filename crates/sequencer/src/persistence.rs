@@ -7,7 +7,6 @@
 //!
 //! Raft terms and votes are not stored, because no member outlives its process.
 
-use std::time::Duration;
 use std::{fmt, sync::Arc};
 
 use mergeledger_protocol::{config::NodeRecord, extensible};
@@ -233,11 +232,8 @@ impl WriteQueue {
 
     /// Returns whether the disk is full, or too slow for a voter.
     pub fn is_stalled(&self, context: &Context) -> bool {
-        self.get_pending_duration(context) >= context.limits.recovery_timeout
-    }
-
-    pub fn get_pending_duration(&self, context: &Context) -> Duration {
-        self.write_start_time.map_or(Duration::ZERO, |time| context.now - time)
+        self.write_start_time
+            .is_some_and(|time| context.now - time >= context.limits.recovery_timeout)
     }
 
     pub fn handle_result(

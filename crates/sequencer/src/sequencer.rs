@@ -411,6 +411,10 @@ impl Sequencer {
     }
 
     fn poll_consensus(&mut self) {
+        if let Some(member) = self.voter.get_member_mut() {
+            member.commit_timer.predecessor_min_duration =
+                self.router.get_min_commit_duration().unwrap_or_default();
+        }
         self.update_leader_role();
         if let (Some(leader), Some(member)) = (&mut self.leader, self.voter.get_member_mut()) {
             leader.poll_decisions(&mut self.context, member);
@@ -450,7 +454,6 @@ impl Sequencer {
                 &self.context,
                 leadership,
                 state.clone(),
-                self.router.get_min_commit_duration(),
                 self.get_admission_limit(),
                 self.router.routes.clone(),
             ));

@@ -5,6 +5,7 @@
 //! does applying an entry that a quorum of the other members has persisted.
 
 mod clocks;
+mod commit_timer;
 mod election_timer;
 mod links;
 mod storage;
@@ -19,6 +20,7 @@ use raft::eraftpb::{Message as RaftMessage, MessageType};
 use raft::{RawNode, Ready, StateRole};
 
 pub(crate) use self::clocks::MemberClocks;
+use self::commit_timer::{CommitTimer, LogIndexes};
 use self::election_timer::ElectionTimer;
 use self::links::Links;
 use self::storage::{MemoryStorage, convert_to_log_entry, create_conf_change, create_raft_entry};
@@ -61,10 +63,7 @@ pub(crate) struct RaftMember {
     election_timer: ElectionTimer,
 
     last_transfer_time: Option<MonotonicTime>,
-    /// Since when a successor has had the uncommitted first entry of this leader's term.
-    first_commit_wait_time: Option<MonotonicTime>,
-    /// The commit index at the last transfer by [`Self::poll_first_commit`].
-    stalled_commit_index: Option<u64>,
+    pub commit_timer: CommitTimer,
     /// A leader's request to campaign at once, which waits until the log is persisted.
     campaign_request: Option<RaftMessage>,
 }
@@ -116,8 +115,7 @@ impl RaftMember {
             election_timer: ElectionTimer::new(election_deadline),
 
             last_transfer_time: None,
-            first_commit_wait_time: None,
-            stalled_commit_index: None,
+            commit_timer: CommitTimer::default(),
             campaign_request: None,
         }
     }
@@ -281,11 +279,11 @@ impl RaftMember {
         let mut applied = AppliedEntries { base: LogPosition::default(), entries: Vec::new() };
         self.process_readies(context, writes, &mut applied);
         if self.is_leader() {
-            self.poll_leader_timers(context, writes);
+            self.poll_leader_timers(context);
         }
         if !self.is_leader() {
             self.links.clear_followers();
-            self.first_commit_wait_time = None;
+            self.commit_timer.end_term();
             self.poll_election(context);
         }
         self.process_readies(context, writes, &mut applied);
@@ -305,43 +303,29 @@ impl RaftMember {
         }
     }
 
-    fn poll_leader_timers(&mut self, context: &mut Context, writes: &WriteQueue) {
+    fn poll_leader_timers(&mut self, context: &mut Context) {
         if !self.is_voter() || !self.links.has_quorum(context, self.node.store().get_membership()) {
             return self.step_down(context);
         }
         self.election_timer.last_leader_contact = Some(context.now);
         self.links.poll_followers(context, &mut self.node);
+        let log = &self.node.raft.raft_log;
+        let indexes = LogIndexes {
+            last: log.last_index(),
+            committed: log.committed,
+            persisted: log.persisted,
+        };
+        self.commit_timer.record_indexes(context.now, indexes);
         let timeout = context.limits.election_timeout;
         if self.node.raft.lead_transferee.is_some() {
             if self.last_transfer_time.is_none_or(|time| context.poll_deadline(time + timeout)) {
                 self.node.raft.abort_leader_transfer();
             }
-        } else if writes.get_pending_duration(context) >= timeout {
-            // With a longer timeout, a slow disk causes a second interruption seconds after the first.
-            self.transfer_leadership(context);
-        } else {
-            self.poll_first_commit(context);
-        }
-    }
-
-    /// Transfers the leadership if the term's first entry stays uncommitted, as it does when this
-    /// leader's quorum needs a stalled disk. The commit timer starts only after that entry.
-    ///
-    /// A member does so once per commit index, so that a group with a slow majority keeps a leader.
-    fn poll_first_commit(&mut self, context: &mut Context) {
-        let commit_index = Some(self.get_committed_index());
-        if self.node.raft.commit_to_current_term()
-            || self.stalled_commit_index == commit_index
-            || self.find_successor(context).is_none()
-        {
-            self.first_commit_wait_time = None;
-            return;
-        }
-        let wait_time = *self.first_commit_wait_time.get_or_insert(context.now);
-        if context.poll_deadline(wait_time + context.limits.election_timeout) {
+        } else if self.commit_timer.is_leader_slow(context.now, indexes.committed) {
             self.transfer_leadership(context);
             if self.node.raft.lead_transferee.is_some() {
-                self.stalled_commit_index = commit_index;
+                tracing::warn!("the sequencer's leader is slow, and transfers the leadership");
+                self.commit_timer.record_transfer(indexes.committed);
             }
         }
     }
