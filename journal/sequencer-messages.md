@@ -63,16 +63,18 @@ the cost is in the kernel and the I/O threads, and the path would change exactly
 In larger clusters, groups of `sqrt(2 * nodes)` have two relays each, and both forward every push. The
 alternative, one relay and a timeout, saves each node one message, but delays a whole group whenever its
 relay stalls. Each report takes both relays. A relay forwards as soon as every member that is not overdue has reported. Otherwise it
-waits for two thirds of the time to the cut, so a late member makes no other report miss it.
+waits for two thirds of the time to the cut, so a late member makes no other report miss it. The second relay waits for 95%: with two thirds
+for both, the leader of 999 nodes had 179 messages per block. Without a lower bound of 5 ms on that time, a pause of the leader for 200 ms
+gave a gap of 474 ms instead of 416.
 
 Before, a report took one relay, which forwarded at four fixed times. Messages per block, with the earlier counts in parentheses:
 
 | Nodes | Leader | Busiest relay | Median node |
 | --- | --- | --- | --- |
-| 48 | 40 (37) | 30 (24) | 4 (3) |
-| 192 | 77 (60) | 53 (47) | 4 (3) |
+| 48 | 35 (37) | 30 (24) | 4 (3) |
+| 192 | 67 (60) | 54 (47) | 4 (3) |
 | 192, without relays | 439 | | 2 |
-| 999 | 179 (124) | 108 (104) | 4 (3) |
+| 999 | 153 (124) | 107 (104) | 4 (3) |
 
 One failed relay delays no cut and no report. If both fail, their nodes use [a proxy](partial-partitions.md#a-node-that-cannot-send-to-its-relay).
 
@@ -87,7 +89,7 @@ What failed:
 Every node gets the whole cut, 15 kB at 999 nodes with every stream active, twice, and applies one map
 update per stream. The leader sends 46 copies and four appends, 730 kB per block, and a relay 630 kB.
 At the target machines' 275 us per frame and 9 ns per byte, split between the two ends, the leader spends
-about 25 ms per block on its 179 messages and 3 ms on their bytes.
+about 21 ms per block on its 153 messages and 3 ms on their bytes.
 
 Sending a node only its own shards' ranges was not built. It would save those 3 ms, but a relay could no
 longer repair a gap or supply a snapshot, because it would lack the other shards' state.

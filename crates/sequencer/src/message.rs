@@ -146,7 +146,6 @@ pub(crate) struct Push {
     pub route: Route,
 }
 
-/// Only a node of peer protocol 2 reads `is_primary`: it reports through that relay alone.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Route {
     Direct,

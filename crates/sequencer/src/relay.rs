@@ -6,10 +6,13 @@ use std::time::Duration;
 use mergeledger_types::{MonotonicTime, NodeId};
 
 use crate::context::Context;
-use crate::message::{Message, NodeReport, Push};
+use crate::message::{Message, NodeReport, Push, Route};
 
 /// The block interval divided by the time by which a node reports earlier if it has relays.
 pub(crate) const REPORT_DELAY_DIVISOR: u32 = 20;
+
+/// A report that is closer to a cut than this part of the interval is too late for it.
+const MIN_TIME_TO_CUT_DIVISOR: u32 = 40;
 
 #[derive(Default)]
 pub(crate) struct Relay {
@@ -18,6 +21,7 @@ pub(crate) struct Relay {
     /// The members without a report since the last push, or since the group was last complete.
     awaited_members: BTreeSet<NodeId>,
     next_cut_time: MonotonicTime,
+    is_primary: bool,
     reports: BTreeMap<NodeId, NodeReport>,
     /// When `reports` are forwarded although the group is incomplete.
     deadline: Option<MonotonicTime>,
@@ -30,6 +34,7 @@ impl Relay {
         self.members = group.filter(|node| !push.overdue_nodes.contains(node)).collect();
         self.awaited_members.clone_from(&self.members);
         self.next_cut_time = context.now + push.time_to_next_cut;
+        self.is_primary = matches!(push.route, Route::ToRelay { is_primary: true, .. });
     }
 
     pub fn collect_report(&mut self, report: NodeReport) {
@@ -53,10 +58,12 @@ impl Relay {
             return;
         }
         let deadline = *self.deadline.get_or_insert_with(|| {
-            // A third of the time remains as a margin, and each further message needs a report
-            // that is three times closer to the cut.
-            let delay =
-                compute_time_to_cut(context.now, self.next_cut_time, block_interval) * 2 / 3;
+            // The margin shrinks geometrically, so late reports cause few further messages. The second
+            // relay only backs up the first, and saves messages with a smaller margin.
+            let min_time = block_interval / MIN_TIME_TO_CUT_DIVISOR;
+            let time_to_cut = min_time
+                + compute_time_to_cut(context.now + min_time, self.next_cut_time, block_interval);
+            let delay = time_to_cut - time_to_cut / if self.is_primary { 3 } else { 20 };
             context.now + delay.min(context.limits.keepalive_interval)
         });
         if self.awaited_members.is_empty() {
@@ -93,6 +100,7 @@ mod tests {
         let mut context = Context::new(NodeId(1), 0, Default::default(), Default::default());
         let push = Push {
             time_to_next_cut: interval,
+            route: Route::ToRelay { is_primary: true, recipients: Vec::new() },
             overdue_nodes: vec![NodeId(3)],
             ..create_feed().push.unwrap()
         };
