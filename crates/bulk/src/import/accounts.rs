@@ -108,6 +108,7 @@ impl Record for AccountRecord {
         "reference",
     ];
     const REQUIRED_COLUMNS: &[&str] = &["id", "asset"];
+    const REQUIRED_INTEGER_COLUMN: &str = "id";
     const WINDOW_SIZE: usize = 1 << 16;
     const CONCURRENT_WINDOW_COUNT: usize = 16;
 

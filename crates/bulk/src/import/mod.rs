@@ -69,6 +69,7 @@ trait Record: Sized + Send + Sync + 'static {
     type Key: Copy + Ord + Send + Sync;
     const COLUMNS: &[&str];
     const REQUIRED_COLUMNS: &[&str];
+    const REQUIRED_INTEGER_COLUMN: &str;
     /// Records that are applied together.
     const WINDOW_SIZE: usize;
     const CONCURRENT_WINDOW_COUNT: usize;

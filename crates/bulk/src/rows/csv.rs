@@ -53,14 +53,22 @@ impl CsvDecoder {
         columns: Columns,
     ) -> Result<Self, BulkError> {
         let mut records = RecordReader::new(delimiter);
+        let mut preceding_records = Vec::new();
         while records.read_record(input)? && !records.is_header() {
-            // Sorting a sheet can move the header below rows, which must not pass for a title.
             if records.has_integer() {
-                return Err(records.create_error("this row is above the header; move or delete it"));
+                let fields = Vec::from_iter(records.iter_fields().map(String::from));
+                preceding_records.push((records.record_line, fields));
             }
         }
         let targets =
             map_header(&records, &columns).map_err(|message| records.create_error(message))?;
+        // Sorting a sheet can move the header below rows, which must not pass for a title.
+        for (line, fields) in preceding_records {
+            if may_be_data_row(&fields, &targets, &columns) {
+                let message = "this row is above the header; move or delete it".to_owned();
+                return Err(BulkError::Malformed { line, message });
+            }
+        }
         let (header_line, header_bytes) = (records.record_line, records.get_bytes().to_vec());
         let mut decoder = Self {
             header_line,
@@ -210,6 +218,23 @@ impl CsvDecoder {
     }
 }
 
+/// Returns whether each required column has a value of its type. A misformatted number counts as one.
+fn may_be_data_row(fields: &[String], targets: &[Target], columns: &Columns) -> bool {
+    let has_required_value = |&(text, target): &(&String, &Target)| {
+        let Target::Column(column) = *target else { return false };
+        let name = columns.names[column];
+        let has_type = if name == "asset" {
+            columns.is_asset_code(column, text) || text.trim().parse::<f64>().is_ok()
+        } else if name == columns.required_integer_name {
+            text.bytes().any(|byte| byte.is_ascii_digit())
+        } else {
+            !text.trim().is_empty()
+        };
+        has_type && columns.required_names.contains(&name)
+    };
+    fields.iter().zip(targets).filter(has_required_value).count() == columns.required_names.len()
+}
+
 fn map_header(header: &RecordReader, columns: &Columns) -> Result<Vec<Target>, String> {
     let mut targets = Vec::new();
     for name in header.iter_fields() {
@@ -346,7 +371,7 @@ impl RecordReader {
         ends.skip(1).take_while(|&&end| end >= text_length).count()
     }
 
-    /// Distinguishes a row of data from a title or a header.
+    /// Every row of data has one.
     fn has_integer(&self) -> bool {
         let mut fields = self.iter_bytes().map(<[u8]>::trim_ascii);
         fields.any(|bytes| !bytes.is_empty() && bytes.iter().all(u8::is_ascii_digit))

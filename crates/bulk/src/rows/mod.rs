@@ -28,6 +28,8 @@ pub(crate) struct Columns {
     /// The first is `id`.
     pub names: &'static [&'static str],
     pub required_names: &'static [&'static str],
+    /// The one of `required_names` whose values are integers.
+    pub required_integer_name: &'static str,
     pub ignored_names: Vec<String>,
     /// The valid values of the column `asset` that are not numbers.
     pub asset_codes: Vec<String>,

@@ -2,11 +2,16 @@ use proptest::prelude::*;
 
 use super::*;
 
-/// Formats each row as `line:id/amount`, or `line:error`.
 fn read_rows(bytes: impl Into<Vec<u8>>) -> Result<Vec<String>, BulkError> {
+    read_rows_requiring(&["id"], bytes)
+}
+
+/// Formats each row as `line:id/amount`, or `line:error`.
+fn read_rows_requiring(required_names: &'static [&str], bytes: impl Into<Vec<u8>>) -> Result<Vec<String>, BulkError> {
+    let required_integer_name = "net_amount";
     let ignored_names = vec!["memo".to_owned()];
     let (names, asset_codes) = (&["id", "net_amount", "asset"], vec!["XTS".to_owned()]);
-    let columns = Columns { names, required_names: &["id"], ignored_names, asset_codes };
+    let columns = Columns { names, required_names, required_integer_name, ignored_names, asset_codes };
     let mut reader = RowReader::new(Cursor::new(bytes.into()), columns)?;
     let mut rows = Vec::new();
     while let Some(row) = reader.read_row()? {
@@ -51,6 +56,29 @@ fn line_numbers_count_titles_blank_lines_and_quoted_breaks() {
     let text = "sep=;\nPayroll, May\n\nid;memo\n\na;\"x\ny\"\n;\nb;\n";
     for line_break in ["\n", "\r\n", "\r"] {
         assert_eq!(read_rows(text.replace('\n', line_break)).unwrap(), ["6:a/", "9:b/"]);
+    }
+}
+
+#[test]
+fn line_above_the_header_is_a_title_unless_it_may_be_a_row() {
+    let read_with_line = |line| {
+        let text = format!("{line}\nid,net_amount,asset\na,5,1\n");
+        read_rows_requiring(&["id", "net_amount", "asset"], text)
+    };
+    for title in [
+        "Account,12345678",
+        "Account,12345678,,",
+        "Account,12345678,Savings",
+        "Account,12345678,2027-01-31",
+        "Payroll,May,2027",
+        "2027",
+        ",500,1",
+    ] {
+        assert_eq!(read_with_line(title).unwrap(), ["3:a/5"], "for {title:?}");
+    }
+    for row in ["b,7,1", "b,7,xts", "b,$12.50,1", "b,7,1,surplus"] {
+        let message = read_with_line(row).unwrap_err().to_string();
+        assert!(message.starts_with("line 1: this row is above the header"), "{message}");
     }
 }
 
