@@ -20,7 +20,7 @@ CHECKS = [
 # The rules that docs/api.md lists, because the document cannot state them.
 DOCUMENTED_ERRORS = re.compile(
     "from and to must differ|floating point|^Idempotency-Key:|^id: .*(bytes|differs)"
-    "|is not a time|is not a next_cursor|^legs: excludes amount|^leg: "
+    "|is not a time|is not a next_cursor|period is reversed|^legs: excludes amount|^leg: "
 )
 
 

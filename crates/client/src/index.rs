@@ -29,6 +29,8 @@ pub enum IndexError {
     NotConfigured,
     #[error("the indexer at {address} is unreachable: {message}")]
     Unreachable { address: String, message: String },
+    #[error("the period is reversed: {0}")]
+    ReversedPeriod(String),
     #[error(transparent)]
     Rejected(#[from] IndexRejection),
     #[error(transparent)]
@@ -69,6 +71,15 @@ impl IndexClient {
     /// Like [`Client::get_lineage`], but asks the cluster only once.
     pub async fn get_lineage(&self) -> Result<Lineage, ClientError> {
         self.lineage.get_or_try_init(|| self.client.get_lineage()).await.copied()
+    }
+
+    /// Returns the block through which the index is complete.
+    pub async fn get_indexed_block(
+        &self,
+        min_block: Option<BlockNumber>,
+    ) -> Result<BlockNumber, IndexError> {
+        let empty_period = Period { last_block: Some(BlockNumber(0)), ..Period::default() };
+        Ok(self.send_query(IndexQuery::GetBalance(AccountId(0)), empty_period, min_block).await?.0)
     }
 
     pub async fn list_entries(
@@ -126,6 +137,7 @@ impl IndexClient {
         period: Period,
         min_block: Option<BlockNumber>,
     ) -> Result<(BlockNumber, IndexAnswer), IndexError> {
+        check_period(period)?;
         let mut config = self.client.get_cached_config();
         if config.indexer_address.is_none() {
             config = self.client.get_current_config().await?;
@@ -176,6 +188,19 @@ impl IndexClient {
             }
         }
     }
+}
+
+fn check_period(period: Period) -> Result<(), IndexError> {
+    let message = match period {
+        Period { first_block: Some(first), last_block: Some(last), .. } if first > last => {
+            format!("its first block {first} is after its last block {last}")
+        }
+        Period { start_time: Some(start), end_time: Some(end), .. } if start > end => {
+            format!("its start time is {:?} after its end time", Duration::from_micros(start - end))
+        }
+        _ => return Ok(()),
+    };
+    Err(IndexError::ReversedPeriod(message))
 }
 
 async fn exchange_frames(

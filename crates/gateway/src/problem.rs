@@ -119,6 +119,7 @@ impl From<IndexError> for Problem {
     fn from(error: IndexError) -> Self {
         let (status, code) = match error {
             IndexError::Client(error) => return error.into(),
+            IndexError::ReversedPeriod(_) => return Self::from_invalid_request(error.to_string()),
             IndexError::NotConfigured => (StatusCode::NOT_IMPLEMENTED, "indexer_not_configured"),
             IndexError::Rejected(IndexRejection::Behind { .. }) => {
                 (StatusCode::SERVICE_UNAVAILABLE, "index_behind")

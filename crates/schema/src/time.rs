@@ -1,6 +1,6 @@
 //! Block times, which are microseconds since the Unix epoch, as RFC 3339 text.
 
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp, civil::Time, fmt::temporal::Pieces, tz::Offset};
 
 use crate::quote_text;
 
@@ -12,16 +12,32 @@ pub fn format_timestamp(timestamp_micros: u64) -> String {
 /// Parses a time with an offset, or a date as its start in UTC. It rounds up to a block time, so a
 /// block is earlier than the result exactly if it is earlier than `text`.
 pub fn parse_timestamp(text: &str) -> Result<u64, String> {
-    let timestamp: Timestamp =
-        text.parse().or_else(|_| format!("{text}T00:00:00Z").parse()).map_err(|_| {
-            format!("{} is not a time like 2027-01-31T08:00:00Z or 2027-01-31", quote_text(text))
-        })?;
-    Ok(u128::try_from(timestamp.as_nanosecond()).unwrap_or(0).div_ceil(1000) as u64)
+    let duration = parse_epoch_duration(text).ok_or_else(|| {
+        format!("{} is not a time like 2027-01-31T08:00:00Z or 2027-01-31", quote_text(text))
+    })?;
+    Ok(u128::try_from(duration.as_nanos()).unwrap_or(0).div_ceil(1000) as u64)
+}
+
+/// The range of `Timestamp` ends before 9999-12-31, which commonly stands for an open end.
+fn parse_epoch_duration(text: &str) -> Option<SignedDuration> {
+    let pieces = Pieces::parse(text).ok()?;
+    let (time, offset) = match pieces.time() {
+        Some(time) => (time, pieces.to_numeric_offset()?),
+        None => (Time::midnight(), Offset::UTC),
+    };
+    let epoch = offset.to_datetime(Timestamp::UNIX_EPOCH);
+    Some(pieces.date().to_datetime(time).duration_since(epoch))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn last_day_of_year_9999_is_a_time() {
+        assert_eq!(parse_timestamp("9999-12-31"), Ok(253_402_214_400_000_000));
+        assert_eq!(parse_timestamp("9999-12-31T23:59:59-01:00"), Ok(253_402_304_399_000_000));
+    }
 
     #[test]
     fn times_need_an_offset_and_round_up() {

@@ -1,13 +1,14 @@
 //! `mergeledger account entries`, `balance` and `statement`, which read from the indexer.
 
 use std::io::{self, BufWriter, Write};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use mergeledger_client::index::{IndexClient, MAX_PAGE_SIZE, Order, PageRequest, Period};
+use mergeledger_client::index::{IndexClient, IndexError, IndexRejection, MAX_PAGE_SIZE, Order, PageRequest, Period};
 use mergeledger_client::{Client, Consistency};
 use mergeledger_schema::response::{BalanceResponse, EntryResponse};
 use mergeledger_schema::{parse_account_id, parse_timestamp};
-use mergeledger_types::{AccountId, AssetId, BlockNumber};
+use mergeledger_types::{Account, AccountId, AssetId, BlockNumber};
 use serde_json::{Value, json};
 
 use crate::assets::format_amount;
@@ -17,6 +18,11 @@ use crate::output::{Table, print_result};
 
 const STATEMENT_COLUMNS: &str =
     "type,block,timestamp,payment_id,leg,counterparty,amount,asset,code,reference,balance";
+const IDENTIFIER_COLUMNS: [&str; 2] = ["counterparty", "reference"];
+/// A spreadsheet rounds a longer number.
+const MAX_SPREADSHEET_DIGIT_COUNT: usize = 15;
+/// The longest wait for the index to reach the block of the ledger's balance.
+const BALANCE_CHECK_WAIT_TIME: Duration = Duration::from_secs(5);
 
 #[derive(clap::Subcommand)]
 pub enum Arguments {
@@ -101,7 +107,7 @@ pub async fn run_command(
     };
     let current = client.read_accounts(&[account], Consistency::Current).await?;
     let describe_absence = || format!("no account at block {} has the ID {account}", current.block);
-    let asset = current.accounts[0].with_context(describe_absence)?.asset;
+    let Account { asset, balance, .. } = current.accounts[0].with_context(describe_absence)?;
     let last_block = period.last_block.unwrap_or(current.block);
     ensure!(
         last_block <= current.block,
@@ -109,6 +115,10 @@ pub async fn run_command(
         current.block
     );
     let index = IndexClient::new(client.clone(), client.get_timeout());
+    if !matches!(arguments, Arguments::Entries { .. }) {
+        index.get_indexed_block(Some(last_block)).await?;
+        check_indexed_balance(client, account, current.block, balance).await?;
+    }
     let target = AccountPeriod { index, account, asset, period, min_block: Some(last_block) };
     match arguments {
         Arguments::Entries { limit, .. } => target.print_entries(options, client, limit).await?,
@@ -121,6 +131,27 @@ pub async fn run_command(
         }
     }
     Ok(ExitStatus::Success)
+}
+
+/// The ledger has only current balances, so the check is omitted while the index lags.
+async fn check_indexed_balance(
+    client: &Client,
+    account: AccountId,
+    block: BlockNumber,
+    expected: i64,
+) -> anyhow::Result<()> {
+    let index = IndexClient::new(client.clone(), BALANCE_CHECK_WAIT_TIME);
+    let period = Period { last_block: Some(block), ..Period::default() };
+    let actual = match index.get_balance(account, period, Some(block)).await {
+        Err(IndexError::Rejected(IndexRejection::Behind { .. })) => return Ok(()),
+        result => result?.balance,
+    };
+    ensure!(
+        actual == expected,
+        "after block {block}, account {account} has the balance {expected} in the ledger, but \
+         {actual} in the index; rebuild the index"
+    );
+    Ok(())
 }
 
 impl AccountPeriod {
@@ -203,10 +234,15 @@ impl AccountPeriod {
     }
 }
 
-/// No value needs quoting: none is a caller's text.
+/// A long identifier becomes the text formula `="DIGITS"`. No value is a caller's text.
 fn format_csv_row(row: &Value) -> String {
     let format_cell = |column| match &row[column] {
         Value::Null => String::new(),
+        Value::String(text)
+            if text.len() > MAX_SPREADSHEET_DIGIT_COUNT && IDENTIFIER_COLUMNS.contains(&column) =>
+        {
+            format!(r#""=""{text}""""#)
+        }
         Value::String(text) => text.clone(),
         number => number.to_string(),
     };

@@ -236,3 +236,36 @@ async fn index_does_not_answer_for_a_block_or_cursor_beyond_its_end() {
         );
     }
 }
+
+#[test]
+fn period_may_end_in_year_9999_but_not_before_its_start() {
+    let cluster = TestCluster::start("--nodes 1 --shards 6 --block-interval 20ms --indexer");
+    cluster.import_accounts([(1, 100)]);
+    let rows = run_json_lines(&cluster, "account statement 1 --to-time 9999-12-31");
+    assert_eq!(rows.last().unwrap()["balance"], "100");
+    for [start, end] in [["from_time=2021-02-01", "to_time=2021-01-01"], ["from_block=2", "to_block=1"]] {
+        let path = format!("/v1/accounts/1/entries?{start}&{end}");
+        HttpClient::new(&cluster, 0).get_path(&path).assert_problem(400, "invalid_request");
+        for command in ["statement", "entries"] {
+            let arguments = format!("account {command} 1 --{start} --{end}").replace('_', "-");
+            let output = cluster.run_command(&arguments);
+            assert!(!output.status.success() && output.stdout.is_empty(), "{output:?}");
+            assert!(get_stderr(&output).contains("the period is reversed"), "{output:?}");
+        }
+    }
+}
+
+#[test]
+fn statement_has_long_identifiers_as_spreadsheet_text() {
+    let cluster = TestCluster::start("--nodes 1 --shards 6 --block-interval 20ms --indexer");
+    cluster.import_accounts([(1, 100)]);
+    for id in ["123456789012345", "1234567890123456"] {
+        cluster.run_json(&format!("account create {id} --asset 1"));
+        cluster.run_json(&format!("pay --from 1 --to {id} --amount 5 --asset 1 --reference {id}"));
+    }
+    let text = String::from_utf8(cluster.run_command("account statement 1").stdout).unwrap();
+    for cell in ["123456789012345", r#""=""1234567890123456""""#] {
+        assert!(text.contains(&format!(",{cell},-5,1,0,{cell},")), "{text}");
+    }
+    assert_eq!(run_json_lines(&cluster, "account statement 1")[3]["reference"], "1234567890123456");
+}
