@@ -20,6 +20,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, TryAcquireError, mpsc, onesho
 use crate::connection::{SeedAnswer, query_seeds};
 use crate::core::{CallId, CallerId, ClientCore, Reply};
 use crate::driver::{Driver, ResultChunk, Waiter};
+use crate::feed_cache::FeedCache;
 use crate::pin::PinnedBlock;
 use crate::{
     AccountAtBlock, AccountScan, AccountsAtBlock, AdminCommand, AuditReport, BatchResult,
@@ -48,6 +49,7 @@ struct Handle {
     timeout: Duration,
     next_caller: AtomicU64,
     permit_count: usize,
+    feed_cache: FeedCache,
 }
 
 impl Drop for Handle {
@@ -95,8 +97,14 @@ impl Client {
         core.record_finished_block(status.finished_block);
         core.expect_lineage(profile.lineage.or(status.sequencer.lineage));
         let driver = Driver::spawn(endpoint.clone(), core);
-        let handle =
-            Handle { driver, endpoint, timeout, next_caller: AtomicU64::new(0), permit_count };
+        let handle = Handle {
+            driver,
+            endpoint,
+            timeout,
+            next_caller: AtomicU64::new(0),
+            permit_count,
+            feed_cache: FeedCache::new(),
+        };
         Ok(Self::from_handle(Arc::new(handle)))
     }
 
@@ -347,6 +355,10 @@ impl Client {
     pub async fn close(&self) {
         self.capacity.close();
         self.handle.driver.close();
+    }
+
+    pub(crate) fn get_feed_cache(&self) -> &FeedCache {
+        &self.handle.feed_cache
     }
 
     pub(crate) fn get_endpoint(&self) -> &Endpoint {

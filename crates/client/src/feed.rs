@@ -1,33 +1,52 @@
 //! Merges the shards' histories into one gap-free sequence, ordered by block and then by shard.
+//!
+//! One task per shard fetches pages ahead of the caller, so a late answer delays no other shard.
 
 use std::{collections::VecDeque, ops::Range};
 
-use futures_util::future::try_join_all;
 use mergeledger_protocol::batch::decode_batches;
 use mergeledger_protocol::client::{Answer, BlockSelector, ExportedBlock, Query};
 use mergeledger_types::{AccountId, BlockNumber, DecidedBlock, OperationTable, ShardId};
+use tokio::{sync::mpsc, task::JoinSet};
 
 use crate::{Client, ClientError};
 
+/// The pages of one shard that are fetched or in flight, besides the one being read.
+const PREFETCHED_PAGE_COUNT: usize = 2;
+/// One call returns no block after the one that reaches this many legs.
+const MAX_RANGE_LEG_COUNT: usize = 1 << 18;
+
 pub struct PaymentFeed {
-    client: Client,
     /// Every earlier block has been returned.
     next_block: BlockNumber,
-    last_block: Option<BlockNumber>,
-    /// Sorted. Empty selects every operation.
-    accounts: Vec<AccountId>,
-    /// Of one query to one shard.
-    operation_limit: u32,
-    /// Ordered by shard.
-    cursors: Vec<ShardCursor>,
+    source: PageSource,
+    /// Ordered by shard, and without the blocks that have been returned.
+    pages: Vec<ShardPage>,
+    /// `None` before the first call, and after an error.
+    prefetch: Option<Prefetch>,
 }
 
-/// Holds at most one answer, because only a shard without buffered blocks is queried.
-struct ShardCursor {
-    shard: ShardId,
-    /// The first block that has not been fetched.
-    next_block: BlockNumber,
-    blocks: VecDeque<ExportedBlock>,
+#[derive(Clone)]
+pub(crate) struct PageSource {
+    pub client: Client,
+    pub last_block: Option<BlockNumber>,
+    /// Sorted. Empty selects every operation.
+    pub accounts: Vec<AccountId>,
+    /// Of one page of one shard.
+    pub operation_limit: u32,
+}
+
+/// One shard's non-empty blocks before `end_block`.
+pub(crate) struct ShardPage {
+    pub shard: ShardId,
+    pub blocks: VecDeque<ExportedBlock>,
+    pub end_block: BlockNumber,
+}
+
+struct Prefetch {
+    /// Ordered by shard.
+    receivers: Vec<mpsc::Receiver<Result<ShardPage, ClientError>>>,
+    _tasks: JoinSet<()>,
 }
 
 impl PaymentFeed {
@@ -38,35 +57,32 @@ impl PaymentFeed {
     ) -> Self {
         let next_block = first_block.max(BlockNumber(1));
         let shards = client.get_cached_config().get_shard_count().iter_shards();
-        let cursors = shards
-            .map(|shard| ShardCursor { shard, next_block, blocks: VecDeque::new() })
-            .collect();
-        Self {
-            client,
-            next_block,
-            last_block,
-            accounts: Vec::new(),
-            operation_limit: u32::MAX,
-            cursors,
-        }
+        let create_page =
+            |shard| ShardPage { shard, blocks: VecDeque::new(), end_block: next_block };
+        let pages = shards.map(create_page).collect();
+        let source =
+            PageSource { client, last_block, accounts: Vec::new(), operation_limit: u32::MAX };
+        Self { next_block, source, pages, prefetch: None }
     }
 
     /// Makes the nodes send only the operations that name one of `accounts`, unless it is empty.
     pub fn with_accounts(mut self, mut accounts: Vec<AccountId>) -> Self {
         accounts.sort_unstable();
-        self.accounts = accounts;
+        (self.source.accounts, self.prefetch) = (accounts, None);
         self
     }
 
-    /// Limits what the feed buffers to about `operation_count` operations and one block.
+    /// Limits what the feed buffers to about the size of `operation_count` single-leg payments,
+    /// and three blocks.
     pub fn with_read_ahead(mut self, operation_count: usize) -> Self {
-        let count_per_shard = operation_count.div_ceil(self.cursors.len());
-        self.operation_limit = count_per_shard.try_into().unwrap_or(u32::MAX);
+        let page_count = self.pages.len() * (PREFETCHED_PAGE_COUNT + 1);
+        let operation_limit = operation_count.div_ceil(page_count).try_into().unwrap_or(u32::MAX);
+        (self.source.operation_limit, self.prefetch) = (operation_limit, None);
         self
     }
 
     pub(crate) fn with_shards(mut self, shards: Range<ShardId>) -> Self {
-        self.cursors.retain(|cursor| shards.contains(&cursor.shard));
+        self.pages.retain(|page| shards.contains(&page.shard));
         self
     }
 
@@ -89,72 +105,111 @@ impl PaymentFeed {
 
     /// Like [`Self::next_blocks`], but also returns after advancing over empty blocks only.
     pub async fn next_range(&mut self) -> Result<Option<Vec<DecidedBlock>>, ClientError> {
-        let Self { ref client, next_block, last_block, ref accounts, operation_limit, .. } = *self;
-        if last_block.is_some_and(|last_block| next_block > last_block) {
+        if self.source.is_past_end(self.next_block) {
             return Ok(None);
         }
-        let mut fetches = Vec::new();
-        for cursor in &mut self.cursors {
-            if cursor.next_block == next_block {
-                fetches.push(cursor.fetch_blocks(client, last_block, accounts, operation_limit));
+        let prefetch =
+            self.prefetch.get_or_insert_with(|| Prefetch::start(&self.source, &self.pages));
+        for (page, receiver) in self.pages.iter_mut().zip(&mut prefetch.receivers) {
+            if page.end_block == self.next_block {
+                match receiver.recv().await.unwrap_or(Err(ClientError::Closed)) {
+                    Ok(next_page) => *page = next_page,
+                    Err(error) => {
+                        // Other shards may have queued errors of the same outage.
+                        self.prefetch = None;
+                        return Err(error);
+                    }
+                }
             }
         }
-        try_join_all(fetches).await?;
         self.take_complete_blocks().map(Some)
     }
 
     fn take_complete_blocks(&mut self) -> Result<Vec<DecidedBlock>, ClientError> {
-        let end_block = self
-            .cursors
-            .iter()
-            .map(|cursor| cursor.next_block)
-            .min()
-            .unwrap_or(self.next_block + 1);
-        let buffered = self.cursors.iter().flat_map(|cursor| &cursor.blocks);
-        let complete = buffered.filter(|exported| exported.block < end_block);
-        let mut blocks = complete.map(decode_block).collect::<Result<Vec<_>, _>>()?;
-        // The sort is stable, so shards stay in order.
-        blocks.sort_by_key(|decided| decided.block);
-        for cursor in &mut self.cursors {
-            cursor.blocks.retain(|exported| exported.block >= end_block);
+        let (complete, mut end_block) = merge_pages(&self.pages);
+        let (mut blocks, mut leg_count) = (Vec::<DecidedBlock>::new(), 0);
+        for (_, exported) in complete {
+            let is_block_start = blocks.last().is_some_and(|last| last.block < exported.block);
+            if is_block_start && leg_count >= MAX_RANGE_LEG_COUNT {
+                end_block = exported.block;
+                break;
+            }
+            let decided = decode_block(&exported)?;
+            leg_count += decided.operations.get_max_leg_count();
+            blocks.push(decided);
+        }
+        for page in &mut self.pages {
+            page.blocks.retain(|exported| exported.block >= end_block);
         }
         self.next_block = end_block;
         Ok(blocks)
     }
 }
 
-impl ShardCursor {
-    async fn fetch_blocks(
-        &mut self,
-        client: &Client,
-        range_end: Option<BlockNumber>,
-        accounts: &[AccountId],
-        operation_limit: u32,
-    ) -> Result<(), ClientError> {
-        let first_block = self.next_block;
-        // `Exactly(range_end)` would return nothing until that block exists.
-        let selector = BlockSelector::AtLeast(first_block);
-        match client
-            .send_query(
-                None,
-                self.shard,
-                selector,
-                Query::ExportPayments { first_block, accounts: accounts.to_vec(), operation_limit },
-            )
+impl Prefetch {
+    fn start(source: &PageSource, pages: &[ShardPage]) -> Self {
+        let mut tasks = JoinSet::new();
+        let start_task = |page: &ShardPage| {
+            let (sender, receiver) = mpsc::channel(PREFETCHED_PAGE_COUNT);
+            let (source, shard, mut block) = (source.clone(), page.shard, page.end_block);
+            tasks.spawn(async move {
+                while !source.is_past_end(block)
+                    && let Ok(slot) = sender.reserve().await
+                {
+                    let result = source.fetch_page(shard, block).await;
+                    let Ok(page) = &result else { return slot.send(result) };
+                    block = page.end_block;
+                    slot.send(result);
+                }
+            });
+            receiver
+        };
+        Self { receivers: pages.iter().map(start_task).collect(), _tasks: tasks }
+    }
+}
+
+impl PageSource {
+    fn is_past_end(&self, block: BlockNumber) -> bool {
+        self.last_block.is_some_and(|last_block| block > last_block)
+    }
+
+    /// Waits for `first_block`, which the page then covers.
+    pub async fn fetch_page(
+        &self,
+        shard: ShardId,
+        first_block: BlockNumber,
+    ) -> Result<ShardPage, ClientError> {
+        let (accounts, operation_limit) = (self.accounts.clone(), self.operation_limit);
+        let query = Query::ExportPayments { first_block, accounts, operation_limit };
+        // `Exactly(last_block)` would return nothing until that block exists.
+        match self
+            .client
+            .send_query(None, shard, BlockSelector::AtLeast(first_block), query)
             .await?
         {
-            Answer::ExportedBlocks { blocks, last_block } if last_block >= first_block => {
-                let last_block = range_end.map_or(last_block, |block| block.min(last_block));
-                self.blocks.extend(blocks.into_iter().take_while(|next| next.block <= last_block));
-                self.next_block = last_block + 1;
-                Ok(())
+            Answer::ExportedBlocks { mut blocks, last_block } if last_block >= first_block => {
+                let last_block = self.last_block.map_or(last_block, |block| block.min(last_block));
+                blocks.retain(|exported| exported.block <= last_block);
+                Ok(ShardPage { shard, blocks: blocks.into(), end_block: last_block + 1 })
             }
             _ => Err(ClientError::UnexpectedResponse),
         }
     }
 }
 
-fn decode_block(exported: &ExportedBlock) -> Result<DecidedBlock, ClientError> {
+/// Returns the blocks that all `pages` cover, in the feed's order, and the end of their range.
+pub(crate) fn merge_pages(pages: &[ShardPage]) -> (Vec<(ShardId, ExportedBlock)>, BlockNumber) {
+    let end_block = pages.iter().map(|page| page.end_block).min().expect("a feed has a shard");
+    let mut blocks = Vec::new();
+    for page in pages {
+        let covered = page.blocks.iter().take_while(|exported| exported.block < end_block);
+        blocks.extend(covered.map(|exported| (page.shard, exported.clone())));
+    }
+    blocks.sort_by_key(|(shard, exported)| (exported.block, *shard));
+    (blocks, end_block)
+}
+
+pub(crate) fn decode_block(exported: &ExportedBlock) -> Result<DecidedBlock, ClientError> {
     let mut operations = OperationTable::default();
     decode_batches(&exported.batches, &mut operations)
         .map_err(|_| ClientError::UnexpectedResponse)?;

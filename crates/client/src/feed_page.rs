@@ -1,14 +1,12 @@
 //! The feed in pages of bounded size, for consumers that keep only a cursor between calls.
 
-use std::time::Duration;
+use std::{cmp::Ordering, time::Duration};
 
-use mergeledger_types::{BlockNumber, DecidedBlock, ShardId, StoredOperation};
+use mergeledger_types::{BlockNumber, ShardId, StoredOperation};
 use tokio::time::timeout;
 
-use crate::{Client, ClientError, PaymentFeed};
-
-/// How many shards a page reads at once, inside a block that an earlier page began.
-const SHARD_GROUP_SIZE: u16 = 8;
+use crate::feed::decode_block;
+use crate::{Client, ClientError};
 
 /// A position in the feed, which is ordered by block, shard and index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,10 +20,6 @@ pub struct FeedPosition {
 impl FeedPosition {
     pub fn from_block(block: BlockNumber) -> Self {
         Self { block: block.max(BlockNumber(1)), shard: ShardId(0), index: 0 }
-    }
-
-    fn is_inside_block(self) -> bool {
-        self > Self::from_block(self.block)
     }
 }
 
@@ -46,84 +40,58 @@ impl Client {
         limit: usize,
         wait_time: Duration,
     ) -> Result<FeedPage, ClientError> {
-        let page = FeedPage { operations: Vec::new(), next_position: position };
-        let mut reader = PageReader { client: self, limit, page };
-        reader.read_block_remainder().await?;
-        if !reader.is_full() {
-            let mut feed = reader.create_feed(Some(self.get_current_block().await?));
-            while !reader.is_full() && reader.read_next_blocks(&mut feed).await? {}
+        let mut page = FeedPage { operations: Vec::new(), next_position: position };
+        if let Some(newest_block) = self.get_newest_block() {
+            page.read_through_block(self, limit, newest_block).await?;
         }
-        if reader.page.operations.is_empty() && !wait_time.is_zero() {
-            let mut feed = reader.create_feed(None);
-            match timeout(wait_time, reader.read_next_blocks(&mut feed)).await {
-                Ok(result) => _ = result?,
-                Err(_) => {
-                    reader.page.next_position = FeedPosition::from_block(feed.get_next_block())
-                }
+        if page.operations.len() < limit {
+            page.read_through_block(self, limit, self.get_current_block().await?).await?;
+        }
+        let wait_for_operation = async {
+            while page.operations.is_empty() && limit > 0 && !wait_time.is_zero() {
+                page.read_next_range(self, limit).await?;
             }
-        }
-        Ok(reader.page)
+            Ok(())
+        };
+        let result = timeout(wait_time, wait_for_operation).await;
+        result.unwrap_or(Ok(())).map(|()| page)
     }
 }
 
-struct PageReader<'a> {
-    client: &'a Client,
-    limit: usize,
-    page: FeedPage,
-}
-
-impl PageReader<'_> {
-    fn is_full(&self) -> bool {
-        self.page.operations.len() >= self.limit
-    }
-
-    fn create_feed(&self, last_block: Option<BlockNumber>) -> PaymentFeed {
-        let feed = self.client.export_payments(self.page.next_position.block, last_block);
-        feed.with_read_ahead(self.limit)
-    }
-
-    async fn read_block_remainder(&mut self) -> Result<(), ClientError> {
-        let shard_count = self.client.get_cached_config().get_shard_count().0;
-        while self.page.next_position.is_inside_block() && !self.is_full() {
-            let FeedPosition { block, shard, .. } = self.page.next_position;
-            let end_shard = ShardId(shard.0.saturating_add(SHARD_GROUP_SIZE));
-            let mut feed = self.create_feed(Some(block)).with_shards(shard..end_shard);
-            let end_position = if end_shard.0 < shard_count {
-                FeedPosition { block, shard: end_shard, index: 0 }
-            } else {
-                FeedPosition::from_block(block + 1)
-            };
-            self.append_blocks(&feed.next_blocks().await?.unwrap_or_default(), end_position);
+impl FeedPage {
+    async fn read_through_block(
+        &mut self,
+        client: &Client,
+        limit: usize,
+        last_block: BlockNumber,
+    ) -> Result<(), ClientError> {
+        while self.operations.len() < limit && self.next_position.block <= last_block {
+            self.read_next_range(client, limit).await?;
         }
         Ok(())
     }
 
-    /// Returns false at the end of `feed`. Cancel safe.
-    async fn read_next_blocks(&mut self, feed: &mut PaymentFeed) -> Result<bool, ClientError> {
-        let blocks = feed.next_blocks().await?.unwrap_or_default();
-        self.append_blocks(&blocks, FeedPosition::from_block(feed.get_next_block()));
-        Ok(!blocks.is_empty())
-    }
-
-    /// `blocks` hold every operation from the page's next position to `end_position`.
-    fn append_blocks(&mut self, blocks: &[DecidedBlock], end_position: FeedPosition) {
-        let shard_count = self.client.get_cached_config().get_shard_count();
-        for decided in blocks {
-            let Some(first_row) = decided.operations.get_rows().first() else { continue };
-            let shard = shard_count.get_payment_shard(first_row.id);
-            for index in 0..decided.operations.len() {
-                let position = FeedPosition { block: decided.block, shard, index: index as u32 };
-                if position < self.page.next_position {
-                    continue;
+    /// Cancel safe.
+    async fn read_next_range(&mut self, client: &Client, limit: usize) -> Result<(), ClientError> {
+        let start = self.next_position;
+        let range = client.get_feed_cache().get_range(client, start.block).await?;
+        for &(shard, ref exported) in &range.blocks {
+            let first_index = match (exported.block, shard).cmp(&(start.block, start.shard)) {
+                Ordering::Less => continue,
+                Ordering::Equal => start.index,
+                Ordering::Greater => 0,
+            };
+            let decided = decode_block(exported)?;
+            for index in first_index..decided.operations.len() as u32 {
+                if self.operations.len() >= limit {
+                    self.next_position = FeedPosition { block: decided.block, shard, index };
+                    return Ok(());
                 }
-                if self.is_full() {
-                    self.page.next_position = position;
-                    return;
-                }
-                let stored = decided.get_stored_operation(index);
-                self.page.operations.push((stored, decided.timestamp_micros));
+                let stored = decided.get_stored_operation(index as usize);
+                self.operations.push((stored, decided.timestamp_micros));
             }
         }
-        self.page.next_position = end_position;
+        self.next_position = FeedPosition::from_block(range.block_numbers.end);
+        Ok(())
     }
 }

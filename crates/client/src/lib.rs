@@ -24,6 +24,7 @@ pub mod core;
 mod driver;
 mod error;
 mod feed;
+mod feed_cache;
 mod feed_page;
 mod id_audit;
 pub mod index;

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use axum::Json;
 use axum::extract::{Query, State, rejection::QueryRejection};
+use axum::response::Response;
 use mergeledger_client::FeedPosition;
 use mergeledger_schema::response::PaymentResponse;
 use mergeledger_types::{BlockNumber, ShardId};
@@ -56,7 +56,7 @@ pub(crate) struct FeedResponse {
 pub(crate) async fn read_feed(
     State(gateway): State<SharedGateway>,
     query: Result<Query<FeedParameters>, QueryRejection>,
-) -> Result<Json<FeedResponse>, Problem> {
+) -> Result<Response, Problem> {
     let Query(FeedParameters { cursor, from_block, limit, wait }) = query?;
     let limit = check_range("limit", limit.unwrap_or(DEFAULT_LIMIT), 1..=MAX_PAGE_SIZE)?;
     let wait_seconds = check_range("wait", wait.unwrap_or(0), 0..=MAX_FEED_WAIT_SECONDS)?;
@@ -68,16 +68,24 @@ pub(crate) async fn read_feed(
             u16::try_from(shard).ok().filter(|shard| *shard < shard_count.0).map(ShardId)?;
         Some(FeedPosition { block: BlockNumber(block), shard, index: index.try_into().ok()? })
     };
-    let (name, position) = match cursor {
+    let (name, mut position) = match cursor {
         Some(text) => ("the block of cursor", parse_cursor(&text, lineage, convert_fields)?),
         None => ("from_block", FeedPosition::from_block(BlockNumber(from_block.unwrap_or(1)))),
     };
     reject_future_block(client, name, position.block).await?;
 
-    let wait_time = Duration::from_secs(wait_seconds.into());
-    let page = client.read_feed_page(position, limit as usize, wait_time).await?;
+    if wait_seconds > 0 {
+        // A long poll reserves no memory while it waits.
+        let wait_time = Duration::from_secs(wait_seconds.into());
+        let page = client.read_feed_page(position, 1, wait_time).await?;
+        position = page.operations.first().map_or(page.next_position, |(stored, _)| {
+            FeedPosition::from_block(stored.outcome.get_block()).max(position)
+        });
+    }
+    let reservation = gateway.feed_budget.reserve_page(limit).await?;
+    let page = client.read_feed_page(position, limit as usize, Duration::ZERO).await?;
     let FeedPosition { block, shard, index } = page.next_position;
-    Ok(Json(FeedResponse {
+    Ok(reservation.create_response(FeedResponse {
         operations: page.operations.iter().map(PaymentResponse::from).collect(),
         next_cursor: format_cursor(lineage, &[block.0, shard.0.into(), index.into()]),
         block: block.saturating_sub(1).0,

@@ -13,6 +13,7 @@ mod lazy_gateway;
 pub mod limits;
 mod metrics;
 mod openapi;
+mod page_budget;
 mod paging;
 mod payments;
 mod problem;
@@ -35,6 +36,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 use crate::authentication::authenticate_request;
 use crate::body_budget::BodyBudgets;
 use crate::metrics::GatewayMetrics;
+use crate::page_budget::PageBudget;
 use crate::problem::Problem;
 use crate::query_parameters::{QueryParameters, check_query_parameters};
 use crate::token_cache::TokenCache;
@@ -46,6 +48,8 @@ struct Gateway {
     client: Client,
     tokens: TokenCache,
     body_budgets: BodyBudgets,
+    feed_budget: PageBudget,
+    index_budget: PageBudget,
     metrics: GatewayMetrics,
     index: IndexClient,
 }
@@ -54,7 +58,15 @@ impl Gateway {
     fn new(client: Client, metrics: GatewayMetrics) -> Self {
         let index = IndexClient::new(client.clone(), limits::INDEX_WAIT_TIME);
         let tokens = TokenCache::new(client.clone());
-        Self { client, tokens, body_budgets: BodyBudgets::new(), metrics, index }
+        Self {
+            client,
+            tokens,
+            body_budgets: BodyBudgets::new(),
+            feed_budget: PageBudget::new(),
+            index_budget: PageBudget::new(),
+            metrics,
+            index,
+        }
     }
 }
 

@@ -37,3 +37,9 @@ pub const INDEX_WAIT_TIME: Duration = Duration::from_secs(10);
 
 /// A longer `wait` of the feed gets 400. Common proxies close a silent request after 30 s.
 pub const MAX_FEED_WAIT_SECONDS: u32 = 25;
+
+/// Bounds the pages of the feed that are being built or sent, and separately those of the index.
+pub const MAX_PENDING_PAGE_BYTES: usize = 128 << 20;
+
+/// A request that waits longer for that memory gets 429.
+pub const PAGE_QUEUE_TIMEOUT: Duration = Duration::from_secs(10);

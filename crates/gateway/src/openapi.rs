@@ -139,8 +139,11 @@ impl IntoResponses for SettlementListProblems {
     }
 }
 
-const PAGING_PROBLEMS: [(u16, &str); 2] =
-    [(409, "The cursor is of another ledger"), (422, "A block is far ahead of the ledger")];
+const PAGING_PROBLEMS: [(u16, &str); 3] = [
+    (409, "The cursor is of another ledger"),
+    (422, "A block is far ahead of the ledger"),
+    (429, "Too many pages are in progress; retry"),
+];
 
 pub(crate) struct FeedProblems;
 
@@ -155,7 +158,7 @@ pub(crate) struct IndexProblems;
 impl IntoResponses for IndexProblems {
     fn responses() -> Responses {
         let problems = [(404, "The account does not exist"), (501, "The cluster has no indexer")];
-        describe_problems(&[PAGING_PROBLEMS, problems].concat())
+        describe_problems(&[&PAGING_PROBLEMS[..], &problems].concat())
     }
 }
 

@@ -3,6 +3,7 @@
 use axum::Json;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
+use axum::response::Response;
 use mergeledger_client::Consistency;
 use mergeledger_client::index::{IndexPage, Order, PageRequest, Period, RowPosition};
 use mergeledger_schema::response::{BalanceResponse, EntryResponse, PaymentResponse};
@@ -87,7 +88,7 @@ pub(crate) async fn list_entries(
     bounds: Result<Query<PeriodParameters>, QueryRejection>,
     paging: Result<Query<PageParameters>, QueryRejection>,
     consistency: ReadConsistency,
-) -> Result<Json<EntryListResponse>, Problem> {
+) -> Result<Response, Problem> {
     let (id, bounds) = (parse_account_field("id", &path?)?, bounds?);
     let period = Period {
         first_block: bounds.from_block.map(BlockNumber),
@@ -97,11 +98,12 @@ pub(crate) async fn list_entries(
     };
     let lineage = gateway.index.get_lineage().await?;
     let request = paging?.to_request(lineage)?;
+    let reservation = gateway.index_budget.reserve_page(request.limit).await?;
     let page = gateway.index.list_entries(id, period, request, consistency.get_min_block()).await?;
     if page.rows.is_empty() {
         read_account(&gateway, id, Consistency::AtLeast(page.block)).await?;
     }
-    Ok(Json(EntryListResponse {
+    Ok(reservation.create_response(EntryListResponse {
         entries: page.rows.iter().map(EntryResponse::from).collect(),
         next_cursor: format_next_cursor(lineage, &page),
         block: page.block.0,
@@ -175,14 +177,15 @@ pub(crate) async fn find_payments(
     query: Result<Query<ReferenceParameters>, QueryRejection>,
     paging: Result<Query<PageParameters>, QueryRejection>,
     consistency: ReadConsistency,
-) -> Result<Json<PaymentListResponse>, Problem> {
+) -> Result<Response, Problem> {
     let reference = parse_reference(&query?.reference)
         .map_err(|message| FieldError::new("reference", message))?;
     let lineage = gateway.index.get_lineage().await?;
     let request = paging?.to_request(lineage)?;
+    let reservation = gateway.index_budget.reserve_page(request.limit).await?;
     let page =
         gateway.index.find_reference(reference, request, consistency.get_min_block()).await?;
-    Ok(Json(PaymentListResponse {
+    Ok(reservation.create_response(PaymentListResponse {
         payments: page.rows.iter().map(PaymentResponse::from).collect(),
         next_cursor: format_next_cursor(lineage, &page),
         block: page.block.0,

@@ -1,11 +1,12 @@
 //! `GET /v1/feed`, and the timestamps of lookups.
 
-use std::thread;
+use std::{io::Read, thread};
 
 use serde_json::{Value, json};
 
 use crate::harness::TestCluster;
 use crate::http_client::HttpClient;
+use crate::resources::read_peak_resident_kib;
 
 /// Returns all operations, and the last cursor. Consecutive pages use other nodes.
 fn read_to_end(cluster: &TestCluster, limit: usize) -> (Vec<Value>, String) {
@@ -77,4 +78,26 @@ fn invalid_feed_parameters_are_rejected() {
     ] {
         http.get_path(&format!("/v1/feed?{query}")).assert_problem(status, code);
     }
+}
+
+#[test]
+fn concurrent_readers_take_bounded_memory() {
+    mergeledger_server::raise_open_file_limit();
+    let cluster = TestCluster::start("--nodes 1 --workers 2 --block-interval 500ms");
+    cluster.import_accounts((0..100_000).map(|id| (id, 100)));
+    let (http, pid) =
+        (HttpClient::new(&cluster, 0), cluster.read_manifest()["nodes"][0]["pid"].take());
+    let expected = http.get_path("/v1/feed?limit=1").expect_status(200);
+    let initial_kib = read_peak_resident_kib(&pid);
+    let request =
+        format!("GET /v1/feed?limit=1 HTTP/1.0\r\nAuthorization: Bearer {}\r\n\r\n", http.token);
+    for mut stream in Vec::from_iter((0..3000).map(|_| http.send_bytes(&request))) {
+        let mut response = String::new();
+        stream.read_to_string(&mut response).unwrap();
+        let page: Value = serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap();
+        assert!(page == expected || page["code"] == "overloaded", "{page}");
+    }
+    let added_kib = read_peak_resident_kib(&pid) - initial_kib;
+    assert!(added_kib < 256 << 10, "the readers added {added_kib} KiB");
+    eprintln!("PEAK {added_kib}");
 }

@@ -70,12 +70,15 @@ impl LimitedNode {
         let http = HttpClient::new(&self.cluster, 0);
         http.send_request("PATCH /v1/accounts/1", None, freeze).expect_status(200);
         self.cluster.run_json("mint --to 1 --amount 1");
-        let status =
-            std::fs::read_to_string(format!("/proc/{}/status", self.process.get_id())).unwrap();
-        let line = status.lines().find(|line| line.starts_with("VmHWM")).unwrap();
-        let peak_kib: u64 = line.split_whitespace().nth(1).unwrap().parse().unwrap();
+        let peak_kib = read_peak_resident_kib(self.process.get_id());
         assert!(peak_kib < MAX_RESIDENT_KIB, "the node used {peak_kib} KiB");
     }
+}
+
+pub fn read_peak_resident_kib(pid: impl std::fmt::Display) -> u64 {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let line = status.lines().find(|line| line.starts_with("VmHWM")).unwrap();
+    line.split_whitespace().nth(1).unwrap().parse().unwrap()
 }
 
 fn encode_requests(request: Request, request_count: usize) -> Vec<u8> {

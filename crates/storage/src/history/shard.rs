@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use mergeledger_types::{BlockNumber, DecidedBlock, PaymentId, StoredOperation};
 use parking_lot::{Mutex, MutexGuard};
 
-use super::block::{BlockHeader, MemoryBlock};
+use super::block::{BlockHeader, MemoryBlock, OPERATION_BYTES};
 use super::checkpoint::{Checkpoint, write_checkpoint_file};
 use super::export::{
     BlockSequence, estimate_transfer_bytes, read_encoded_blocks, read_intact_prefix,
@@ -136,6 +136,7 @@ impl ShardStore {
 
     /// Returns the non-empty blocks from `first_block` on, and the last block covered. It stops at
     /// `last_block`, at the end of history or of an archive object, or after the block that reaches `operation_limit`.
+    /// A large operation counts as several, so the limit also bounds the bytes.
     ///
     /// The order inside a block depends only on the appended block, so it is equal on all replicas.
     pub fn read_blocks(
@@ -145,7 +146,9 @@ impl ShardStore {
         operation_limit: usize,
     ) -> Result<(Vec<DecidedBlock>, BlockNumber), StorageError> {
         let range = BlockRange { first: first_block.max(BlockNumber(1)), last: last_block };
-        let get_size = |header: &BlockHeader| header.operation_count.into();
+        let get_size = |header: &BlockHeader| {
+            (header.get_body_bytes() / OPERATION_BYTES as u64).max(header.operation_count.into())
+        };
         let (blocks, covered_block) =
             self.read_any_blocks(range, operation_limit as u64, get_size)?;
         let decoded = blocks

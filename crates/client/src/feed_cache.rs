@@ -1,0 +1,176 @@
+//! Recently read blocks of the feed, so that all page readers of one block share one fetch.
+//!
+//! Its memory does not depend on the number of readers.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use futures_util::future::try_join_all;
+use mergeledger_protocol::client::{BlockSelector, ExportedBlock, Query};
+use mergeledger_types::{BlockNumber, ShardId};
+use tokio::sync::{Semaphore, SemaphorePermit, watch};
+use tokio::time::timeout;
+
+use crate::feed::{PageSource, merge_pages};
+use crate::{Client, ClientError};
+
+/// The newest range stays even if it is larger.
+const MAX_CACHED_BYTES: usize = 64 << 20;
+/// Bounds the linear search.
+const MAX_CACHED_RANGE_COUNT: usize = 1024;
+const MAX_RUNNING_FETCH_COUNT: usize = 4;
+/// Over all shards. A fetch has at least one whole block.
+const FETCH_OPERATION_COUNT: u32 = 1 << 14;
+
+type FetchResult = Result<Arc<FeedRange>, ClientError>;
+
+pub(crate) struct FeedRange {
+    pub block_numbers: Range<BlockNumber>,
+    /// All non-empty ones, in the feed's order.
+    pub blocks: Vec<(ShardId, ExportedBlock)>,
+    byte_count: usize,
+}
+
+pub(crate) struct FeedCache {
+    state: Mutex<CacheState>,
+    fetch_permits: Semaphore,
+}
+
+#[derive(Default)]
+struct CacheState {
+    /// The most recently used is first.
+    ranges: VecDeque<Arc<FeedRange>>,
+    /// By first block.
+    fetches: BTreeMap<BlockNumber, watch::Sender<Option<FetchResult>>>,
+}
+
+impl FeedCache {
+    pub fn new() -> Self {
+        Self { state: Mutex::default(), fetch_permits: Semaphore::new(MAX_RUNNING_FETCH_COUNT) }
+    }
+
+    /// Waits for `block`, and returns a range that contains it. `client` owns this cache. Cancel safe.
+    pub async fn get_range(&self, client: &Client, block: BlockNumber) -> FetchResult {
+        loop {
+            let mut receiver = {
+                let mut state = self.lock_state();
+                if let Some(range) = state.find_range(block) {
+                    return Ok(range);
+                }
+                state.fetches.entry(block).or_insert_with(|| spawn_fetch(client, block)).subscribe()
+            };
+            // The channel closes if the fetch was abandoned just before this reader subscribed.
+            if let Ok(result) = receiver.wait_for(Option::is_some).await {
+                return result.clone().expect("the wait ends at a result");
+            }
+        }
+    }
+
+    /// A wait for a future block holds no permit.
+    async fn acquire_fetch_permit(
+        &self,
+        client: &Client,
+        block: BlockNumber,
+    ) -> Result<SemaphorePermit<'_>, ClientError> {
+        if client.get_newest_block() < Some(block) {
+            let selector = BlockSelector::AtLeast(block);
+            client.send_query(None, ShardId(0), selector, Query::ReadAccounts(Vec::new())).await?;
+        }
+        let result = timeout(client.get_timeout(), self.fetch_permits.acquire()).await;
+        Ok(result.map_err(|_| ClientError::Timeout)?.expect("the semaphore is open"))
+    }
+
+    async fn load_range(&self, client: &Client, block: BlockNumber) -> FetchResult {
+        if let Some(range) = self.lock_state().find_range(block) {
+            return Ok(range);
+        }
+        let range = Arc::new(fetch_range(client, block).await?);
+        self.lock_state().insert_range(Arc::clone(&range));
+        Ok(range)
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, CacheState> {
+        self.state.lock().expect("no holder panics")
+    }
+}
+
+/// A sent query cannot be withdrawn, so a task holds the permit, and not a reader that may be
+/// cancelled. The caller holds the cache's lock until it has subscribed.
+fn spawn_fetch(client: &Client, block: BlockNumber) -> watch::Sender<Option<FetchResult>> {
+    let result_sender = watch::Sender::new(None);
+    let (client, sender) = (client.clone(), result_sender.clone());
+    tokio::spawn(async move {
+        let cache = client.get_feed_cache();
+        drop(cache.lock_state());
+        let result = tokio::select! {
+            () = sender.closed() => None,
+            result = cache.acquire_fetch_permit(&client, block) => Some(match result {
+                Ok(_permit) => cache.load_range(&client, block).await,
+                Err(error) => Err(error),
+            }),
+        };
+        cache.lock_state().fetches.remove(&block);
+        sender.send_replace(result);
+    });
+    result_sender
+}
+
+async fn fetch_range(client: &Client, first_block: BlockNumber) -> Result<FeedRange, ClientError> {
+    let shard_count = client.get_cached_config().get_shard_count();
+    let operation_limit = FETCH_OPERATION_COUNT.div_ceil(shard_count.0.into());
+    let source = PageSource {
+        client: client.clone(),
+        last_block: None,
+        accounts: Vec::new(),
+        operation_limit,
+    };
+    let fetches = Vec::from_iter(
+        shard_count.iter_shards().map(|shard| source.fetch_page(shard, first_block)),
+    );
+    let (blocks, end_block) = merge_pages(&try_join_all(fetches).await?);
+    let count_bytes = |entry: &(ShardId, ExportedBlock)| {
+        size_of_val(entry) + entry.1.batches.len() + size_of_val(&entry.1.refusals[..])
+    };
+    let byte_count = blocks.iter().map(count_bytes).sum();
+    Ok(FeedRange { block_numbers: first_block..end_block, blocks, byte_count })
+}
+
+impl CacheState {
+    fn find_range(&mut self, block: BlockNumber) -> Option<Arc<FeedRange>> {
+        let index = self.ranges.iter().position(|range| range.block_numbers.contains(&block))?;
+        let range = self.ranges.remove(index)?;
+        self.ranges.push_front(Arc::clone(&range));
+        Some(range)
+    }
+
+    fn insert_range(&mut self, range: Arc<FeedRange>) {
+        let mut byte_count = range.byte_count;
+        self.ranges.truncate(MAX_CACHED_RANGE_COUNT - 1);
+        self.ranges.retain(|older| {
+            byte_count += older.byte_count;
+            byte_count <= MAX_CACHED_BYTES
+        });
+        self.ranges.push_front(range);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn least_recently_used_ranges_are_evicted_by_size() {
+        let insert_range = |state: &mut CacheState, block, byte_count| {
+            let block_numbers = BlockNumber(block)..BlockNumber(block + 1);
+            state.insert_range(FeedRange { block_numbers, blocks: Vec::new(), byte_count }.into());
+            Vec::from_iter(state.ranges.iter().map(|range| range.block_numbers.start.0))
+        };
+        let mut state = CacheState::default();
+        insert_range(&mut state, 1, MAX_CACHED_BYTES / 2);
+        assert_eq!(insert_range(&mut state, 2, MAX_CACHED_BYTES / 2), [2, 1]);
+        assert!(state.find_range(BlockNumber(1)).is_some());
+        assert_eq!(insert_range(&mut state, 3, 1), [3, 1]);
+        assert_eq!(insert_range(&mut state, 4, 2 * MAX_CACHED_BYTES), [4]);
+    }
+}
