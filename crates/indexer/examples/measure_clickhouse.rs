@@ -28,10 +28,12 @@ fn main() {
     let [_, url, block_count] = &arguments[..] else { panic!("expected URL and BLOCK_COUNT") };
     let last_block = BlockNumber(block_count.parse().expect("BLOCK_COUNT is an integer"));
     let store = ClickHouseStore::open(url, "measurement").unwrap();
+    let audit_time = Instant::now();
     let stored_block = store.load_checkpoint().unwrap().map_or(0, |(_, block)| block.0);
+    println!("audited {stored_block} blocks in {:.1?}", audit_time.elapsed());
     let start_time = Instant::now();
     for block in stored_block + 1..=last_block.0 {
-        store.write_batch(IndexBatch::new(Lineage(1), &[create_block(block)])).unwrap();
+        store.write_batch(IndexBatch::new(Lineage(1), vec![create_block(block)])).unwrap();
     }
     let written_count = last_block.0.saturating_sub(stored_block) * BLOCK_PAYMENT_COUNT;
     println!("wrote {written_count} payments in {:.1?}", start_time.elapsed());
@@ -75,6 +77,7 @@ fn measure_reads(
     while start_time.elapsed() < MEASUREMENT_DURATION {
         let (query, query_time) = (IndexQuery::ListEntries(draw_account(), page), Instant::now());
         let answer = answer_query(store, indexed_block, Period::default(), query).unwrap();
+        store.check_integrity().unwrap();
         latencies.push(query_time.elapsed());
         let IndexAnswer::Entries { rows, .. } = answer else { panic!("expected entries") };
         row_count += rows.len();

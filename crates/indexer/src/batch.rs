@@ -2,88 +2,172 @@
 
 use mergeledger_protocol::index::{Entry, ReferenceRow, RowPosition};
 use mergeledger_types::{
-    AccountId, AssetId, BlockNumber, Body, BodyView, DecidedBlock, Lineage, PaymentId,
+    AccountId, AssetId, BlockNumber, Body, BodyView, DecidedBlock, Lineage, OperationRow,
 };
 
 /// The rows of consecutive, whole blocks.
 pub struct IndexBatch {
     pub(crate) lineage: Lineage,
-    /// The non-empty blocks in ascending order, with their timestamps.
-    pub(crate) blocks: Vec<(BlockNumber, u64)>,
-    pub(crate) entries: Vec<Entry>,
+    /// The non-empty blocks in ascending order.
+    pub(crate) blocks: Vec<BlockSummary>,
+    pub(crate) entry_keys: Vec<EntryKey>,
+    pub(crate) entry_source: EntrySource,
     pub(crate) references: Vec<ReferenceRow>,
 }
 
+#[derive(Clone, Copy, Default)]
+pub(crate) struct BlockSummary {
+    pub block: BlockNumber,
+    pub timestamp_micros: u64,
+    pub entry_count: u32,
+    pub reference_count: u32,
+}
+
+/// Locates an entry in an [`EntrySource`], in a fifth of the entry's size.
+#[derive(Clone, Copy)]
+pub(crate) struct EntryKey {
+    pub account: AccountId,
+    /// A part is one shard's operations of one block.
+    part_index: u32,
+    row_index: u32,
+    operation_index: u32,
+    change_index: u8,
+}
+
+/// The parts of a batch, in the feed's order.
+pub(crate) struct EntrySource(Vec<DecidedBlock>);
+
+struct BalanceChange {
+    account: AccountId,
+    amount: i64,
+    asset: AssetId,
+    counterparty: Option<AccountId>,
+}
+
 impl IndexBatch {
-    /// `blocks` are in the feed's order, and hold all shards of each block.
-    pub fn new(lineage: Lineage, blocks: &[DecidedBlock]) -> Self {
-        let entries = Vec::with_capacity(2 * count_operations(blocks));
-        let mut batch = Self { lineage, blocks: Vec::new(), entries, references: Vec::new() };
-        for decided in blocks {
-            batch.blocks.push((decided.block, decided.timestamp_micros));
-            let mut refusals = decided.refusals.iter().peekable();
-            for (index, row) in (0..).zip(decided.operations.get_rows()) {
-                let body = decided.operations.get_body(row);
-                batch.add_reference(decided, row.id, body);
-                if refusals.next_if(|refusal| refusal.0 == index).is_none() {
-                    batch.add_entries(decided, row.id, body);
-                }
-            }
-        }
-        batch.blocks.dedup();
+    /// `parts` are in the feed's order, and hold all shards of each block.
+    pub fn new(lineage: Lineage, parts: Vec<DecidedBlock>) -> Self {
+        let leg_count: usize = parts.iter().map(|part| part.operations.get_max_leg_count()).sum();
+        let mut batch = Self {
+            lineage,
+            blocks: Vec::new(),
+            entry_keys: Vec::with_capacity(2 * leg_count),
+            entry_source: EntrySource(Vec::new()),
+            references: Vec::new(),
+        };
+        parts.into_iter().for_each(|part| batch.add_part(part));
         batch
     }
 
-    fn add_reference(&mut self, decided: &DecidedBlock, payment_id: PaymentId, body: BodyView) {
-        let DecidedBlock { block, timestamp_micros, .. } = *decided;
-        if let (_, reference @ 1..) = get_caller_data(body) {
-            let position = get_next_position(self.references.last().map(|row| row.position), block);
-            self.references.push(ReferenceRow {
-                reference,
-                position,
-                timestamp_micros,
-                payment_id,
-            });
-        }
+    /// Returns an upper bound for the memory of a batch of `parts`.
+    pub(crate) fn estimate_bytes(parts: &[DecidedBlock]) -> usize {
+        let estimate_part_bytes =
+            |part @ DecidedBlock { operations, refusals, .. }: &DecidedBlock| {
+                let leg_bytes = size_of::<OperationRow>() + 2 * size_of::<EntryKey>();
+                let extended_bytes = size_of::<OperationRow>() + size_of::<ReferenceRow>();
+                let operation_bytes = usize::from(operations.may_have_extended_bodies())
+                    * extended_bytes
+                    + usize::from(operations.may_have_other_bodies()) * size_of::<Body>();
+                operations.get_max_leg_count() * leg_bytes
+                    + operations.len() * operation_bytes
+                    + size_of_val(&refusals[..])
+                    + size_of_val(part)
+            };
+        parts.iter().map(estimate_part_bytes).sum()
     }
 
-    fn add_entries(&mut self, decided: &DecidedBlock, payment_id: PaymentId, body: BodyView) {
-        let DecidedBlock { block, timestamp_micros, .. } = *decided;
-        let (code, reference) = get_caller_data(body);
-        let mut add_entry = |leg_index, (account, amount, asset), counterparty| {
-            self.entries.push(Entry {
-                account,
-                position: get_next_position(self.entries.last().map(|row| row.position), block),
-                timestamp_micros,
-                payment_id,
-                leg_index,
-                amount,
-                asset,
-                counterparty,
-                code,
-                reference,
-            });
+    fn add_part(&mut self, part: DecidedBlock) {
+        let DecidedBlock { block, timestamp_micros, .. } = part;
+        let mut summary = (self.blocks.pop_if(|summary| summary.block == block))
+            .unwrap_or(BlockSummary { block, timestamp_micros, ..BlockSummary::default() });
+        let part_index = self.entry_source.0.len() as u32;
+        let mut refusals = part.refusals.iter().peekable();
+        for (operation_index, row) in (0..).zip(part.operations.get_rows()) {
+            let body = part.operations.get_body(row);
+            if let (_, reference @ 1..) = get_caller_data(body) {
+                let position = RowPosition { block, index: summary.reference_count };
+                let row =
+                    ReferenceRow { reference, position, timestamp_micros, payment_id: row.id };
+                self.references.push(row);
+                summary.reference_count += 1;
+            }
+            if refusals.next_if(|refusal| refusal.0 == operation_index).is_some() {
+                continue;
+            }
+            for change_index in 0.. {
+                let Some(change) = get_balance_change(body, change_index) else { break };
+                let (account, row_index) = (change.account, summary.entry_count);
+                let key =
+                    EntryKey { account, part_index, row_index, operation_index, change_index };
+                self.entry_keys.push(key);
+                summary.entry_count += 1;
+            }
+        }
+        self.blocks.push(summary);
+        self.entry_source.0.push(part);
+    }
+}
+
+/// Sorts by account and position, which is the order of both stores.
+pub(crate) fn sort_entry_keys(keys: &mut [EntryKey]) {
+    keys.sort_unstable_by_key(|key| {
+        u128::from(key.account.0) << 64
+            | u128::from(key.part_index) << 32
+            | u128::from(key.row_index)
+    });
+}
+
+impl EntrySource {
+    pub fn get_position(&self, key: &EntryKey) -> RowPosition {
+        RowPosition { block: self.0[key.part_index as usize].block, index: key.row_index }
+    }
+
+    /// Sorted keys name random rows. Copying a group of rows first overlaps their cache misses.
+    pub fn iter_entries(&self, keys: &[EntryKey]) -> impl Iterator<Item = Entry> {
+        const GROUP_SIZE: usize = 256;
+        let get_row = |key: &EntryKey| {
+            self.0[key.part_index as usize].operations.get_rows()[key.operation_index as usize]
         };
-        for (leg_index, leg) in (0..).zip(body.get_legs()) {
-            let amount = convert_amount(leg.amount);
-            add_entry(leg_index, (leg.from, -amount, leg.asset), Some(leg.to));
-            add_entry(leg_index, (leg.to, amount, leg.asset), Some(leg.from));
-        }
-        if let BodyView::Other(body) = body
-            && let Some(change) = get_supply_change(body)
-        {
-            add_entry(0, change, None);
+        keys.chunks(GROUP_SIZE).flat_map(move |group| {
+            let rows: Vec<_> = group.iter().map(get_row).collect();
+            group.iter().zip(rows).map(|(key, row)| self.create_entry(key, &row))
+        })
+    }
+
+    #[inline]
+    fn create_entry(&self, key: &EntryKey, row: &OperationRow) -> Entry {
+        let part = &self.0[key.part_index as usize];
+        let body = part.operations.get_body(row);
+        let (code, reference) = get_caller_data(body);
+        let BalanceChange { account, amount, asset, counterparty } =
+            get_balance_change(body, key.change_index).expect("the key is of this source");
+        Entry {
+            account,
+            position: self.get_position(key),
+            timestamp_micros: part.timestamp_micros,
+            payment_id: row.id,
+            leg_index: key.change_index / 2,
+            amount,
+            asset,
+            counterparty,
+            code,
+            reference,
         }
     }
 }
 
-pub(crate) fn count_operations(blocks: &[DecidedBlock]) -> usize {
-    blocks.iter().map(|decided| decided.operations.len()).sum()
-}
-
-fn get_next_position(previous: Option<RowPosition>, block: BlockNumber) -> RowPosition {
-    let previous = previous.filter(|position| position.block == block);
-    RowPosition { block, index: previous.map_or(0, |position| position.index + 1) }
+/// Leg `n` has the debit `2n` and the credit `2n + 1`. Returns `None` after the last change.
+#[inline]
+fn get_balance_change(body: BodyView, change_index: u8) -> Option<BalanceChange> {
+    if let BodyView::Other(body) = body {
+        let (account, amount, asset) = get_supply_change(body).filter(|_| change_index == 0)?;
+        return Some(BalanceChange { account, amount, asset, counterparty: None });
+    }
+    let leg = *body.get_legs().get(usize::from(change_index / 2))?;
+    let (account, counterparty, sign) =
+        if change_index.is_multiple_of(2) { (leg.from, leg.to, -1) } else { (leg.to, leg.from, 1) };
+    let amount = sign * convert_amount(leg.amount);
+    Some(BalanceChange { account, amount, asset: leg.asset, counterparty: Some(counterparty) })
 }
 
 /// Returns a payment's code and reference.

@@ -6,13 +6,19 @@ use std::time::Duration;
 use mergeledger_client::{ClientError, PaymentFeed};
 use mergeledger_types::{BlockNumber, DecidedBlock};
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
+use tokio::time::timeout;
 
-use crate::batch::{IndexBatch, count_operations};
+use crate::batch::IndexBatch;
+use crate::store::Store;
 use crate::{Indexer, IndexerError};
 
-/// Bounds the operations that wait for the store, and so the size of a batch.
-const MAX_QUEUED_OPERATION_COUNT: usize = 1 << 20;
-const READ_AHEAD_OPERATION_COUNT: usize = MAX_QUEUED_OPERATION_COUNT / 4;
+/// Bounds the ranges that wait for the store, and so the batch that is being written. A larger
+/// range waits alone.
+const MAX_QUEUED_BYTES: usize = 128 << 20;
+/// About 100 MiB.
+const READ_AHEAD_OPERATION_COUNT: usize = 3 << 20;
+/// The longest time between two integrity checks while no block arrives.
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// The non-empty blocks since the previous range, through `last_block`.
@@ -22,7 +28,7 @@ struct FetchedRange<'a> {
     _permit: SemaphorePermit<'a>,
 }
 
-/// After a failure it resumes from the store's checkpoint, which a failed write may have advanced.
+/// After a failure it resumes from the store's checkpoint, which a loss of rows moves back.
 pub(crate) async fn follow_feed(indexer: &Indexer) -> Result<(), IndexerError> {
     loop {
         let Err(error) = copy_feed(indexer).await;
@@ -35,11 +41,10 @@ pub(crate) async fn follow_feed(indexer: &Indexer) -> Result<(), IndexerError> {
 }
 
 async fn copy_feed(indexer: &Indexer) -> Result<Infallible, IndexerError> {
-    indexer.load_indexed_block().await?;
-    let first_block = *indexer.indexed_block.borrow() + 1;
+    let first_block = indexer.load_indexed_block().await? + 1;
     let feed = indexer.client.export_payments(first_block, None);
     let mut feed = feed.with_read_ahead(READ_AHEAD_OPERATION_COUNT);
-    let capacity = Semaphore::new(MAX_QUEUED_OPERATION_COUNT);
+    let capacity = Semaphore::new(MAX_QUEUED_BYTES);
     let (sender, mut receiver) = mpsc::unbounded_channel();
     let fetch_ranges = async {
         loop {
@@ -63,7 +68,8 @@ async fn fetch_range<'a>(
     capacity: &'a Semaphore,
 ) -> Result<FetchedRange<'a>, ClientError> {
     let blocks = feed.next_range().await?.expect("the feed has no last block");
-    let permit_count = count_operations(&blocks).clamp(1, MAX_QUEUED_OPERATION_COUNT) as u32;
+    let byte_count = IndexBatch::estimate_bytes(&blocks) + size_of::<FetchedRange>();
+    let permit_count = byte_count.min(MAX_QUEUED_BYTES) as u32;
     let _permit = capacity.acquire_many(permit_count).await.expect("the semaphore is open");
     Ok(FetchedRange { blocks, last_block: feed.get_next_block().saturating_sub(1), _permit })
 }
@@ -74,15 +80,19 @@ async fn write_ranges(
 ) -> Result<Infallible, IndexerError> {
     loop {
         let mut ranges = Vec::new();
-        receiver.recv_many(&mut ranges, MAX_QUEUED_OPERATION_COUNT).await;
-        let last_block = ranges.last().expect("the sender outlives this function").last_block;
+        _ = timeout(CHECK_INTERVAL, receiver.recv_many(&mut ranges, usize::MAX)).await;
+        let last_block = ranges.last().map(|range| range.last_block);
         let blocks: Vec<_> = ranges.into_iter().flat_map(|range| range.blocks).collect();
-        if !blocks.is_empty() {
-            let lineage = indexer.lineage;
-            indexer
-                .access_store(move |store| store.write_batch(IndexBatch::new(lineage, &blocks)))
-                .await?;
+        let lineage = indexer.lineage;
+        let write_and_check = move |store: &dyn Store| {
+            if !blocks.is_empty() {
+                store.write_batch(IndexBatch::new(lineage, blocks))?;
+            }
+            store.check_integrity()
+        };
+        indexer.access_store(write_and_check).await?;
+        if let Some(block) = last_block {
+            indexer.progress.send_modify(|progress| progress.indexed_block = Ok(block));
         }
-        indexer.indexed_block.send_replace(last_block);
     }
 }

@@ -6,12 +6,13 @@
 mod batch;
 mod follower;
 mod queries;
+mod registration;
 mod service;
 pub mod store;
 
 use std::{net::SocketAddr, sync::Arc};
 
-use mergeledger_client::{AdminCommand, Client, ClientError, ClientOptions, Profile};
+use mergeledger_client::{Client, ClientError, ClientOptions, Profile};
 use mergeledger_protocol::PROTOCOL_VERSIONS;
 use mergeledger_transport::{Endpoint, TransportError};
 use mergeledger_types::{BlockNumber, Lineage};
@@ -56,8 +57,21 @@ struct Indexer {
     client: Client,
     lineage: Lineage,
     store: Arc<dyn Store>,
-    /// The store is complete through this block.
-    indexed_block: watch::Sender<BlockNumber>,
+    progress: watch::Sender<Progress>,
+}
+
+#[derive(Clone)]
+struct Progress {
+    /// Increases before each load of the checkpoint. A query that spans one may have missed rows.
+    generation: u64,
+    /// The block through which the store is complete, or the reason why that is unknown.
+    indexed_block: Result<BlockNumber, String>,
+}
+
+impl Progress {
+    fn includes_block(&self, block: BlockNumber) -> bool {
+        self.indexed_block.as_ref().is_ok_and(|&indexed_block| indexed_block >= block)
+    }
 }
 
 impl Indexer {
@@ -70,14 +84,21 @@ impl Indexer {
         tokio::task::spawn_blocking(move || access(&*store)).await.expect("the store panicked")
     }
 
-    async fn load_indexed_block(&self) -> Result<(), IndexerError> {
-        let checkpoint = self.access_store(|store| store.load_checkpoint()).await?;
-        let (stored, block) = checkpoint.unwrap_or((self.lineage, BlockNumber(0)));
-        if stored != self.lineage {
-            return Err(IndexerError::OtherLineage { stored, actual: self.lineage });
-        }
-        self.indexed_block.send_replace(block);
-        Ok(())
+    async fn load_indexed_block(&self) -> Result<BlockNumber, IndexerError> {
+        self.progress.send_modify(|progress| {
+            progress.generation += 1;
+            progress.indexed_block = Err("its rows are being verified".to_owned());
+        });
+        let result = match self.access_store(|store| store.load_checkpoint()).await {
+            Ok(Some((stored, _))) if stored != self.lineage => {
+                Err(IndexerError::OtherLineage { stored, actual: self.lineage })
+            }
+            Ok(checkpoint) => Ok(checkpoint.map_or(BlockNumber(0), |(_, block)| block)),
+            Err(error) => Err(error.into()),
+        };
+        let indexed_block = result.as_ref().copied().map_err(ToString::to_string);
+        self.progress.send_modify(|progress| progress.indexed_block = indexed_block);
+        result
     }
 }
 
@@ -91,19 +112,19 @@ pub async fn run_indexer(settings: IndexerSettings) -> Result<(), IndexerError> 
         .map_err(|error| IndexerError::Listen(listen_address, error))?;
     let client = Client::connect(&profile, client_options).await?;
     let lineage = client.get_lineage().await?;
-    let indexed_block = watch::Sender::new(BlockNumber(0));
-    let indexer = Arc::new(Indexer { client, lineage, store, indexed_block });
+    let progress =
+        watch::Sender::new(Progress { generation: 0, indexed_block: Ok(BlockNumber(0)) });
+    let indexer = Arc::new(Indexer { client, lineage, store, progress });
     indexer.load_indexed_block().await?;
 
     let register_and_follow = async {
         // A wrong address or certificate must not replace a working indexer's registration.
         (endpoint.connect_to_host(&advertised_address).await)
             .map_err(|error| IndexerError::Advertise(advertised_address.clone(), error))?;
-        let command = AdminCommand::SetIndexer { address: advertised_address.clone() };
-        indexer.client.administer(command).await?;
-        let indexed_block = indexer.indexed_block.borrow().0;
-        tracing::info!(address = advertised_address, indexed_block, "registered");
-        follower::follow_feed(&indexer).await
+        tokio::select! {
+            result = follower::follow_feed(&indexer) => result,
+            result = registration::maintain_registration(&indexer, &advertised_address) => result,
+        }
     };
     tokio::select! {
         result = register_and_follow => result,

@@ -7,9 +7,11 @@ use mergeledger_protocol::{decode, encode};
 use mergeledger_transport::{Connection, Endpoint};
 use mergeledger_types::Principal;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::{sync::Semaphore, task::JoinSet, time::timeout};
+use tokio::time::{Instant, timeout, timeout_at};
+use tokio::{sync::Semaphore, task::JoinSet};
 
-use crate::{Indexer, answer_query};
+use crate::store::{Store, StoreError};
+use crate::{Indexer, Progress, answer_query};
 
 /// Further connections wait in the listener's backlog.
 const MAX_CONNECTION_COUNT: usize = 4096;
@@ -72,23 +74,38 @@ impl Service {
         }
         // An index that is being rebuilt would otherwise omit the rows between its end and the cursor.
         let min_block = query.get_cursor().map_or(min_block, |cursor| cursor.block.max(min_block));
-        let mut progress = indexer.indexed_block.subscribe();
-        let wait_time = wait_time.min(IDLE_TIMEOUT);
-        _ = timeout(wait_time, progress.wait_for(|block| *block >= min_block)).await;
-        let indexed_block = *progress.borrow();
-        if indexer.client.get_cached_config().is_certificate_revoked(principal) {
-            return Err(IndexRejection::Revoked);
-        }
-        if indexed_block < min_block {
-            return Err(IndexRejection::Behind { indexed_block, min_block });
-        }
-        let _permit = self.query_permits.acquire().await;
-        match indexer
-            .access_store(move |store| answer_query(store, indexed_block, period, query))
-            .await
-        {
-            Ok(answer) => Ok((indexed_block, answer)),
-            Err(error) => Err(IndexRejection::Store(error.to_string())),
+        let deadline = Instant::now() + wait_time.min(IDLE_TIMEOUT);
+        let (mut progress, mut min_generation) = (indexer.progress.subscribe(), 0);
+        loop {
+            let is_ready = |progress: &Progress| {
+                progress.generation >= min_generation && progress.includes_block(min_block)
+            };
+            _ = timeout_at(deadline, progress.wait_for(is_ready)).await;
+            let Progress { generation, indexed_block } = progress.borrow().clone();
+            if indexer.client.get_cached_config().is_certificate_revoked(principal) {
+                return Err(IndexRejection::Revoked);
+            }
+            let indexed_block = indexed_block.map_err(IndexRejection::Store)?;
+            if indexed_block < min_block {
+                return Err(IndexRejection::Behind { indexed_block, min_block });
+            }
+            let _permit = self.query_permits.acquire().await;
+            // The check comes last, so that it covers a loss during the query.
+            let read_and_check = move |store: &dyn Store| {
+                let answer = answer_query(store, indexed_block, period, query);
+                store.check_integrity().and(answer)
+            };
+            let mut result = indexer.access_store(read_and_check).await;
+            if progress.borrow().generation != generation {
+                result = Err(StoreError::Changed("it failed during the query".to_owned()));
+            }
+            match result {
+                Ok(answer) => return Ok((indexed_block, answer)),
+                Err(StoreError::Changed(_)) if Instant::now() < deadline => {
+                    min_generation = generation + 1;
+                }
+                Err(error) => return Err(IndexRejection::Store(error.to_string())),
+            }
         }
     }
 }

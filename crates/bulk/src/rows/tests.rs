@@ -7,11 +7,15 @@ fn read_rows(bytes: impl Into<Vec<u8>>) -> Result<Vec<String>, BulkError> {
 }
 
 /// Formats each row as `line:id/amount`, or `line:error`.
-fn read_rows_requiring(required_names: &'static [&str], bytes: impl Into<Vec<u8>>) -> Result<Vec<String>, BulkError> {
+fn read_rows_requiring(
+    required_names: &'static [&str],
+    bytes: impl Into<Vec<u8>>,
+) -> Result<Vec<String>, BulkError> {
     let required_integer_name = "net_amount";
     let ignored_names = vec!["memo".to_owned()];
     let (names, asset_codes) = (&["id", "net_amount", "asset"], vec!["XTS".to_owned()]);
-    let columns = Columns { names, required_names, required_integer_name, ignored_names, asset_codes };
+    let columns =
+        Columns { names, required_names, required_integer_name, ignored_names, asset_codes };
     let mut reader = RowReader::new(Cursor::new(bytes.into()), columns)?;
     let mut rows = Vec::new();
     while let Some(row) = reader.read_row()? {

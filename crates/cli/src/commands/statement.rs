@@ -4,7 +4,9 @@ use std::io::{self, BufWriter, Write};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use mergeledger_client::index::{IndexClient, IndexError, IndexRejection, MAX_PAGE_SIZE, Order, PageRequest, Period};
+use mergeledger_client::index::{
+    IndexClient, IndexError, IndexRejection, MAX_PAGE_SIZE, Order, PageRequest, Period,
+};
 use mergeledger_client::{Client, Consistency};
 use mergeledger_schema::response::{BalanceResponse, EntryResponse};
 use mergeledger_schema::{parse_account_id, parse_timestamp};

@@ -1,14 +1,16 @@
 //! The indexer on a real ClickHouse server. `.ci/run` unpacks one, and runs these tests.
 
+use std::fs;
 use std::net::TcpListener;
 use std::process::Command;
 
 use crate::harness::{BackgroundProcess, TestCluster, get_stderr, wait_until};
 use crate::http_client::HttpClient;
+use crate::indexer::{assert_statement_amounts, mint_amount};
 use crate::statements::{assert_index_covers_history, assert_index_survives_restarts};
 
 /// Returns a port below the ephemeral range, so that no outgoing connection takes it.
-fn find_free_port() -> u16 {
+pub fn find_free_port() -> u16 {
     let mut ports = std::iter::repeat_with(|| rand::random_range(2000..10_000));
     ports.find(|&port| TcpListener::bind(("127.0.0.1", port)).is_ok()).unwrap()
 }
@@ -119,4 +121,79 @@ fn rows_that_were_written_twice_count_once() {
     let entries = cluster.run_json("account entries 1 --limit 2")["entries"].take();
     assert_eq!([&entries[0]["amount"], &entries[1]["amount"]], ["-5", "100"]);
     assert_eq!(processes.send_statement("SELECT count() FROM mergeledger.entries").unwrap(), "6\n");
+}
+
+#[test]
+#[ignore = "needs the variables from scripts/unpack-clickhouse"]
+fn rows_lost_with_a_restored_snapshot_are_indexed_again() {
+    let cluster = TestCluster::start("--nodes 1 --shards 6 --block-interval 20ms");
+    let mut processes = IndexProcesses::start(&cluster);
+    let [data, snapshot] =
+        ["clickhouse", "snapshot"].map(|name| cluster.get_directory().join(name));
+    cluster.import_accounts([(1, 100)]);
+    assert_statement_amounts(&cluster, &[100]);
+    processes.server = None;
+    assert!(Command::new("cp").arg("-a").args([&data, &snapshot]).status().unwrap().success());
+    processes.restart_server();
+    mint_amount(&cluster, 900);
+    assert_statement_amounts(&cluster, &[100, 900]);
+
+    processes.server = None;
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(snapshot, data).unwrap();
+    processes.restart_server();
+    mint_amount(&cluster, 5);
+    assert_statement_amounts(&cluster, &[100, 900, 5]);
+}
+
+#[test]
+#[ignore = "needs the variables from scripts/unpack-clickhouse"]
+fn rows_lost_before_the_checkpoint_are_indexed_again() {
+    let cluster = TestCluster::start("--nodes 1 --shards 6 --block-interval 20ms");
+    let mut processes = IndexProcesses::start(&cluster);
+    cluster.import_accounts([(1, 100)]);
+    let [block, _] = [900, 5].map(|amount| mint_amount(&cluster, amount));
+    let assert_complete = || assert_statement_amounts(&cluster, &[100, 900, 5]);
+    let delete_block = |processes: &IndexProcesses, table| {
+        let sql = format!("ALTER TABLE mergeledger.{table} DELETE WHERE block = {block}");
+        processes.send_statement(&sql).unwrap();
+        let sql = "SELECT count() FROM system.mutations WHERE NOT is_done";
+        wait_until("the rows are deleted", || processes.send_statement(sql).unwrap() == "0\n");
+    };
+    assert_complete();
+    // Each repair leaves duplicates, which outnumber the rows of the next loss.
+    for table in ["entries", "payment_references", "entries"] {
+        delete_block(&processes, table);
+        assert_complete();
+    }
+    for sql in ["TRUNCATE TABLE mergeledger.entries", "DROP DATABASE mergeledger"] {
+        processes.send_statement(sql).unwrap();
+        assert_complete();
+    }
+    // A power loss can drop all parts of one batch, and keep those of the next.
+    processes.indexer.as_ref().unwrap().send_signal(rustix::process::Signal::KILL);
+    for table in ["entries", "payment_references", "blocks", "block_sizes"] {
+        delete_block(&processes, table);
+    }
+    processes.restart_indexer();
+    assert_complete();
+}
+
+#[test]
+#[ignore = "needs the variables from scripts/unpack-clickhouse"]
+fn store_without_block_sizes_is_not_indexed_again() {
+    let cluster = TestCluster::start("--nodes 1 --shards 6 --block-interval 20ms");
+    let mut processes = IndexProcesses::start(&cluster);
+    processes.send_statement("SYSTEM STOP MERGES").unwrap();
+    cluster.import_accounts([(1, 100), (2, 7)]);
+    mint_amount(&cluster, 900);
+    assert_statement_amounts(&cluster, &[100, 900]);
+    processes.indexer.as_ref().unwrap().send_signal(rustix::process::Signal::KILL);
+    for table in ["block_sizes", "audits"] {
+        processes.send_statement(&format!("DROP TABLE mergeledger.{table}")).unwrap();
+    }
+    processes.restart_indexer();
+    mint_amount(&cluster, 5);
+    assert_statement_amounts(&cluster, &[100, 900, 5]);
+    assert_eq!(processes.send_statement("SELECT count() FROM mergeledger.entries").unwrap(), "4\n");
 }

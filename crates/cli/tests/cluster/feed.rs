@@ -99,5 +99,4 @@ fn concurrent_readers_take_bounded_memory() {
     }
     let added_kib = read_peak_resident_kib(&pid) - initial_kib;
     assert!(added_kib < 256 << 10, "the readers added {added_kib} KiB");
-    eprintln!("PEAK {added_kib}");
 }

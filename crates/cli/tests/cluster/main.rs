@@ -18,6 +18,7 @@ mod hot_accounts;
 mod http_client;
 mod import_checks;
 mod import_export;
+mod indexer;
 mod inherited_history;
 mod interruptions;
 mod ledger_content;

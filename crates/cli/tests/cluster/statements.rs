@@ -16,7 +16,7 @@ fn parse_decimal(value: &Value) -> i128 {
     value.as_str().unwrap().parse().unwrap()
 }
 
-fn run_json_lines(cluster: &TestCluster, arguments: &str) -> Vec<Value> {
+pub fn run_json_lines(cluster: &TestCluster, arguments: &str) -> Vec<Value> {
     let output = cluster.run_command(&format!("--json {arguments}"));
     assert!(output.status.success(), "{}", get_stderr(&output));
     serde_json::Deserializer::from_slice(&output.stdout).into_iter().map(Result::unwrap).collect()
@@ -243,7 +243,9 @@ fn period_may_end_in_year_9999_but_not_before_its_start() {
     cluster.import_accounts([(1, 100)]);
     let rows = run_json_lines(&cluster, "account statement 1 --to-time 9999-12-31");
     assert_eq!(rows.last().unwrap()["balance"], "100");
-    for [start, end] in [["from_time=2021-02-01", "to_time=2021-01-01"], ["from_block=2", "to_block=1"]] {
+    for [start, end] in
+        [["from_time=2021-02-01", "to_time=2021-01-01"], ["from_block=2", "to_block=1"]]
+    {
         let path = format!("/v1/accounts/1/entries?{start}&{end}");
         HttpClient::new(&cluster, 0).get_path(&path).assert_problem(400, "invalid_request");
         for command in ["statement", "entries"] {

@@ -1,10 +1,9 @@
 //! What the indexer needs from a database.
 //!
-//! A store has the tables `entries`, `payment_references` and `blocks`. A row of `blocks` exists
-//! only if all rows through that block do, so its last row is the checkpoint.
+//! A store has the tables `entries`, `payment_references` and `blocks`. Its *checkpoint* is the last
+//! block through which no row is missing. It goes back if the store loses rows.
 
 mod clickhouse;
-mod row_binary;
 mod sqlite;
 
 use mergeledger_protocol::index::{Entry, Order, ReferenceRow, RowPosition};
@@ -24,8 +23,10 @@ pub enum StoreError {
         "the file has the user_version {0} or other tables; expected an index or an empty file"
     )]
     OtherSchema(i32),
-    #[error("another process has written block {0}; run one indexer per store")]
-    ConcurrentWriter(BlockNumber),
+    #[error(transparent)]
+    File(#[from] std::io::Error),
+    #[error("the store may have lost rows: {0}")]
+    Changed(String),
 }
 
 /// Up to `limit` rows from `first` to `last`, both included.
@@ -48,8 +49,13 @@ impl Scan {
 
 /// All methods block. Reads may run concurrently with each other and with one write.
 pub trait Store: Send + Sync {
-    /// Returns the last completely written block and its lineage, or `None` for an empty store.
+    /// Returns the checkpoint and its lineage, or `None` for an empty store. It precedes the
+    /// first write, and the write after any error.
     fn load_checkpoint(&self) -> Result<Option<(Lineage, BlockNumber)>, StoreError>;
+
+    /// Fails with [`StoreError::Changed`] if the store may have lost a row since
+    /// [`Self::load_checkpoint`]. Its cost does not depend on the number of rows.
+    fn check_integrity(&self) -> Result<(), StoreError>;
 
     /// `batch` starts with the first non-empty block after the checkpoint.
     fn write_batch(&self, batch: IndexBatch) -> Result<(), StoreError>;

@@ -2,17 +2,22 @@
 //!
 //! SQLite's integers are signed, so IDs are stored with the same bits as `i64` or `i128`.
 
+use std::fs::{self, OpenOptions, Permissions};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use mergeledger_protocol::index::{Entry, ReferenceRow, RowPosition};
 use mergeledger_types::{AccountId, AssetId, BlockNumber, Lineage, PaymentId};
 use parking_lot::Mutex;
-use rusqlite::{Connection, OptionalExtension, Row, ToSql, TransactionBehavior, params};
+use rusqlite::{Connection, OpenFlags, OptionalExtension, Row, ToSql, TransactionBehavior, params};
 
 use super::{Scan, Store, StoreError};
-use crate::IndexBatch;
+use crate::batch::{EntryKey, EntrySource, IndexBatch, sort_entry_keys};
 
 const SCHEMA_VERSION: i32 = 1;
+const TABLE_NAMES: [&str; 3] = ["blocks", "entries", "payment_references"];
 
 /// `running_sum` wraps, because rows are not in execution order. At a block's end it is the balance.
 const SCHEMA: &str = "
@@ -38,43 +43,114 @@ const WRITER_SETTINGS: &str = "
     PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL; PRAGMA cache_size = -262144;
     PRAGMA wal_autocheckpoint = 65536; PRAGMA journal_size_limit = 536870912;";
 
+/// The action of each table's trigger. It keeps the last row of `blocks` the checkpoint, whichever
+/// program deletes a row.
+const DELETION_ACTION: &str = "
+    DELETE FROM blocks WHERE (timestamp_micros, block) >= (old.timestamp_micros, old.block);";
+
 pub struct SqliteStore {
     path: PathBuf,
+    /// Replaced if `path` names another file.
+    file: Mutex<Arc<OpenFile>>,
+    /// The checkpoint that was last loaded or written.
+    expected_block: AtomicU64,
+}
+
+struct OpenFile {
+    inode: u64,
     writer: Mutex<Connection>,
     idle_readers: Mutex<Vec<Connection>>,
 }
 
+impl OpenFile {
+    fn open(path: &Path) -> Result<Self, StoreError> {
+        // SQLite gives its other files the mode of this one.
+        if !path.exists() {
+            OpenOptions::new().append(true).create(true).mode(0o600).open(path)?;
+        }
+        // Even an unused writable connection recovers or checkpoints another program's journal.
+        check_schema(&Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?)?;
+        let metadata = path.metadata()?;
+        if metadata.mode() & 0o007 != 0 {
+            fs::set_permissions(path, Permissions::from_mode(metadata.mode() & !0o077))?;
+        }
+        let writer = Connection::open(path)?;
+        writer.execute_batch(WRITER_SETTINGS)?;
+        Ok(Self { inode: metadata.ino(), writer: writer.into(), idle_readers: Mutex::default() })
+    }
+
+    fn has_path(&self, path: &Path) -> bool {
+        path.metadata().is_ok_and(|metadata| metadata.ino() == self.inode)
+    }
+}
+
+/// Returns true for an index, and false for an empty file.
+fn check_schema(connection: &Connection) -> Result<bool, StoreError> {
+    let sql = "SELECT user_version, (SELECT count(*) FROM sqlite_schema),
+               (SELECT count(*) FROM sqlite_schema WHERE name IN (?, ?, ?)) FROM pragma_user_version";
+    match connection.query_row(sql, TABLE_NAMES, |row| row.try_into())? {
+        (0, 0, 0) => Ok(false),
+        (SCHEMA_VERSION, _, table_count) if table_count == TABLE_NAMES.len() as u32 => Ok(true),
+        (version, _, _) => Err(StoreError::OtherSchema(version)),
+    }
+}
+
+fn create_missing_schema(writer: &mut Connection) -> Result<(), StoreError> {
+    let transaction = writer.transaction_with_behavior(TransactionBehavior::Immediate)?;
+    if !check_schema(&transaction)? {
+        transaction.execute_batch(SCHEMA)?;
+        transaction.pragma_update(None, "user_version", SCHEMA_VERSION)?;
+    }
+    for table in TABLE_NAMES {
+        transaction.execute_batch(&format!(
+            "CREATE TRIGGER IF NOT EXISTS {table}_deletion AFTER DELETE ON {table}
+             BEGIN {DELETION_ACTION} END"
+        ))?;
+    }
+    Ok(transaction.commit()?)
+}
+
 impl SqliteStore {
-    /// Creates the file if it does not exist.
+    /// Creates the file if it does not exist. It changes no file that it rejects.
     pub fn open(path: &Path) -> Result<Self, StoreError> {
         // The prefix keeps SQLite from interpreting names such as `:memory:`.
         let path = Path::new(".").join(path);
-        let mut writer = Connection::open(&path)?;
-        let transaction = writer.transaction_with_behavior(TransactionBehavior::Immediate)?;
-        let sql =
-            "SELECT user_version, (SELECT count(*) FROM sqlite_schema) FROM pragma_user_version";
-        match transaction.query_row(sql, [], |row| Ok((row.get(0)?, row.get(1)?)))? {
-            (0, 0) => {
-                transaction.execute_batch(SCHEMA)?;
-                transaction.pragma_update(None, "user_version", SCHEMA_VERSION)?;
-            }
-            (SCHEMA_VERSION, _) => {}
-            (version, _) => return Err(StoreError::OtherSchema(version)),
-        }
-        transaction.commit()?;
-        writer.execute_batch(WRITER_SETTINGS)?;
-        Ok(Self { path, writer: Mutex::new(writer), idle_readers: Mutex::default() })
+        let file = Mutex::new(Arc::new(OpenFile::open(&path)?));
+        Ok(Self { path, file, expected_block: AtomicU64::new(0) })
     }
 
-    fn run_reader<T>(
+    fn get_file(&self) -> Arc<OpenFile> {
+        Arc::clone(&self.file.lock())
+    }
+
+    fn run_reader<T, E>(
         &self,
-        read: impl FnOnce(&Connection) -> rusqlite::Result<T>,
-    ) -> Result<T, StoreError> {
-        let idle_reader = self.idle_readers.lock().pop();
-        let reader = idle_reader.map_or_else(|| Connection::open(&self.path), Ok)?;
+        read: impl FnOnce(&Connection) -> Result<T, E>,
+    ) -> Result<T, StoreError>
+    where
+        StoreError: From<E>,
+    {
+        let file = self.get_file();
+        let idle_reader = file.idle_readers.lock().pop();
+        let open_reader =
+            || Connection::open_with_flags(&self.path, OpenFlags::SQLITE_OPEN_READ_WRITE);
+        let reader = match idle_reader.map_or_else(open_reader, Ok) {
+            Ok(reader) => reader,
+            Err(error) => return Err(StoreError::Sqlite(error)),
+        };
         let value = read(&reader)?;
-        self.idle_readers.lock().push(reader);
+        file.idle_readers.lock().push(reader);
         Ok(value)
+    }
+
+    /// The checkpoint can be later than expected, because a write commits before it is recorded.
+    fn check_checkpoint(&self, connection: &Connection) -> Result<(), StoreError> {
+        let expected = self.expected_block.load(Ordering::Acquire);
+        let actual = find_last_block(connection, u64::MAX)?.map_or(0, |(_, block)| block.0);
+        if actual < expected {
+            return Err(StoreError::Changed(format!("it ends at block {actual}, not {expected}")));
+        }
+        Ok(())
     }
 
     /// `source` is a table with a condition on its first column, whose parameter is `key`.
@@ -100,24 +176,38 @@ impl SqliteStore {
 
 impl Store for SqliteStore {
     fn load_checkpoint(&self) -> Result<Option<(Lineage, BlockNumber)>, StoreError> {
-        self.run_reader(|reader| find_last_block(reader, u64::MAX))
+        if !self.get_file().has_path(&self.path) {
+            *self.file.lock() = Arc::new(OpenFile::open(&self.path)?);
+        }
+        create_missing_schema(&mut self.get_file().writer.lock())?;
+        let checkpoint = self.run_reader(|reader| find_last_block(reader, u64::MAX))?;
+        self.expected_block.store(checkpoint.map_or(0, |(_, block)| block.0), Ordering::Release);
+        Ok(checkpoint)
+    }
+
+    fn check_integrity(&self) -> Result<(), StoreError> {
+        if !self.get_file().has_path(&self.path) {
+            return Err(StoreError::Changed(format!("{} was replaced", self.path.display())));
+        }
+        self.run_reader(|reader| self.check_checkpoint(reader))
     }
 
     fn write_batch(&self, batch: IndexBatch) -> Result<(), StoreError> {
-        let mut writer = self.writer.lock();
+        let last_block = batch.blocks.last().expect("a batch has a block").block;
+        let file = self.get_file();
+        let mut writer = file.writer.lock();
         let transaction = writer.transaction_with_behavior(TransactionBehavior::Immediate)?;
-        if let Some((_, stored_block)) = find_last_block(&transaction, u64::MAX)?
-            && batch.blocks.first().is_some_and(|&(block, _)| block <= stored_block)
-        {
-            return Err(StoreError::ConcurrentWriter(stored_block));
-        }
-        insert_entries(&transaction, batch.entries)?;
+        self.check_checkpoint(&transaction)?;
+        insert_entries(&transaction, batch.entry_keys, &batch.entry_source)?;
         insert_references(&transaction, batch.references)?;
-        for (block, timestamp_micros) in batch.blocks {
-            let row = [timestamp_micros, block.0, batch.lineage.0].map(u64::cast_signed);
-            transaction.prepare_cached("INSERT INTO blocks VALUES (?, ?, ?)")?.execute(row)?;
+        for summary in batch.blocks {
+            let row = [summary.timestamp_micros, summary.block.0, batch.lineage.0];
+            let sql = "REPLACE INTO blocks VALUES (?, ?, ?)";
+            transaction.prepare_cached(sql)?.execute(row.map(u64::cast_signed))?;
         }
-        Ok(transaction.commit()?)
+        transaction.commit()?;
+        self.expected_block.store(last_block.0, Ordering::Release);
+        Ok(())
     }
 
     fn find_block_before(&self, timestamp_micros: u64) -> Result<BlockNumber, StoreError> {
@@ -193,14 +283,20 @@ fn read_balance(
     Ok(balance.optional()?.unwrap_or(0))
 }
 
-/// Inserts in key order, so that each page of the table is written once.
-fn insert_entries(connection: &Connection, mut entries: Vec<Entry>) -> rusqlite::Result<()> {
-    entries.sort_unstable_by_key(|entry| (entry.account, entry.position));
-    let sql = "INSERT INTO entries VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)";
+/// Inserts in key order, so that each page of the table is written once. After a loss, some of the
+/// rows can exist.
+fn insert_entries(
+    connection: &Connection,
+    mut keys: Vec<EntryKey>,
+    source: &EntrySource,
+) -> rusqlite::Result<()> {
+    sort_entry_keys(&mut keys);
+    let sql = "REPLACE INTO entries VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)";
     let mut statement = connection.prepare_cached(sql)?;
-    for group in entries.chunk_by(|left, right| left.account == right.account) {
-        let mut running_sum = read_balance(connection, group[0].account, group[0].position.block)?;
-        for entry in group {
+    for group in keys.chunk_by(|left, right| left.account == right.account) {
+        let preceding_block = source.get_position(&group[0]).block.saturating_sub(1);
+        let mut running_sum = read_balance(connection, group[0].account, preceding_block)?;
+        for entry in source.iter_entries(group) {
             running_sum = running_sum.wrapping_add(entry.amount);
             statement.execute(params![
                 entry.account.0 as i64,
@@ -223,7 +319,7 @@ fn insert_entries(connection: &Connection, mut entries: Vec<Entry>) -> rusqlite:
 
 fn insert_references(connection: &Connection, mut rows: Vec<ReferenceRow>) -> rusqlite::Result<()> {
     rows.sort_unstable_by_key(|row| (row.reference, row.position));
-    let sql = "INSERT INTO payment_references VALUES (?, ?, ?, ?, ?)";
+    let sql = "REPLACE INTO payment_references VALUES (?, ?, ?, ?, ?)";
     let mut statement = connection.prepare_cached(sql)?;
     for ReferenceRow { reference, position, timestamp_micros, payment_id } in rows {
         let (block, time) = (position.block.0 as i64, timestamp_micros as i64);

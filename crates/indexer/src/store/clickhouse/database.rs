@@ -1,0 +1,128 @@
+//! Statements to one ClickHouse database, over HTTP in the format RowBinary.
+
+use std::io::{self, Cursor, Read};
+use std::time::Duration;
+
+use ureq::{Agent, AsSendBody, SendBody};
+
+use super::row_binary::RowBinary;
+use crate::store::StoreError;
+
+/// Small enough for the CPU's cache.
+const ENCODED_GROUP_ROW_COUNT: usize = 1024;
+
+pub(super) struct Database {
+    /// Needs no escaping.
+    pub name: String,
+    agent: Agent,
+    url: String,
+}
+
+impl Database {
+    pub fn new(url: &str, name: &str, timeout: Duration) -> Result<Self, StoreError> {
+        if !name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_') {
+            let message = format!("database {name:?} must consist of letters, digits and _");
+            return Err(StoreError::ClickHouse(message));
+        }
+        if !url.starts_with("http://") {
+            return Err(StoreError::ClickHouse("the URL must start with http://".to_owned()));
+        }
+        let config = Agent::config_builder().http_status_as_error(false).proxy(None);
+        // The server closes an idle connection after 3 s.
+        let config = config.max_idle_age(Duration::from_secs(1)).timeout_global(Some(timeout));
+        Ok(Self { agent: config.build().into(), url: url.to_owned(), name: name.to_owned() })
+    }
+
+    /// `source` starts with the name of a table.
+    pub fn qualify_table(&self, source: &str) -> String {
+        format!("`{}`.{source}", self.name)
+    }
+
+    pub fn send_statement(&self, statement: impl AsSendBody) -> Result<Vec<u8>, StoreError> {
+        let convert_error = |error: ureq::Error| StoreError::ClickHouse(error.to_string());
+        // Without this setting, a late error follows the status 200 and a part of the rows.
+        let request = self.agent.post(&self.url).query("wait_end_of_query", "1");
+        let mut response = request.send(statement).map_err(convert_error)?;
+        let body = response.body_mut().read_to_vec().map_err(convert_error)?;
+        if !response.status().is_success() {
+            let text = String::from_utf8_lossy(&body);
+            let message = text.lines().next().unwrap_or_default();
+            return Err(StoreError::ClickHouse(format!("status {}: {message}", response.status())));
+        }
+        Ok(body)
+    }
+
+    pub fn select_rows<T: RowBinary>(
+        &self,
+        columns: &str,
+        source: &str,
+    ) -> Result<Vec<T>, StoreError> {
+        self.run_query(&format!("SELECT {columns} FROM {}", self.qualify_table(source)))
+    }
+
+    pub fn run_query<T: RowBinary>(&self, sql: &str) -> Result<Vec<T>, StoreError> {
+        let body = self.send_statement(format!("{sql} FORMAT RowBinary"))?;
+        let (mut input, mut rows) = (&body[..], Vec::new());
+        while !input.is_empty() {
+            let create_error = || StoreError::ClickHouse(format!("incomplete row from {sql}"));
+            rows.push(T::decode_row(&mut input).ok_or_else(create_error)?);
+        }
+        Ok(rows)
+    }
+
+    /// `source` is ordered by its key. With `DISTINCT` or `LIMIT BY`, the server would sort all rows.
+    pub fn select_distinct_rows<T: RowBinary + PartialEq>(
+        &self,
+        source: &str,
+        limit: usize,
+    ) -> Result<Vec<T>, StoreError> {
+        let mut row_limit = limit;
+        loop {
+            let mut rows = self.select_rows("*", &format!("{source} LIMIT {row_limit}"))?;
+            let has_all_rows = rows.len() < row_limit;
+            rows.dedup();
+            if has_all_rows || rows.len() >= limit {
+                rows.truncate(limit);
+                return Ok(rows);
+            }
+            row_limit *= 2;
+        }
+    }
+
+    /// Returns 0 if no row matches.
+    pub fn select_aggregate(&self, aggregate: &str, source: &str) -> Result<u64, StoreError> {
+        Ok(self.select_rows(aggregate, source)?.pop().unwrap_or(0))
+    }
+
+    pub fn insert_rows(
+        &self,
+        table: &str,
+        rows: impl IntoIterator<Item: RowBinary>,
+    ) -> Result<(), StoreError> {
+        let mut rows = rows.into_iter().peekable();
+        if rows.peek().is_none() {
+            return Ok(());
+        }
+        let sql = format!("INSERT INTO {} FORMAT RowBinary\n", self.qualify_table(table));
+        let mut body = InsertBody { rows, buffer: Cursor::new(sql.into_bytes()) };
+        self.send_statement(SendBody::from_reader(&mut body)).map(drop)
+    }
+}
+
+/// Encodes rows while they are sent.
+struct InsertBody<I> {
+    rows: I,
+    buffer: Cursor<Vec<u8>>,
+}
+
+impl<I: Iterator<Item: RowBinary>> Read for InsertBody<I> {
+    fn read(&mut self, output: &mut [u8]) -> io::Result<usize> {
+        if self.buffer.position() == self.buffer.get_ref().len() as u64 {
+            self.buffer.set_position(0);
+            let bytes = self.buffer.get_mut();
+            bytes.clear();
+            self.rows.by_ref().take(ENCODED_GROUP_ROW_COUNT).for_each(|row| row.encode_row(bytes));
+        }
+        self.buffer.read(output)
+    }
+}
