@@ -19,7 +19,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, TryAcquireError, mpsc, onesho
 
 use crate::connection::{SeedAnswer, query_seeds};
 use crate::core::{CallId, CallerId, ClientCore, Reply};
-use crate::driver::{Driver, ResultChunk, Waiter};
+use crate::driver::{ResultChunk, Waiter};
+use crate::driver_pool::DriverPool;
 use crate::feed_cache::FeedCache;
 use crate::pin::PinnedBlock;
 use crate::{
@@ -44,7 +45,7 @@ pub struct Client {
 }
 
 struct Handle {
-    driver: Arc<Driver>,
+    drivers: DriverPool,
     endpoint: Endpoint,
     timeout: Duration,
     next_caller: AtomicU64,
@@ -54,7 +55,7 @@ struct Handle {
 
 impl Drop for Handle {
     fn drop(&mut self) {
-        self.driver.close();
+        self.drivers.close();
     }
 }
 
@@ -93,12 +94,12 @@ impl Client {
         let SeedAnswer { config, status } =
             query_seeds(&endpoint, profile, options.timeout).await?;
         let timeout = options.resolve_timeout(config.block_interval);
-        let mut core = ClientCore::new(Arc::new(config), role, options, rand::random());
+        let mut core = ClientCore::new(Arc::new(config), role, options.clone(), rand::random());
         core.record_finished_block(status.finished_block);
         core.expect_lineage(profile.lineage.or(status.sequencer.lineage));
-        let driver = Driver::spawn(endpoint.clone(), core);
+        let drivers = DriverPool::spawn(endpoint.clone(), core, role, options);
         let handle = Handle {
-            driver,
+            drivers,
             endpoint,
             timeout,
             next_caller: AtomicU64::new(0),
@@ -179,6 +180,7 @@ impl Client {
         ids: &[AccountId],
         consistency: Consistency,
     ) -> Result<AccountsAtBlock, ClientError> {
+        let consistency = self.include_further_drivers(consistency);
         // Several round trips can outlast the readable blocks. A pin also keeps all later blocks.
         let pin = match ids.len() > MAX_READ_KEY_COUNT {
             true => Some(PinnedBlock::acquire(self, consistency).await?),
@@ -200,6 +202,7 @@ impl Client {
         ids: &[AccountId],
         consistency: Consistency,
     ) -> Result<Vec<AccountAtBlock>, ClientError> {
+        let consistency = self.include_further_drivers(consistency);
         match self
             .run_call(ids.len(), |core, now| {
                 core.read_accounts_independently(now, ids, consistency)
@@ -217,6 +220,7 @@ impl Client {
         ids: &[PaymentId],
         consistency: Consistency,
     ) -> Result<Vec<Option<StoredOperation>>, ClientError> {
+        let consistency = self.include_further_drivers(consistency);
         match self
             .run_call(ids.len(), |core, now| core.find_payments(now, ids, consistency))
             .await?
@@ -287,7 +291,7 @@ impl Client {
 
     /// Returns the configuration in use, which any response from a node keeps up to date.
     pub fn get_cached_config(&self) -> Arc<ClusterConfig> {
-        self.handle.driver.read_core(|core| core.get_config().clone())
+        self.handle.drivers.get_first_driver().read_core(|core| core.get_config().clone())
     }
 
     pub async fn get_node_statuses(&self) -> Vec<(NodeRecord, Result<NodeStatus, ClientError>)> {
@@ -339,22 +343,26 @@ impl Client {
     /// Returns the lineage of the ledger. A client never follows another one.
     pub async fn get_lineage(&self) -> Result<Lineage, ClientError> {
         self.get_current_block().await?;
-        self.handle.driver.read_core(ClientCore::get_lineage).ok_or(ClientError::UnexpectedResponse)
+        self.handle
+            .drivers
+            .get_first_driver()
+            .read_core(ClientCore::get_lineage)
+            .ok_or(ClientError::UnexpectedResponse)
     }
 
     /// Returns the newest block in any outcome or answer so far.
     pub fn get_newest_block(&self) -> Option<BlockNumber> {
-        self.handle.driver.read_core(ClientCore::get_newest_block)
+        self.handle.drivers.get_newest_block()
     }
 
     pub fn get_statistics(&self) -> ClientStatistics {
-        self.handle.driver.read_core(ClientCore::get_statistics)
+        self.handle.drivers.get_statistics()
     }
 
     /// Ends the pending and future calls of all clones with `Unknown` or [`ClientError::Closed`].
     pub async fn close(&self) {
         self.capacity.close();
-        self.handle.driver.close();
+        self.handle.drivers.close();
     }
 
     pub(crate) fn get_feed_cache(&self) -> &FeedCache {
@@ -387,6 +395,12 @@ impl Client {
             Response::Answer { answer, .. } => Ok(answer),
             _ => Err(ClientError::UnexpectedResponse),
         }
+    }
+
+    /// A read reflects the outcomes that any driver has reported.
+    fn include_further_drivers(&self, consistency: Consistency) -> Consistency {
+        let block = self.handle.drivers.get_newest_block_of_further_drivers();
+        consistency.get_minimum_block(block).map_or(consistency, Consistency::AtLeast)
     }
 
     async fn send_request(&self, request: Request) -> Result<Response, ClientError> {
@@ -448,7 +462,11 @@ impl Client {
     ) -> Result<Reply, ClientError> {
         let permit = self.acquire_capacity(key_count).await?;
         let (sender, receiver) = oneshot::channel();
-        self.handle.driver.start_call(Waiter::Reply(sender), Some(permit), start);
+        self.handle.drivers.get_first_driver().start_call(
+            Waiter::Reply(sender),
+            Some(permit),
+            start,
+        );
         receiver.await.unwrap_or(Err(ClientError::Closed))
     }
 
@@ -460,7 +478,8 @@ impl Client {
         let (sender, receiver) = mpsc::unbounded_channel();
         match permit {
             Ok(permit) => {
-                self.handle.driver.start_call(Waiter::Results(sender), Some(permit), |core, now| {
+                let driver = self.handle.drivers.select_submission_driver(operations.len());
+                driver.start_call(Waiter::Results(sender), Some(permit), |core, now| {
                     core.submit_for_caller(now, self.caller, &operations)
                 })
             }

@@ -96,6 +96,10 @@ impl Driver {
         read(&self.lock_state().core)
     }
 
+    pub fn is_locked(&self) -> bool {
+        self.state.try_lock().is_err()
+    }
+
     pub fn close(self: &Arc<Self>) {
         let mut state = self.lock_state();
         if !std::mem::replace(&mut state.is_closed, true) {

@@ -22,6 +22,7 @@ mod connection;
 #[doc(hidden)]
 pub mod core;
 mod driver;
+mod driver_pool;
 mod error;
 mod feed;
 mod feed_cache;

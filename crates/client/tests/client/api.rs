@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use mergeledger_client::{
-    AdminCommand, Client, ClientError, ClientOptions, Consistency, Profile, Rejection, SubmitResult,
+    AdminCommand, Client, ClientError, ClientOptions, Consistency, FeedPosition, Profile,
+    Rejection, SubmitResult,
 };
 use mergeledger_types::{AccountId, AssetId, BlockNumber, NodeId, OperationTable, PaymentId, Role};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::fake_cluster::Fault;
 use crate::fake_ledger::{
@@ -213,6 +214,64 @@ async fn feed_is_gap_free_and_ordered_by_block_then_shard() {
         assert_eq!(actual, expected);
     }
     assert_eq!(bounded_feed.next_blocks().await, Ok(None));
+}
+
+#[tokio::test]
+async fn feed_fetches_a_bounded_number_of_pages_ahead() {
+    let server = FakeServer::start().await;
+    server.wait_for_blocks(20).await;
+    let mut feed = server.connect_client().await.export_payments(BlockNumber(1), None);
+    feed.next_range().await.unwrap();
+    let expected_count = 3 * SHARD_COUNT.to_usize();
+    let wait_for_prefetch = async {
+        while server.lock_cluster().export_count < expected_count {
+            server.wait_for_blocks(1).await;
+        }
+    };
+    timeout(Duration::from_secs(60), wait_for_prefetch).await.unwrap();
+    server.wait_for_blocks(5).await;
+    assert_eq!(server.lock_cluster().export_count, expected_count);
+}
+
+#[tokio::test]
+async fn page_readers_of_one_block_share_one_fetch() {
+    let server = FakeServer::start().await;
+    let client = server.connect_client().await;
+    let block = client.submit(create_transfer(1, 1)).await.get_outcome().unwrap().get_block();
+    let read_page = |_| client.read_feed_page(FeedPosition::from_block(block), 1, Duration::ZERO);
+    for page in join_all((0..100).map(read_page)).await {
+        assert_eq!(page.unwrap().operations[0].0.operation, create_transfer(1, 1));
+    }
+    assert_eq!(server.lock_cluster().export_count, SHARD_COUNT.to_usize());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn busy_threads_use_further_connections_and_read_their_own_payments() {
+    let server = FakeServer::start().await;
+    let client = server.connect_client().await;
+    client.submit(create_transfer(0, 1)).await;
+    let initial_count = server.count_connections(NodeId(1));
+    // Invalid operations load only the client.
+    let invalid_operations: OperationTable = (0..20_000).map(|id| create_transfer(id, 0)).collect();
+    let run_caller = |id| {
+        let (client, mut operations) = (client.clone(), invalid_operations.clone());
+        tokio::spawn(async move {
+            (0..20).for_each(|_| drop(client.submit_streaming(operations.clone())));
+            operations.push_operation(create_transfer(id, 1));
+            let result = client.submit_batch(operations).await.iter_results().last().unwrap();
+            let ids = Vec::from_iter((0..ACCOUNT_COUNT).map(AccountId));
+            let snapshot = client.read_accounts(&ids, Consistency::Session).await.unwrap();
+            assert!(snapshot.block >= result.get_outcome().unwrap().get_block());
+        })
+    };
+    let has_further_connection = || server.count_connections(NodeId(1)) > initial_count;
+    for round in (1..200).take_while(|&round| round < 10 || !has_further_connection()) {
+        join_all((4 * round..4 * round + 4).map(run_caller))
+            .await
+            .into_iter()
+            .for_each(Result::unwrap);
+    }
+    assert_eq!(has_further_connection(), std::thread::available_parallelism().unwrap().get() > 1);
 }
 
 #[tokio::test]

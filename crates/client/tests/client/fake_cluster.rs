@@ -55,6 +55,7 @@ pub struct FakeCluster {
     pub flush_slot_count: u8,
     pub flush_period: u8,
     pub finished_block: BlockNumber,
+    pub export_count: usize,
     cut_block: BlockNumber,
     next_cut_time: Duration,
     /// The cost and the operation count of all batches.
@@ -88,6 +89,7 @@ impl FakeCluster {
             flush_slot_count: 0,
             flush_period: 1,
             finished_block: BlockNumber(0),
+            export_count: 0,
             cut_block: BlockNumber(0),
             next_cut_time: block_interval,
             received_totals: (0, 0),
@@ -267,7 +269,7 @@ impl FakeCluster {
         let is_readable = block + READABLE_BLOCK_COUNT >= newest_block
             || self.pins.contains(&(node, shard, block));
         match query {
-            Query::ExportPayments { .. } => {}
+            Query::ExportPayments { .. } => self.export_count += 1,
             _ if !is_readable => {
                 return Some(Response::Rejected(Rejection::BlockTooOld { newest_block }));
             }

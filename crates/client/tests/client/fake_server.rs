@@ -84,6 +84,10 @@ impl FakeServer {
         self.shared.writers.lock().unwrap().retain(|connection, _| connection.0 != node);
     }
 
+    pub fn count_connections(&self, node: NodeId) -> usize {
+        self.shared.writers.lock().unwrap().keys().filter(|connection| connection.0 == node).count()
+    }
+
     pub fn create_profile(&self, role: Role) -> Profile {
         let seed_addresses =
             self.lock_cluster().config.nodes.iter().map(|node| node.address.clone()).collect();
