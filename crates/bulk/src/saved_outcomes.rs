@@ -125,6 +125,7 @@ fn read_csv(input: impl BufRead + Send + 'static) -> Result<Vec<SavedOutcome>, B
     let columns = Columns {
         names: CSV_COLUMNS,
         required_names: CSV_COLUMNS,
+        required_integer_name: None,
         ignored_names: vec!["timestamp".to_owned()],
         asset_codes: Vec::new(),
     };

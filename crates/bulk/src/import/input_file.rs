@@ -136,7 +136,7 @@ impl<R: Record> InputFile<R> {
         let columns = Columns {
             names: R::COLUMNS,
             required_names: R::REQUIRED_COLUMNS,
-            required_integer_name: R::REQUIRED_INTEGER_COLUMN,
+            required_integer_name: Some(R::REQUIRED_INTEGER_COLUMN),
             ignored_names: self.options.ignored_columns.clone(),
             asset_codes: codes.filter(|code| code.parse::<i128>().is_err()).collect(),
         };

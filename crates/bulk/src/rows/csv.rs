@@ -220,12 +220,13 @@ impl CsvDecoder {
 
 /// Returns whether each required column has a value of its type. A misformatted number counts as one.
 fn may_be_data_row(fields: &[String], targets: &[Target], columns: &Columns) -> bool {
+    let Some(integer_name) = columns.required_integer_name else { return true };
     let has_required_value = |&(text, target): &(&String, &Target)| {
         let Target::Column(column) = *target else { return false };
         let name = columns.names[column];
         let has_type = if name == "asset" {
             columns.is_asset_code(column, text) || text.trim().parse::<f64>().is_ok()
-        } else if name == columns.required_integer_name {
+        } else if name == integer_name {
             text.bytes().any(|byte| byte.is_ascii_digit())
         } else {
             !text.trim().is_empty()

@@ -28,8 +28,9 @@ pub(crate) struct Columns {
     /// The first is `id`.
     pub names: &'static [&'static str],
     pub required_names: &'static [&'static str],
-    /// The one of `required_names` whose values are integers.
-    pub required_integer_name: &'static str,
+    /// The one of `required_names` whose values are integers. `None` if a required column can be
+    /// empty, so that any line with an integer may be a row.
+    pub required_integer_name: Option<&'static str>,
     pub ignored_names: Vec<String>,
     /// The valid values of the column `asset` that are not numbers.
     pub asset_codes: Vec<String>,

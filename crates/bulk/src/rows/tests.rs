@@ -11,7 +11,7 @@ fn read_rows_requiring(
     required_names: &'static [&str],
     bytes: impl Into<Vec<u8>>,
 ) -> Result<Vec<String>, BulkError> {
-    let required_integer_name = "net_amount";
+    let required_integer_name = Some("net_amount");
     let ignored_names = vec!["memo".to_owned()];
     let (names, asset_codes) = (&["id", "net_amount", "asset"], vec!["XTS".to_owned()]);
     let columns =
