@@ -1,10 +1,13 @@
 //! The stores that the benchmark compares.
 
-use std::{path::Path, sync::Arc, time::Instant};
+use std::{ops::RangeInclusive, path::Path, sync::Arc, time::Instant};
 
 use anyhow::{Result, ensure};
 use mergeledger_storage::{FileDisk, HistoryOptions, ShardStore, Store};
 use mergeledger_types::{BlockNumber, DecidedBlock, PaymentId, ShardId};
+
+/// As in a node with the default block interval.
+const ID_WINDOW_BLOCK_COUNT: u64 = 16;
 
 pub trait Engine {
     fn count_hits(
@@ -15,6 +18,16 @@ pub trait Engine {
     ) -> Result<usize>;
     fn append_block(&mut self, shard: usize, block: DecidedBlock) -> Result<()>;
     fn get_history_bytes(&self) -> u64;
+
+    /// Searches the blocks after the `last_block` of `count_hits`, if the engine omitted them.
+    fn count_window_hits(
+        &mut self,
+        _shard: usize,
+        _ids: &[PaymentId],
+        _blocks: RangeInclusive<BlockNumber>,
+    ) -> Result<usize> {
+        Ok(0)
+    }
 
     fn run_maintenance(&mut self, _shard: usize, _watermark: BlockNumber) -> Result<()> {
         Ok(())
@@ -68,8 +81,11 @@ struct StoreEngine {
 
 impl StoreEngine {
     fn open(path: &Path, shard_count: usize, cache_bytes: usize) -> Result<Self> {
-        let options =
-            HistoryOptions { index_memory_bytes: cache_bytes as u64, ..HistoryOptions::default() };
+        let options = HistoryOptions {
+            index_memory_bytes: cache_bytes as u64,
+            recent_block_count: ID_WINDOW_BLOCK_COUNT,
+            ..HistoryOptions::default()
+        };
         let store = Store::new(Arc::new(FileDisk::open(path)?), options);
         let shards = (0..shard_count).map(|shard| Ok(store.open_shard(ShardId(shard as u16))?.0));
         Ok(Self { shards: shards.collect::<Result<_>>()?, store })
@@ -104,6 +120,15 @@ impl Engine for StoreEngine {
         last_block: BlockNumber,
     ) -> Result<usize> {
         Ok(self.shards[shard].find_operations(ids, last_block)?.len())
+    }
+
+    fn count_window_hits(
+        &mut self,
+        shard: usize,
+        ids: &[PaymentId],
+        blocks: RangeInclusive<BlockNumber>,
+    ) -> Result<usize> {
+        Ok(self.shards[shard].find_operations_in_range(ids, blocks)?.len())
     }
 
     fn append_block(&mut self, shard: usize, block: DecidedBlock) -> Result<()> {

@@ -37,6 +37,9 @@ struct Arguments {
     /// The number of equal intervals that are reported.
     #[arg(long, default_value_t = 10)]
     interval_count: u64,
+    /// The newest blocks that the writer's search (`find`) leaves to the replicas' (`window`).
+    #[arg(long, default_value_t = 0)]
+    lag_block_count: u64,
     /// As `history_cache_mib`.
     #[arg(long, default_value_t = 512)]
     cache_mib: usize,
@@ -100,26 +103,33 @@ fn main() -> Result<()> {
 
     println!("Times are ns per payment in the interval; all but the `wall` columns are CPU time.");
     println!(
-        "history_M   find append maintain  total   wall find_wall find_reads  bytes/payment  resident_MiB"
+        "history_M   find window append maintain  total   wall find_wall find_reads  bytes/payment  resident_MiB"
     );
     let mut last_block = BlockNumber(0);
     for _ in 0..arguments.interval_count {
-        let mut costs = [Cost::default(); 3];
+        let mut costs = [Cost::default(); 4];
         for _ in 0..interval_block_count {
             last_block = last_block + 1;
             for shard in 0..arguments.shard_count {
-                run_block(&mut *engine, &mut workload, shard, last_block, &mut costs)?;
+                run_block(
+                    &mut *engine,
+                    &mut workload,
+                    shard,
+                    last_block,
+                    arguments.lag_block_count,
+                    &mut costs,
+                )?;
             }
         }
         let convert = |time: Duration| {
             time.as_nanos() as f64 / (interval_block_count * block_payment_count) as f64
         };
-        let [find, append, maintain] = costs.map(|cost| convert(cost.cpu_time));
+        let [find, window, append, maintain] = costs.map(|cost| convert(cost.cpu_time));
         let payment_count = (last_block.0 * block_payment_count) as f64;
         println!(
-            "{:9.1} {find:6.1} {append:6.1} {maintain:8.1} {:6.1} {:6.1} {:9.1} {:10.4} {:14.1} {:13}",
+            "{:9.1} {find:6.1} {window:6.1} {append:6.1} {maintain:8.1} {:6.1} {:6.1} {:9.1} {:10.4} {:14.1} {:13}",
             payment_count / 1e6,
-            find + append + maintain,
+            find + window + append + maintain,
             convert(costs.iter().map(|cost| cost.wall_time).sum()),
             convert(costs[0].wall_time),
             costs[0].read_count as f64 / (interval_block_count * block_payment_count) as f64,
@@ -135,11 +145,14 @@ fn run_block(
     workload: &mut Workload,
     shard: usize,
     block: BlockNumber,
-    [find_cost, append_cost, maintenance_cost]: &mut [Cost; 3],
+    lag_block_count: u64,
+    [find_cost, window_cost, append_cost, maintenance_cost]: &mut [Cost; 4],
 ) -> Result<()> {
     let (decided, ids) = workload.generate_block(shard, block);
-    let hit_count =
-        find_cost.measure_call(|| engine.count_hits(shard, &ids, block.saturating_sub(1)))?;
+    let checked_block = block.saturating_sub(1 + lag_block_count);
+    let window = checked_block + 1..=block.saturating_sub(1);
+    let hit_count = find_cost.measure_call(|| engine.count_hits(shard, &ids, checked_block))?
+        + window_cost.measure_call(|| engine.count_window_hits(shard, &ids, window))?;
     let expected_count = ids.len() - decided.operations.len();
     ensure!(
         hit_count == expected_count,

@@ -11,9 +11,12 @@ pub struct WorkloadArguments {
     /// Per shard.
     #[arg(long, default_value_t = 5_000)]
     pub block_operation_count: usize,
-    /// The share of UUIDv4 IDs. The others are UUIDv7, and up to two blocks old.
+    /// The share of UUIDv4 IDs. The others are UUIDv7.
     #[arg(long, default_value_t = 0)]
     random_percent: u32,
+    /// The age of a UUIDv7 ID at its block is uniform below this.
+    #[arg(long, default_value_t = 2 * BLOCK_MILLIS)]
+    max_age_millis: u64,
     /// The share of UUIDv7 IDs whose clock is off by `--skew-millis`.
     #[arg(long, default_value_t = 0)]
     skewed_percent: u32,
@@ -83,7 +86,8 @@ impl Workload {
         if self.random.random_ratio(self.arguments.random_percent, 100) {
             return PaymentId(bits & !(0xf << 76) | 4 << 76);
         }
-        let mut millis = block_millis - self.random.random_range(0..2 * BLOCK_MILLIS);
+        let mut millis =
+            block_millis - self.random.random_range(0..self.arguments.max_age_millis.max(1));
         if self.random.random_ratio(self.arguments.skewed_percent, 100) {
             millis = millis.saturating_add_signed(self.arguments.skew_millis);
         }
