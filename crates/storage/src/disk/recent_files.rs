@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::{io, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use memmap2::MmapOptions;
 use parking_lot::Mutex;
 
 use super::{Disk, FileReader, FileWriter, WriteMode};
@@ -16,8 +15,6 @@ use crate::{StorageError, atomic_file::TEMPORARY_SUFFIX};
 
 /// A write above this share of the capacity is not kept, so that it cannot evict all others.
 const MAX_WRITE_SHARE: usize = 8;
-/// Smaller writes are not worth a mapping of their own.
-const MIN_MAPPED_WRITE_BYTES: usize = 64 << 10;
 
 /// Keeps a copy of the bytes that a writer of a selected file wrote sequentially, once it has synced
 /// and closed the file.
@@ -214,7 +211,8 @@ impl FileWriter for CopyingWriter {
                 && range.len() + pages.len() <= self.max_copy_bytes
         });
         if let Some(content) = &mut self.content {
-            content.0.push((offset, copy_pages(pages)?));
+            // The heap reuses the pages of evicted copies. A mapping would fault new ones.
+            content.0.push((offset, Bytes::copy_from_slice(pages)));
         }
         Ok(())
     }
@@ -230,18 +228,6 @@ impl FileWriter for CopyingWriter {
         self.is_synced = true;
         Ok(())
     }
-}
-
-/// Keeps the copy outside the heap. While the cache fills, it would otherwise take the buffers that
-/// execution has freed, and each round would risk the page fault of a new huge page.
-fn copy_pages(pages: &[u8]) -> io::Result<Bytes> {
-    if pages.len() < MIN_MAPPED_WRITE_BYTES {
-        return Ok(Bytes::copy_from_slice(pages));
-    }
-    // Populating the mapping costs less than a fault for each page.
-    let mut mapping = MmapOptions::new().len(pages.len()).populate().map_anon()?;
-    mapping.copy_from_slice(pages);
-    Ok(Bytes::from_owner(mapping))
 }
 
 impl Drop for CopyingWriter {
