@@ -5,13 +5,13 @@
 
 use bytes::Bytes;
 use mergeledger_protocol::DecodeError;
-use mergeledger_types::{BlockNumber, DecidedBlock, OperationRow};
+use mergeledger_types::{BlockNumber, DecidedBlock};
 use serde::{Deserialize, Serialize};
 
 use super::container::Extent;
 use super::filter::{build_filter, compute_filter_bytes, insert_hash};
 use super::key::{IdHash, IndexEntry, KeyRange, MAX_BLOCK};
-use super::page::{EncodedBodies, PAGE_OPERATION_COUNT, Page, RowFormat, encode_page};
+use super::page::{Page, PageSections, RowFormat, encode_pages};
 
 /// The typical encoded size of a plain transfer, rounded up.
 pub(super) const OPERATION_BYTES: usize = 32;
@@ -106,30 +106,33 @@ impl MemoryBlock {
     /// The IDs inside `window` form the dense range.
     pub fn encode(decided: &DecidedBlock, window: KeyRange) -> Self {
         let rows = decided.operations.get_rows();
-        let page_count = rows.len().div_ceil(PAGE_OPERATION_COUNT);
-        let (mut dense_range, mut outliers) = (KeyRange::EMPTY, Vec::new());
-        let mut dense_hashes = Vec::with_capacity(rows.len());
-        // The rows exceed the CPU's second-level cache, so one scan computes all three results.
-        let select_bucket = |row: &OperationRow| {
-            let hash = IdHash::new(row.id);
-            if window.contains_key(row.id.0) {
-                dense_range.include_key(row.id.0);
-                dense_hashes.push(hash);
-            } else {
-                outliers.push(IndexEntry::new(row.id, hash, decided.block));
+        let (mut dense_range, mut outlier_count) = (KeyRange::EMPTY, 0);
+        let mut hashes = Vec::with_capacity(rows.len());
+        let row_format = RowFormat::measure_rows(rows, |id| {
+            hashes.push(IdHash::new(id));
+            if !dense_range.contains_key(id.0) {
+                match window.contains_key(id.0) {
+                    true => dense_range.include_key(id.0),
+                    false => outlier_count += 1,
+                }
             }
-            2 * hash.select_bucket(page_count) as u32 + u32::from(row.get_plain_leg().is_none())
-        };
-        let layout = PageLayout::new(rows.iter().map(select_bucket).collect(), page_count);
+        });
+        let pages = encode_pages(decided, &row_format, &hashes);
+        let mut outliers = Vec::with_capacity(outlier_count);
+        if outlier_count > 0 {
+            let mut ids = rows.iter().map(|row| row.id);
+            hashes.retain(|&hash| {
+                let outlier = ids.next().filter(|id| !window.contains_key(id.0));
+                outlier.map(|id| outliers.push(IndexEntry::new(id, hash, decided.block))).is_none()
+            });
+        }
 
-        let row_format = RowFormat::new(&decided.operations);
-        let bodies = EncodedBodies::new(&decided.operations);
-        let mut body = Vec::with_capacity(
-            rows.len() * (row_format.get_row_bytes() + 4) + bodies.get_byte_count(),
-        );
-        if page_count > 1 {
-            body.resize(compute_filter_bytes(dense_hashes.len()), 0);
-            dense_hashes.iter().for_each(|&hash| insert_hash(&mut body, hash));
+        let filter_bytes = if pages.len() > 1 { compute_filter_bytes(hashes.len()) } else { 0 };
+        let page_bytes: usize = pages.iter().flatten().map(Vec::len).sum();
+        let mut body = Vec::with_capacity(filter_bytes + page_bytes);
+        if filter_bytes > 0 {
+            body.resize(filter_bytes, 0);
+            hashes.iter().for_each(|&hash| insert_hash(&mut body, hash));
         }
         let header = BlockHeader {
             block: decided.block,
@@ -139,9 +142,8 @@ impl MemoryBlock {
             dense_range,
             row_format,
             filter: Extent::new(0, &body),
-            pages: encode_pages(decided, &row_format, &bodies, &layout, &mut body),
+            pages: pages.iter().map(|sections| append_page(sections, &mut body)).collect(),
         };
-        body.shrink_to_fit();
         Self::new(EncodedBlock { header, body: body.into() }, outliers)
     }
 
@@ -175,62 +177,10 @@ impl MemoryBlock {
     }
 }
 
-/// A stable counting sort of a block's rows into *buckets*. Each page has two: one for its plain
-/// transfers, and one for its other operations.
-struct PageLayout {
-    row_indices: Vec<u32>,
-    /// The position of each row in `row_indices`.
-    row_positions: Vec<u32>,
-    /// Where each bucket ends in `row_indices`.
-    bucket_ends: Vec<u32>,
-}
-
-impl PageLayout {
-    /// `slots` has each row's bucket.
-    fn new(mut slots: Vec<u32>, page_count: usize) -> Self {
-        let mut bucket_ends = vec![0; 2 * page_count];
-        slots.iter().for_each(|&bucket| bucket_ends[bucket as usize] += 1);
-        let mut start = 0;
-        bucket_ends.iter_mut().for_each(|count| start += std::mem::replace(count, start));
-        // Each slot changes from the row's bucket to its position, and each start grows to an end.
-        let mut row_indices = vec![0; slots.len()];
-        for (row_index, slot) in (0..).zip(&mut slots) {
-            let end = &mut bucket_ends[*slot as usize];
-            *slot = *end;
-            *end += 1;
-            row_indices[*slot as usize] = row_index;
-        }
-        Self { row_indices, row_positions: slots, bucket_ends }
-    }
-}
-
-fn encode_pages(
-    decided: &DecidedBlock,
-    format: &RowFormat,
-    bodies: &EncodedBodies,
-    layout: &PageLayout,
-    body: &mut Vec<u8>,
-) -> Vec<Extent> {
-    let mut refusals = decided.refusals.clone();
-    refusals.iter_mut().for_each(|(index, _)| *index = layout.row_positions[*index as usize]);
-    refusals.sort_unstable_by_key(|entry| entry.0);
-    let mut refusals = &mut refusals[..];
-
-    let mut pages = Vec::with_capacity(layout.bucket_ends.len() / 2);
-    let mut start = 0;
-    for &[middle, end] in layout.bucket_ends.as_chunks().0 {
-        let page_refusals;
-        (page_refusals, refusals) =
-            refusals.split_at_mut(refusals.partition_point(|entry| entry.0 < end));
-        page_refusals.iter_mut().for_each(|entry| entry.0 -= start);
-        let indices = [start..middle, middle..end]
-            .map(|range| &layout.row_indices[range.start as usize..range.end as usize]);
-        let offset = body.len();
-        encode_page(format, &decided.operations, bodies, indices, page_refusals, body);
-        pages.push(Extent::new(offset as u64, &body[offset..]));
-        start = end;
-    }
-    pages
+fn append_page(sections: &PageSections, body: &mut Vec<u8>) -> Extent {
+    let offset = body.len();
+    sections.iter().for_each(|section| body.extend_from_slice(section));
+    Extent::new(offset as u64, &body[offset..])
 }
 
 #[cfg(test)]

@@ -11,10 +11,12 @@
 //! as the block needs. So one operation can be found and read without decoding the others.
 
 use mergeledger_protocol::body::{decode_body, decode_body_into, encode_body, skip_body};
-use mergeledger_protocol::{DecodeError, decode_prefix, encode_into};
+use mergeledger_protocol::{DecodeError, decode_prefix, encode};
 use mergeledger_types::{AccountId, AssetId, DecidedBlock, Leg, Operation};
-use mergeledger_types::{OperationTable, PaymentId, Refusal};
+use mergeledger_types::{OperationRow, OperationTable, PaymentId, Refusal};
 use serde::{Deserialize, Serialize};
+
+use super::key::IdHash;
 
 /// The mean number of operations in a page is at most this. It determines the export order.
 pub(super) const PAGE_OPERATION_COUNT: usize = 128;
@@ -44,15 +46,21 @@ pub(super) struct RowFormat {
 }
 
 impl RowFormat {
-    pub fn new(operations: &OperationTable) -> Self {
+    /// Also visits each ID, because this first scan of the rows waits for memory anyway.
+    #[inline(always)]
+    pub fn measure_rows(rows: &[OperationRow], mut visit_id: impl FnMut(PaymentId)) -> Self {
         let (mut minimums, mut maximums) = ([u64::MAX; FIELD_COUNT], [0; FIELD_COUNT]);
         let mut include_fields = |fields: &[u64]| {
             for (index, &value) in fields.iter().enumerate() {
-                minimums[index] = minimums[index].min(value);
-                maximums[index] = maximums[index].max(value);
+                if value < minimums[index] || value > maximums[index] {
+                    std::hint::cold_path();
+                    minimums[index] = minimums[index].min(value);
+                    maximums[index] = maximums[index].max(value);
+                }
             }
         };
-        for row in operations.get_rows() {
+        for row in rows {
+            visit_id(row.id);
             match row.get_plain_leg() {
                 Some(leg) => include_fields(&split_transfer(row.id, leg)),
                 None => include_fields(&split_id(row.id)),
@@ -67,33 +75,13 @@ impl RowFormat {
     }
 
     /// Returns the size of a plain transfer's row.
-    pub fn get_row_bytes(&self) -> usize {
+    fn get_row_bytes(&self) -> usize {
         self.get_field_offset(FIELD_COUNT)
     }
 
     #[inline]
     fn get_field_offset(&self, field_index: usize) -> usize {
         self.widths[..field_index].iter().map(|&width| usize::from(width)).sum()
-    }
-
-    /// Appends rows that have the first `N` fields.
-    fn encode_rows<const N: usize>(
-        &self,
-        rows: impl ExactSizeIterator<Item = [u64; N]>,
-        output: &mut Vec<u8>,
-    ) {
-        let mut offset = output.len();
-        let end = offset + rows.len() * self.get_field_offset(N);
-        output.resize(end + WORD_BYTES, 0);
-        let (bytes, format) = (&mut output[..], *self);
-        for fields in rows {
-            for (index, value) in fields.into_iter().enumerate() {
-                bytes[offset..][..WORD_BYTES]
-                    .copy_from_slice(&(value - format.minimums[index]).to_le_bytes());
-                offset += usize::from(format.widths[index]);
-            }
-        }
-        output.truncate(end);
     }
 
     /// Reads the first `N` fields of the row at the start of `bytes`.
@@ -116,61 +104,128 @@ fn load_partial_word(bytes: &[u8]) -> u64 {
 }
 
 /// With its share of the body's header, rounded up.
-const TYPICAL_LEG_BYTES: usize = 20;
+const TYPICAL_LEG_BYTES: usize = 24;
 
-/// The bodies of a block, encoded in row order. In page order, each would cause two cache misses.
-pub(super) struct EncodedBodies {
-    bytes: Vec<u8>,
-    /// The body of row `i` is `offsets[i]..offsets[i + 1]`. Empty if no row has a body.
-    offsets: Vec<usize>,
+/// The concatenation of a page's sections is the page.
+pub(super) type PageSections = [Vec<u8>; 4];
+
+/// Fills all pages in one scan, because reading the rows in page order would miss the cache for
+/// each. `hashes` are those of the rows of `decided`.
+pub(super) fn encode_pages(
+    decided: &DecidedBlock,
+    format: &RowFormat,
+    hashes: &[IdHash],
+) -> Vec<PageSections> {
+    let (operations, rows) = (&decided.operations, decided.operations.get_rows());
+    assert_eq!(hashes.len(), rows.len(), "hash count of block {}", decided.block);
+    let encoder = RowEncoder {
+        minimums: format.minimums,
+        offsets: std::array::from_fn(|index| format.get_field_offset(index) as u8),
+    };
+    let page_count = rows.len().div_ceil(PAGE_OPERATION_COUNT);
+    let mut pages = Vec::from_iter((0..page_count).map(|_| PageBuilder::new(format, operations)));
+    let mut start = 0;
+    for &(index, refusal) in &decided.refusals {
+        let (index, range) = (index as usize, start..index as usize + 1);
+        encoder.distribute_rows(operations, &rows[range.clone()], &hashes[range], &mut pages);
+        let page = &mut pages[hashes[index].select_bucket(page_count)];
+        let section = match rows[index].get_plain_leg() {
+            Some(_) => &mut page.plain,
+            None => &mut page.extended,
+        };
+        section.refusals.push((section.row_count - 1, refusal));
+        start = index + 1;
+    }
+    encoder.distribute_rows(operations, &rows[start..], &hashes[start..], &mut pages);
+    pages.into_iter().map(|page| page.into_sections(format)).collect()
 }
 
-impl EncodedBodies {
-    pub fn new(operations: &OperationTable) -> Self {
-        let (rows, mut bytes, mut offsets) = (operations.get_rows(), Vec::new(), Vec::new());
-        if operations.may_have_extended_bodies() {
-            offsets.reserve(rows.len() + 1);
-            bytes.reserve(operations.get_max_leg_count() * TYPICAL_LEG_BYTES);
-            offsets.push(0);
-            for row in rows {
-                if row.get_plain_leg().is_none() {
-                    encode_body(operations.get_body(row), &mut bytes);
-                }
-                offsets.push(bytes.len());
+/// A word at any `u8` offset is within this length, so a row takes one bounds check.
+const ROW_WINDOW_BYTES: usize = u8::MAX as usize + WORD_BYTES;
+
+struct RowEncoder {
+    minimums: [u64; FIELD_COUNT],
+    /// Of each field, and of the row's end.
+    offsets: [u8; FIELD_COUNT + 1],
+}
+
+impl RowEncoder {
+    #[inline(never)]
+    fn distribute_rows(
+        &self,
+        operations: &OperationTable,
+        rows: &[OperationRow],
+        hashes: &[IdHash],
+        pages: &mut [PageBuilder],
+    ) {
+        for (row, hash) in rows.iter().zip(hashes) {
+            let page = &mut pages[hash.select_bucket(pages.len())];
+            if let Some(leg) = row.get_plain_leg() {
+                self.push_row(split_transfer(row.id, leg), &mut page.plain);
+            } else {
+                self.push_row(split_id(row.id), &mut page.extended);
+                encode_body(operations.get_body(row), &mut page.bodies);
             }
         }
-        Self { bytes, offsets }
     }
 
-    pub fn get_byte_count(&self) -> usize {
-        self.bytes.len()
-    }
-
-    fn get_body(&self, row_index: u32) -> &[u8] {
-        &self.bytes[self.offsets[row_index as usize]..self.offsets[row_index as usize + 1]]
+    /// Appends a row that has the first `N` fields.
+    #[inline(always)]
+    fn push_row<const N: usize>(&self, fields: [u64; N], section: &mut RowSection) {
+        let start = section.row_count as usize * usize::from(self.offsets[N]);
+        section.row_count += 1;
+        if section.bytes.len() < start + ROW_WINDOW_BYTES {
+            std::hint::cold_path();
+            section.bytes.resize(2 * start + ROW_WINDOW_BYTES, 0);
+        }
+        let row = &mut section.bytes[start..start + ROW_WINDOW_BYTES];
+        for (index, &value) in fields.iter().enumerate() {
+            let word = (value - self.minimums[index]).to_le_bytes();
+            row[usize::from(self.offsets[index])..][..WORD_BYTES].copy_from_slice(&word);
+        }
     }
 }
 
-/// Appends a page with the rows `plain_indices`, which are the plain transfers, and then the rows
-/// `extended_indices`. The indices of `refusals` refer to that order.
-pub(super) fn encode_page(
-    format: &RowFormat,
-    operations: &OperationTable,
-    bodies: &EncodedBodies,
-    [plain_indices, extended_indices]: [&[u32]; 2],
-    refusals: &[(u32, Refusal)],
-    output: &mut Vec<u8>,
-) {
-    let get_row = |&index: &u32| &operations.get_rows()[index as usize];
-    encode_into(&(plain_indices.len(), extended_indices.len(), refusals), output);
-    let plain_rows = plain_indices.iter().map(get_row);
-    format.encode_rows(
-        plain_rows
-            .map(|row| split_transfer(row.id, row.get_plain_leg().expect("the row is plain"))),
-        output,
-    );
-    format.encode_rows(extended_indices.iter().map(|index| split_id(get_row(index).id)), output);
-    extended_indices.iter().for_each(|&index| output.extend_from_slice(bodies.get_body(index)));
+struct RowSection {
+    /// Extends past the rows.
+    bytes: Vec<u8>,
+    row_count: u32,
+    refusals: Vec<(u32, Refusal)>,
+}
+
+struct PageBuilder {
+    plain: RowSection,
+    extended: RowSection,
+    bodies: Vec<u8>,
+}
+
+impl PageBuilder {
+    fn new(format: &RowFormat, operations: &OperationTable) -> Self {
+        let row_count = operations.len().min(PAGE_OPERATION_COUNT * 5 / 4);
+        let extended_count = if operations.may_have_extended_bodies() { row_count } else { 0 };
+        let leg_count = extended_count * operations.get_max_leg_count() / operations.len();
+        let create_section = |byte_count| RowSection {
+            bytes: vec![0; byte_count + ROW_WINDOW_BYTES],
+            row_count: 0,
+            refusals: Vec::new(),
+        };
+        Self {
+            plain: create_section(row_count * format.get_row_bytes()),
+            extended: create_section(extended_count * format.get_field_offset(ID_FIELD_COUNT)),
+            bodies: Vec::with_capacity(leg_count * TYPICAL_LEG_BYTES),
+        }
+    }
+
+    fn into_sections(self, format: &RowFormat) -> PageSections {
+        let Self { mut plain, mut extended, bodies } = self;
+        plain.bytes.truncate(plain.row_count as usize * format.get_row_bytes());
+        let id_bytes = format.get_field_offset(ID_FIELD_COUNT);
+        extended.bytes.truncate(extended.row_count as usize * id_bytes);
+        let shift_index = |(index, refusal)| (plain.row_count + index, refusal);
+        plain.refusals.extend(extended.refusals.into_iter().map(shift_index));
+        let header = encode(&(plain.row_count, extended.row_count, plain.refusals));
+        [header, plain.bytes, extended.bytes, bodies]
+    }
 }
 
 /// A view of an encoded page.
