@@ -100,6 +100,8 @@ pub(super) struct MemoryBlock {
     /// Unsorted, which keeps the sort off the thread that executes blocks.
     pub outliers: Vec<IndexEntry>,
     pub outlier_filter: Vec<u8>,
+    /// Contains the IDs of all outliers.
+    pub outlier_range: KeyRange,
 }
 
 impl MemoryBlock {
@@ -160,15 +162,42 @@ impl MemoryBlock {
     fn new(encoded: EncodedBlock, mut outliers: Vec<IndexEntry>) -> Self {
         outliers.shrink_to_fit();
         let outlier_filter = build_filter(outliers.iter().map(|entry| entry.get_hash()));
-        Self { encoded, outliers, outlier_filter }
+        let mut range = KeyRange::EMPTY;
+        outliers.iter().for_each(|entry| range.include_key(entry.0));
+        Self { encoded, outliers, outlier_filter, outlier_range: range.to_index_range() }
     }
 
     pub fn get_block(&self) -> BlockNumber {
         self.encoded.header.block
     }
 
+    pub fn get_id_count(&self) -> usize {
+        self.encoded.header.operation_count as usize
+    }
+
+    /// Returns a range that contains all its IDs.
+    pub fn get_id_range(&self) -> KeyRange {
+        let mut range = self.outlier_range;
+        range.include_range(self.encoded.header.dense_range);
+        range
+    }
+
+    /// Returns the hash of each of its IDs.
+    pub fn collect_hashes(&self) -> Vec<IdHash> {
+        let header = &self.encoded.header;
+        if header.dense_range.is_empty() {
+            return self.outliers.iter().map(|entry| entry.get_hash()).collect();
+        }
+        let mut hashes = Vec::with_capacity(self.get_id_count());
+        for &page in &header.pages {
+            let page = self.encoded.parse_page(page).expect("a page in memory is well-formed");
+            hashes.extend(page.iter_ids().map(IdHash::new));
+        }
+        hashes
+    }
+
     pub fn get_memory_bytes(&self) -> usize {
-        let Self { encoded, outliers, outlier_filter } = self;
+        let Self { encoded, outliers, outlier_filter, .. } = self;
         size_of::<Self>()
             + encoded.body.len()
             + size_of_val(&encoded.header.pages[..])

@@ -28,7 +28,7 @@ const fn create_mask_table(bit_count: u32, start_bit: u64, end_bit: u64) -> [u64
 }
 
 #[inline]
-fn get_mask(hash: IdHash) -> u64 {
+pub(super) fn get_mask(hash: IdHash) -> u64 {
     let [first, second] = hash.get_low_bytes();
     MASK_TABLES[0][usize::from(first)] | MASK_TABLES[1][usize::from(second)]
 }

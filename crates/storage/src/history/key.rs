@@ -135,7 +135,11 @@ impl KeyRange {
 
     #[inline]
     pub fn include_key(&mut self, key: u128) {
-        self.include_range(Self::from_key(key));
+        // Few keys extend a range, and this branch costs less than four conditional moves.
+        if !self.contains_key(key) {
+            std::hint::cold_path();
+            self.include_range(Self::from_key(key));
+        }
     }
 
     #[inline]
@@ -145,6 +149,9 @@ impl KeyRange {
 
     /// Returns a range that contains the index key of every ID in this range.
     pub fn to_index_range(self) -> Self {
+        if self.is_empty() {
+            return Self::EMPTY;
+        }
         let suffix_mask = (1 << ID_SUFFIX_BITS) - 1;
         Self { first: self.first & !suffix_mask, last: self.last | suffix_mask }
     }

@@ -44,7 +44,7 @@ pub(super) fn find_operations(
     let mut archive_search = ArchiveSearch::new(&view.catalog, &blocks)?;
     let mut search = CandidateSearch::new(files, view, blocks);
     for mut list in QueryList::split_ids(ids, search.compute_key_range()) {
-        if search.search_memory_blocks(&mut list) {
+        if search.search_memory_blocks(&list) {
             archive_search.add_dense_queries(files, &view.catalog, &mut list)?;
             search.search_segments(&mut list)?;
             search.search_index(list)?;
@@ -76,8 +76,8 @@ pub(super) fn find_operations_in_memory(
 ) -> MemoryLookup {
     let mut search = CandidateSearch::new(files, view, blocks);
     let mut positions = Vec::new();
-    for mut list in QueryList::split_ids(ids, search.compute_key_range()) {
-        if search.search_memory_blocks(&mut list) {
+    for list in QueryList::split_ids(ids, search.compute_key_range()) {
+        if search.search_memory_blocks(&list) {
             screen_flushed_blocks(files, view, &search.blocks, list, &mut positions);
         }
     }
@@ -133,14 +133,7 @@ impl<'a> CandidateSearch<'a> {
             return KeyRange::FULL;
         }
         let mut range = KeyRange::EMPTY;
-        for block in self.memory_blocks {
-            let has_outliers = !block.outliers.is_empty();
-            range.include_range(if has_outliers {
-                KeyRange::FULL
-            } else {
-                block.encoded.header.dense_range
-            });
-        }
+        self.memory_blocks.iter().for_each(|block| range.include_range(block.get_id_range()));
         range
     }
 
@@ -152,19 +145,29 @@ impl<'a> CandidateSearch<'a> {
     }
 
     /// Returns whether flushed blocks remain to be searched for `list`.
-    fn search_memory_blocks(&mut self, list: &mut QueryList) -> bool {
+    fn search_memory_blocks(&mut self, list: &QueryList) -> bool {
         if list.get_queries().is_empty() {
             return false;
         }
-        let matches = self.view.unflushed_filter.select_matches(list.get_queries());
-        for block in self.memory_blocks {
+        let (view, queries, bounds) = (self.view, list.get_queries(), list.get_bounds());
+        let blocks = self.memory_blocks.iter().map(|block| &**block);
+        let blocks = blocks.filter(|block| block.get_id_range().intersects_range(bounds));
+        let mut probe_block = |block: &MemoryBlock, queries: &[Query]| {
             let header = &block.encoded.header;
-            let filter = block.encoded.get_section(header.filter);
-            let queries = list.select_range(header.dense_range);
-            self.probe_block(header.block, queries, header.dense_range, filter);
-            if !block.outliers.is_empty() {
-                self.probe_block(header.block, &matches, KeyRange::FULL, &block.outlier_filter);
+            let filters = [
+                (header.dense_range, block.encoded.get_section(header.filter)),
+                (block.outlier_range, &block.outlier_filter),
+            ];
+            for (range, filter) in filters.into_iter().filter(|it| it.0.intersects_range(bounds)) {
+                self.probe_block(header.block, queries, range, filter);
             }
+        };
+        // The holder of the lock may have a lower priority, so no lookup waits for it.
+        match view.window_filter.try_lock() {
+            Some(mut filter) => {
+                filter.visit_blocks(&view.memory_blocks, blocks.collect(), queries, probe_block)
+            }
+            None => blocks.for_each(|block| probe_block(block, queries)),
         }
         *self.blocks.start() <= self.view.segments.get_last_block()
     }

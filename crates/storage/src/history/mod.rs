@@ -40,6 +40,7 @@ mod shard;
 mod snapshot;
 mod sort;
 mod state;
+mod window_filter;
 
 use std::{collections::BTreeMap, sync::Arc};
 

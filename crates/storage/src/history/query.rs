@@ -46,26 +46,29 @@ impl QueryList {
     /// however many random or clock-skewed IDs there are.
     /// It omits the IDs outside `range`.
     pub fn split_ids(ids: &[PaymentId], range: KeyRange) -> [Self; 2] {
-        if !ids.iter().any(|id| range.contains_key(id.0)) {
-            return [Self::new(Vec::new(), 0), Self::new(Vec::new(), 0)];
+        let (mut cluster, mut others) = (Self::new(Self::MAX_SCAN_COUNT), Self::new(1));
+        if ids.iter().any(|id| range.contains_key(id.0)) {
+            let window = find_densest_window(ids, |id| id.0);
+            cluster.queries.reserve(ids.len());
+            others.queries.reserve(ids.len());
+            for (position, &id) in (0..).zip(ids).filter(|(_, id)| range.contains_key(id.0)) {
+                match window.contains_key(id.0) {
+                    true => cluster.push_id(id, position),
+                    false => others.push_id(id, position),
+                }
+            }
         }
-        let window = find_densest_window(ids, |id| id.0);
-        let mut cluster = Vec::with_capacity(ids.len());
-        let mut others = Vec::new();
-        for (position, &id) in (0..).zip(ids).filter(|(_, id)| range.contains_key(id.0)) {
-            let list = if window.contains_key(id.0) { &mut cluster } else { &mut others };
-            list.push(Query { key: id.0, hash: IdHash::new(id), position });
-        }
-        [Self::new(cluster, Self::MAX_SCAN_COUNT), Self::new(others, 0)]
+        [cluster, others]
     }
 
-    fn new(mut queries: Vec<Query>, remaining_scan_count: u32) -> Self {
-        if remaining_scan_count == 0 {
-            sort_by_key(&mut queries, |query| query.key);
-        }
-        let mut bounds = KeyRange::EMPTY;
-        queries.iter().for_each(|query| bounds.include_key(query.key));
-        Self { queries, bounds, remaining_scan_count }
+    fn new(remaining_scan_count: u32) -> Self {
+        Self { queries: Vec::new(), bounds: KeyRange::EMPTY, remaining_scan_count }
+    }
+
+    #[inline(always)]
+    fn push_id(&mut self, id: PaymentId, position: u32) {
+        self.bounds.include_key(id.0);
+        self.queries.push(Query { key: id.0, hash: IdHash::new(id), position });
     }
 
     /// Replaces each ID with its index key, and sorts the list.
@@ -73,7 +76,8 @@ impl QueryList {
         for query in &mut self.queries {
             query.key = compute_index_key(query.key, query.hash);
         }
-        Self::new(self.queries, 0)
+        sort_by_key(&mut self.queries, |query| query.key);
+        Self { bounds: self.bounds.to_index_range(), remaining_scan_count: 0, ..self }
     }
 
     pub fn get_queries(&self) -> &[Query] {
@@ -96,7 +100,7 @@ impl QueryList {
         }
         if self.remaining_scan_count == 1 {
             self.remaining_scan_count = 0;
-            self.queries.sort_unstable_by_key(|query| query.key);
+            sort_by_key(&mut self.queries, |query| query.key);
         }
         let tail = &self.queries[self.queries.partition_point(|query| query.key < range.first)..];
         &tail[..tail.partition_point(|query| query.key <= range.last)]

@@ -6,14 +6,16 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use mergeledger_types::BlockNumber;
+use parking_lot::Mutex;
 
 use super::archive::Catalog;
 use super::block::MemoryBlock;
 use super::dense_range::RecentRanges;
 use super::files::BlockRange;
-use super::index::{Run, UnflushedFilter};
+use super::index::Run;
 use super::segment::Segment;
 use super::segment_list::SegmentList;
+use super::window_filter::WindowFilter;
 
 /// Every non-empty block up to `last_block` is in exactly one of `catalog`, `segments` and
 /// `memory_blocks`.
@@ -28,8 +30,8 @@ pub(super) struct View {
     pub runs: Arc<Vec<Arc<Run>>>,
     /// The non-empty blocks after the last segment, in order.
     pub memory_blocks: Arc<Vec<Arc<MemoryBlock>>>,
-    /// Contains every outlier of `memory_blocks`.
-    pub unflushed_filter: Arc<UnflushedFilter>,
+    /// Shared by all views of the shard.
+    pub window_filter: Arc<Mutex<WindowFilter>>,
 }
 
 impl View {
@@ -42,14 +44,6 @@ impl View {
     pub fn get_mergeable_runs(&self) -> &[Arc<Run>] {
         let Some(range) = self.catalog.unindexed_ranges.first() else { return &self.runs };
         &self.runs[..self.runs.partition_point(|run| run.blocks.first < range.first)]
-    }
-
-    fn push_memory_block(&mut self, block: MemoryBlock) {
-        let has_outliers = !block.outliers.is_empty();
-        Arc::make_mut(&mut self.memory_blocks).push(Arc::new(block));
-        if has_outliers {
-            Arc::make_mut(&mut self.unflushed_filter).insert_last_block(&self.memory_blocks);
-        }
     }
 }
 
@@ -92,7 +86,7 @@ impl ShardState {
             if block.get_block() > self.view.last_block {
                 self.unflushed_bytes += block.get_memory_bytes();
                 self.recent_ranges.record_range(block.encoded.header.dense_range);
-                self.view.push_memory_block(block);
+                Arc::make_mut(&mut self.view.memory_blocks).push(Arc::new(block));
             }
         }
         self.view.last_block = self.view.last_block.max(last_block);
@@ -105,10 +99,6 @@ impl ShardState {
         let flushed_count = view.get_memory_blocks_through(segment.blocks.last).len();
         for block in Arc::make_mut(&mut view.memory_blocks).drain(..flushed_count) {
             self.unflushed_bytes -= block.get_memory_bytes();
-        }
-        // Otherwise time-ordered IDs would go on probing it.
-        if view.memory_blocks.iter().all(|block| block.outliers.is_empty()) {
-            view.unflushed_filter = Arc::default();
         }
         let segments = Arc::make_mut(&mut view.segments);
         match segment.blocks.first <= segments.get_last_block() {

@@ -1,9 +1,9 @@
 //! A Bloom filter whose probe starts in one 16-byte *bucket*, and is made directly in its bytes.
 //!
-//! A key sets eight bits in its bucket, which is all that the filter of unflushed outliers needs.
-//! In the runs of disk format 1, it also sets two bits in each of four independent words.
+//! Only the runs of disk format 1 have it. A key sets eight bits in its bucket, and two bits in each
+//! of four independent words.
 
-use crate::history::key::{IdHash, IndexEntry};
+use crate::history::key::IdHash;
 
 const WORD_BYTES: usize = 8;
 const BUCKET_BYTES: usize = 2 * WORD_BYTES;
@@ -20,7 +20,7 @@ const WORD_MULTIPLIERS: [u64; 4] =
 /// With its extra bucket the length differs from that of a block's filter. So a run with that kind
 /// of filter is rejected and rebuilt, instead of missing its keys.
 pub(super) fn compute_filter_bytes(key_count: usize) -> usize {
-    compute_bucket_bytes(key_count * BITS_PER_KEY) + BUCKET_BYTES
+    ((key_count * BITS_PER_KEY).div_ceil(BUCKET_BYTES * 8) + 1) * BUCKET_BYTES
 }
 
 /// Visits the items whose hashes may be in `filter`, which is that of a run of disk format 1.
@@ -41,28 +41,9 @@ pub(super) fn visit_filter_matches<T>(
     });
 }
 
-/// Rounds `bit_count` up to whole buckets.
-pub(super) fn compute_bucket_bytes(bit_count: usize) -> usize {
-    bit_count.div_ceil(BUCKET_BYTES * 8) * BUCKET_BYTES
-}
-
-/// Sets only the bits in the entries' buckets. `filter` must have a bucket, or `entries` be empty.
-pub(super) fn insert_into_buckets(filter: &mut [u8], entries: &[IndexEntry]) {
-    let (buckets, _) = filter.as_chunks_mut::<BUCKET_BYTES>();
-    let mut updates = [(0, 0); CHUNK_ITEM_COUNT];
-    for chunk in entries.chunks(CHUNK_ITEM_COUNT) {
-        for (update, hash) in updates.iter_mut().zip(chunk.iter().map(|entry| entry.get_hash())) {
-            *update = (hash.select_bucket(buckets.len()), compute_bucket_mask(hash));
-        }
-        updates[..chunk.len()]
-            .iter()
-            .for_each(|&(index, mask)| set_bits(&mut buckets[index], mask));
-    }
-}
-
 /// Visits the items whose bits are all set in their buckets. `filter` must have a bucket.
 #[inline]
-pub(super) fn visit_bucket_matches<T>(
+fn visit_bucket_matches<T>(
     filter: &[u8],
     items: &[T],
     get_hash: impl Fn(&T) -> IdHash,
@@ -80,11 +61,6 @@ pub(super) fn visit_bucket_matches<T>(
             }
         }
     }
-}
-
-#[inline]
-fn set_bits(bucket: &mut [u8; BUCKET_BYTES], mask: u128) {
-    *bucket = (u128::from_le_bytes(*bucket) | mask).to_le_bytes();
 }
 
 #[inline]
@@ -112,6 +88,10 @@ fn compute_mask<const BIT_COUNT: u32>(bits: u64) -> u64 {
 mod tests {
     use super::*;
     use crate::history::filter::tests::assert_filter_accuracy;
+
+    fn set_bits(bucket: &mut [u8; BUCKET_BYTES], mask: u128) {
+        *bucket = (u128::from_le_bytes(*bucket) | mask).to_le_bytes();
+    }
 
     /// As disk format 1 did.
     fn build_filter(hashes: impl ExactSizeIterator<Item = IdHash>) -> Vec<u8> {

@@ -12,12 +12,10 @@ mod merge;
 mod page;
 mod reader;
 mod run;
-mod unflushed;
 mod writer;
 
 pub(super) use fences::Fence;
 pub(super) use memory::IndexMemory;
 pub(super) use merge::{Merge, choose_merge_inputs};
 pub(super) use run::{Partition, Run};
-pub(super) use unflushed::UnflushedFilter;
 pub(super) use writer::create_run;
