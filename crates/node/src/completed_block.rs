@@ -4,8 +4,8 @@ use bytes::Bytes;
 use mergeledger_executor::{BlockResults, BlockStatistics, Outbox};
 use mergeledger_protocol::client::OperationResult;
 use mergeledger_protocol::cut::StreamRange;
-use mergeledger_protocol::peer::EntryId;
-use mergeledger_types::{BlockNumber, Outcome, PaymentId};
+use mergeledger_protocol::decisions::EntryDecisions;
+use mergeledger_types::{BlockNumber, NodeId, Outcome, PaymentId};
 
 /// What the event loop needs of a block, whether it was executed or applied from effects.
 pub(crate) struct CompletedBlock {
@@ -42,9 +42,25 @@ pub(crate) struct BlockLayout {
 }
 
 impl BlockLayout {
-    /// Iterates over the entries, each with its offset.
-    pub fn iter_entries(&self) -> impl Iterator<Item = (EntryId, u32)> {
+    /// Returns the part of a block's `exceptions` and `skipped_indices` for each entry of `writer`.
+    pub fn select_entries(
+        &self,
+        writer: NodeId,
+        exceptions: &[(u32, OperationResult)],
+        skipped_indices: &[u32],
+    ) -> Vec<EntryDecisions> {
         let ids = self.ranges.iter().flat_map(StreamRange::iter_entry_ids);
-        ids.zip(self.entry_offsets.iter().copied())
+        let find_index = |offset| exceptions.partition_point(|exception| exception.0 < offset);
+        let create_entry = |(index, id)| {
+            let start: u32 = self.entry_offsets[index];
+            let end = self.entry_offsets.get(index + 1).copied().unwrap_or(u32::MAX);
+            let exceptions = exceptions[find_index(start)..find_index(end)].iter();
+            EntryDecisions {
+                id,
+                exceptions: exceptions.map(|&(index, result)| (index - start, result)).collect(),
+                is_skipped: skipped_indices.binary_search(&start).is_ok(),
+            }
+        };
+        ids.enumerate().filter(|(_, id)| id.stream.writer == writer).map(create_entry).collect()
     }
 }

@@ -396,7 +396,7 @@ impl Node {
         {
             let latency = self.context.feed.get_block_age(block, now);
             self.requests.credits.record_block_latency(now, latency);
-            meter.record_finished_block(now, block, latency, self.replicas.get_outstanding_cost());
+            meter.record_finished_block(now, block, latency);
             self.trace.record_finish(now, meter.get_last_load());
         }
     }
@@ -448,9 +448,13 @@ impl Node {
             self.requests.has_unreported_batches = false;
         }
         if flush == Some(Flush::Deadline) {
-            let (limit, cost) =
-                (self.sequencer.get_admission_limit(), self.replicas.get_outstanding_cost());
-            self.requests.credits.handle_interval(context.now, limit, cost);
+            let cost = self.replicas.get_uncut_cost()
+                + self.requests.load_meter.sum_costs_after(context.feed.watermark);
+            self.requests.credits.handle_interval(
+                context.now,
+                self.sequencer.get_admission_limit(),
+                cost,
+            );
             context.snapshot_throttle.start_interval(context.feed.config.block_interval);
         }
         if flush.is_some() || self.requests.unflushed_bytes >= context.limits.early_flush_bytes {
@@ -554,6 +558,7 @@ impl Node {
         context.feed.apply_update(context.now, update, slack);
         self.exchange.update_layout(next_block, context);
         self.replicas.handle_feed_update(update, context);
+        self.requests.load_meter.record_cut(&context.feed, self.replicas.get_uncut_cost());
         if is_new_config {
             self.replicas.iter_mut().for_each(|replica| replica.update_votes(context));
         }

@@ -142,6 +142,9 @@ fn estimate_message_bytes(message: &PeerMessage) -> usize {
                 })
                 .sum(),
             ReplicaMessage::SnapshotChunk(bytes) => bytes.len(),
+            ReplicaMessage::Decisions(decisions) => {
+                decisions.entries.iter().map(|entry| 8 * entry.exceptions.len()).sum()
+            }
             _ => 0,
         },
     };

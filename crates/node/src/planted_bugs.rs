@@ -46,6 +46,14 @@ pub enum PlantedBug {
     IdWindowOmitsUnfinishedBlock,
     /// An owner grants a block's first demands without those of deferred payments.
     GrantIgnoresDeferredDemands,
+    /// A writer takes a sibling's pending, deferred and skipped operations for commits.
+    SiblingDecisionsOmitUndecided,
+    /// A writer counts IDs as checked through the newest block of a sibling's decisions.
+    SiblingDecisionsExtendCheck,
+    /// A writer accepts batches at any lag.
+    DistantWriterAcceptsBatches,
+    /// A writer stops when a sibling's decisions differ from its own.
+    MismatchStopsWriter,
 }
 
 thread_local! {
@@ -112,5 +120,15 @@ pub(crate) fn forge_late_grants(waiters: &[Waiter], exchange: &mut Exchange, con
             is_subscribed: false,
         };
         exchange.handle_bundle(context.node, &bundle, |_, _| true, context);
+    }
+}
+
+pub(crate) fn inject_mismatch_stop(
+    shard: mergeledger_types::ShardId,
+    block: BlockNumber,
+    context: &mut Context,
+) {
+    if is_planted(PlantedBug::MismatchStopsWriter) {
+        context.stop_node(crate::error::NodeError::Diverged { shard, block });
     }
 }

@@ -108,8 +108,8 @@ impl ReplicaSet {
         self.iter().map(Replica::get_stored_bytes).max().unwrap_or(0)
     }
 
-    pub fn get_outstanding_cost(&self) -> u64 {
-        self.iter().map(Replica::get_outstanding_cost).sum()
+    pub fn get_uncut_cost(&self) -> u64 {
+        self.iter().map(Replica::get_uncut_cost).sum()
     }
 
     pub fn is_block_in_window(

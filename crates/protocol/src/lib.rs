@@ -13,6 +13,7 @@ pub mod client;
 pub mod column;
 pub mod config;
 pub mod cut;
+pub mod decisions;
 pub mod entry;
 pub mod extensible;
 pub mod flow;

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::config::ShardEpoch;
 use crate::cut::{StreamId, StreamRange};
+use crate::decisions::Decisions;
 
 /// Everything that one node has for another at one moment. A frame may be lost, duplicated or
 /// reordered.
@@ -116,6 +117,8 @@ pub enum ReplicaMessage {
         watermark: BlockNumber,
     },
     Pong,
+    /// For the receiver's entries, after each grant round.
+    Decisions(Decisions),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -101,6 +101,16 @@ pub struct NodeCounters {
     pub deferred_count: u64,
     /// Operations that their own block decided after their batch's first response.
     pub later_pass_outcome_count: u64,
+    /// Batches whose first response came from a sibling's decisions.
+    pub sibling_reply_count: u64,
+    /// Repeated operations in those responses.
+    pub sibling_replay_count: u64,
+    /// Deferred IDs whose outcome came from a sibling's decisions.
+    pub sibling_resolved_count: u64,
+    /// Entries whose skip came from a sibling's decisions.
+    pub sibling_skip_count: u64,
+    /// Entries for which a sibling's decisions differed from this node's own.
+    pub decision_mismatch_count: u64,
     /// IDs whose check needed a read from disk.
     pub cold_id_count: u64,
     /// This node's entries that a block skipped, because their ID check was too old.

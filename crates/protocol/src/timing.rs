@@ -18,6 +18,8 @@ pub struct Timing {
     pub admission_time_constant: Duration,
     /// A credit without a renewal ends after this time, and so does a silent caller's demand.
     pub credit_lifetime: Duration,
+    /// A read waits for a block that a majority has finished only until this long after its cut.
+    pub max_read_delay: Duration,
     /// A node that finishes blocks more than this later than others takes no requests.
     pub max_serving_lag: Duration,
     /// A healthy replica can trail the watermark this long, and a rejection causes a resend.
@@ -38,6 +40,7 @@ impl Timing {
             shared_block_latency: control_period * 3 / 5,
             admission_time_constant: block_interval * 2 + Duration::from_secs(1),
             credit_lifetime: control_period * 5,
+            max_read_delay: block_interval + Duration::from_millis(100),
             max_serving_lag: Duration::from_millis(200),
             max_trailing_duration: Duration::from_millis(300),
             recovering_duration: Duration::from_secs(3),

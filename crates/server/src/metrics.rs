@@ -51,6 +51,8 @@ const GAUGES: &[Gauge] = &[
 const COUNTERS: &[Counter] = &[
     ("committed", "Operations submitted through the node that committed", |counters| counters.committed_count),
     ("replayed", "Operations whose ID was seen before", |counters| counters.replayed_count),
+    ("sibling_replies", "Batches answered from a sibling's decisions, before this node's own", |counters| counters.sibling_reply_count),
+    ("decision_mismatches", "Entries for which a sibling's decisions differed from this node's", |counters| counters.decision_mismatch_count),
     ("later_pass_outcomes", "Operations decided after the first pass of their block", |counters| counters.later_pass_outcome_count),
     ("deferred", "Operations deferred to a later block", |counters| counters.deferred_count),
     ("cold_ids", "IDs whose check needed a read from disk", |counters| counters.cold_id_count),

@@ -4,8 +4,9 @@
 
 use std::time::Duration;
 
+use mergeledger_protocol::client::OperationResult;
 use mergeledger_protocol::peer::{PeerFrame, PeerMessage, ReplicaMessage};
-use mergeledger_types::NodeId;
+use mergeledger_types::{NodeId, Outcome};
 
 use crate::{Cluster, NodeAction};
 
@@ -14,9 +15,19 @@ const DETECTION_TIMEOUT: Duration = Duration::from_secs(20);
 /// Converts `frame` between the view of a diverged node and that of its siblings.
 pub(crate) fn alter_digests(frame: &mut PeerFrame) {
     for message in &mut frame.messages {
-        if let PeerMessage::Replica { message: ReplicaMessage::Digest { digest, .. }, .. } = message
-        {
-            *digest = !*digest;
+        let PeerMessage::Replica { message, .. } = message else { continue };
+        match message {
+            ReplicaMessage::Digest { digest, .. } => *digest = !*digest,
+            // No operation has this index.
+            ReplicaMessage::Decisions(decisions) => {
+                for entry in &mut decisions.entries {
+                    entry.exceptions.push((
+                        u32::MAX,
+                        OperationResult::Replayed(Outcome::Committed { block: decisions.block }),
+                    ));
+                }
+            }
+            _ => {}
         }
     }
 }

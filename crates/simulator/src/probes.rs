@@ -19,6 +19,7 @@ macro_rules! define_probes {
 define_probes! {
     ExecutedBlock, CopiedBlock, InstalledSnapshot, Checkpoint, RecycledLog, Bypass, SecondPass,
     RelayedBundle, RulesUpgrade, EarlyReply,
+    SiblingReply, SiblingReplay, SiblingResolution, SiblingSkip,
     ColdId, SkippedEntry, PipelinedBlock, PipelinedAccountUpdate, RecoveredDeferredRepeat,
     FetchedEntry, Deferral, Replay, Overloaded, LeaderChange, VoterChange, ReplicaMove,
     Substitution, SubstituteFailure,
@@ -70,6 +71,10 @@ impl ProbeCounts {
             (Probe::ArchiveIdCheck, counters.archive_id_count),
             (Probe::Bypass, counters.bypass_count),
             (Probe::Deferral, counters.deferred_count),
+            (Probe::SiblingReply, counters.sibling_reply_count),
+            (Probe::SiblingReplay, counters.sibling_replay_count),
+            (Probe::SiblingResolution, counters.sibling_resolved_count),
+            (Probe::SiblingSkip, counters.sibling_skip_count),
             (Probe::EarlyReply, counters.later_pass_outcome_count),
             (Probe::ColdId, counters.cold_id_count),
             (Probe::SkippedEntry, counters.skipped_entry_count),

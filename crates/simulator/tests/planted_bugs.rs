@@ -137,3 +137,21 @@ fn read_that_ignores_its_minimum_block_is_rejected_by_the_client() {
 fn read_barrier_at_the_watermark_is_a_stale_read() {
     assert_checker_reports(ViolationKind::StaleRead, PlantedBug::CurrentBlockIsWatermark);
 }
+
+#[test]
+fn sibling_decisions_without_undecided_operations_are_a_conflicting_outcome() {
+    assert_checker_reports(
+        ViolationKind::ConflictingOutcomes,
+        PlantedBug::SiblingDecisionsOmitUndecided,
+    );
+}
+
+#[test]
+fn sibling_decisions_that_extend_the_id_check_fail_the_export_audit() {
+    assert_export_audit_fails(PlantedBug::SiblingDecisionsExtendCheck);
+}
+
+#[test]
+fn mismatch_that_stops_the_writer_stops_a_correct_node() {
+    assert_bug_is_caught("diverged", |_| plant_bug(PlantedBug::MismatchStopsWriter));
+}

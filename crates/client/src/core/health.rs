@@ -224,8 +224,9 @@ impl Health {
         let is_late = round_trip > progress.get_round_trip() + MAX_RECOVERY_PROBE_DELAY;
         let slack_count = config.convert_to_block_count(config.get_timing().max_serving_lag);
         self.is_behind = node.finished_block < probe.reference_block;
+        // A node that only executes late replies from its siblings' decisions. This one gets no cuts.
         if node.lag == LagState::Lagging
-            || node.finished_block + slack_count < probe.reference_block
+            || node.last_cut_block + slack_count <= probe.reference_block
         {
             return self.set_condition(now, HealthState::Failing);
         }

@@ -122,10 +122,10 @@ impl BatchPart {
         exceptions: &[(u32, OperationResult)],
         context: &mut Context,
     ) -> Vec<u32> {
-        match self.first_response.take() {
-            Some(response) => self.send_first_response(response, block, exceptions, context),
-            None => self.send_later_responses(block, indices, exceptions, context),
-        }
+        let Some(response) = self.first_response.take() else {
+            return self.send_later_responses(block, indices, exceptions, context);
+        };
+        self.send_first_response(response, block, exceptions, context);
         let pending = exceptions.iter().filter(|entry| entry.1 == OperationResult::Deferred);
         pending.map(|entry| entry.0).collect()
     }
@@ -154,20 +154,22 @@ impl BatchPart {
         indices: impl Iterator<Item = u32>,
         exceptions: &[(u32, OperationResult)],
         context: &mut Context,
-    ) {
-        let (mut resolved, mut replayed) = (Vec::new(), Vec::new());
-        for index in indices {
-            let found = exceptions.binary_search_by_key(&index, |entry| entry.0);
-            let result = found.ok().map(|found| exceptions[found].1);
+    ) -> Vec<u32> {
+        let (mut resolved, mut replayed, mut pending_indices) =
+            (Vec::new(), Vec::new(), Vec::new());
+        let mut exceptions = exceptions.iter().peekable();
+        for part_index in indices {
+            while exceptions.next_if(|entry| entry.0 < part_index).is_some() {}
+            let result = exceptions.next_if(|entry| entry.0 == part_index).map(|entry| entry.1);
             count_result(&mut context.counters, result);
-            let index = self.get_client_index(index);
+            let index = self.get_client_index(part_index);
             match result {
                 None => resolved.push((index, Outcome::Committed { block })),
                 Some(OperationResult::Refused(refusal)) => {
                     resolved.push((index, Outcome::Refused { block, refusal }))
                 }
                 Some(OperationResult::Replayed(outcome)) => replayed.push((index, outcome)),
-                Some(OperationResult::Deferred) => {}
+                Some(OperationResult::Deferred) => pending_indices.push(part_index),
             }
         }
         if !resolved.is_empty() {
@@ -176,6 +178,7 @@ impl BatchPart {
         if !replayed.is_empty() {
             context.outgoing.send_response(self.address, Response::Replayed { outcomes: replayed });
         }
+        pending_indices
     }
 }
 

@@ -1,11 +1,13 @@
 //! Measures what each block takes on this node, for the admission limit and the routes.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::time::Duration;
 
 use mergeledger_protocol::flow::BlockLoad;
 use mergeledger_types::{BlockNumber, MonotonicTime};
+
+use crate::feed::Feed;
 
 /// The processing time is a median over this many blocks, so that one stall does not count.
 const PROCESSING_SAMPLE_COUNT: usize = 5;
@@ -14,8 +16,10 @@ const PROCESSING_SAMPLE_COUNT: usize = 5;
 pub(crate) struct LoadMeter {
     last_load: BlockLoad,
     last_finish_time: MonotonicTime,
-    /// Unanswered at `last_finish_time`, or admitted since.
-    pending_cost: u64,
+    /// Admitted, and in no cut.
+    uncut_cost: u64,
+    /// The admitted cost in each block that the feed holds.
+    block_costs: BTreeMap<BlockNumber, u64>,
     /// Of the rounds since `last_finish_time`.
     compute_time: Duration,
     /// The newest is first.
@@ -38,7 +42,18 @@ impl LoadMeter {
     }
 
     pub fn record_admission(&mut self, cost: u64) {
-        self.pending_cost += cost;
+        self.uncut_cost += cost;
+    }
+
+    /// `uncut_cost` is what remains after the newest cut.
+    pub fn record_cut(&mut self, feed: &Feed, uncut_cost: u64) {
+        let cost = mem::replace(&mut self.uncut_cost, uncut_cost).saturating_sub(uncut_cost);
+        *self.block_costs.entry(feed.last_block).or_default() += cost;
+        self.block_costs.retain(|&block, _| feed.find_cut(block).is_some());
+    }
+
+    pub fn sum_costs_after(&self, block: BlockNumber) -> u64 {
+        self.block_costs.range(block + 1..).map(|(_, cost)| cost).sum()
     }
 
     /// Records that all replicas have finished `block`. Blocks that end together count as their mean.
@@ -47,14 +62,15 @@ impl LoadMeter {
         now: MonotonicTime,
         block: BlockNumber,
         latency: Duration,
-        outstanding_cost: u64,
     ) {
         let block_count = block.0 - self.last_load.block.0;
         let elapsed_time = (now - self.last_finish_time).div_f64(block_count as f64);
-        let admitted_cost = (self.pending_cost - outstanding_cost) / block_count;
+        let admitted_cost = (self.sum_costs_after(self.last_load.block)
+            - self.sum_costs_after(block))
+            / block_count;
         let service_time = latency.min(elapsed_time);
         self.last_load = BlockLoad { block, admitted_cost, latency, service_time };
-        (self.last_finish_time, self.pending_cost) = (now, outstanding_cost);
+        self.last_finish_time = now;
         // A copied block says nothing about the time that executing it would have taken.
         if !self.compute_time.is_zero() {
             self.processing_times.truncate(PROCESSING_SAMPLE_COUNT - 1);

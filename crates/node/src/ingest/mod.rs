@@ -8,6 +8,7 @@ mod intake;
 mod load_meter;
 mod replies;
 mod schedule;
+mod sibling_decisions;
 mod stream_writer;
 mod validation;
 
@@ -18,5 +19,6 @@ pub(crate) use intake::{ColdJobUsage, Intake};
 pub(crate) use load_meter::LoadMeter;
 pub(crate) use replies::Replies;
 pub(crate) use schedule::{Flush, FlushSchedule};
+pub(crate) use sibling_decisions::SiblingDecisions;
 pub(crate) use stream_writer::StreamWriter;
 pub(crate) use validation::BatchValidator;

@@ -4,17 +4,18 @@
 //! Rejecting or appending a batch again is always safe, because an ID executes at most once.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::mem;
 
 use bytes::Bytes;
 use mergeledger_protocol::client::{OperationResult, Response};
 use mergeledger_protocol::cut::StreamRange;
+use mergeledger_protocol::decisions::{DecisionStage, Decisions};
 use mergeledger_protocol::entry::EntryPayload;
 use mergeledger_protocol::peer::EntryId;
 use mergeledger_types::{BlockNumber, Outcome, PaymentId};
 
 use super::batch_part::BatchPart;
-use crate::completed_block::{BlockLayout, CompletedBlock, EarlyResults};
 use crate::context::Context;
 use crate::counters::count_outcome;
 use crate::outgoing::ReplyAddress;
@@ -38,6 +39,50 @@ struct AppendedEntry {
 }
 
 impl AppendedEntry {
+    /// Answers each part that has had no response, or that has a new outcome.
+    fn answer_parts(
+        &mut self,
+        block: BlockNumber,
+        exceptions: &[(u32, OperationResult)],
+        is_from_sibling: bool,
+        context: &mut Context,
+    ) {
+        self.is_cut = true;
+        let find_index = |offset| exceptions.partition_point(|entry| entry.0 < offset);
+        let mut end = 0;
+        for (part_index, part) in self.parts.iter_mut().enumerate() {
+            let start = end;
+            end += part.ids.len() as u32;
+            let answered = self.pending_indices.get_mut(part_index);
+            if answered.as_ref().is_some_and(|indices| indices.is_empty()) {
+                continue;
+            }
+            let exceptions = exceptions[find_index(start)..find_index(end)].iter();
+            let exceptions =
+                Vec::from_iter(exceptions.map(|&(index, result)| (index - start, result)));
+            if let Some(indices) = answered {
+                let previous_count = indices.len();
+                *indices = part.send_results(block, indices.iter().copied(), &exceptions, context);
+                context.counters.later_pass_outcome_count +=
+                    (previous_count - indices.len()) as u64;
+                continue;
+            }
+            if is_from_sibling {
+                let replays = exceptions
+                    .iter()
+                    .filter(|entry| matches!(entry.1, OperationResult::Replayed(_)));
+                context.counters.sibling_replay_count += replays.count() as u64;
+                context.counters.sibling_reply_count += 1;
+            }
+            self.pending_indices.push(part.send_results(
+                block,
+                0..end - start,
+                &exceptions,
+                context,
+            ));
+        }
+    }
+
     fn into_unfinished_parts(self) -> impl Iterator<Item = BatchPart> {
         let mut pending_indices = self.pending_indices.into_iter();
         (self.parts.into_iter())
@@ -46,9 +91,9 @@ impl AppendedEntry {
 }
 
 impl Replies {
-    /// Returns the cost of the batches that wait for their first response.
-    pub fn get_outstanding_cost(&self) -> u64 {
-        let parts = self.appended.values().flat_map(|entry| &entry.parts);
+    pub fn get_uncut_cost(&self) -> u64 {
+        let parts =
+            self.appended.values().filter(|entry| !entry.is_cut).flat_map(|entry| &entry.parts);
         parts.map(BatchPart::get_outstanding_cost).sum()
     }
 
@@ -107,71 +152,35 @@ impl Replies {
         parts.map(|part| part.address).chain(waiters)
     }
 
-    pub fn answer_early(
-        &mut self,
-        block: BlockNumber,
-        early: &EarlyResults,
-        context: &mut Context,
-    ) {
-        let EarlyResults { layout, results, .. } = early;
-        self.answer_resolved(&results.resolved, context);
-        self.answer_entries(block, layout, &results.exceptions, context);
+    pub fn is_waiting_for(&self, id: EntryId) -> bool {
+        self.appended.contains_key(&id)
     }
 
-    /// Answers each part that has had no response, or that has a new outcome.
-    fn answer_entries(
+    /// Sends the new results, and returns the parts that the block skipped. Operations that it deferred
+    /// then wait by ID. Decisions may repeat, and those of siblings come in any order.
+    pub fn apply_decisions(
         &mut self,
-        block: BlockNumber,
-        layout: &BlockLayout,
-        exceptions: &[(u32, OperationResult)],
-        context: &mut Context,
-    ) {
-        let find_index = |offset| exceptions.partition_point(|entry| entry.0 < offset);
-        for (id, mut offset) in layout.iter_entries() {
-            let Some(entry) = self.appended.get_mut(&id) else { continue };
-            entry.is_cut = true;
-            for (part_index, part) in entry.parts.iter_mut().enumerate() {
-                let operation_count = part.ids.len() as u32;
-                let part_offset = offset;
-                offset += operation_count;
-                let answered = entry.pending_indices.get_mut(part_index);
-                if answered.as_ref().is_some_and(|indices| indices.is_empty()) {
-                    continue;
-                }
-                let exceptions = &exceptions[find_index(part_offset)..find_index(offset)];
-                let exceptions = Vec::from_iter(
-                    exceptions.iter().map(|&(index, result)| (index - part_offset, result)),
-                );
-                if let Some(indices) = answered {
-                    let previous_count = indices.len();
-                    *indices =
-                        part.send_results(block, indices.iter().copied(), &exceptions, context);
-                    context.counters.later_pass_outcome_count +=
-                        previous_count.saturating_sub(indices.len()) as u64;
-                } else {
-                    let indices =
-                        part.send_results(block, 0..operation_count, &exceptions, context);
-                    entry.pending_indices.push(indices);
-                }
-            }
-        }
-    }
-
-    /// Sends the block's last results, and returns the parts that it skipped. The operations that
-    /// it deferred then wait by ID.
-    pub fn answer_block(
-        &mut self,
-        completed: &CompletedBlock,
+        decisions: &Decisions,
+        is_from_sibling: bool,
         context: &mut Context,
     ) -> Vec<BatchPart> {
-        let CompletedBlock { block, layout, exceptions, resolved, skipped_indices, .. } = completed;
-        self.answer_resolved(resolved, context);
-        self.answer_entries(*block, layout, exceptions, context);
+        self.answer_resolved(&decisions.resolved, is_from_sibling, context);
         let mut skipped_parts = Vec::new();
-        for (id, offset) in layout.iter_entries() {
-            let Some(entry) = self.appended.remove(&id) else { continue };
-            if skipped_indices.binary_search(&offset).is_ok() {
+        for decided in &decisions.entries {
+            let Entry::Occupied(mut entry) = self.appended.entry(decided.id) else { continue };
+            entry.get_mut().answer_parts(
+                decisions.block,
+                &decided.exceptions,
+                is_from_sibling,
+                context,
+            );
+            if decisions.stage != DecisionStage::Finished {
+                continue;
+            }
+            let entry = entry.remove();
+            if decided.is_skipped {
                 context.counters.skipped_entry_count += 1;
+                context.counters.sibling_skip_count += u64::from(is_from_sibling);
                 skipped_parts.extend(entry.into_unfinished_parts());
                 continue;
             }
@@ -186,11 +195,17 @@ impl Replies {
         skipped_parts
     }
 
-    fn answer_resolved(&mut self, resolved: &[(PaymentId, Outcome)], context: &mut Context) {
+    fn answer_resolved(
+        &mut self,
+        resolved: &[(PaymentId, Outcome)],
+        is_from_sibling: bool,
+        context: &mut Context,
+    ) {
         let mut outcomes_by_address = BTreeMap::<ReplyAddress, Vec<(u32, Outcome)>>::new();
         for (id, outcome) in resolved {
             let Some(waiters) = self.deferred.remove(id) else { continue };
             count_outcome(&mut context.counters, outcome.get_refusal());
+            context.counters.sibling_resolved_count += u64::from(is_from_sibling);
             for (address, index) in waiters {
                 outcomes_by_address.entry(address).or_default().push((index, *outcome));
             }

@@ -105,7 +105,7 @@ impl Replica {
                 open.execution.handle_messages_sent(round.step, context.now);
                 let mut outboxes = vec![(round, outbox)];
                 if let Some(early) = early_results {
-                    self.streams.replies.answer_early(round.block, &early, context);
+                    self.streams.answer_early(round, &early, context);
                     outboxes.extend(early.deferred_demands.map(|outbox| {
                         (open.execution.handle_deferred_demands(round.block + 1), outbox)
                     }));

@@ -8,7 +8,6 @@ mod cross_check;
 mod digests;
 mod events;
 mod execution;
-mod lag;
 mod log_leases;
 mod maintenance;
 mod membership;
@@ -34,7 +33,6 @@ use mergeledger_storage::LogLocation;
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
 
 pub(crate) use self::events::{ReplicaEvent, ReplicaOutput};
-use self::lag::Lag;
 use self::log_leases::LogLeases;
 use self::membership::Membership;
 use self::open_shard::OpenShard;
@@ -61,7 +59,6 @@ pub(crate) struct Replica {
     /// Files change owner between phases, so a phase's work waits for all earlier tasks to end.
     task_count: usize,
     membership: Membership,
-    lag: Lag,
     log: ShardLog,
     checkpoint: CheckpointExtent,
     streams: Streams,
@@ -88,7 +85,6 @@ impl Replica {
             phase: Phase::Closed(context.now),
             task_count: 0,
             membership: Membership::default(),
-            lag: Lag::default(),
             log,
             checkpoint: CheckpointExtent::default(),
             streams: Streams::new(id, context),
@@ -102,7 +98,6 @@ impl Replica {
         for range in update.cuts.iter().flat_map(|cut| cut.get_shard_ranges(self.id)) {
             self.streams.replies.mark_cut(range);
         }
-        self.lag.handle_feed_update(self.get_finished_block(), context);
         self.streams.update_epoch(context);
         self.streams.writer.mark_cut(update.cut_positions.get(&self.id).copied().unwrap_or(0));
         self.membership.update_placement(self.id, context);
@@ -128,6 +123,9 @@ impl Replica {
                 context.outgoing.send_to_sibling(from, self.id, ReplicaMessage::Pong);
             }
             (ReplicaMessage::Pong, _) => self.quorum_probe.record_response(from, self.id, context),
+            (ReplicaMessage::Decisions(decisions), _) => {
+                self.streams.handle_decisions(from, decisions, context)
+            }
             (ReplicaMessage::FetchEntries(ids), _) => {
                 self.sibling_requests.queue_entry_request(from, &ids, &self.log);
             }
@@ -213,7 +211,7 @@ impl Replica {
     }
 
     pub fn append_batches(&mut self, context: &mut Context) {
-        if !self.membership.is_voter() || context.log.is_blocked() {
+        if !self.membership.is_voter() || context.log.is_blocked() || !self.can_check_ids(context) {
             self.streams.reject_all(context);
         }
         self.streams.append_batches(self.get_finished_block(), &mut self.log, context);
@@ -228,13 +226,17 @@ impl Replica {
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.streams.writer.retransmit_entries(context);
         self.repair_checkpoint(context);
+        let (is_current, finished_block) = (self.is_current(context), self.get_finished_block());
         if let Phase::Open(open) = &mut self.phase {
             open.has_complete_index = open.shard.store.is_index_complete();
-        }
-        if let Phase::Open(open) = &mut self.phase
-            && let Some(arrival_limit) = context.now.0.checked_sub(context.limits.query_timeout)
-        {
-            open.reject_queries(MonotonicTime(arrival_limit), context);
+            let (now, timeout) = (context.now, context.limits.query_timeout);
+            open.reject_queries(
+                &|query| {
+                    now - query.arrival_time >= timeout
+                        || !is_current && query.get_required_block() > finished_block
+                },
+                context,
+            );
         }
     }
 
@@ -331,7 +333,8 @@ impl Replica {
 
     /// Returns whether the replica takes new operations.
     pub fn is_serving(&self, context: &Context) -> bool {
-        self.is_current(context)
+        self.is_live(context)
+            && self.can_check_ids(context)
             && self.has_complete_index()
             && !context.is_within_disk_reserve()
             && !context.feed.are_reports_lost
@@ -339,12 +342,29 @@ impl Replica {
             && !self.quorum_probe.is_timed_out(context)
     }
 
-    /// Returns whether the replica votes and is not behind.
+    /// Returns whether the replica votes, and finishes blocks about when a majority does.
     fn is_current(&self, context: &Context) -> bool {
-        self.can_vote()
-            && self.lag.is_within_lag_limit(self.get_finished_block(), context)
-            && context.feed.is_live(context.now)
-            && !context.log.is_blocked()
+        let (feed, next_block) = (&context.feed, self.get_finished_block() + 1);
+        let is_recent = feed.find_cut(next_block).is_some()
+            && feed.get_block_age(next_block, context.now) < feed.timing.max_read_delay;
+        self.is_live(context) && (next_block > feed.watermark || is_recent)
+    }
+
+    /// Beyond half of the ID window, a check could expire before its cut, again and again.
+    fn can_check_ids(&self, context: &Context) -> bool {
+        #[cfg(feature = "planted-bugs")]
+        if crate::planted_bugs::is_planted(
+            crate::planted_bugs::PlantedBug::DistantWriterAcceptsBatches,
+        ) {
+            return true;
+        }
+        let feed = &context.feed;
+        let oldest_block = feed.last_block.saturating_sub(feed.config.get_id_window() / 2);
+        self.get_finished_block() >= oldest_block.min(feed.watermark)
+    }
+
+    fn is_live(&self, context: &Context) -> bool {
+        self.can_vote() && context.feed.is_live(context.now) && !context.log.is_blocked()
     }
 
     /// Returns whether clients wait noticeably long for this replica's next block.
@@ -368,16 +388,14 @@ impl Replica {
         self.get_open_shard()?.execution.get_waiter(context)
     }
 
-    pub fn get_outstanding_cost(&self) -> u64 {
-        self.streams.intake.get_outstanding_cost() + self.streams.replies.get_outstanding_cost()
+    pub fn get_uncut_cost(&self) -> u64 {
+        self.streams.intake.get_outstanding_cost() + self.streams.replies.get_uncut_cost()
     }
 
     pub fn get_lag_state(&self, context: &Context) -> LagState {
         if !self.is_serving(context) {
             LagState::Lagging
-        } else if self.lag.was_recently_excessive(context)
-            || self.quorum_probe.was_recently_late(context)
-        {
+        } else if self.quorum_probe.was_recently_late(context) {
             LagState::Recovering
         } else {
             LagState::Current
@@ -456,7 +474,7 @@ impl Replica {
     /// Leaves the current phase for one without a ledger, and ends all requests.
     fn enter_phase(&mut self, phase: Phase, context: &mut Context) {
         if let Phase::Open(mut open) = std::mem::replace(&mut self.phase, phase) {
-            open.reject_queries(context.now, context);
+            open.reject_queries(&|_| true, context);
         }
         self.streams.reject_all(context);
         self.sibling_requests = SiblingRequests::default();

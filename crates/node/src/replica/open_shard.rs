@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use mergeledger_protocol::status::HotAccount;
-use mergeledger_types::{BlockNumber, MonotonicTime, ShardId};
+use mergeledger_types::{BlockNumber, ShardId};
 
 use super::catch_up::CatchUp;
 use super::cross_check::CrossCheck;
 use super::digests::Digests;
 use super::execution::Execution;
 use super::maintenance::Maintenance;
-use super::queries::QueryQueue;
+use super::queries::{PendingQuery, QueryQueue};
 use super::repair::Repair;
 use super::shard::Shard;
 use crate::completed_block::CompletedBlock;
@@ -72,10 +72,14 @@ impl OpenShard {
         *entry_count = completed.statistics.max_account_entry_count.max(*entry_count);
     }
 
-    pub fn reject_queries(&mut self, arrival_limit: MonotonicTime, context: &mut Context) {
-        self.queries.reject_queries(arrival_limit, context);
-        self.history_queries.reject_queries(arrival_limit, context);
-        self.archive_queries.reject_queries(arrival_limit, context);
+    pub fn reject_queries(
+        &mut self,
+        is_rejected: &dyn Fn(&PendingQuery) -> bool,
+        context: &mut Context,
+    ) {
+        self.queries.reject_queries(is_rejected, context);
+        self.history_queries.reject_queries(is_rejected, context);
+        self.archive_queries.reject_queries(is_rejected, context);
     }
 
     /// Blocks up to `checkpoint_block` are durable whatever the log holds.

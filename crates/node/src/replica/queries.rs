@@ -79,14 +79,19 @@ impl QueryQueue {
         Ok(())
     }
 
-    /// Rejects the queries that arrived before `arrival_limit`.
-    pub fn reject_queries(&mut self, arrival_limit: MonotonicTime, context: &mut Context) {
-        while let Some(query) =
-            self.queries.pop_front_if(|query| query.arrival_time <= arrival_limit)
-        {
-            self.cost_sum -= query.estimate_cost();
-            context.outgoing.send_rejection(query.address, Rejection::Unavailable);
-        }
+    pub fn reject_queries(
+        &mut self,
+        is_rejected: &dyn Fn(&PendingQuery) -> bool,
+        context: &mut Context,
+    ) {
+        self.queries.retain(|query| {
+            let is_rejected = is_rejected(query);
+            if is_rejected {
+                self.cost_sum -= query.estimate_cost();
+                context.outgoing.send_rejection(query.address, Rejection::Unavailable);
+            }
+            !is_rejected
+        });
     }
 
     /// Takes the queries whose block is finished, as far as the job's `cost_budget` lasts. Small

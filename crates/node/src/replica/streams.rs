@@ -5,12 +5,13 @@ use std::collections::BTreeSet;
 use mergeledger_protocol::client::Rejection;
 use mergeledger_protocol::config::ShardEpoch;
 use mergeledger_protocol::cut::StreamId;
-use mergeledger_protocol::peer::{EntryId, ReplicaMessage};
-use mergeledger_types::{BlockNumber, ShardId};
+use mergeledger_protocol::decisions::{DecisionStage, Decisions};
+use mergeledger_protocol::peer::{EntryId, ReplicaMessage, RoundId};
+use mergeledger_types::{BlockNumber, NodeId, ShardId};
 
-use crate::completed_block::CompletedBlock;
+use crate::completed_block::{CompletedBlock, EarlyResults};
 use crate::context::Context;
-use crate::ingest::{Intake, Replies, StreamWriter};
+use crate::ingest::{Intake, Replies, SiblingDecisions, StreamWriter};
 use crate::log::ShardLog;
 #[cfg(feature = "planted-bugs")]
 use crate::planted_bugs::{PlantedBug, is_planted};
@@ -20,6 +21,7 @@ pub(super) struct Streams {
     pub intake: Intake,
     pub writer: StreamWriter,
     pub replies: Replies,
+    sibling_decisions: SiblingDecisions,
     /// Entries, own ones included, whose writer waits for this replica's vote.
     unacknowledged: BTreeSet<EntryId>,
 }
@@ -27,8 +29,8 @@ pub(super) struct Streams {
 impl Streams {
     pub fn new(shard: ShardId, context: &Context) -> Self {
         let writer = create_writer(shard, context);
-        let (intake, replies, unacknowledged) = Default::default();
-        Self { shard, intake, writer, replies, unacknowledged }
+        let (intake, replies, sibling_decisions, unacknowledged) = Default::default();
+        Self { shard, intake, writer, replies, sibling_decisions, unacknowledged }
     }
 
     /// Opens a new stream if the shard's epoch has changed. The cuts up to that change must have
@@ -59,15 +61,79 @@ impl Streams {
             return;
         }
         let oldest_block = finished_block.saturating_sub(margin_block_count);
-        self.replies.append_parts(self.intake.take_checked_parts(oldest_block), |batches| {
+        let parts = self.intake.take_checked_parts(oldest_block);
+        #[cfg(feature = "planted-bugs")]
+        let parts = Vec::from_iter(parts.into_iter().map(|mut part| {
+            if is_planted(PlantedBug::SiblingDecisionsExtendCheck) {
+                part.checked_block =
+                    part.checked_block.max(self.sibling_decisions.find_newest_block());
+            }
+            part
+        }));
+        self.replies.append_parts(parts, |batches| {
             let id = self.writer.append_entry(batches, log, context);
             self.unacknowledged.insert(id);
             id
         });
     }
 
+    /// `round` follows the grant round that gave the `early` results.
+    pub fn answer_early(&mut self, round: RoundId, early: &EarlyResults, context: &mut Context) {
+        let select_decisions = |writer| Decisions {
+            block: round.block,
+            stage: DecisionStage::Step(round.step),
+            entries: early.layout.select_entries(writer, &early.results.exceptions, &[]),
+            resolved: early.results.resolved.clone(),
+        };
+        self.publish_decisions(select_decisions, context);
+    }
+
     pub fn answer_block(&mut self, completed: &CompletedBlock, context: &mut Context) {
-        self.intake.queue_parts(self.replies.answer_block(completed, context));
+        let CompletedBlock { block, layout, exceptions, skipped_indices, resolved, .. } = completed;
+        let select_decisions = |writer| Decisions {
+            block: *block,
+            stage: DecisionStage::Finished,
+            entries: layout.select_entries(writer, exceptions, skipped_indices),
+            resolved: resolved.clone(),
+        };
+        let own = self.publish_decisions(select_decisions, context);
+        self.sibling_decisions.verify_decisions(&own, context);
+    }
+
+    /// Gives each writer its decisions, and returns this node's.
+    fn publish_decisions(
+        &mut self,
+        select_decisions: impl Fn(NodeId) -> Decisions,
+        context: &mut Context,
+    ) -> Decisions {
+        let own = select_decisions(context.node);
+        self.intake.queue_parts(self.replies.apply_decisions(&own, false, context));
+        self.sibling_decisions.send_decisions(
+            self.shard,
+            (own.block, own.stage),
+            select_decisions,
+            context,
+        );
+        own
+    }
+
+    pub fn handle_decisions(
+        &mut self,
+        from: NodeId,
+        mut decisions: Decisions,
+        context: &mut Context,
+    ) {
+        #[cfg(feature = "planted-bugs")]
+        if is_planted(PlantedBug::SiblingDecisionsOmitUndecided) {
+            for entry in &mut decisions.entries {
+                entry.exceptions.retain(|exception| {
+                    exception.1 != mergeledger_protocol::client::OperationResult::Deferred
+                });
+            }
+        }
+        decisions.entries.retain(|entry| self.replies.is_waiting_for(entry.id));
+        self.intake.queue_parts(self.replies.apply_decisions(&decisions, true, context));
+        self.sibling_decisions.record_decisions(from, decisions);
     }
 
     /// Ends every request, for a replica that may skip blocks or leave the shard.
