@@ -9,13 +9,9 @@ pub struct Timing {
     pub block_interval: Duration,
     /// Credits are amounts per this period. Shorter periods would follow noise.
     pub control_period: Duration,
-    /// The time from a cut to the end of its block that the admission limit aims for. It exceeds
-    /// the block interval, so that executors have a next block when they finish one.
-    pub saturated_block_latency: Duration,
-    /// Replaces `saturated_block_latency` while one credential's excess would delay another.
+    /// The time from a cut to the end of its block that the admission limit aims for, while one
+    /// credential's excess would delay another.
     pub shared_block_latency: Duration,
-    /// The admission limit follows its target this slowly, because feedback is four blocks late.
-    pub admission_time_constant: Duration,
     /// A credit without a renewal ends after this time, and so does a silent caller's demand.
     pub credit_lifetime: Duration,
     /// A read waits for a block that a majority has finished only until this long after its cut.
@@ -36,9 +32,7 @@ impl Timing {
         let timing = Self {
             block_interval,
             control_period,
-            saturated_block_latency: control_period * 2,
             shared_block_latency: control_period * 3 / 5,
-            admission_time_constant: block_interval * 2 + Duration::from_secs(1),
             credit_lifetime: control_period * 5,
             max_read_delay: block_interval + Duration::from_millis(100),
             max_serving_lag: Duration::from_millis(200),
@@ -48,7 +42,7 @@ impl Timing {
         };
         let lag_thresholds =
             [timing.max_serving_lag, timing.max_trailing_duration, timing.recovering_duration];
-        let renewal_time = block_interval + timing.saturated_block_latency;
+        let renewal_time = block_interval + control_period * 2;
         assert!(
             lag_thresholds.is_sorted() && renewal_time < timing.credit_lifetime,
             "durations are out of order in {timing:?}"

@@ -1,8 +1,9 @@
 //! The leader's controller of the admission limit: the cost per second that a node may accept.
 //!
-//! A block's cost over its service time is the rate at which the cluster drains work. The cluster's
-//! *budget* slowly follows that rate times a target utilization. Each block, the budget is divided
-//! by the nodes' demands, which a failover shifts at once. See `journal/flow-control.md`.
+//! A block's cost over its service time, at the median node, measures the cluster's *capacity*. The
+//! *budget* is somewhat more, so it does not regulate an overload: each node's window on the cost
+//! above the watermark does. Each block, the budget is divided by the nodes' demands, which a
+//! failover shifts at once. See `journal/admission-window.md`.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -13,18 +14,19 @@ use mergeledger_protocol::flow::{
 use mergeledger_protocol::timing::Timing;
 use mergeledger_types::BlockNumber;
 
-/// Costs and service times are medians over this many blocks. A stall or an election lengthens one
-/// block, so it lowers nothing.
-const SAMPLE_COUNT: usize = 5;
+/// The capacity is measured over the newest blocks whose service takes this many control periods.
+/// Counting blocks instead would let the small ones after a backlog hide the large ones.
+const MEASURED_PERIOD_COUNT: u32 = 10;
+const MAX_SAMPLE_COUNT: usize = 64;
+const MIN_SAMPLE_COUNT: usize = 3;
 /// If even empty blocks miss the target latency, no limit would reach it.
 const MIN_LIMIT_DIVISOR: u64 = 8;
-/// A backlog is drained over this many control periods.
-const DRAIN_PERIOD_COUNT: f64 = 6.0;
-const MIN_UTILIZATION: f64 = 0.5;
-/// The budget rises to at most this multiple of the load. Accepting operations competes with
+/// The budget's multiple of the capacity, so that executors have a next block when they finish one.
+const BUDGET_RATIO: f64 = 1.25;
+/// The capacity rises to at most this multiple of the load. Accepting operations competes with
 /// executing them, so a light load overstates the capacity.
-const MAX_LOAD_RATIO: f64 = 2.5;
-/// The budget rises at once to this fraction of the newest block's rate, so that large machines and
+const MAX_LOAD_RATIO: f64 = 2.0;
+/// The capacity rises at once to this fraction of the newest block's rate, so that large machines and
 /// long blocks do not wait for the slow adjustment.
 const SAFE_UTILIZATION: f64 = 1.0 / 3.0;
 /// A block that ends within this fraction of the interval is too short to extrapolate from.
@@ -32,16 +34,12 @@ const MIN_LATENCY_DIVISOR: u32 = 32;
 /// A node may take this many even shares of the budget. That covers half the callers of a failed
 /// sibling; accepting more would slow the node's whole row.
 const MAX_NODE_SHARE_COUNT: f64 = 1.6;
-/// The budget suits the slowest row, because a row that lags causes resends. A row that exceeds the
-/// median by these ratios is faulty, and is left behind.
-const MAX_ROW_SERVICE_TIME_RATIO: f64 = 1.3;
-const MAX_ROW_LATENCY_RATIO: f64 = 2.0;
 
 pub(crate) struct AdmissionController {
     limit: u64,
     min_limit: u64,
     /// Cost per second, once there is a sample.
-    budget: Option<f64>,
+    capacity: Option<f64>,
     /// The newest is first.
     samples: VecDeque<BlockLoad>,
 }
@@ -49,7 +47,7 @@ pub(crate) struct AdmissionController {
 impl AdmissionController {
     pub fn new(limit: u64, initial_limit: u64) -> Self {
         let min_limit = initial_limit.div_ceil(MIN_LIMIT_DIVISOR);
-        Self { limit, min_limit, budget: None, samples: VecDeque::new() }
+        Self { limit, min_limit, capacity: None, samples: VecDeque::new() }
     }
 
     pub fn get_limit(&self) -> u64 {
@@ -57,25 +55,35 @@ impl AdmissionController {
     }
 
     pub fn update_limit(&mut self, mut reports: Vec<LoadReport>, timing: &Timing) {
-        let target_latency = select_target_latency(&reports, timing);
+        let budget_ratio = select_budget_ratio(&reports, timing);
         let node_count = reports.len() as f64;
         reports.retain(|report| report.lag != LagState::Lagging && report.last_block.block.0 > 0);
         let last_block = self.samples.front().map_or(BlockNumber(0), |sample| sample.block);
         let Some(load) = merge_loads(&reports).filter(|load| load.block > last_block) else {
             return;
         };
-        self.samples.truncate(SAMPLE_COUNT - 1);
+        let mut service_time = Duration::ZERO;
+        self.samples.retain(|sample| {
+            service_time += sample.service_time.min(timing.control_period);
+            service_time <= timing.control_period * MEASURED_PERIOD_COUNT
+        });
+        self.samples.truncate(MAX_SAMPLE_COUNT - 1);
         self.samples.push_front(load);
-        if self.samples.len() <= SAMPLE_COUNT / 2 {
+        if self.samples.len() < MIN_SAMPLE_COUNT {
             return;
         }
-        let mut budget = self.budget.unwrap_or(self.limit as f64 * node_count);
-        let target = self.propose_budget(budget, target_latency, timing);
-        let gain = timing.block_interval.div_duration_f64(timing.admission_time_constant);
-        budget *= (target.max(self.min_limit as f64 * node_count) / budget).powf(gain);
         let latency = load.latency.max(timing.block_interval / MIN_LATENCY_DIVISOR);
-        budget = budget.max(load.admitted_cost as f64 / latency.as_secs_f64() * SAFE_UTILIZATION);
-        self.budget = Some(budget);
+        let capacity = self.capacity.unwrap_or(self.limit as f64 * node_count / budget_ratio);
+        let capacity = self
+            .measure_capacity(
+                capacity,
+                timing.control_period.mul_f64(budget_ratio.min(1.0)),
+                timing,
+            )
+            .max(load.admitted_cost as f64 / latency.as_secs_f64() * SAFE_UTILIZATION)
+            .max(self.min_limit as f64 * node_count);
+        self.capacity = Some(capacity);
+        let budget = capacity * budget_ratio;
         // Callers may all use a few nodes. Those can take more for as long as blocks stay short.
         let highest_cost = reports.iter().map(|report| report.last_block.admitted_cost).max();
         let safe_limit =
@@ -86,24 +94,20 @@ impl AdmissionController {
         tracing::trace!(self.limit, budget, ?load, "updated the admission limit");
     }
 
-    fn propose_budget(&self, budget: f64, target_latency: Duration, timing: &Timing) -> f64 {
-        let samples = self.samples.iter();
-        let cost = find_median(samples.clone().map(|sample| sample.admitted_cost));
-        let service_time = find_median(samples.map(|sample| sample.service_time));
-        let (cost, service_time) = cost.zip(service_time).expect("there are samples");
-        let (latency, period) = (self.samples[0].latency, timing.control_period);
-        let convert_to_periods = |duration: Duration| duration.div_duration_f64(period);
-        let spare_latency = convert_to_periods(target_latency.max(period))
-            - convert_to_periods(latency.max(period));
-        let utilization =
-            convert_to_periods(target_latency.min(period)) + spare_latency / DRAIN_PERIOD_COUNT;
-        let load_ratio =
-            timing.block_interval.div_duration_f64(service_time) * utilization.max(MIN_UTILIZATION);
-        let target =
-            cost as f64 / timing.block_interval.as_secs_f64() * load_ratio.min(MAX_LOAD_RATIO);
+    fn measure_capacity(&self, capacity: f64, target_latency: Duration, timing: &Timing) -> f64 {
+        let mut samples = Vec::from_iter(&self.samples);
+        samples.sort_by_key(|sample| sample.service_time);
+        // A stall or an election lengthens one block, which must lower nothing.
+        samples.pop();
+        let costs = samples.iter().map(|sample| sample.admitted_cost);
+        let service_time: Duration = samples.iter().map(|sample| sample.service_time).sum();
+        let rate = costs.clone().sum::<u64>() as f64 / service_time.as_secs_f64().max(f64::EPSILON);
         // A short block is mostly fixed cost, so its rate is only a lower bound.
-        let is_overloaded = latency > target_latency && load_ratio < 1.0;
-        if is_overloaded { target } else { target.max(budget) }
+        if samples.last().is_some_and(|sample| sample.service_time > target_latency) {
+            return rate;
+        }
+        let load = costs.max().unwrap_or(0) as f64 / timing.block_interval.as_secs_f64();
+        capacity.max(rate.min(load * MAX_LOAD_RATIO))
     }
 }
 
@@ -121,14 +125,18 @@ fn divide_budget(budget: f64, reports: &[LoadReport], control_period: Duration) 
     limit.max(1.0).ceil() as u64
 }
 
-fn select_target_latency(reports: &[LoadReport], timing: &Timing) -> Duration {
+fn select_budget_ratio(reports: &[LoadReport], timing: &Timing) -> f64 {
     let [mut active, mut limited] = [CredentialFilter::default(); 2];
     for report in reports {
         active.insert_all(report.active_credentials);
         limited.insert_all(report.limited_credentials);
     }
     let is_shared = limited != CredentialFilter::default() && limited != active;
-    if is_shared { timing.shared_block_latency } else { timing.saturated_block_latency }
+    if is_shared {
+        timing.shared_block_latency.div_duration_f64(timing.control_period)
+    } else {
+        BUDGET_RATIO
+    }
 }
 
 fn merge_loads(reports: &[LoadReport]) -> Option<BlockLoad> {
@@ -136,26 +144,9 @@ fn merge_loads(reports: &[LoadReport]) -> Option<BlockLoad> {
     Some(BlockLoad {
         block: find_median(loads.clone().map(|load| load.block))?,
         admitted_cost: loads.clone().map(|load| load.admitted_cost).sum(),
-        latency: find_slowest_row_value(
-            loads.clone().map(|load| load.latency),
-            MAX_ROW_LATENCY_RATIO,
-        )?,
-        service_time: find_slowest_row_value(
-            loads.map(|load| load.service_time),
-            MAX_ROW_SERVICE_TIME_RATIO,
-        )?,
+        latency: find_median(loads.clone().map(|load| load.latency))?,
+        service_time: find_median(loads.map(|load| load.service_time))?,
     })
-}
-
-/// The nodes of a row wait for each other, so the middle of the slowest third stands for a row.
-fn find_slowest_row_value(
-    values: impl Iterator<Item = Duration>,
-    max_ratio: f64,
-) -> Option<Duration> {
-    let mut values: Vec<_> = values.collect();
-    values.sort_unstable();
-    let median = values.get(values.len() / 2)?;
-    Some(values[values.len() * 5 / 6].min(median.mul_f64(max_ratio)))
 }
 
 fn find_median<T: Copy + Ord>(values: impl Iterator<Item = T>) -> Option<T> {

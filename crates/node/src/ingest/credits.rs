@@ -11,8 +11,12 @@ use mergeledger_types::{MonotonicTime, Principal};
 
 use crate::outgoing::ConnectionId;
 
-/// Credits shrink so that at most this many shares are unanswered. That covers a stalled cluster.
-const MAX_OUTSTANDING_SHARE_COUNT: u64 = 4;
+/// The window: at most this many shares are admitted and not below the watermark. So an overloaded
+/// node admits at the pace at which a majority finishes blocks.
+const MAX_OUTSTANDING_SHARE_COUNT: u64 = 5;
+/// A period gets this fraction of the free window. Credits take effect a period late, so granting all
+/// of it would make large and small blocks alternate.
+const FREE_WINDOW_DIVISOR: u64 = 2;
 /// Batches are rejected once a credential has exceeded its credits by this many shares, or the node
 /// has exceeded `MAX_OUTSTANDING_SHARE_COUNT` by twice as many.
 const MAX_EXCESS_SHARE_COUNT: u64 = 3;
@@ -28,9 +32,9 @@ pub(crate) struct Credits {
     timing: Timing,
     /// The admission limit, per control period.
     share: u64,
-    /// The part of `share` that this period may add to the unanswered cost.
+    /// The part of `share` that this period may admit.
     available_cost: u64,
-    /// Unanswered at the start of this period, or admitted since.
+    /// In the window at the start of this period, or admitted since.
     outstanding_cost: u64,
     period_start_time: MonotonicTime,
     congestion_end_time: MonotonicTime,
@@ -127,7 +131,9 @@ impl Credits {
         (self.period_start_time, self.outstanding_cost) = (now, outstanding_cost);
         self.share = compute_share(limit, &self.timing);
         let max_outstanding_cost = MAX_OUTSTANDING_SHARE_COUNT * self.share;
-        self.available_cost = max_outstanding_cost.saturating_sub(outstanding_cost).min(self.share);
+        self.available_cost = (max_outstanding_cost.saturating_sub(outstanding_cost)
+            / FREE_WINDOW_DIVISOR)
+            .min(self.share);
         self.callers.retain(|_, caller| {
             caller.previous_admitted_cost = mem::take(&mut caller.admitted_cost);
             now - caller.request_time < credit_lifetime
@@ -276,7 +282,7 @@ mod tests {
         let timing = Timing::new(Duration::from_millis(200));
         let list_periods = |caller_count| {
             let mut credits = Credits::new(SHARE, timing);
-            credits.record_block_latency(NOW, timing.saturated_block_latency);
+            credits.record_block_latency(NOW, timing.control_period * 2);
             [NOW, NOW + timing.credit_lifetime].map(|now| {
                 (0..caller_count)
                     .for_each(|id| credits.record_frame(now, id, &create_principal("a"), 0));

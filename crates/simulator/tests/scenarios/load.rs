@@ -87,25 +87,34 @@ fn equal_seeds_give_equal_reports() {
     assert_eq!(first, second);
 }
 
-#[test]
-fn peak_overload_keeps_the_capacity() {
-    let capacity = 2.0 * NODE_CAPACITY;
+/// `capacity` must be held with a normal latency, and 95% of it when twice as much is offered.
+fn check_overload(mix: PaymentMix, capacity: f64) {
     let [normal, overloaded] = [1.0, 2.0].map(|factor| {
         let parameters = LoadParameters {
             hardware: Hardware { payment_scale: 4.0, slowdowns: vec![1.0; 6] },
             shard_count: 120,
             block_interval: DEFAULT_INTERVAL,
             rules_version: RulesVersion::LATEST,
-            contended_rate: 0.0,
+            contended_rate: capacity,
         };
         let mut simulation = LoadSimulation::new(&parameters, 0);
-        simulation.add_caller(&CallerOptions::new(PaymentMix::Peak, factor * capacity));
+        simulation.add_caller(&CallerOptions::new(mix, factor * capacity));
         simulation.run_step(Duration::from_secs(3));
         simulation.run_step(Duration::from_secs(6)).callers[0]
     });
     assert!(normal.p99_latency <= NORMAL_LATENCY, "at a capacity of {capacity}/s: {normal}");
     assert!(overloaded.decided_rate >= 0.95 * capacity, "overloaded: {overloaded}");
     assert!(overloaded.sends_per_payment <= 1.05, "overloaded: {overloaded}");
+}
+
+#[test]
+fn peak_overload_keeps_the_capacity() {
+    check_overload(PaymentMix::Peak, 2.0 * NODE_CAPACITY);
+}
+
+#[test]
+fn contended_overload_keeps_the_capacity() {
+    check_overload(PaymentMix::Contended, 550_000.0);
 }
 
 /// Unscaled, because the result depends on the cost of the client's largest batch.
