@@ -153,5 +153,7 @@ fn sibling_decisions_that_extend_the_id_check_fail_the_export_audit() {
 
 #[test]
 fn mismatch_that_stops_the_writer_stops_a_correct_node() {
-    assert_bug_is_caught("diverged", |_| plant_bug(PlantedBug::MismatchStopsWriter));
+    assert_bug_is_caught("disagrees with the majority", |_| {
+        plant_bug(PlantedBug::MismatchStopsWriter)
+    });
 }

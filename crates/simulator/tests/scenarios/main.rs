@@ -11,6 +11,7 @@ mod contention;
 mod divergence;
 mod duplicates;
 mod failures;
+mod fastest_row;
 mod id_check;
 mod idle_nodes;
 mod load;

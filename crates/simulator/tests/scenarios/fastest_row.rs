@@ -1,0 +1,79 @@
+//! A late replica replies from its siblings' decisions.
+
+use std::time::Duration;
+
+use mergeledger_node::Lane;
+use mergeledger_node::planted_bugs::{PlantedBug, plant_bug};
+use mergeledger_simulator::{ClusterParameters, MAX_OUTAGE_LATENCY, NodeAction};
+use mergeledger_types::NodeId;
+
+use crate::ledger::{Ledger, run_custom_scenario};
+
+const NODE: NodeId = NodeId(2);
+
+/// The client prefers `NODE`, and no routes move it away.
+fn run_late_node_scenario(scenario: impl Fn(&mut Ledger) + Sync) {
+    let create_parameters = |seed| {
+        let mut parameters = ClusterParameters::new(3, 3, 4, seed);
+        parameters.limits.sequencer.max_substituted_percent = 0;
+        parameters
+    };
+    run_custom_scenario(create_parameters, |ledger| {
+        let row = ledger.cluster.get_record(NODE).row;
+        ledger.client = ledger.add_client(row, Duration::from_secs(10));
+        ledger.run_load(Duration::from_secs(1));
+        scenario(ledger);
+    });
+}
+
+fn delay_blocks(ledger: &mut Ledger, delay: Duration) {
+    for lane in [Lane::Compute, Lane::Recovery] {
+        ledger.cluster.apply_to_node(NODE, NodeAction::SetLaneDelay(lane, delay));
+    }
+}
+
+fn stall_blocks(ledger: &mut Ledger, duration: Duration) {
+    delay_blocks(ledger, duration);
+    ledger.run_load(Duration::from_millis(300));
+    delay_blocks(ledger, Duration::ZERO);
+    ledger.run_load(duration + Duration::from_secs(1));
+}
+
+#[test]
+fn stall_of_a_second_delays_no_payment() {
+    run_late_node_scenario(|ledger| {
+        let get_counters = |ledger: &Ledger| ledger.cluster.get_status(NODE).unwrap().counters;
+        let reply_count = get_counters(ledger).sibling_reply_count;
+        delay_blocks(ledger, Duration::from_secs(1));
+        for _ in 0..4 {
+            let (payment, start_time) = (ledger.create_payment(), ledger.cluster.get_time());
+            ledger.commit_operation(&payment);
+            assert!(ledger.cluster.get_time() - start_time < Duration::from_millis(300));
+        }
+        assert!(get_counters(ledger).sibling_reply_count >= reply_count + 4);
+        delay_blocks(ledger, Duration::ZERO);
+        ledger.run_load(Duration::from_secs(2));
+        assert_eq!(get_counters(ledger).decision_mismatch_count, 0);
+    });
+}
+
+fn count_skipped_entries_in_long_stall(ledger: &mut Ledger) -> u64 {
+    stall_blocks(ledger, Duration::from_secs(5));
+    ledger.cluster.get_status(NODE).unwrap().counters.skipped_entry_count
+}
+
+#[test]
+fn distant_writer_rejects_batches_before_their_check_can_expire() {
+    run_late_node_scenario(|ledger| {
+        assert_eq!(count_skipped_entries_in_long_stall(ledger), 0);
+        assert!(ledger.measure_max_latency(0) < MAX_OUTAGE_LATENCY);
+    });
+}
+
+#[test]
+fn distant_writer_that_accepts_batches_has_them_skipped() {
+    run_late_node_scenario(|ledger| {
+        plant_bug(PlantedBug::DistantWriterAcceptsBatches);
+        assert_ne!(count_skipped_entries_in_long_stall(ledger), 0);
+    });
+}
