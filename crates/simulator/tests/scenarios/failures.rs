@@ -281,18 +281,18 @@ fn payments_continue_while_the_clock_of_the_leader_jumps_eight_hours_and_back() 
 fn payments_continue_while_empty_blocks_take_longer_than_the_interval() {
     // Later rules execute consecutive empty blocks without rounds.
     check_backlog_of_slow_blocks(RulesVersion::FIRST, 12, |cluster| {
-        cluster.run_for(Duration::from_secs(10))
+        cluster.run_for(Duration::from_millis(500))
     });
 }
 
 #[test]
 fn payments_continue_while_nearly_empty_blocks_take_longer_than_the_interval() {
     check_backlog_of_slow_blocks(RulesVersion::LATEST, 5, |cluster| {
-        run_nearly_empty_blocks(cluster, 500)
+        run_nearly_empty_blocks(cluster, 25)
     });
 }
 
-/// `run_blocks` must run the cluster for 10 s. `min_backlog` is in blocks, for a slowdown of 135.
+/// `run_blocks` must run the cluster for 500 ms. `min_backlog` is in blocks, for a slowdown of 135.
 fn check_backlog_of_slow_blocks(
     rules_version: RulesVersion,
     min_backlog: u64,
@@ -313,10 +313,14 @@ fn check_backlog_of_slow_blocks(
         };
         run_custom_scenario(create_parameters, |ledger| {
             ledger.apply_to_all_nodes(NodeAction::SetSlowdown(slowdown));
-            run_blocks(&mut ledger.cluster);
-            let status = ledger.cluster.get_status(NodeId(1)).unwrap();
-            let backlog = status.last_cut_block.0 - status.watermark.0;
-            assert!(expected_backlog.contains(&backlog), "slowdown {slowdown}: {status:?}");
+            let backlogs = [(); 20].map(|()| {
+                run_blocks(&mut ledger.cluster);
+                let status = ledger.cluster.get_status(NodeId(1)).unwrap();
+                status.last_cut_block.0 - status.watermark.0
+            });
+            // The watermark advances by several blocks at once, so one sample can miss the backlog.
+            let backlog = backlogs[16..].iter().max().unwrap();
+            assert!(expected_backlog.contains(backlog), "slowdown {slowdown}: {backlogs:?}");
             let payment = ledger.create_payment();
             ledger.commit_operation(&payment);
             ledger.apply_to_all_nodes(NodeAction::SetSlowdown(1));
