@@ -22,7 +22,7 @@ const MIN_SAMPLE_COUNT: usize = 3;
 /// If even empty blocks miss the target latency, no limit would reach it.
 const MIN_LIMIT_DIVISOR: u64 = 8;
 /// The budget's multiple of the capacity, so that executors have a next block when they finish one.
-const BUDGET_RATIO: f64 = 1.25;
+const BUDGET_RATIO: f64 = 1.1;
 /// The capacity rises to at most this multiple of the load. Accepting operations competes with
 /// executing them, so a light load overstates the capacity.
 const MAX_LOAD_RATIO: f64 = 2.0;
@@ -176,10 +176,12 @@ mod tests {
         for block in 1..=100 {
             let cut_time = INTERVAL * block;
             let finished_count = end_times.partition_point(|&time| time < cut_time) - 1;
-            // A node keeps at most four periods of its limit unanswered.
-            let backlog: u64 = loads[finished_count..].iter().map(|load| load.admitted_cost).sum();
+            // A node's window is computed before the previous cut, with the watermark of the one before.
+            let watermark =
+                end_times.partition_point(|&time| time + INTERVAL * 2 <= cut_time).max(1) - 1;
+            let backlog: u64 = loads[watermark..].iter().map(|load| load.admitted_cost).sum();
             let admitted_cost =
-                (limit.min(offered_rate) / 5).min((limit / 5 * 4).saturating_sub(backlog));
+                (limit.min(offered_rate) / 5).min(limit.saturating_sub(backlog) / 2);
             limit = controller.get_limit();
             let last_block = loads[..finished_count].last().copied().unwrap_or_default();
             let reports = vec![LoadReport { last_block, ..template }];

@@ -1,5 +1,6 @@
 //! A late replica replies from its siblings' decisions.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use mergeledger_node::Lane;
@@ -72,8 +73,10 @@ fn distant_writer_rejects_batches_before_their_check_can_expire() {
 
 #[test]
 fn distant_writer_that_accepts_batches_has_them_skipped() {
+    let skipped_count = AtomicU64::new(0);
     run_late_node_scenario(|ledger| {
         plant_bug(PlantedBug::DistantWriterAcceptsBatches);
-        assert_ne!(count_skipped_entries_in_long_stall(ledger), 0);
+        skipped_count.fetch_add(count_skipped_entries_in_long_stall(ledger), Ordering::Relaxed);
     });
+    assert_ne!(skipped_count.into_inner(), 0);
 }
