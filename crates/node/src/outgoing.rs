@@ -7,8 +7,8 @@ use mergeledger_protocol::client::{Answer, Rejection, RequestId, Response};
 use mergeledger_protocol::peer::{PeerFrame, PeerMessage, ReplicaMessage};
 use mergeledger_types::{Lineage, NodeId, ShardId};
 
-/// A frame ends with the message that reaches this size, far below the wire limit.
-const TARGET_FRAME_BYTES: usize = 4 << 20;
+/// A frame ends with the message that reaches this size, so that parallel connections share a burst.
+pub(crate) const TARGET_FRAME_BYTES: usize = 192 << 10;
 
 /// Chosen by the driver, and never reused.
 pub type ConnectionId = u64;

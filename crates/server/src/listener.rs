@@ -49,7 +49,7 @@ pub(crate) async fn accept_connections(
         let serve = move |slot| async move {
             match endpoint.accept(stream).await {
                 Ok(connection) => match (connection.purpose, &connection.principal) {
-                    (Purpose::Peer, &Principal::Node(peer)) => {
+                    (Purpose::Peer | Purpose::Bulk, &Principal::Node(peer)) => {
                         inputs.send_input(Input::PeerConnected(peer, Box::new(connection)));
                     }
                     _ => serve_client(slot, connection, &inputs).await,

@@ -11,7 +11,6 @@ use tokio::sync::Notify;
 
 use crate::connection_table::BufferCharge;
 
-/// Queued frames share one write up to this size.
 const WRITE_BATCH_BYTES: usize = 1 << 20;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -22,6 +21,8 @@ pub(crate) struct SendQueue<F> {
     state: Mutex<QueueState<F>>,
     frame_pushed: Notify,
     max_bytes: usize,
+    /// Queued frames share one write up to this size.
+    write_batch_bytes: usize,
 }
 
 struct QueueState<F> {
@@ -38,8 +39,12 @@ struct QueuedFrame<F> {
 
 impl<F: Serialize> SendQueue<F> {
     pub fn new(max_bytes: usize) -> Arc<Self> {
+        Self::with_write_batch(max_bytes, WRITE_BATCH_BYTES)
+    }
+
+    pub fn with_write_batch(max_bytes: usize, write_batch_bytes: usize) -> Arc<Self> {
         let state = Mutex::new(QueueState { frames: VecDeque::new(), total_bytes: 0 });
-        Arc::new(Self { state, frame_pushed: Notify::new(), max_bytes })
+        Arc::new(Self { state, frame_pushed: Notify::new(), max_bytes, write_batch_bytes })
     }
 
     /// `charge_buffer` gets the encoded size, and its result is kept until the frame is written.
@@ -48,8 +53,15 @@ impl<F: Serialize> SendQueue<F> {
         frame: F,
         charge_buffer: impl FnOnce(usize) -> Option<BufferCharge>,
     ) -> Result<(), QueueFull> {
-        let encoded_bytes = postcard::experimental::serialized_size(&frame)
-            .expect("every frame has a postcard encoding");
+        self.push_measured_frame(measure_frame(&frame), frame, charge_buffer)
+    }
+
+    pub fn push_measured_frame(
+        &self,
+        encoded_bytes: usize,
+        frame: F,
+        charge_buffer: impl FnOnce(usize) -> Option<BufferCharge>,
+    ) -> Result<(), QueueFull> {
         let mut state = self.lock_state();
         if state.total_bytes >= self.max_bytes {
             return Err(QueueFull);
@@ -93,7 +105,7 @@ impl<F: Serialize> SendQueue<F> {
 
     fn encode_batch(&self) -> (Vec<Vec<u8>>, Vec<BufferCharge>) {
         let (mut payloads, mut charges, mut batch_bytes) = (Vec::new(), Vec::new(), 0);
-        while batch_bytes < WRITE_BATCH_BYTES {
+        while batch_bytes < self.write_batch_bytes {
             let Some(queued) = self.lock_state().pop_frame() else { break };
             let mut payload = Vec::with_capacity(queued.encoded_bytes);
             encode_into(&queued.frame, &mut payload);
@@ -107,6 +119,10 @@ impl<F: Serialize> SendQueue<F> {
     fn lock_state(&self) -> MutexGuard<'_, QueueState<F>> {
         self.state.lock().expect("no thread panics while it holds the lock")
     }
+}
+
+pub(crate) fn measure_frame(frame: &impl Serialize) -> usize {
+    postcard::experimental::serialized_size(frame).expect("every frame has a postcard encoding")
 }
 
 impl<F> QueueState<F> {

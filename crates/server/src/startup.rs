@@ -19,7 +19,7 @@ use crate::input::{Input, InputSender, create_input_queue};
 use crate::listener::{accept_connections, bind_listener};
 use crate::memory_limit::choose_index_memory_bytes;
 use crate::monitoring::Monitor;
-use crate::peers::PeerLinks;
+use crate::peers::{MAX_BULK_CONNECTION_COUNT, PeerLinks};
 use crate::process::{count_available_cores, lower_thread_priority, raise_open_file_limit};
 use crate::versions::get_supported_versions;
 use crate::workers::WorkerPool;
@@ -67,7 +67,8 @@ pub fn run_node(file: &NodeFile, api: HttpApi) -> Result<(), ServerError> {
     }
 
     let workers = WorkerPool::start(core_count, &inputs)?;
-    let peers = PeerLinks::new(file.id, endpoint, inputs, network.clone());
+    let bulk_connection_count = (core_count / 2).min(MAX_BULK_CONNECTION_COUNT);
+    let peers = PeerLinks::new(file.id, endpoint, inputs, network.clone(), bulk_connection_count);
     // As a task, the loop runs after the readers that the same wake-up made ready.
     let event_loop = Driver::new(node, clock_origin, peers, workers).run_event_loop(receiver);
     let result = event_runtime.block_on(event_runtime.spawn(event_loop));

@@ -17,11 +17,15 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// rustls passes at most 64 records of 16 KiB to one `writev`. Its default limit is 64 KiB.
 const WRITE_BUFFER_BYTES: usize = 1 << 20;
+/// A write waits while the kernel holds more, so the next frame takes a connection that is free.
+const MAX_UNSENT_BULK_BYTES: u32 = 64 << 10;
 
 /// Which protocol a connection carries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
     Peer,
+    /// Large frames of the peer protocol, from the node that dialled. It may have several.
+    Bulk,
     Client,
 }
 
@@ -37,6 +41,7 @@ pub struct Connection {
 pub struct Endpoint {
     acceptor: TlsAcceptor,
     peer_connector: TlsConnector,
+    bulk_connector: TlsConnector,
     client_connector: TlsConnector,
     max_frame_bytes: usize,
 }
@@ -48,13 +53,14 @@ impl Endpoint {
         max_frame_bytes: usize,
     ) -> Result<Self, TransportError> {
         let protocols = [
-            list_protocol_names(Purpose::Peer, versions.peer),
+            list_protocol_names(Purpose::Peer, versions.peer.clone()),
+            list_protocol_names(Purpose::Bulk, versions.peer),
             list_protocol_names(Purpose::Client, versions.client),
         ];
         let mut server_config = tls::create_server_config(credentials)?;
         server_config.alpn_protocols = protocols.concat();
         let client_config = tls::create_client_config(credentials)?;
-        let [peer_connector, client_connector] = protocols.map(|names| {
+        let [peer_connector, bulk_connector, client_connector] = protocols.map(|names| {
             let mut config = client_config.clone();
             config.alpn_protocols = names;
             TlsConnector::from(Arc::new(config))
@@ -62,6 +68,7 @@ impl Endpoint {
         Ok(Self {
             acceptor: Arc::new(server_config).into(),
             peer_connector,
+            bulk_connector,
             client_connector,
             max_frame_bytes: max_frame_bytes.min(CONTINUATION_BIT as usize - 1),
         })
@@ -93,6 +100,7 @@ impl Endpoint {
     ) -> Result<Connection, TransportError> {
         let connector = match purpose {
             Purpose::Peer => &self.peer_connector,
+            Purpose::Bulk => &self.bulk_connector,
             Purpose::Client => &self.client_connector,
         };
         let socket = prepare_socket(connect_socket(address).await?)?;
@@ -116,14 +124,19 @@ impl Endpoint {
                 .alpn_protocol()
                 .is_some_and(|name| name.starts_with(get_name_prefix(*purpose).as_bytes()))
         };
-        let purpose = [Purpose::Peer, Purpose::Client].into_iter().find(is_negotiated);
+        let purpose =
+            [Purpose::Peer, Purpose::Bulk, Purpose::Client].into_iter().find(is_negotiated);
         let purpose = purpose.ok_or(TransportError::OtherVersion)?;
         let certificate = session.peer_certificates().and_then(<[_]>::first);
         let principal = read_principal(certificate.expect("both sides require a certificate"))?;
-        if purpose == Purpose::Peer && !matches!(principal, Principal::Node(_)) {
+        if purpose != Purpose::Client && !matches!(principal, Principal::Node(_)) {
             return Err(TransportError::NotNode);
         }
         enable_failure_detection(&socket.socket, purpose)?;
+        #[cfg(target_os = "linux")]
+        if purpose == Purpose::Bulk {
+            socket2::SockRef::from(&socket.socket).set_tcp_notsent_lowat(MAX_UNSENT_BULK_BYTES)?;
+        }
         // Requests have a bounded size. A stored block, which nodes send, has none.
         let reads_requests = purpose == Purpose::Client && matches!(stream, TlsStream::Server(_));
         let (reader, writer) = split_stream(stream, self.max_frame_bytes, !reads_requests);
@@ -134,6 +147,7 @@ impl Endpoint {
 fn get_name_prefix(purpose: Purpose) -> &'static str {
     match purpose {
         Purpose::Peer => "mergeledger-peer/",
+        Purpose::Bulk => "mergeledger-bulk/",
         Purpose::Client => "mergeledger-client/",
     }
 }

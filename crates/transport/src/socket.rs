@@ -42,7 +42,7 @@ pub(crate) fn enable_failure_detection(stream: &TcpStream, purpose: Purpose) -> 
     socket.set_tcp_keepalive(&keepalive)?;
     let acknowledgement_timeout = match purpose {
         // Retransmissions come after 0.2, 0.6, 1.4 and 3 s. Beyond the third, redialling is faster.
-        Purpose::Peer => Duration::from_millis(1600),
+        Purpose::Peer | Purpose::Bulk => Duration::from_millis(1600),
         // The timeout also covers a zero window, which is how a node applies back-pressure.
         Purpose::Client => Duration::from_secs(10),
     };

@@ -7,8 +7,7 @@ use mergeledger_protocol::DecodeError;
 use mergeledger_protocol::peer::{ExchangeBundle, RoundId};
 use mergeledger_types::{ShardCount, ShardId};
 
-/// A bundle ends with the source that reaches this size.
-const TARGET_BUNDLE_BYTES: usize = 2 << 20;
+use crate::outgoing::TARGET_FRAME_BYTES;
 
 /// Returns bundles that cover every pair of a source in `outboxes` and a shard in `destinations`.
 pub(super) fn pack_bundles(
@@ -21,7 +20,7 @@ pub(super) fn pack_bundles(
     while outboxes.peek().is_some() {
         let (mut sources, mut layout, mut messages) = (Vec::new(), Vec::new(), Vec::new());
         let (mut byte_count, mut empty_count) = (0, 0);
-        while let Some((source, outbox)) = outboxes.next_if(|_| byte_count < TARGET_BUNDLE_BYTES) {
+        while let Some((source, outbox)) = outboxes.next_if(|_| byte_count < TARGET_FRAME_BYTES) {
             sources.push(*source);
             for message in destinations.iter().map(|&shard| outbox.get_message(shard)) {
                 if message.is_empty() {

@@ -8,16 +8,15 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use mergeledger_protocol::config::NodeRecord;
 use mergeledger_protocol::decode;
 use mergeledger_protocol::peer::PeerFrame;
-use mergeledger_transport::{
-    Connection, Endpoint, FrameReader, FrameWriter, Purpose, TransportError,
-};
-use mergeledger_types::{NodeId, Principal};
-use tokio::sync::{mpsc, watch};
+use mergeledger_transport::{Connection, FrameReader, FrameWriter, Purpose, TransportError};
+use mergeledger_types::NodeId;
+use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinHandle};
 
+use super::MAX_FRAME_AGE;
+use super::dialer::{DialError, Dialer};
 use crate::input::{Input, InputSender};
 use crate::send_queue::SendQueue;
 
@@ -26,9 +25,6 @@ const MAX_DIAL_DELAY: Duration = Duration::from_millis(160);
 
 /// After a completed handshake with the wrong remote, which only an operator can fix.
 const MISCONFIGURED_DIAL_DELAY: Duration = Duration::from_secs(1);
-
-/// Frames that waited longer for a connection are obsolete, and would delay the current ones.
-const MAX_FRAME_AGE: Duration = Duration::from_secs(1);
 
 /// A peer that dials within this time of our own dial did so concurrently. One that dials later
 /// has lost the connection, even if this side has not noticed.
@@ -41,10 +37,8 @@ const MAX_READER_COUNT: usize = 3;
 
 pub(super) struct Link {
     pub node: NodeId,
-    pub peer: NodeId,
-    pub endpoint: Endpoint,
+    pub dialer: Dialer,
     pub inputs: InputSender,
-    pub known_nodes: watch::Receiver<Vec<NodeRecord>>,
     pub frames: Arc<SendQueue<PeerFrame>>,
     /// Oldest first.
     pub readers: Mutex<VecDeque<AbortHandle>>,
@@ -55,16 +49,6 @@ struct OpenConnection {
     reader_task: JoinHandle<()>,
     /// `None` if the peer dialled.
     dial_time: Option<Instant>,
-}
-
-#[derive(Debug, thiserror::Error)]
-enum DialError {
-    #[error("its address is unknown")]
-    UnknownAddress,
-    #[error("the certificate at its address names {0:?}")]
-    WrongPrincipal(Principal),
-    #[error(transparent)]
-    Transport(#[from] TransportError),
 }
 
 type AcceptedConnections = mpsc::UnboundedReceiver<Connection>;
@@ -78,12 +62,12 @@ impl Link {
                 dialed = self.dial_on_demand() => self.start_reader(dialed, Some(Instant::now())),
                 connection = accepted.recv() => self.start_reader(connection?, None),
             };
-            tracing::debug!(peer = %self.peer, "connected");
+            tracing::debug!(peer = %self.dialer.peer, "connected");
             self.frames.discard_old_frames(MAX_FRAME_AGE);
             while let Some(replacement) = self.use_connection(connection, &mut accepted).await {
                 connection = replacement;
             }
-            tracing::debug!(peer = %self.peer, "disconnected");
+            tracing::debug!(peer = %self.dialer.peer, "disconnected");
             tokio::time::sleep(MIN_DIAL_DELAY).await;
         }
     }
@@ -114,7 +98,7 @@ impl Link {
             let candidate = self.start_reader(accepted.recv().await?, None);
             let is_concurrent =
                 dial_time.is_some_and(|time| time.elapsed() < CONCURRENT_DIAL_WINDOW);
-            if !is_concurrent || self.peer < self.node {
+            if !is_concurrent || self.dialer.peer < self.node {
                 return Some(candidate);
             }
             close_writer(candidate.writer);
@@ -125,13 +109,13 @@ impl Link {
         let (mut delay, mut last_message) = (MIN_DIAL_DELAY, String::new());
         loop {
             self.frames.wait_until_non_empty().await;
-            let error = match self.dial_peer().await {
+            let error = match self.dialer.dial_peer(Purpose::Peer).await {
                 Ok(connection) => return connection,
                 Err(error) => error,
             };
             if last_message != error.to_string() {
                 last_message = error.to_string();
-                tracing::warn!(peer = %self.peer, %error, "cannot reach a peer; retrying");
+                tracing::warn!(peer = %self.dialer.peer, %error, "cannot reach a peer; retrying");
             }
             self.frames.discard_old_frames(MAX_FRAME_AGE);
             tokio::time::sleep(delay).await;
@@ -143,31 +127,17 @@ impl Link {
         }
     }
 
-    async fn dial_peer(&self) -> Result<Connection, DialError> {
-        let address = self.find_address().ok_or(DialError::UnknownAddress)?;
-        let connection = self.endpoint.connect(&address, Purpose::Peer).await?;
-        if connection.principal != Principal::Node(self.peer) {
-            return Err(DialError::WrongPrincipal(connection.principal));
-        }
-        Ok(connection)
-    }
-
-    fn find_address(&self) -> Option<String> {
-        let nodes = self.known_nodes.borrow();
-        nodes.iter().find(|record| record.id == self.peer).map(|record| record.address.clone())
-    }
-
     fn start_reader(
         &self,
         mut connection: Connection,
         dial_time: Option<Instant>,
     ) -> OpenConnection {
         // A removed node's certificate still passes the handshake, and fragments have no limit.
-        if self.find_address().is_none() {
+        if self.dialer.find_address().is_none() {
             connection.reader.refuse_fragments();
         }
         let reader_task =
-            tokio::spawn(read_frames(self.peer, connection.reader, self.inputs.clone()));
+            tokio::spawn(read_frames(self.dialer.peer, connection.reader, self.inputs.clone()));
         let mut readers = self.readers.lock().expect("no thread panics while it holds the lock");
         readers.retain(|reader| !reader.is_finished());
         if readers.len() == MAX_READER_COUNT {
@@ -178,7 +148,7 @@ impl Link {
     }
 }
 
-async fn read_frames(peer: NodeId, mut reader: FrameReader, inputs: InputSender) {
+pub(super) async fn read_frames(peer: NodeId, mut reader: FrameReader, inputs: InputSender) {
     while let Ok(Some(bytes)) = reader.read_frame().await {
         let permit = inputs.reserve_peer_bytes(bytes.len()).await;
         match decode(&bytes) {

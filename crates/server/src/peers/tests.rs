@@ -39,7 +39,7 @@ impl TestPeer {
         ));
         Self {
             record: NodeRecord { id, row: 0, address, accepts_replicas: true },
-            links: PeerLinks::new(id, endpoint, sender, Handle::current()),
+            links: PeerLinks::new(id, endpoint, sender, Handle::current(), 2),
             inputs,
             received_frames: Vec::new(),
             accepted_count: 0,
@@ -50,7 +50,7 @@ impl TestPeer {
         while let Ok(input) = self.inputs.try_recv() {
             match input {
                 Input::PeerConnected(peer, connection) => {
-                    self.accepted_count += 1;
+                    self.accepted_count += usize::from(connection.purpose == Purpose::Peer);
                     self.links.add_connection(peer, *connection);
                 }
                 Input::PeerFrame(peer, frame, _) => self.received_frames.push((peer, frame)),
@@ -168,4 +168,26 @@ async fn fragments_are_accepted_only_from_known_nodes() {
     assert!(!peers[1].received_frames.contains(&expected));
     peers[0].links.send_frame(NodeId(2), large_frame);
     wait_until(&mut peers, |peers| peers[1].received_frames.contains(&expected)).await;
+}
+
+#[tokio::test]
+async fn large_frames_arrive_once_before_and_after_bulk_connections_open() {
+    const FRAME_COUNT: usize = 20;
+    let mut peers = start_peers([1, 2]).await;
+    let records = [peers[0].record.clone(), peers[1].record.clone()];
+    peers.iter().for_each(|peer| peer.links.update_known_nodes(&records));
+    let (frame, mut sent_count) = (create_frame(&[MIN_BULK_FRAME_BYTES]), 0);
+    wait_until(&mut peers, |peers| {
+        if peers[1].received_frames.len() == sent_count {
+            peers[0].links.send_frame(NodeId(2), frame.clone());
+            sent_count += 1;
+        }
+        peers[1].links.get_or_create_link(NodeId(1)).bulk_readers.len() == 2
+    })
+    .await;
+    assert!(peers[0].links.get_or_create_link(NodeId(2)).bulk.request_queue().is_some());
+    (0..FRAME_COUNT).for_each(|_| peers[0].links.send_frame(NodeId(2), frame.clone()));
+    wait_until(&mut peers, |peers| peers[1].received_frames.len() >= sent_count + FRAME_COUNT)
+        .await;
+    assert!(peers[1].received_frames == vec![(NodeId(1), frame); sent_count + FRAME_COUNT]);
 }
