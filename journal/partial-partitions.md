@@ -31,10 +31,15 @@ With the proxy alone, outages that block a random subset of a node's links faile
 ## Idle writers
 
 A node without entries had nothing to stall, so it looked healthy, and a new client's first batches took 776 ms in the simulator.
-An idle writer now pings its siblings. Only a sibling that has made the sender's watermark durable answers, which excludes a stalled disk.
-Pings start at every fourth block, so those of all shards share a frame with the digests.
-A disk that is only intermittently slow still answers some pings. So one late probe makes the node report a recent lag for 3 s, and
-only a new client's first batches wait there.
+An idle writer now pings its siblings. Pings start at every fourth block, so those of all shards share a frame with the digests.
+
+At first, a sibling answered at once if it had made the sender's watermark durable. An intermittently slow disk passed that test, and a late
+acknowledgement of an entry counted as a timely answer. A new client then still waited 777 ms, also when the node did report a recent lag: its batches
+had left before that report arrived. Now a ping is answered after a log write, entries and pings have the same timeouts, and a late one causes
+a ping in every block. A client resends at once if the answer to its first contact reports a recent lag.
+
+Rejecting batches during that time was not built. With one sibling down and some packet loss, both remaining replicas would be late now and then,
+and the shard would reject everything. One late request is not reported, so that a single stall under load moves no clients.
 
 A node without replicas counted as serving even while its reports were lost. A client with an old configuration then waited 3 s for
 the current block there. The node now reports the lag itself, and rejects that request.

@@ -20,8 +20,7 @@ pub(crate) struct Feed {
     /// Those of the newest cut.
     pub routes: Arc<Routes>,
     pub watermark: BlockNumber,
-    /// Cuts arrive, but none can contain this node's streams.
-    pub are_reports_lost: bool,
+    report_loss_time: Option<MonotonicTime>,
     pub last_block: BlockNumber,
     /// With their arrival times.
     cuts: BTreeMap<BlockNumber, (Arc<Cut>, MonotonicTime)>,
@@ -38,7 +37,7 @@ impl Feed {
             archive: Arc::default(),
             routes: Arc::default(),
             watermark: BlockNumber(0),
-            are_reports_lost: false,
+            report_loss_time: None,
             last_block: BlockNumber(0),
             cuts: BTreeMap::new(),
             idle_blocks: BTreeSet::new(),
@@ -48,7 +47,7 @@ impl Feed {
 
     /// Keeps the cuts of `slack` blocks at and below the watermark, for replicas that lag slightly.
     pub fn apply_update(&mut self, now: MonotonicTime, update: &FeedUpdate, slack: u64) {
-        self.are_reports_lost = update.are_reports_lost;
+        self.report_loss_time = update.report_loss_time;
         assert!(
             update.watermark >= self.watermark && update.last_block >= self.last_block,
             "the feed went back from block {} to {}",
@@ -73,8 +72,9 @@ impl Feed {
         self.last_cut_time.is_some()
     }
 
-    pub fn is_live(&self, now: MonotonicTime) -> bool {
-        self.last_cut_time.is_some_and(|time| now - time < self.timing.feed_timeout)
+    /// Returns the last time at which cuts reached this node, and its reports the leader.
+    pub fn get_contact_time(&self) -> Option<MonotonicTime> {
+        self.last_cut_time.map(|time| self.report_loss_time.unwrap_or(time).min(time))
     }
 
     /// Returns how long ago the cut of `block` arrived, or zero if the feed does not hold it.

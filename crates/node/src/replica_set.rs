@@ -14,7 +14,7 @@ use crate::exchange::Exchange;
 use crate::ingest::{ColdJobUsage, Intake};
 use crate::lane::Lane;
 use crate::log::ShardLog;
-use crate::replica::{Replica, ReplicaTask};
+use crate::replica::{Replica, ReplicaTask, can_report};
 use crate::scrub::Scrub;
 
 /// Keys that one query job reads, so that bulk queries leave the lane to others regularly.
@@ -79,8 +79,7 @@ impl ReplicaSet {
     pub fn get_progress(&self, context: &Context) -> NodeProgress {
         let last_cut_block = context.feed.last_block;
         // A node without replicas still forwards current-block requests and commands.
-        let is_live = context.feed.is_live(context.now) && !context.feed.are_reports_lost;
-        let lag = if !is_live {
+        let lag = if !can_report(context) {
             LagState::Lagging
         } else if context.feed.routes.is_substituted(context.node) {
             LagState::Recovering

@@ -16,7 +16,7 @@ use crate::context::Context;
 use crate::control::ControlRequests;
 use crate::ingest::{BatchPart, BatchValidator, Credits, LoadMeter};
 use crate::outgoing::{ConnectionId, ReplyAddress};
-use crate::replica::{PendingQuery, Replica};
+use crate::replica::{PendingQuery, Replica, can_report};
 use crate::replica_set::ReplicaSet;
 use crate::status::collect_status;
 use crate::trace::TraceRing;
@@ -131,7 +131,7 @@ impl RequestHandler {
                 context.outgoing.send_response(address, Response::Config(config));
             }
             _ if !context.feed.is_registered() => return Err(Rejection::Unavailable),
-            Request::GetCurrentBlock if context.feed.are_reports_lost => {
+            Request::GetCurrentBlock if !can_report(context) => {
                 return Err(Rejection::Unavailable);
             }
             Request::GetCurrentBlock => {

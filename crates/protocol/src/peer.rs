@@ -112,7 +112,8 @@ pub enum ReplicaMessage {
         block: BlockNumber,
         digest: u128,
     },
-    /// An idle writer's probe. A replica that has made `watermark` durable answers with `Pong`.
+    /// An idle writer's probe. A voter answers with `Pong` after its next log write, or under peer
+    /// protocol 2 if it has made `watermark` durable.
     Ping {
         watermark: BlockNumber,
     },

@@ -16,13 +16,15 @@ pub struct Timing {
     pub credit_lifetime: Duration,
     /// A read waits for a block that a majority has finished only until this long after its cut.
     pub max_read_delay: Duration,
-    /// A node that finishes blocks more than this later than others takes no requests.
+    /// An entry, a ping or a node's cut is late once the cluster has advanced by this much.
     pub max_serving_lag: Duration,
-    /// A healthy replica can trail the watermark this long, and a rejection causes a resend.
-    pub max_trailing_duration: Duration,
-    /// A node that is barely fast enough catches up, and falls behind again within about this time.
+    /// A writer rejects batches once the watermark is this far past an unanswered entry or ping.
+    pub certification_timeout: Duration,
+    /// The time between the pings of an idle writer.
+    pub ping_interval: Duration,
+    /// Clients prefer other nodes to one that was late twice within this time.
     pub recovering_duration: Duration,
-    /// A node that has seen no cut for this long presumes that it is cut off.
+    /// A node rejects batches if no cut has reached it, or no report the leader, for this long.
     pub feed_timeout: Duration,
 }
 
@@ -36,15 +38,15 @@ impl Timing {
             credit_lifetime: control_period * 5,
             max_read_delay: block_interval + Duration::from_millis(100),
             max_serving_lag: Duration::from_millis(200),
-            max_trailing_duration: Duration::from_millis(300),
+            certification_timeout: block_interval + Duration::from_millis(300),
+            ping_interval: Duration::from_millis(800),
             recovering_duration: Duration::from_secs(3),
             feed_timeout: block_interval + Duration::from_millis(1200),
         };
-        let lag_thresholds =
-            [timing.max_serving_lag, timing.max_trailing_duration, timing.recovering_duration];
         let renewal_time = block_interval + control_period * 2;
         assert!(
-            lag_thresholds.is_sorted() && renewal_time < timing.credit_lifetime,
+            timing.max_serving_lag < timing.certification_timeout
+                && renewal_time < timing.credit_lifetime,
             "durations are out of order in {timing:?}"
         );
         timing

@@ -141,7 +141,7 @@ impl Follower {
         &mut self,
         context: &mut Context,
         is_lineage_durable: bool,
-        are_reports_lost: bool,
+        report_loss_time: Option<MonotonicTime>,
         routes: &Arc<Routes>,
     ) {
         let Some(state) = &self.state else { return };
@@ -165,7 +165,7 @@ impl Follower {
                 routes: Arc::clone(routes),
                 watermark: state.watermark,
                 last_block: state.last_block,
-                are_reports_lost,
+                report_loss_time,
                 idle_blocks: state.idle_blocks.list_blocks(),
                 cut_positions: state.collect_cut_positions(node),
                 cuts: state

@@ -61,7 +61,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use mergeledger_protocol::archive::ArchiveState;
 use mergeledger_protocol::{config::ClusterConfig, cut::Cut, routes::Routes};
-use mergeledger_types::{BlockNumber, NodeId, ShardId};
+use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
 
 pub use backup::{FoundingPermit, StoredLedger, StoredLogEnd, read_stored_ledger};
 pub use limits::{SequencerLimits, SpeedLimits};
@@ -117,8 +117,8 @@ pub struct FeedUpdate {
     pub routes: Arc<Routes>,
     pub watermark: BlockNumber,
     pub last_block: BlockNumber,
-    /// The leader keeps missing this node's reports, and no proxy has been found.
-    pub are_reports_lost: bool,
+    /// Since then, the leader has missed this node's reports, and no proxy has been found.
+    pub report_loss_time: Option<MonotonicTime>,
     /// The cuts above `watermark` that no earlier update contained, ascending.
     pub cuts: Vec<Arc<Cut>>,
     /// The blocks above `watermark` in which no shard has input or a deferred payment.

@@ -136,10 +136,11 @@ impl Router {
             .is_some_and(|time| context.poll_deadline(time.max(self.first_push_time) + timeout));
     }
 
-    pub fn are_reports_lost(&self, context: &Context) -> bool {
-        self.report_overdue_time
-            .is_some_and(|time| context.now - time >= get_push_timeout(context) * 2)
-            && self.leadership.is_some_and(|leadership| !context.has_proxy_route(leadership.node))
+    /// Returns about when the leader got the last report, if it misses them and no proxy is known.
+    pub fn find_report_loss_time(&self, context: &Context) -> Option<MonotonicTime> {
+        let has_proxy = context.has_proxy_route(self.leadership?.node);
+        let overdue_time = self.report_overdue_time.filter(|_| !has_proxy)?;
+        Some(MonotonicTime(overdue_time.0.saturating_sub(context.limits.get_report_timeout())))
     }
 
     /// Returns whether pushes, reports or requests fail to arrive without a proxy.

@@ -397,11 +397,11 @@ impl Sequencer {
         self.context.node_count = self.directory.get_nodes().len();
         self.poll_consensus();
         self.directory.follow_state(&self.follower, &mut self.voter.writes);
-        let are_reports_lost = self.router.are_reports_lost(&self.context);
+        let report_loss_time = self.router.find_report_loss_time(&self.context);
         self.follower.poll(
             &mut self.context,
             self.voter.writes.is_lineage_durable(),
-            are_reports_lost,
+            report_loss_time,
             &self.router.routes,
         );
         self.poll_recovery();

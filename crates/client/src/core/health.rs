@@ -119,6 +119,8 @@ struct Probe {
     send_time: MonotonicTime,
     /// The cluster's finished block at `send_time`, so that the probe's delay cannot look like lag.
     reference_block: BlockNumber,
+    /// The client had no recent frame from the node, so it routed without knowing the node's state.
+    is_first_contact: bool,
 }
 
 pub struct Health {
@@ -162,7 +164,13 @@ impl Health {
     pub fn start_probe(&mut self, now: MonotonicTime, progress: &ClusterProgress) -> bool {
         let is_due = self.probe.is_none() && now >= self.next_probe_time;
         if is_due {
-            self.probe = Some(Probe { send_time: now, reference_block: progress.finished_block });
+            let is_first_contact = self.last_frame_time == MonotonicTime::default()
+                || self.is_silent(now, ROUTINE_PROBE_INTERVAL);
+            self.probe = Some(Probe {
+                is_first_contact,
+                send_time: now,
+                reference_block: progress.finished_block,
+            });
             // Many clients probe a node that is catching up, and it needs its CPU.
             let is_suspected = self.condition != HealthState::Healthy;
             let extra_delay =
@@ -226,6 +234,7 @@ impl Health {
         self.is_behind = node.finished_block < probe.reference_block;
         // A node that only executes late replies from its siblings' decisions. This one gets no cuts.
         if node.lag == LagState::Lagging
+            || (node.lag == LagState::Recovering && probe.is_first_contact)
             || node.last_cut_block + slack_count <= probe.reference_block
         {
             return self.set_condition(now, HealthState::Failing);

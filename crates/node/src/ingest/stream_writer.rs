@@ -77,14 +77,9 @@ impl StreamWriter {
         self.uncertified.is_empty()
     }
 
-    /// Returns whether a majority has made later blocks durable without acknowledging an entry, as
-    /// when this node receives from its siblings but cannot send to them.
-    pub fn is_stalled(&self, context: &Context) -> bool {
-        let feed = &context.feed;
-        self.uncertified.front().is_some_and(|first| {
-            let slack_count = feed.config.convert_to_block_count(feed.timing.max_trailing_duration);
-            first.append_block + slack_count < feed.watermark
-        })
+    /// Returns the last cut at the time when the oldest uncertified entry was appended.
+    pub fn find_uncertified_block(&self) -> Option<BlockNumber> {
+        self.uncertified.front().map(|first| first.append_block)
     }
 
     /// Logs `batches` as the next entry, and sends it to the shard's other replicas.

@@ -29,6 +29,7 @@ pub(crate) struct LogWriter {
     queued_bytes: usize,
     max_queue_bytes: usize,
     is_write_requested: bool,
+    finished_write_count: u64,
     /// Set while the disk is full.
     retry_time: Option<MonotonicTime>,
     /// The next job removes the segments before this one.
@@ -86,6 +87,7 @@ impl LogWriter {
             queued_bytes: 0,
             max_queue_bytes: limits.max_log_queue_bytes,
             is_write_requested: false,
+            finished_write_count: 0,
             retry_time: None,
             first_retained_segment: 0,
             written_bytes: 0,
@@ -140,6 +142,7 @@ impl LogWriter {
         match locations {
             Ok(locations) => {
                 self.retry_time = None;
+                self.finished_write_count += 1;
                 for ((header, payload), location) in records.iter().zip(locations) {
                     self.queued_bytes -= payload.len();
                     self.written_bytes += payload.len() as u64;
@@ -167,6 +170,15 @@ impl LogWriter {
 
     pub fn is_write_pending(&self) -> bool {
         self.log.is_none() || self.is_write_requested
+    }
+
+    /// Returns the number of the first write that has not started.
+    pub fn get_next_write_number(&self) -> u64 {
+        self.finished_write_count + u64::from(self.log.is_none())
+    }
+
+    pub fn is_write_finished(&self, number: u64) -> bool {
+        number < self.finished_write_count
     }
 
     pub fn get_reader(&self) -> LogReader {

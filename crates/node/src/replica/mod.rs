@@ -12,9 +12,10 @@ mod log_leases;
 mod maintenance;
 mod membership;
 mod open_shard;
+mod pings;
 mod queries;
-mod quorum_probe;
 mod repair;
+mod service;
 mod shard;
 mod sibling_requests;
 mod snapshot;
@@ -36,8 +37,10 @@ pub(crate) use self::events::{ReplicaEvent, ReplicaOutput};
 use self::log_leases::LogLeases;
 use self::membership::Membership;
 use self::open_shard::OpenShard;
+use self::pings::Pings;
 pub(crate) use self::queries::PendingQuery;
-use self::quorum_probe::QuorumProbe;
+use self::service::ServiceMonitor;
+pub(crate) use self::service::can_report;
 use self::shard::CheckpointExtent;
 pub use self::shard::RarePaths;
 pub(crate) use self::shard::{Shard, ShardError, StepResult};
@@ -62,7 +65,8 @@ pub(crate) struct Replica {
     log: ShardLog,
     checkpoint: CheckpointExtent,
     streams: Streams,
-    quorum_probe: QuorumProbe,
+    pings: Pings,
+    service: ServiceMonitor,
     sibling_requests: SiblingRequests,
     log_leases: LogLeases,
 }
@@ -88,7 +92,8 @@ impl Replica {
             log,
             checkpoint: CheckpointExtent::default(),
             streams: Streams::new(id, context),
-            quorum_probe: QuorumProbe::default(),
+            pings: Pings::default(),
+            service: ServiceMonitor::default(),
             sibling_requests: SiblingRequests::default(),
             log_leases: LogLeases::default(),
         }
@@ -101,6 +106,7 @@ impl Replica {
         self.streams.update_epoch(context);
         self.streams.writer.mark_cut(update.cut_positions.get(&self.id).copied().unwrap_or(0));
         self.membership.update_placement(self.id, context);
+        self.service.handle_feed_update(self.find_oldest_request_block(), context);
         let is_held = context.feed.config.get_placement(self.id).has_holder(context.node);
         if !is_held && !self.is_removed() {
             self.enter_phase(Phase::Removing, context);
@@ -109,20 +115,20 @@ impl Replica {
     }
 
     pub fn handle_message(&mut self, from: NodeId, message: ReplicaMessage, context: &mut Context) {
+        let can_log_entries = self.can_log_entries(context);
         match (message, &mut self.phase) {
             (_, Phase::Removing | Phase::Removed) => {}
-            (ReplicaMessage::Entries(entries), _) => self.handle_entries(from, entries, context),
+            (ReplicaMessage::Entries(entries), _) if can_log_entries => {
+                self.handle_entries(from, entries, context)
+            }
             (ReplicaMessage::Acknowledge { epoch, position }, _) => {
                 self.streams.writer.record_vote(from, epoch, position, context);
-                self.quorum_probe.record_response(from, self.id, context);
+                self.pings.record_response(from, self.id, context);
             }
-            // A majority is always at the watermark. A replica behind it would acknowledge late.
-            (ReplicaMessage::Ping { watermark }, Phase::Open(open))
-                if open.durable_block >= watermark =>
-            {
-                context.outgoing.send_to_sibling(from, self.id, ReplicaMessage::Pong);
+            (ReplicaMessage::Ping { .. }, _) if can_log_entries => {
+                self.pings.queue_ping(from, context)
             }
-            (ReplicaMessage::Pong, _) => self.quorum_probe.record_response(from, self.id, context),
+            (ReplicaMessage::Pong, _) => self.pings.record_response(from, self.id, context),
             (ReplicaMessage::Decisions(decisions), _) => {
                 self.streams.handle_decisions(from, decisions, context)
             }
@@ -203,6 +209,7 @@ impl Replica {
         }
         if self.can_vote() {
             self.streams.acknowledge_entries(&self.log, context);
+            self.pings.answer_pings(self.id, context);
         }
     }
 
@@ -216,7 +223,7 @@ impl Replica {
         }
         self.streams.append_batches(self.get_finished_block(), &mut self.log, context);
         if self.membership.is_voter() {
-            self.quorum_probe.send_due_probe(self.id, context);
+            self.pings.send_due_ping(self.id, self.service.was_recently_late(context), context);
         }
         if let Phase::Open(open) = &mut self.phase {
             open.digests.send_digest(context);
@@ -333,13 +340,16 @@ impl Replica {
 
     /// Returns whether the replica takes new operations.
     pub fn is_serving(&self, context: &Context) -> bool {
-        self.is_live(context)
-            && self.can_check_ids(context)
-            && self.has_complete_index()
-            && !context.is_within_disk_reserve()
-            && !context.feed.are_reports_lost
-            && !self.streams.writer.is_stalled(context)
-            && !self.quorum_probe.is_timed_out(context)
+        self.get_lag_state(context) != LagState::Lagging
+    }
+
+    fn find_oldest_request_block(&self) -> Option<BlockNumber> {
+        self.streams
+            .writer
+            .find_uncertified_block()
+            .into_iter()
+            .chain(self.pings.get_pending_block())
+            .min()
     }
 
     /// Returns whether the replica votes, and finishes blocks about when a majority does.
@@ -364,7 +374,7 @@ impl Replica {
     }
 
     fn is_live(&self, context: &Context) -> bool {
-        self.can_vote() && context.feed.is_live(context.now) && !context.log.is_blocked()
+        self.can_vote() && can_report(context) && !context.log.is_blocked()
     }
 
     /// Returns whether clients wait noticeably long for this replica's next block.
@@ -393,13 +403,12 @@ impl Replica {
     }
 
     pub fn get_lag_state(&self, context: &Context) -> LagState {
-        if !self.is_serving(context) {
-            LagState::Lagging
-        } else if self.quorum_probe.was_recently_late(context) {
-            LagState::Recovering
-        } else {
-            LagState::Current
+        let has_caught_up =
+            self.can_vote() && self.can_check_ids(context) && self.has_complete_index();
+        if !has_caught_up {
+            return LagState::Lagging;
         }
+        self.service.get_lag_state(self.find_oldest_request_block(), context)
     }
 
     pub fn is_voter(&self) -> bool {
@@ -481,13 +490,13 @@ impl Replica {
         self.membership.require_current_block(context);
     }
 
+    /// A distant replica gets entries with the copied blocks; holding them would be unbounded.
+    fn can_log_entries(&self, context: &Context) -> bool {
+        self.get_finished_block() + context.get_buffer_window() >= context.feed.last_block
+            && !context.log.is_blocked()
+    }
+
     fn handle_entries(&mut self, from: NodeId, entries: Vec<StreamEntry>, context: &mut Context) {
-        // A distant replica gets entries with the copied blocks; holding them would be unbounded.
-        let is_distant =
-            self.get_finished_block() + context.get_buffer_window() < context.feed.last_block;
-        if is_distant || context.log.is_blocked() {
-            return;
-        }
         for entry in entries.into_iter().filter(|entry| entry.id.stream.shard == self.id) {
             if entry.id.stream.writer == from && self.membership.is_voter() {
                 self.streams.expect_acknowledgement(entry.id);

@@ -56,16 +56,8 @@ fn node_without_replicas_rejects_current_block_requests_while_its_reports_are_lo
 fn check_first_batch(inject_fault: fn(NodeId, NodeId, &mut Cluster)) {
     let create_parameters = |seed| ClusterParameters::new(5, 5, 2, seed);
     run_custom_scenario(create_parameters, |ledger| {
-        // The link to the leader stays intact, so that the node's cuts and reports arrive.
-        let leader = ledger.cluster.find_leader().unwrap();
-        let mut followers = ledger.cluster.list_nodes();
-        followers.retain(|&node| node != leader);
-        let node = followers.remove(ledger.seed as usize % 4);
-        inject_fault(node, followers.remove(0), &mut ledger.cluster);
-        let links = followers.iter().map(|&sibling| (node, sibling)).collect();
-        ledger.cluster.apply_action(Action::BlockLinks(links));
-        let leader_row = ledger.cluster.get_record(leader).row;
-        ledger.client = ledger.add_client(leader_row, Duration::from_secs(10));
+        let (node, sibling) = block_links_to_two_siblings(ledger);
+        inject_fault(node, sibling, &mut ledger.cluster);
         ledger.run_load(Duration::from_secs(3));
 
         let row = ledger.cluster.get_record(node).row;
@@ -80,4 +72,41 @@ fn check_first_batch(inject_fault: fn(NodeId, NodeId, &mut Cluster)) {
         ledger.cluster.run_for(Duration::from_secs(1));
         assert!(ledger.cluster.get_status(node).unwrap().is_serving);
     });
+}
+
+/// Such a disk answers some requests in time.
+#[test]
+fn new_clients_avoid_a_writer_whose_majority_needs_a_slow_disk() {
+    let create_parameters = |seed| ClusterParameters::new(5, 5, 2, seed);
+    for disk_delay in [300, 600, 1500].map(Duration::from_millis) {
+        run_custom_scenario(create_parameters, |ledger| {
+            let (node, sibling) = block_links_to_two_siblings(ledger);
+            ledger.cluster.apply_to_node(sibling, NodeAction::SetDiskDelay(disk_delay));
+            ledger.run_load(Duration::from_secs(3));
+            let row = ledger.cluster.get_record(node).row;
+            for _ in 0..20 {
+                ledger.client = ledger.add_client(row, Duration::from_secs(10));
+                let first_call = ledger.cluster.get_calls().len();
+                ledger.run_load(Duration::from_millis(150));
+                let latency = ledger.measure_max_latency(first_call);
+                assert!(latency <= NORMAL_LATENCY, "latency {latency:?} with {disk_delay:?}");
+            }
+        });
+    }
+}
+
+/// Returns the node, and the one sibling besides the leader that it reaches. The ledger's client
+/// uses another node.
+fn block_links_to_two_siblings(ledger: &mut Ledger) -> (NodeId, NodeId) {
+    // The link to the leader stays intact, so that the node's cuts and reports arrive.
+    let leader = ledger.cluster.find_leader().unwrap();
+    let mut followers = ledger.cluster.list_nodes();
+    followers.retain(|&node| node != leader);
+    let node = followers.remove(ledger.seed as usize % 4);
+    let sibling = followers.remove(0);
+    let links = followers.iter().map(|&other| (node, other)).collect();
+    ledger.cluster.apply_action(Action::BlockLinks(links));
+    let leader_row = ledger.cluster.get_record(leader).row;
+    ledger.client = ledger.add_client(leader_row, Duration::from_secs(10));
+    (node, sibling)
 }

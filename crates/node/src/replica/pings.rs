@@ -1,0 +1,85 @@
+//! An idle writer's substitute for an entry. Like an entry, a ping is answered after a log write.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use mergeledger_protocol::peer::ReplicaMessage;
+use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
+
+use crate::context::Context;
+
+#[derive(Default)]
+pub(super) struct Pings {
+    /// The last cut when a majority had last responded.
+    confirmed_block: BlockNumber,
+    /// The nodes that have responded since then, or since `pending` started.
+    responders: BTreeSet<NodeId>,
+    pending: Option<PendingPing>,
+    /// For each sender of an unanswered ping, the number of the log write that the answer awaits.
+    received: BTreeMap<NodeId, u64>,
+}
+
+struct PendingPing {
+    /// The last cut at the first transmission.
+    start_block: BlockNumber,
+    send_time: MonotonicTime,
+}
+
+impl Pings {
+    pub fn get_pending_block(&self) -> Option<BlockNumber> {
+        self.pending.as_ref().map(|ping| ping.start_block)
+    }
+
+    /// Acknowledgements count as responses, so a writer under load sends no ping.
+    pub fn record_response(&mut self, node: NodeId, shard: ShardId, context: &Context) {
+        self.responders.insert(node);
+        let config = &context.feed.config;
+        let replicas = config.get_placement(shard).replicas.iter();
+        if replicas.filter(|node| self.responders.contains(node)).count()
+            >= config.get_quorum_size()
+        {
+            (self.confirmed_block, self.pending) = (context.feed.last_block, None);
+            self.responders.clear();
+        }
+    }
+
+    /// If `is_urgent`, a ping starts in every block.
+    pub fn send_due_ping(&mut self, shard: ShardId, is_urgent: bool, context: &mut Context) {
+        let (config, last_block) = (&context.feed.config, context.feed.last_block);
+        let is_due = match &self.pending {
+            Some(ping) => context.has_elapsed(ping.send_time, context.limits.retransmit_timeout),
+            None if is_urgent => self.confirmed_block < last_block,
+            None => {
+                // At multiples of the period, the pings of all shards share one frame per sibling.
+                let period = config.convert_to_block_count(context.feed.timing.ping_interval);
+                self.confirmed_block.0 + period / 2 < last_block.0 - last_block.0 % period
+            }
+        };
+        if !is_due {
+            return;
+        }
+        if self.pending.is_none() {
+            // Late responses to the previous ping must not confirm this one.
+            self.responders.clear();
+        }
+        let start_block = self.get_pending_block().unwrap_or(last_block);
+        self.pending = Some(PendingPing { start_block, send_time: context.now });
+        let replicas = config.get_placement(shard).replicas.iter();
+        for &replica in replicas.filter(|replica| !self.responders.contains(replica)) {
+            let message = ReplicaMessage::Ping { watermark: context.feed.watermark };
+            context.outgoing.send_to_sibling(replica, shard, message);
+        }
+    }
+
+    pub fn queue_ping(&mut self, from: NodeId, context: &mut Context) {
+        self.received.entry(from).or_insert(context.log.get_next_write_number());
+        context.log.request_write();
+    }
+
+    /// The replica must be allowed to vote.
+    pub fn answer_pings(&mut self, shard: ShardId, context: &mut Context) {
+        let log = &context.log;
+        for (node, _) in self.received.extract_if(.., |_, number| log.is_write_finished(*number)) {
+            context.outgoing.send_to_sibling(node, shard, ReplicaMessage::Pong);
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! The only judgement of whether a node can serve a shard: it can write, report and certify.
+//!
+//! Certification is timed by the watermark. A majority that has stored a later block would also have
+//! stored this node's entry if it had arrived, so a stall of the whole cluster makes no node late.
+//! See `journal/partial-partitions.md`.
+
+use std::time::Duration;
+
+use mergeledger_protocol::flow::LagState;
+use mergeledger_types::{BlockNumber, MonotonicTime};
+
+use crate::context::Context;
+
+/// Returns whether cuts reach this node, and its reports the sequencer's leader.
+pub(crate) fn can_report(context: &Context) -> bool {
+    let feed = &context.feed;
+    feed.get_contact_time().is_some_and(|time| !context.has_elapsed(time, feed.timing.feed_timeout))
+}
+
+fn can_write(context: &Context) -> bool {
+    !context.log.is_blocked() && !context.is_within_disk_reserve()
+}
+
+/// In each method, `request_block` was the last cut when the replica sent its oldest entry or ping
+/// that no majority has answered.
+#[derive(Default)]
+pub(super) struct ServiceMonitor {
+    /// The last two advances of the watermark that found a request late, oldest first.
+    late_times: [Option<MonotonicTime>; 2],
+    watermark: BlockNumber,
+}
+
+impl ServiceMonitor {
+    pub fn get_lag_state(&self, request_block: Option<BlockNumber>, context: &Context) -> LagState {
+        let can_certify =
+            !is_overdue(request_block, context.feed.timing.certification_timeout, context);
+        if !(can_write(context) && can_report(context) && can_certify) {
+            LagState::Lagging
+        } else if is_recent(self.late_times[0], context) {
+            // A majority that needs a slow disk answers some requests in time. The node still
+            // accepts batches, because its siblings may have the same fault.
+            LagState::Recovering
+        } else {
+            LagState::Current
+        }
+    }
+
+    pub fn handle_feed_update(&mut self, request_block: Option<BlockNumber>, context: &Context) {
+        let has_advanced =
+            std::mem::replace(&mut self.watermark, context.feed.watermark) < self.watermark;
+        if is_overdue(request_block, context.feed.timing.certification_timeout, context) {
+            self.late_times = [Some(context.now); 2];
+        } else if has_advanced
+            && is_overdue(request_block, context.feed.timing.max_serving_lag, context)
+        {
+            self.late_times = [self.late_times[1], Some(context.now)];
+        }
+    }
+
+    pub fn was_recently_late(&self, context: &Context) -> bool {
+        is_recent(self.late_times[1], context)
+    }
+}
+
+fn is_overdue(request_block: Option<BlockNumber>, timeout: Duration, context: &Context) -> bool {
+    let feed = &context.feed;
+    request_block
+        .is_some_and(|block| block + feed.config.convert_to_block_count(timeout) <= feed.watermark)
+}
+
+fn is_recent(time: Option<MonotonicTime>, context: &Context) -> bool {
+    time.is_some_and(|time| !context.has_elapsed(time, context.feed.timing.recovering_duration))
+}
