@@ -259,13 +259,13 @@ fn suspected_node_gets_no_traffic_while_its_link_stays_slow() {
 }
 
 #[test]
-fn new_client_leaves_a_node_that_recently_lagged_without_resending() {
+fn new_client_leaves_a_node_that_recently_lagged_and_resends_only_its_first_call() {
     let mut harness = Harness::new(3);
     harness.cluster.faults.insert(FIRST_NODE, Fault::RecentLag);
     let start_millis = harness.now_millis;
     harness.run_load(2000, PAYMENTS_PER_CALL);
     assert_eq!(list_batch_receivers(&harness, start_millis + 100), [2, 3].into());
-    assert_eq!(harness.core.get_statistics().resent_operation_count, 0);
+    assert_eq!(harness.core.get_statistics().resent_operation_count, PAYMENTS_PER_CALL as u64);
 }
 
 #[test]
