@@ -38,15 +38,18 @@ pub fn admit_operations(
     let mut admitted = Vec::with_capacity(rows.len());
     let (mut dispositions, mut cancels, mut unresolved_indices) =
         <(Vec<_>, Vec<_>, Vec<_>)>::default();
-    let mut stored = input.stored.iter().peekable();
-    let mut skipped = input.skipped_indices.iter().peekable();
+    let (mut stored, mut skipped) = (&input.stored[..], &input.skipped_indices[..]);
     // Without it, each row would be loaded once more.
     let may_have_cancels = operations.may_have_other_bodies();
 
     for (index, row) in (0..).zip(rows) {
-        if skipped.next_if_eq(&&index).is_some() {
+        if let Some(later_skipped) = skipped.strip_prefix(&[index]) {
+            skipped = later_skipped;
             dispositions.push((index, Disposition::Skipped));
-        } else if let Some((_, first)) = stored.next_if(|hit| hit.0 == index) {
+        } else if let [(hit_index, first), later_hits @ ..] = stored
+            && *hit_index == index
+        {
+            stored = later_hits;
             dispositions.push((index, compare_with_stored(operations.get_body(row), first)));
         } else if earlier_ids.iter().any(|ids| ids.contains_id(row.id)) {
             unresolved_indices.push(index);
@@ -61,7 +64,7 @@ pub fn admit_operations(
         }
     }
     assert!(
-        stored.next().is_none() && skipped.next().is_none(),
+        stored.is_empty() && skipped.is_empty(),
         "stored and skipped_indices must be sorted, disjoint, and within operations"
     );
 

@@ -6,7 +6,7 @@ use mergeledger_protocol::DecodeError;
 use mergeledger_types::{AccountId, BodyView, Leg, MAX_AMOUNT, ShardCount, ShardId};
 
 use crate::delta::{Delta, Key, collect_deltas, compute_netted_amounts, split_leg};
-use crate::demand::{DemandAmounts, DemandClass, DemandKey, Demands, WideAmounts};
+use crate::demand::{DemandAmounts, DemandClass, DemandKey, Demands, LimitDemand, WideAmounts};
 use crate::hash::{HashSeed, KeyIndex, hash_key};
 use crate::message::{EntryOffsets, Messages};
 use crate::options::ExecutionOptions;
@@ -64,25 +64,29 @@ impl CombinedDemands {
         }
     }
 
-    /// Makes each demand wide whose total has [`WIDE_LINK_FLAG`], from a wide link or by its size.
-    fn widen_demands(&self, amounts: &mut [DemandAmounts]) -> Vec<WideAmounts> {
+    /// Returns the amounts by demand index. With netting, a demand is wide if it has a wide link, or
+    /// if its total reaches [`WIDE_LINK_FLAG`].
+    fn sum_links(&self, has_netting: bool) -> (Vec<DemandAmounts>, Vec<WideAmounts>) {
+        let mut amounts = vec![DemandAmounts { total: 0, smallest: u64::MAX }; self.keys.len()];
         let mut wide_amounts = Vec::new();
-        for amounts in amounts.iter_mut().filter(|amounts| amounts.total >= WIDE_LINK_FLAG) {
-            *amounts = DemandAmounts::push_wide(WideAmounts::default(), &mut wide_amounts);
-        }
-        if wide_amounts.is_empty() {
-            return wide_amounts;
-        }
         for link in &self.links {
-            if let Some(index) = amounts[link.demand_index as usize].get_wide_index() {
-                for (demand, amount) in
-                    wide_amounts[index].iter_mut().zip(self.get_amounts(link.amount))
-                {
-                    demand.add_amount(amount);
-                }
+            let amounts = &mut amounts[link.demand_index as usize];
+            let total = amounts.total.saturating_add(link.amount);
+            if (total < WIDE_LINK_FLAG && amounts.get_wide_index().is_none()) || !has_netting {
+                *amounts = DemandAmounts { total, smallest: amounts.smallest.min(link.amount) };
+                continue;
+            }
+            if amounts.get_wide_index().is_none() {
+                let smallest = amounts.smallest.min(amounts.total).into();
+                let narrow = LimitDemand { total: amounts.total.into(), smallest };
+                *amounts = DemandAmounts::push_wide([narrow; 2], &mut wide_amounts);
+            }
+            let totals = &mut wide_amounts[amounts.total as usize];
+            for (total, amount) in totals.iter_mut().zip(self.get_amounts(link.amount)) {
+                total.add_amount(amount);
             }
         }
-        wide_amounts
+        (amounts, wide_amounts)
     }
 }
 
@@ -96,76 +100,100 @@ pub fn combine_deltas(
     if max_delta_count == 0 {
         return (CombinedDemands::default(), Messages::new(options.shard_count));
     }
-    let Combiner { keys, links, wide_links, .. } =
-        link_deltas(worklist, payments, max_delta_count, options);
-    let mut amounts = vec![DemandAmounts { total: 0, smallest: u64::MAX }; keys.len()];
-    for link in &links {
-        let amounts = &mut amounts[link.demand_index as usize];
-        amounts.total = amounts.total.saturating_add(link.amount);
-        amounts.smallest = amounts.smallest.min(link.amount);
-    }
+    let mut keys = vec![DemandKey::default(); max_delta_count + 1];
+    // The spare capacity takes the deferred queue's links without a reallocation.
+    let mut links = Vec::with_capacity(max_delta_count + max_delta_count / 16);
+    links.resize(max_delta_count, DeltaLink::default());
+    let wide_links = link_deltas(worklist, payments, &mut keys, &mut links, options);
     let layout = DemandLayout::new(&keys, options.shard_count);
     let combined = CombinedDemands { layout, keys, links, wide_links };
-    let wide_amounts =
-        &if options.has_netting() { combined.widen_demands(&mut amounts) } else { Vec::new() };
-    let DemandLayout { destinations, demand_indices: order, .. } = &combined.layout;
-    let demands =
-        Demands { keys: &combined.keys, amounts: &amounts, destinations, wide_amounts, order };
-    let messages = demands.encode_messages(options.shard_count.to_usize());
+    let (amounts, wide_amounts) = &combined.sum_links(options.has_netting());
+    let DemandLayout { offsets: EntryOffsets { ends }, demand_indices: order, .. } =
+        &combined.layout;
+    let messages =
+        Demands { keys: &combined.keys, amounts, wide_amounts, order, ends }.encode_messages();
     (combined, messages)
 }
 
+/// Fills and truncates `keys` and `links`. Returns the wide links.
+#[inline(never)]
 fn link_deltas(
     worklist: Worklist,
     payments: impl Iterator<Item = (Position, Tier)>,
-    max_delta_count: usize,
+    keys: &mut Vec<DemandKey>,
+    links: &mut Vec<DeltaLink>,
     options: ExecutionOptions,
-) -> Combiner {
-    let mut combiner = Combiner {
-        index: KeyIndex::new(max_delta_count),
-        seed: options.seed,
-        keys: vec![DemandKey::default(); max_delta_count + 1],
-        key_count: 0,
-        // The spare capacity takes the deferred queue's links without a reallocation.
-        links: Vec::with_capacity(max_delta_count + max_delta_count / 16),
-        wide_links: Vec::new(),
-    };
-    let mut deltas = Vec::new();
+) -> Vec<[u128; 2]> {
+    let index = KeyIndex::new(links.len());
+    let mut combiner =
+        Combiner { index, seed: options.seed, keys, key_count: 0, links, link_count: 0 };
+    let (mut deltas, mut wide_links) = (Vec::new(), Vec::new());
     for (position, tier) in payments {
         let item = worklist.get_item(position);
         let mut payment = Payment { position, rank: Rank::new(item.age, tier), demand_filter: 0 };
         match item.get_body() {
-            BodyView::Plain(leg) => combiner.add_leg(&mut payment, leg),
+            BodyView::Plain(leg) => {
+                let [debit, credit] = split_leg(leg);
+                combiner.push_link(&payment, debit);
+                combiner.push_link(&payment, credit);
+            }
             BodyView::Transfer { legs, .. } => {
-                let first_link = combiner.links.len();
+                let first_link = combiner.link_count;
                 let (mut debit_bits, mut credit_bits, mut total) = (0, 0, 0u64);
                 for &leg in legs {
-                    combiner.add_leg(&mut payment, leg);
+                    let [debit, credit] = split_leg(leg);
+                    combiner.add_delta(&mut payment, first_link, debit);
+                    combiner.add_delta(&mut payment, first_link, credit);
                     debit_bits |= compute_account_bit(leg.from);
                     credit_bits |= compute_account_bit(leg.to);
                     total = total.saturating_add(leg.amount);
                 }
                 let shared_bits = debit_bits & credit_bits;
                 if options.has_netting() && (shared_bits != 0 || total >= WIDE_LINK_FLAG) {
-                    combiner.net_links(first_link, legs, shared_bits);
+                    let links = &mut combiner.links[first_link..combiner.link_count];
+                    net_links(links, combiner.keys, legs, shared_bits, &mut wide_links);
                 }
             }
             BodyView::Other(_) => {
                 collect_deltas(item, &mut deltas);
                 for &delta in &deltas {
-                    combiner.add_delta(&mut payment, delta);
+                    combiner.push_link(&payment, delta);
                 }
             }
         }
     }
-    combiner.keys.truncate(combiner.key_count as usize);
-    combiner
+    let Combiner { key_count, link_count, .. } = combiner;
+    keys.truncate(key_count as usize);
+    links.truncate(link_count);
+    wide_links
 }
 
 /// Only an account whose bit is on both sides of a payment can be netted.
 #[inline(always)]
 fn compute_account_bit(account: AccountId) -> u64 {
     1 << (account.0.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 58)
+}
+
+/// Nets `links`, which are those of `legs`.
+#[inline(never)]
+fn net_links(
+    links: &mut [DeltaLink],
+    keys: &[DemandKey],
+    legs: &[Leg],
+    shared_bits: u64,
+    wide_links: &mut Vec<[u128; 2]>,
+) {
+    for link in links {
+        let key = keys[link.demand_index as usize].to_key();
+        if shared_bits & compute_account_bit(key.account) == 0 && link.amount < WIDE_LINK_FLAG {
+            continue;
+        }
+        let amounts @ [net_amount, gross_amount] = compute_netted_amounts(legs, key);
+        if net_amount != gross_amount || link.amount >= WIDE_LINK_FLAG {
+            link.amount = WIDE_LINK_FLAG + wide_links.len() as u64;
+            wide_links.push(amounts);
+        }
+    }
 }
 
 struct Payment {
@@ -175,43 +203,21 @@ struct Payment {
     demand_filter: u64,
 }
 
-struct Combiner {
+/// All methods are inlined, so that the fields stay in registers.
+struct Combiner<'a> {
     index: KeyIndex,
     seed: HashSeed,
     /// By demand index. The element at `key_count` holds the key that is being looked up.
-    keys: Vec<DemandKey>,
+    keys: &'a mut [DemandKey],
     key_count: u32,
-    links: Vec<DeltaLink>,
-    wide_links: Vec<[u128; 2]>,
+    links: &'a mut [DeltaLink],
+    link_count: usize,
 }
 
-impl Combiner {
-    /// Nets the links from `first_link` on, which are those of `legs`.
-    #[inline(never)]
-    fn net_links(&mut self, first_link: usize, legs: &[Leg], shared_bits: u64) {
-        for link in &mut self.links[first_link..] {
-            let key = self.keys[link.demand_index as usize].to_key();
-            if shared_bits & compute_account_bit(key.account) == 0 && link.amount < WIDE_LINK_FLAG {
-                continue;
-            }
-            let amounts @ [net_amount, gross_amount] = compute_netted_amounts(legs, key);
-            if net_amount != gross_amount || link.amount >= WIDE_LINK_FLAG {
-                link.amount = WIDE_LINK_FLAG + self.wide_links.len() as u64;
-                self.wide_links.push(amounts);
-            }
-        }
-    }
-
+impl Combiner<'_> {
+    /// Requires that `payment` has no link for the key of `delta` yet.
     #[inline(always)]
-    fn add_leg(&mut self, payment: &mut Payment, leg: Leg) {
-        let [debit, credit] = split_leg(leg);
-        self.add_delta(payment, debit);
-        self.add_delta(payment, credit);
-    }
-
-    /// Adds a link, or adds to the link that `payment` already has for the same key.
-    #[inline(always)]
-    fn add_delta(&mut self, payment: &mut Payment, delta: Delta) {
+    fn push_link(&mut self, payment: &Payment, delta: Delta) -> DeltaLink {
         let Key { account, side, asset } = delta.key;
         let key = DemandKey { account, class: DemandClass::new(payment.rank, asset, side) };
         let hash = hash_key(account.0, key.class.0, self.seed);
@@ -220,26 +226,28 @@ impl Combiner {
         let demand_index =
             self.index.get_or_insert(hash, new_index, |index| self.keys[index as usize] == key);
         self.key_count += u32::from(demand_index == new_index);
-        let link = DeltaLink {
-            position: payment.position,
-            demand_index,
-            amount: delta.get_saturated_amount(),
-        };
+        let amount = delta.get_saturated_amount();
+        let link = DeltaLink { position: payment.position, demand_index, amount };
+        self.links[self.link_count] = link;
+        self.link_count += 1;
+        link
+    }
+
+    /// Adds a link, or adds to the link for the same key among those from `first_link` on.
+    #[inline(always)]
+    fn add_delta(&mut self, payment: &mut Payment, first_link: usize, delta: Delta) {
+        let DeltaLink { demand_index, amount, .. } = self.push_link(payment, delta);
         let filter_bit = 1 << (demand_index % u64::BITS);
-        if payment.demand_filter & filter_bit == 0 || !merge_link(&mut self.links, link) {
-            self.links.push(link);
+        if payment.demand_filter & filter_bit != 0 {
+            std::hint::cold_path();
+            let mut earlier_links = self.links[first_link..self.link_count - 1].iter_mut();
+            if let Some(link) = earlier_links.find(|link| link.demand_index == demand_index) {
+                link.amount = link.amount.saturating_add(amount);
+                self.link_count -= 1;
+            }
         }
         payment.demand_filter |= filter_bit;
     }
-}
-
-/// Adds `new_link` to its payment's link for the same demand. Returns false if there is none.
-#[cold]
-fn merge_link(links: &mut [DeltaLink], new_link: DeltaLink) -> bool {
-    let mut payment_links =
-        links.iter_mut().rev().take_while(|link| link.position == new_link.position);
-    let link = payment_links.find(|link| link.demand_index == new_link.demand_index);
-    link.map(|link| link.amount = link.amount.saturating_add(new_link.amount)).is_some()
 }
 
 impl DemandLayout {

@@ -13,9 +13,7 @@
 //! | or, for a wide demand, a varint 0 and its [`WideAmounts`] | postcard |
 //!
 //! With thousands of shards, a message has about two demands. So a group has a short header and
-//! no counts, and one loop encodes all messages of a shard without a branch on their boundaries.
-
-use std::hint::select_unpredictable;
+//! no counts.
 
 use mergeledger_protocol::{DecodeError, decode_prefix, encode_into};
 use mergeledger_types::{
@@ -27,7 +25,6 @@ use crate::delta::{Key, Limit, Side};
 use crate::inbox::{Inbox, Message};
 use crate::message::Messages;
 use crate::priority::{Rank, ShardOrder, Tier};
-use crate::table::prefetch_value;
 use mergeledger_protocol::varint::{MAX_VARINT_BYTES, decode_varint, load_word, write_varint};
 
 /// Replaces the rank byte before the suffix, which runs to the end of the message.
@@ -36,8 +33,7 @@ pub const SUFFIX_MARKER: u8 = u8::MAX;
 /// Sizes buffers. A five-byte account ID and a small amount take about this much.
 const TYPICAL_DEMAND_BYTES: usize = 6;
 
-/// How many demands ahead the encoder prefetches.
-const PREFETCH_DISTANCE: usize = 12;
+const TYPICAL_HEADER_BYTES: usize = 2;
 
 const WORD_BYTES: usize = 8;
 
@@ -192,87 +188,104 @@ impl AccountOperation {
     }
 }
 
-/// One shard's demands. The first three fields are parallel.
+/// One shard's demands. `keys` and `amounts` are parallel.
 pub struct Demands<'a> {
     pub keys: &'a [DemandKey],
     pub amounts: &'a [DemandAmounts],
-    pub destinations: &'a [ShardId],
     pub wide_amounts: &'a [WideAmounts],
     /// The indices of the demands, sorted by destination.
     pub order: &'a [u32],
+    /// By destination, the end of its part of `order`.
+    pub ends: &'a [u32],
 }
 
 impl Demands<'_> {
     /// Encodes the groups of all messages.
-    pub fn encode_messages(&self, shard_count: usize) -> Messages {
-        let widths = self.compute_account_widths(shard_count);
-        let get_group = |&index: &u32| {
-            let destination = self.destinations[index as usize];
-            self.keys[index as usize].class.get_group() << 16 | u64::from(destination.0)
-        };
-        let mut bytes = vec![0; self.order.len() * (TYPICAL_DEMAND_BYTES + 2)];
-        let mut offsets = vec![0; shard_count + 1];
-        let (mut offset, mut is_first) = (0, true);
-        let mut group = self.order.first().map_or(0, get_group);
-        for (entry_number, &index) in self.order.iter().enumerate() {
-            if bytes.len() < offset + MAX_DEMAND_BYTES {
-                bytes.resize(offset + offset / 4 + MAX_DEMAND_BYTES, 0);
+    pub fn encode_messages(&self) -> Messages {
+        let header_bytes = TYPICAL_HEADER_BYTES * self.ends.len().min(self.order.len());
+        let mut bytes =
+            vec![
+                0;
+                self.order.len() * (TYPICAL_DEMAND_BYTES + 2) + header_bytes + MAX_DEMAND_BYTES
+            ];
+        let (mut offsets, mut offset, mut start) = (vec![0; self.ends.len() + 1], 0, 0);
+        for (&end, message_end) in self.ends.iter().zip(&mut offsets[1..]) {
+            let indices = &self.order[start..end as usize];
+            let (mut account_bits, mut any_class_bits, mut common_class_bits) = (1, 0, u64::MAX);
+            for &index in indices {
+                let key = self.keys[index as usize];
+                account_bits |= key.account.0;
+                any_class_bits |= key.class.0;
+                common_class_bits &= key.class.0;
             }
-            if let Some(&later_index) = self.order.get(entry_number + PREFETCH_DISTANCE) {
-                prefetch_value(&self.keys[later_index as usize]);
-                prefetch_value(&self.amounts[later_index as usize]);
+            let width = account_bits.ilog2() as usize / 8 + 1;
+            if DemandClass(any_class_bits ^ common_class_bits).get_group() == 0 {
+                offset = self.write_group(indices, width, &mut bytes, offset);
+            } else {
+                let get_group = |&index: &u32| self.keys[index as usize].class.get_group();
+                for indices in indices.chunk_by(|left, right| get_group(left) == get_group(right)) {
+                    offset = self.write_group(indices, width, &mut bytes, offset);
+                }
             }
-            let next_group = self.order.get(entry_number + 1).map_or(u64::MAX, get_group);
-            let (destination, is_last) = (usize::from(group as u16), next_group != group);
-            let (key, amounts) = (self.keys[index as usize], self.amounts[index as usize]);
-            let output = &mut bytes[offset..][..MAX_DEMAND_BYTES];
-            offset += write_demand(key, amounts, widths[destination], [is_first, is_last], output);
-            if let Some(wide_index) = amounts.get_wide_index() {
-                let encoded =
-                    postcard::to_slice(&self.wide_amounts[wide_index], &mut bytes[offset..]);
-                offset += encoded.expect("MAX_DEMAND_BYTES covers wide amounts").len();
-            }
-            offsets[destination + 1] = offset as u32;
-            (group, is_first) = (next_group, is_last);
+            (*message_end, start) = (offset as u32, end as usize);
         }
         bytes.truncate(offset);
-        Messages::from_sparse_offsets(bytes, offsets)
+        Messages::from_offsets(bytes, offsets)
     }
 
-    /// Returns, for each destination, the bytes of its largest account ID.
-    fn compute_account_widths(&self, shard_count: usize) -> Vec<u8> {
-        let mut account_bits = vec![1u64; shard_count];
-        for (key, destination) in self.keys.iter().zip(self.destinations) {
-            account_bits[destination.to_index()] |= key.account.0;
+    /// Returns the offset after the group.
+    #[inline(always)]
+    fn write_group(
+        &self,
+        indices: &[u32],
+        width: usize,
+        bytes: &mut Vec<u8>,
+        mut offset: usize,
+    ) -> usize {
+        let (keys, amounts) = (self.keys, &self.amounts[..self.keys.len()]);
+        let (class, output) = (keys[indices[0] as usize].class, reserve_output(bytes, offset));
+        output[0] = class.get_rank().0;
+        offset += write_varint(u64::from(class.get_asset().0) << 3 | (width as u64 - 1), output, 1);
+        for (entry_count, &index) in (1..).zip(indices) {
+            let DemandKey { account, class } = keys[index as usize];
+            let amounts @ DemandAmounts { total, smallest } = amounts[index as usize];
+            let flags = (class.get_side() as u64) << 1 | u64::from(entry_count == indices.len());
+            let output = reserve_output(bytes, offset);
+            let mut write_prefix = |amount: u64| {
+                let length = write_varint(amount << 2 | flags, output, 0);
+                output[length..][..WORD_BYTES].copy_from_slice(&account.0.to_le_bytes());
+                length + width
+            };
+            offset += if total == smallest && (1..1 << 62).contains(&total) {
+                write_prefix(total)
+            } else {
+                let length = write_prefix(0);
+                self.write_amounts(amounts, output, length)
+            };
         }
-        account_bits.iter().map(|bits| bits.ilog2() as u8 / 8 + 1).collect()
+        offset
+    }
+
+    #[inline(always)]
+    fn write_amounts(&self, amounts: DemandAmounts, output: &mut [u8], offset: usize) -> usize {
+        let offset = write_varint(amounts.smallest, output, offset);
+        match amounts.get_wide_index() {
+            None => write_varint(amounts.total - amounts.smallest, output, offset),
+            Some(index) => {
+                let encoded = postcard::to_slice(&self.wide_amounts[index], &mut output[offset..]);
+                offset + encoded.expect("MAX_DEMAND_BYTES covers wide amounts").len()
+            }
+        }
     }
 }
 
-/// Returns the number of bytes to keep. The demand overwrites the header unless it `is_first`.
 #[inline(always)]
-fn write_demand(
-    DemandKey { account, class }: DemandKey,
-    DemandAmounts { total, smallest }: DemandAmounts,
-    width: u8,
-    [is_first, is_last]: [bool; 2],
-    output: &mut [u8],
-) -> usize {
-    output[0] = class.get_rank().0;
-    let header = u64::from(class.get_asset().0) << 3 | u64::from(width - 1);
-    let mut offset = select_unpredictable(is_first, write_varint(header, output, 1), 0);
-    let amount = if total == smallest && total < 1 << 62 { total } else { 0 };
-    let flags = (class.get_side() as u64) << 1 | u64::from(is_last);
-    offset = write_varint(amount << 2 | flags, output, offset);
-    output[offset..][..WORD_BYTES].copy_from_slice(&account.0.to_le_bytes());
-    offset += usize::from(width);
-    if amount == 0 {
-        offset = write_varint(smallest, output, offset);
-        if smallest > 0 {
-            offset = write_varint(total - smallest, output, offset);
-        }
+fn reserve_output(bytes: &mut Vec<u8>, offset: usize) -> &mut [u8] {
+    if bytes.len() - offset < MAX_DEMAND_BYTES {
+        std::hint::cold_path();
+        bytes.resize(offset + offset / 4 + MAX_DEMAND_BYTES, 0);
     }
-    offset
+    &mut bytes[offset..][..MAX_DEMAND_BYTES]
 }
 
 /// Appends the suffix of one message, after its groups.
@@ -478,8 +491,9 @@ mod tests {
             let (destinations, keys, amounts): (Vec<_>, Vec<_>, Vec<_>) =
                 demands.iter().copied().collect();
             let order = Vec::from_iter(0..keys.len() as u32);
-            let sent = Demands { keys: &keys, amounts: &amounts, destinations: &destinations, wide_amounts: &[], order: &order };
-            let outbox = Outbox::from_messages(sent.encode_messages(SHARD_COUNT.into()));
+            let ends = Vec::from_iter((0..SHARD_COUNT).map(|shard| destinations.partition_point(|it| it.0 <= shard) as u32));
+            let sent = Demands { keys: &keys, amounts: &amounts, wide_amounts: &[], order: &order, ends: &ends };
+            let outbox = Outbox::from_messages(sent.encode_messages());
             // The message for each destination is read as one from that source.
             let inbox = (0..SHARD_COUNT).map(|shard| outbox.get_message(ShardId(shard))).collect();
             let received = ReceivedDemands::decode(&inbox, ShardCount(SHARD_COUNT), ShardOrder::ASCENDING)?;

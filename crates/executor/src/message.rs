@@ -31,14 +31,8 @@ impl Messages {
         Self { bytes: Vec::new(), offsets: vec![0; shard_count.to_usize() + 1] }
     }
 
-    /// In `offsets`, the end of an empty message may be 0.
-    pub fn from_sparse_offsets(bytes: Vec<u8>, mut offsets: Vec<u32>) -> Self {
+    pub fn from_offsets(bytes: Vec<u8>, offsets: Vec<u32>) -> Self {
         assert!(u32::try_from(bytes.len()).is_ok(), "an outbox must be smaller than 4 GiB");
-        let mut end = 0;
-        for offset in &mut offsets {
-            end = end.max(*offset);
-            *offset = end;
-        }
         Self { bytes, offsets }
     }
 
@@ -62,7 +56,7 @@ impl Messages {
             write_suffix(destination, self.get_message(destination).len(), &mut bytes);
             offsets.push(bytes.len() as u32);
         }
-        Self::from_sparse_offsets(bytes, offsets)
+        Self::from_offsets(bytes, offsets)
     }
 
     #[inline]
@@ -94,7 +88,7 @@ impl Outbox {
             bytes.extend_from_slice(later.get_message(destination));
             offsets.push(bytes.len() as u32);
         }
-        Self::from_messages(Messages::from_sparse_offsets(bytes, offsets))
+        Self::from_messages(Messages::from_offsets(bytes, offsets))
     }
 
     pub(crate) fn from_messages(messages: Messages) -> Self {
@@ -151,7 +145,7 @@ impl MessagesBuilder {
             *cursor += length;
             input = &input[record.len()..];
         }
-        Messages::from_sparse_offsets(bytes, offsets)
+        Messages::from_offsets(bytes, offsets)
     }
 }
 

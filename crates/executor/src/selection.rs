@@ -60,8 +60,15 @@ pub fn decide_payments(
             Selection::new(demands, grants, &limited, payments)
         }
         None => {
-            let has_budget = |index| grants.first_indices[limited.get_number(index)] != 0;
-            let payments = requester.collect_marked_payments(has_budget);
+            let mut has_budget = vec![false; demands.keys.len()];
+            for (&index, &first_index) in
+                limited.demand_indices.iter().zip(&grants.first_indices[1..])
+            {
+                has_budget[index as usize] = first_index != 0;
+            }
+            let has_budget = &has_budget[..];
+            let payments =
+                requester.collect_marked_payments(move |index| has_budget[index as usize]);
             Selection::new(demands, grants, &limited, payments.iter().map(|it| (it.clone(), None)))
         }
     };
