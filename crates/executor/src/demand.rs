@@ -219,7 +219,9 @@ impl Demands<'_> {
                 common_class_bits &= key.class.0;
             }
             let width = account_bits.ilog2() as usize / 8 + 1;
-            if DemandClass(any_class_bits ^ common_class_bits).get_group() == 0 {
+            if !indices.is_empty()
+                && DemandClass(any_class_bits ^ common_class_bits).get_group() == 0
+            {
                 offset = self.write_group(indices, width, &mut bytes, offset);
             } else {
                 let get_group = |&index: &u32| self.keys[index as usize].class.get_group();
@@ -295,9 +297,10 @@ pub fn encode_suffix(records: impl Iterator<Item = impl Serialize>, output: &mut
     records.for_each(|record| encode_into(&record, output));
 }
 
-/// A demand at its owner, without its account.
+/// A demand at its owner.
 #[derive(Clone, Copy)]
 pub struct ReceivedDemand {
+    pub account: AccountId,
     pub amounts: DemandAmounts,
     pub asset: AssetId,
     /// The demand's index in the message from `source`.
@@ -306,16 +309,10 @@ pub struct ReceivedDemand {
     pub side: Side,
 }
 
-/// The demands of one rank, in priority order. The fields are parallel.
-#[derive(Default)]
-pub struct RankDemands {
-    pub accounts: Vec<AccountId>,
-    pub demands: Vec<ReceivedDemand>,
-}
-
 /// The content of one step's demand messages.
 pub struct ReceivedDemands<'a> {
-    pub ranks: [RankDemands; Rank::COUNT as usize],
+    /// The demands of each rank, in priority order.
+    pub ranks: [Vec<ReceivedDemand>; Rank::COUNT as usize],
     /// By source.
     pub entry_counts: Vec<u32>,
     pub wide_amounts: Vec<WideAmounts>,
@@ -325,7 +322,7 @@ pub struct ReceivedDemands<'a> {
 
 impl Default for ReceivedDemands<'_> {
     fn default() -> Self {
-        let ranks = std::array::from_fn(|_| RankDemands::default());
+        let ranks = std::array::from_fn(|_| Vec::new());
         Self { ranks, entry_counts: Vec::new(), wide_amounts: Vec::new(), suffixes: Vec::new() }
     }
 }
@@ -339,15 +336,15 @@ impl<'a> ReceivedDemands<'a> {
         let mut received =
             Self { entry_counts: vec![0; shard_count.to_usize()], ..Self::default() };
         let newest = &mut received.ranks[usize::from(Rank::new(0, Tier::FIRST).0)];
-        newest.accounts.reserve(inbox.get_byte_count() / TYPICAL_DEMAND_BYTES);
-        newest.demands.reserve(inbox.get_byte_count() / TYPICAL_DEMAND_BYTES);
+        newest.reserve(inbox.get_byte_count() / TYPICAL_DEMAND_BYTES);
         for Message { source, padded_bytes: mut input, length } in inbox.iter_messages(order) {
             let later_length = input.len() - length;
             let mut entry_count = 0;
             while input.len() > later_length && input[0] != SUFFIX_MARKER {
                 let rank = (received.ranks.get_mut(usize::from(input[0])))
                     .ok_or(DecodeError::Malformed("demand group's rank is out of range"))?;
-                input = rank.decode_group(
+                input = decode_group(
+                    rank,
                     source,
                     &mut entry_count,
                     &mut received.wide_amounts,
@@ -369,7 +366,11 @@ impl<'a> ReceivedDemands<'a> {
 
     /// Iterates in priority order.
     pub fn iter_demands(&self) -> impl Iterator<Item = &ReceivedDemand> {
-        self.ranks.iter().flat_map(|rank| &rank.demands)
+        self.ranks.iter().flatten()
+    }
+
+    pub fn get_demand_count(&self) -> usize {
+        self.ranks.iter().map(Vec::len).sum()
     }
 
     #[inline(always)]
@@ -382,36 +383,34 @@ impl<'a> ReceivedDemands<'a> {
     }
 }
 
-impl RankDemands {
-    /// Takes the input after the rank byte, and returns the input after the group.
-    #[inline(always)]
-    fn decode_group<'a>(
-        &mut self,
-        source: ShardId,
-        entry_count: &mut u32,
-        wide_amounts: &mut Vec<WideAmounts>,
-        mut input: &'a [u8],
-    ) -> Result<&'a [u8], DecodeError> {
-        let header = decode_varint(&mut input)?;
-        let asset = u32::try_from(header >> 3)
-            .map(AssetId)
-            .map_err(|_| DecodeError::Malformed("demand group's asset is out of range"))?;
-        let width = (header & 7) as usize + 1;
-        let account_mask = u64::MAX >> (64 - 8 * width);
-        loop {
-            let word = decode_varint(&mut input)?;
-            self.accounts.push(AccountId(load_word(input) & account_mask));
-            input = input.get(width..).ok_or(DecodeError::Truncated)?;
-            let amounts = match word >> 2 {
-                0 => decode_amounts(&mut input, wide_amounts)?,
-                amount => DemandAmounts { total: amount, smallest: amount },
-            };
-            let (side, entry_index) = (Side::from_low_bit(word >> 1), *entry_count);
-            self.demands.push(ReceivedDemand { amounts, asset, entry_index, source, side });
-            *entry_count += 1;
-            if word & 1 != 0 {
-                return Ok(input);
-            }
+/// Takes the input after the rank byte, and returns the input after the group.
+#[inline(always)]
+fn decode_group<'a>(
+    demands: &mut Vec<ReceivedDemand>,
+    source: ShardId,
+    entry_count: &mut u32,
+    wide_amounts: &mut Vec<WideAmounts>,
+    mut input: &'a [u8],
+) -> Result<&'a [u8], DecodeError> {
+    let header = decode_varint(&mut input)?;
+    let asset = u32::try_from(header >> 3)
+        .map(AssetId)
+        .map_err(|_| DecodeError::Malformed("demand group's asset is out of range"))?;
+    let width = (header & 7) as usize + 1;
+    let account_mask = u64::MAX >> (64 - 8 * width);
+    loop {
+        let word = decode_varint(&mut input)?;
+        let account = AccountId(load_word(input) & account_mask);
+        input = input.get(width..).ok_or(DecodeError::Truncated)?;
+        let amounts = match word >> 2 {
+            0 => decode_amounts(&mut input, wide_amounts)?,
+            amount => DemandAmounts { total: amount, smallest: amount },
+        };
+        let (side, entry_index) = (Side::from_low_bit(word >> 1), *entry_count);
+        demands.push(ReceivedDemand { account, amounts, asset, entry_index, source, side });
+        *entry_count += 1;
+        if word & 1 != 0 {
+            return Ok(input);
         }
     }
 }
@@ -498,8 +497,8 @@ mod tests {
             let inbox = (0..SHARD_COUNT).map(|shard| outbox.get_message(ShardId(shard))).collect();
             let received = ReceivedDemands::decode(&inbox, ShardCount(SHARD_COUNT), ShardOrder::ASCENDING)?;
             let mut actual = Vec::new();
-            for (rank, RankDemands { accounts, demands }) in (0..).zip(&received.ranks) {
-                for (&account, demand) in accounts.iter().zip(demands) {
+            for (rank, demands) in (0..).zip(&received.ranks) {
+                for demand @ &ReceivedDemand { account, .. } in demands {
                     let class = DemandClass::new(Rank(rank), demand.asset, demand.side);
                     let amounts = demand.amounts;
                     actual.push((demand.entry_index, (demand.source, DemandKey { account, class }, amounts)));

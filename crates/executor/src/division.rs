@@ -34,7 +34,7 @@ pub fn reserve_demands<'a>(
     records: &mut MessagesBuilder,
 ) -> Vec<TargetedDemand<'a>> {
     let mut usage_indices = Vec::new();
-    let mut targets = Vec::with_capacity(received.ranks.iter().map(|it| it.demands.len()).sum());
+    let mut targets = Vec::with_capacity(received.get_demand_count());
     owner.reserve_demands(table, received, |demand, target, remaining| {
         let total = received.get_limit_demand(demand, Limit::Cap).total;
         if total > remaining.into() {
@@ -51,10 +51,10 @@ pub fn reserve_demands<'a>(
     owner.divided_usage_indices.append(&mut usage_indices);
     let (mut demands, mut targets) = (Vec::new(), &targets[..]);
     for rank in &received.ranks {
-        let pairs = targets.iter().copied().zip(&rank.demands);
+        let pairs = targets.iter().copied().zip(rank);
         demands
             .extend(pairs.filter(|pair| is_selected.get(pair.0.get_usage_index()) == Some(&true)));
-        targets = &targets[rank.demands.len()..];
+        targets = &targets[rank.len()..];
     }
     demands
 }

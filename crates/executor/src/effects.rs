@@ -89,7 +89,7 @@ impl Supply {
     }
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct BalanceChange {
     pub account_index: AccountIndex,
     /// Modulo 2^64, because a balance can move by more than `i64::MAX` in one block.

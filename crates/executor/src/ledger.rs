@@ -210,8 +210,8 @@ impl ShardLedger {
         let (operations, decisions, owner) = staged_block.finish_block(&self.state.queue);
         let link = self.get_next_link();
         let ShardState { table, account_count, .. } = &mut self.state;
-        let statistics = owner.compute_statistics(table);
-        let applied = encode_effects(link, decisions, owner.apply_usages(table, *account_count));
+        let (changes, statistics) = owner.apply_usages(table, *account_count);
+        let applied = encode_effects(link, decisions, changes);
         self.commit_effects(operations, applied, statistics)
     }
 

@@ -42,6 +42,7 @@ mod settlement;
 mod sort;
 mod state;
 mod table;
+mod usage;
 mod version1;
 mod versions;
 mod worklist;
@@ -133,6 +134,6 @@ pub struct BlockResults {
 pub struct BlockStatistics {
     /// The most message entries that one account caused, over all rounds and passes.
     pub max_account_entry_count: u64,
-    /// The few accounts with the most demands (at least two), hottest first.
+    /// The few accounts with the most demands in the first pass (at least two), hottest first.
     pub hottest_accounts: Vec<HotAccount>,
 }

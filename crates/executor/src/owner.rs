@@ -6,22 +6,21 @@
 use std::{cmp::Reverse, collections::BTreeMap, hint::select_unpredictable};
 
 use mergeledger_protocol::{DecodeError, status::HotAccount};
-use mergeledger_types::{
-    Account, AccountId, BlockNumber, Limits, RefusalReason, ShardCount, ShardId,
-};
+use mergeledger_types::{Account, BlockNumber, Limits, RefusalReason, ShardCount, ShardId};
 
 use crate::BlockStatistics;
-use crate::delta::{Allowance, Limit, Side, compute_headroom};
-use crate::demand::{
-    AccountOperation, RankDemands, ReceivedDemand, ReceivedDemands, decode_account_operations,
-};
+use crate::delta::{Allowance, Side, compute_headroom};
+use crate::demand::{AccountOperation, ReceivedDemand, ReceivedDemands, decode_account_operations};
 use crate::effects::{AccountChanges, BalanceChange, apply_difference};
 use crate::inbox::Inbox;
 use crate::invariants::compute_checked_difference;
 use crate::message::{EntryOffsets, GrantRecord};
 use crate::priority::{ShardOrder, ShardSequence};
-use crate::sort::sort_by_radix;
-use crate::table::{AccountIndex, AccountTable, FoundAccount, Record, prefetch_value};
+use crate::sort::{convert_counts_to_offsets, sort_by_radix};
+use crate::table::{
+    AccountIndex, AccountTable, FoundAccount, MAX_USAGE_COUNT, Record, prefetch_value,
+};
+use crate::usage::{LargeAmounts, Usage};
 
 const HOTTEST_ACCOUNT_COUNT: usize = 4;
 
@@ -30,23 +29,13 @@ pub struct Owner {
     block: BlockNumber,
     staged_limits: BTreeMap<AccountIndex, Limits>,
     usages: Vec<Usage>,
+    large_amounts: LargeAmounts,
+    hottest_accounts: Vec<HotAccount>,
     /// The usages whose reservations exceeded an allowance of the snapshot in any pass.
     pub divided_usage_indices: Vec<usize>,
     /// The demands that were reserved last, by entry number.
     targets: Vec<Target>,
     offsets: EntryOffsets,
-}
-
-/// What the block has taken from one account so far.
-#[derive(Clone, Copy, Default)]
-struct Usage {
-    account_index: AccountIndex,
-    demand_count: u16,
-    /// The records other than demands.
-    exception_count: u16,
-    demanded_amount: u64,
-    /// Gross reservations less releases, by side.
-    used_amounts: [u128; 2],
 }
 
 /// The allowance that a demand draws on: a usage index and a side, or the reason why there is none.
@@ -78,6 +67,8 @@ impl Owner {
             block,
             staged_limits: BTreeMap::new(),
             usages: Vec::new(),
+            large_amounts: LargeAmounts::default(),
+            hottest_accounts: Vec::new(),
             divided_usage_indices: Vec::new(),
             targets: Vec::new(),
             offsets: EntryOffsets::default(),
@@ -165,95 +156,54 @@ impl Owner {
         mut reserve: impl FnMut(&ReceivedDemand, Target, u64) -> u128,
     ) {
         self.offsets = EntryOffsets::from_counts(received.entry_counts.clone());
-        let ranks = received.ranks.iter().filter(|rank| !rank.demands.is_empty());
-        let demand_count = ranks.clone().map(|rank| rank.demands.len()).sum();
+        let mut first_entries = received.entry_counts.clone();
+        convert_counts_to_offsets(&mut first_entries);
+        let (demand_count, is_first_pass) = (received.get_demand_count(), self.usages.is_empty());
         self.targets = vec![Target::ACCOUNT_NOT_FOUND; demand_count];
-        self.usages.reserve(demand_count.saturating_sub(self.usages.len()));
-        if !self.usages.is_empty() {
-            ranks.clone().for_each(|rank| self.prefetch_usages(table, &rank.accounts));
-        }
-        for RankDemands { accounts, demands } in ranks {
-            table.visit_accounts(accounts, |position, account| {
-                let demand @ &ReceivedDemand { source, entry_index, asset, .. } =
-                    &demands[position];
-                let target = match account {
-                    Some(account) if account.record.asset == asset.0 => {
-                        let total = received.get_limit_demand(demand, Limit::Cap).total;
-                        self.reserve_demand(account, demand, total, &mut reserve)
-                    }
-                    _ => {
-                        let target =
+        let mut usage_count = self.usages.len() as u32;
+        self.usages.resize(self.usages.len() + demand_count, Usage::default());
+        assert!(self.usages.len() < MAX_USAGE_COUNT, "a block has 2^26 demands for one shard");
+
+        let Self { staged_limits, large_amounts, .. } = self;
+        let (usages, targets) = (&mut self.usages[..], &mut self.targets[..]);
+        let (first_entries, has_staged_limits) = (&first_entries[..], !staged_limits.is_empty());
+        for demands in received.ranks.iter().filter(|demands| !demands.is_empty()) {
+            let mut lookup = table.start_lookup(demands.iter().map(|demand| demand.account));
+            for (position, demand) in demands.iter().enumerate() {
+                let &ReceivedDemand { source, entry_index, asset, side, .. } = demand;
+                let target =
+                    &mut targets[(first_entries[source.to_index()] + entry_index) as usize];
+                let account = match lookup.find_account(position, demand.account) {
+                    Some(account) if account.record.asset == asset.0 => account,
+                    account => {
+                        std::hint::cold_path();
+                        *target =
                             account.map_or(Target::ACCOUNT_NOT_FOUND, |_| Target::ASSET_MISMATCH);
-                        reserve(demand, target, 0);
-                        target
+                        reserve(demand, *target, 0);
+                        continue;
                     }
                 };
-                self.targets[self.offsets.get_range(source).start + entry_index as usize] = target;
-            });
-        }
-    }
-
-    /// After the first pass, every account has a usage, which has left the cache.
-    fn prefetch_usages(&self, table: &mut AccountTable, accounts: &[AccountId]) {
-        table.visit_accounts(accounts, |_, account| {
-            if let Some(index) = account.and_then(|account| account.record.get_usage_index()) {
-                prefetch_value(&self.usages[index as usize]);
+                let allowance = if has_staged_limits | account.record.has_extended_limits() {
+                    compute_extended_allowance(&account, staged_limits, side)
+                } else {
+                    compute_plain_allowance(account.record, side)
+                };
+                let usage_index = account.record.get_or_set_usage_index(usage_count);
+                usage_count += u32::from(usage_index == usage_count);
+                *target = Target::new(usage_index, side);
+                let usage = &mut usages[usage_index as usize];
+                usage.account_index = account.index;
+                usage.entry_count += 1;
+                let remaining = allowance.saturating_sub(usage.used_amounts[side as usize]);
+                let amount =
+                    reserve(demand, *target, remaining) + usage.get_amount(side, large_amounts);
+                usage.set_amount(side, amount, large_amounts);
             }
-        });
-    }
-
-    #[inline(always)]
-    fn reserve_demand(
-        &mut self,
-        account: FoundAccount,
-        demand: &ReceivedDemand,
-        total: u128,
-        reserve: &mut impl FnMut(&ReceivedDemand, Target, u64) -> u128,
-    ) -> Target {
-        let is_debit = demand.side == Side::Debit;
-        let stored_index = account.record.get_usage_index();
-        // Works on a copy. Reading a usage that was just pushed stalls until its cache line arrives.
-        let mut usage = match stored_index {
-            Some(index) => self.usages[index as usize],
-            None => Usage { account_index: account.index, ..Usage::default() },
-        };
-        let [debits, credits] = usage.used_amounts;
-        let used_amount = select_unpredictable(is_debit, debits, credits);
-        let allowance = u128::from(self.compute_allowance(&account, demand.side));
-        let usage_index = stored_index.unwrap_or(self.usages.len() as u32);
-        let target = Target::new(usage_index, demand.side);
-        let amount = reserve(demand, target, allowance.saturating_sub(used_amount) as u64);
-        let debited_amount = select_unpredictable(is_debit, amount, 0);
-        usage.used_amounts = [debits + debited_amount, credits + (amount - debited_amount)];
-        usage.demand_count = usage.demand_count.saturating_add(1);
-        usage.demanded_amount =
-            usage.demanded_amount.saturating_add(total.try_into().unwrap_or(u64::MAX));
-
-        if stored_index.is_some() {
-            self.usages[usage_index as usize] = usage;
-        } else {
-            account.record.set_usage_index(usage_index);
-            self.usages.push(usage);
         }
-        target
-    }
-
-    #[inline(always)]
-    fn compute_allowance(&self, account: &FoundAccount, side: Side) -> u64 {
-        let Record { balance, floor, .. } = *account.record;
-        let limits = match self.staged_limits.get(&account.index) {
-            Some(&limits) => limits,
-            None if account.record.has_extended_limits() => account.get_limits(),
-            None => {
-                let (low, high) = select_unpredictable(
-                    side == Side::Debit,
-                    (floor, balance),
-                    (balance, i64::MAX),
-                );
-                return compute_headroom(low, high);
-            }
-        };
-        Allowance::compute(balance, &limits, side, 0).get_amount()
+        self.usages.truncate(usage_count as usize);
+        if is_first_pass {
+            self.hottest_accounts = self.find_hottest_accounts(table);
+        }
     }
 
     /// Returns the target of one of the demands that were reserved last.
@@ -265,7 +215,10 @@ impl Owner {
     /// Returns the account with its snapshot balance, and its used amounts by side.
     pub fn get_usage(&self, table: &AccountTable, usage_index: usize) -> (Account, [u128; 2]) {
         let usage = &self.usages[usage_index];
-        (self.get_staged_account(table, usage.account_index), usage.used_amounts)
+        (
+            self.get_staged_account(table, usage.account_index),
+            usage.get_amounts(&self.large_amounts),
+        )
     }
 
     /// Overlaps the cache misses of later calls of [`Self::get_usage`].
@@ -277,8 +230,7 @@ impl Owner {
     /// Counts records about `target` in the statistics.
     pub fn count_exceptions(&mut self, target: Target, record_count: usize) {
         if let Some(usage) = self.usages.get_mut(target.get_usage_index()) {
-            usage.exception_count =
-                usage.exception_count.saturating_add(record_count.try_into().unwrap_or(u16::MAX));
+            usage.entry_count = usage.entry_count.saturating_add(record_count as u32);
         }
     }
 
@@ -287,70 +239,86 @@ impl Owner {
         usages.for_each(prefetch_value);
         for &(target, amount) in releases {
             if let Some(usage) = self.usages.get_mut(target.get_usage_index()) {
-                let used_amount = &mut usage.used_amounts[target.get_side() as usize];
-                *used_amount = (used_amount.checked_sub(amount))
+                let used_amount = usage.get_amount(target.get_side(), &self.large_amounts);
+                let used_amount = (used_amount.checked_sub(amount))
                     .ok_or(DecodeError::Malformed("release exceeds the reserved amount"))?;
+                usage.set_amount(target.get_side(), used_amount, &mut self.large_amounts);
             }
             self.count_exceptions(target, 1);
         }
         Ok(())
     }
 
-    pub fn compute_statistics(&self, table: &AccountTable) -> BlockStatistics {
-        let mut max_account_entry_count = 0;
-        let get_order = |usage: &Usage| {
-            Reverse((usage.demand_count, usage.demanded_amount, usage.account_index))
-        };
+    /// Requires that the usages hold only the first pass's demands.
+    fn find_hottest_accounts(&self, table: &AccountTable) -> Vec<HotAccount> {
+        let get_amount =
+            |usage: &Usage| usage.used_amounts[0].saturating_add(usage.used_amounts[1]);
+        let get_order =
+            |usage: &Usage| Reverse((usage.entry_count, get_amount(usage), usage.account_index));
         let mut hottest: Vec<&Usage> = Vec::new();
         // It rises quickly, which makes the branch on it predictable.
         let mut min_demand_count = 2;
         for usage in &self.usages {
-            let entry_count = u64::from(usage.demand_count) + u64::from(usage.exception_count);
-            max_account_entry_count = max_account_entry_count.max(entry_count);
-            if usage.demand_count >= min_demand_count {
+            if usage.entry_count >= min_demand_count {
                 let index = hottest.partition_point(|other| get_order(other) < get_order(usage));
                 hottest.insert(index, usage);
                 hottest.truncate(HOTTEST_ACCOUNT_COUNT);
                 if let Some(last) = hottest.get(HOTTEST_ACCOUNT_COUNT - 1) {
-                    min_demand_count = last.demand_count;
+                    min_demand_count = last.entry_count;
                 }
             }
         }
         let describe_usage = |usage: &&Usage| HotAccount {
             account: table.get_account(usage.account_index).id,
-            demand_count: usage.demand_count.into(),
-            demanded_amount: usage.demanded_amount,
+            demand_count: usage.entry_count,
+            demanded_amount: get_amount(usage),
         };
-        let hottest_accounts = hottest.iter().map(describe_usage).collect();
-        BlockStatistics { max_account_entry_count, hottest_accounts }
+        hottest.iter().map(describe_usage).collect()
     }
 
     /// Moves the usages into the balances of `table`. The block created the accounts from
     /// `first_created_index` on.
+    #[inline(never)]
     pub fn apply_usages(
         self,
         table: &mut AccountTable,
         first_created_index: AccountIndex,
-    ) -> AccountChanges {
+    ) -> (AccountChanges, BlockStatistics) {
+        let Self { usages, large_amounts, staged_limits, hottest_accounts, .. } = self;
         let (mut created_accounts, mut balance_checksum) = (Vec::new(), 0);
         table
             .encode_accounts(first_created_index..table.get_account_count(), &mut created_accounts);
-        let mut changes = Vec::with_capacity(self.usages.len());
+        let mut changes = vec![BalanceChange::default(); usages.len()];
+        let (output, has_staged_limits) = (&mut changes[..], !staged_limits.is_empty());
+        let (mut change_count, mut max_entry_count) = (0, 0);
         let collect_change = |usage: &Usage, account: FoundAccount| {
-            let staged_limits = self.staged_limits.get(&account.index).copied();
-            let limits = staged_limits.unwrap_or_else(|| account.get_limits());
-            let difference =
-                compute_checked_difference(account.record, &limits, usage.used_amounts);
+            let amounts = usage.get_amounts(&large_amounts);
+            let difference = if has_staged_limits | account.record.has_extended_limits() {
+                let limits = get_staged_limits(&account, &staged_limits);
+                compute_checked_difference(account.record, &limits, amounts)
+            } else {
+                compute_checked_difference(
+                    account.record,
+                    &account.record.get_plain_limits(),
+                    amounts,
+                )
+            };
             account.record.clear_usage_index();
+            max_entry_count = max_entry_count.max(usage.entry_count);
             if difference != 0 {
                 apply_difference(account.record, difference, &mut balance_checksum);
-                changes.push(BalanceChange { account_index: account.index, difference });
+                output[change_count] = BalanceChange { account_index: account.index, difference };
+                change_count += 1;
             }
         };
-        table.visit_records(&self.usages, |usage| usage.account_index, collect_change);
+        table.visit_records(&usages, |usage| usage.account_index, collect_change);
+        changes.truncate(change_count);
         sort_by_radix(&mut changes, table.get_account_count(), |change| change.account_index);
-        let new_limits = self.staged_limits.into_iter().collect();
-        AccountChanges { created_accounts, new_limits, changes, balance_checksum }
+        let new_limits = staged_limits.into_iter().collect();
+        (
+            AccountChanges { created_accounts, new_limits, changes, balance_checksum },
+            BlockStatistics { max_account_entry_count: max_entry_count.into(), hottest_accounts },
+        )
     }
 
     /// Removes this block's usage indices from `table`.
@@ -361,4 +329,29 @@ impl Owner {
             |_, account| account.record.clear_usage_index(),
         );
     }
+}
+
+#[inline(never)]
+fn get_staged_limits(
+    account: &FoundAccount,
+    staged_limits: &BTreeMap<AccountIndex, Limits>,
+) -> Limits {
+    staged_limits.get(&account.index).copied().unwrap_or_else(|| account.get_limits())
+}
+
+#[inline(never)]
+fn compute_extended_allowance(
+    account: &FoundAccount,
+    staged_limits: &BTreeMap<AccountIndex, Limits>,
+    side: Side,
+) -> u64 {
+    let limits = get_staged_limits(account, staged_limits);
+    Allowance::compute(account.record.balance, &limits, side, 0).get_amount()
+}
+
+/// Requires an account whose only limit is its floor.
+#[inline(always)]
+fn compute_plain_allowance(&Record { balance, floor, .. }: &Record, side: Side) -> u64 {
+    let low = select_unpredictable(side == Side::Debit, floor, balance);
+    compute_headroom(low, select_unpredictable(side == Side::Debit, balance, i64::MAX))
 }

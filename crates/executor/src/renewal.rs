@@ -15,7 +15,7 @@
 
 use mergeledger_protocol::varint::{decode_varint, push_varint};
 use mergeledger_protocol::{DecodeError, encode_into};
-use mergeledger_types::{AssetId, ShardCount};
+use mergeledger_types::{AccountId, AssetId, ShardCount};
 
 use crate::combiner::CombinedDemands;
 use crate::demand::{ReceivedDemand, ReceivedDemands, WideAmounts, decode_amounts};
@@ -113,8 +113,8 @@ pub fn decode_renewals<'a>(
             if target.get_usage_index() >= owner.get_usage_count() {
                 return Err(DecodeError::Malformed("renewal names a refused demand"));
             }
-            let (asset, side) = (AssetId(0), target.get_side());
-            rank.demands.push(ReceivedDemand { amounts, asset, entry_index, source, side });
+            let (account, asset, side) = (AccountId(0), AssetId(0), target.get_side());
+            rank.push(ReceivedDemand { account, amounts, asset, entry_index, source, side });
         }
         let suffix_length = input.len().checked_sub(later_length).ok_or(DecodeError::Truncated)?;
         if suffix_length > 0 {

@@ -244,13 +244,14 @@ impl Target {
     /// Wraps, because a partial sum may exceed the range that the final balance is in.
     fn apply_differences(&mut self) {
         let Self { state, changed_accounts, differences, pending_differences } = self;
-        state.table.visit_accounts(changed_accounts, |position, found| {
-            let balance = match found {
+        let mut lookup = state.table.start_lookup(changed_accounts.iter().copied());
+        for (position, &id) in changed_accounts.iter().enumerate() {
+            let balance = match lookup.find_account(position, id) {
                 Some(found) => &mut found.record.balance,
-                None => pending_differences.entry(changed_accounts[position]).or_default(),
+                None => pending_differences.entry(id).or_default(),
             };
             *balance = balance.wrapping_add(differences[position]);
-        });
+        }
         changed_accounts.clear();
         differences.clear();
     }

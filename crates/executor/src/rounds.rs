@@ -70,7 +70,7 @@ fn handle_demands(input: StepInput) -> Result<Option<Outbox>, DecodeError> {
 
 /// Returns whether any shard has demands, which is equal on all shards.
 fn apply_releases(owner: &mut Owner, received: &ReceivedDemands) -> Result<bool, DecodeError> {
-    let (mut releases, mut has_demands) = (Vec::new(), received.iter_demands().next().is_some());
+    let (mut releases, mut has_demands) = (Vec::new(), received.get_demand_count() > 0);
     releases.reserve(received.suffixes.iter().map(|suffix| suffix.1.len() / 2).sum());
     for &(source, suffix) in &received.suffixes {
         has_demands |= visit_releases(suffix, |entry_index, amount| {

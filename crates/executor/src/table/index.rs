@@ -18,6 +18,12 @@ const MAX_ACCOUNTS_PER_BUCKET: usize = 12;
 struct Bucket([u32; SLOTS_PER_BUCKET]);
 
 impl Bucket {
+    /// Returns `AccountIndex::MAX` if no slot has `tag`.
+    #[inline(always)]
+    fn guess_index(&self, tag: u32, tag_mask: u32) -> AccountIndex {
+        (self.merge_matching_slots(tag, tag_mask) & !tag_mask).wrapping_sub(1)
+    }
+
     /// Returns the bitwise OR of the slots that have `tag`. The loop compiles to SIMD instructions.
     #[inline(always)]
     fn merge_matching_slots(&self, tag: u32, tag_mask: u32) -> u32 {
@@ -90,31 +96,29 @@ impl HashIndex {
 
     /// Returns a candidate index for each ID, without reading a record. The candidate is arbitrary
     /// if the account is missing, overflowed two buckets or shares its tag.
-    pub fn guess_indices(&self, ids: &[AccountId]) -> Vec<AccountIndex> {
+    #[inline(never)]
+    pub fn guess_indices(&self, ids: impl Iterator<Item = AccountId>) -> Vec<AccountIndex> {
         let (buckets, layout) = (&*self.buckets, self.layout);
-        ids.iter().take(PREFETCH_DISTANCE).for_each(|&id| self.prefetch_bucket(id));
-        let guess_in_bucket = |bucket: usize, tag| {
-            let slot = buckets[bucket].merge_matching_slots(tag, layout.tag_mask);
-            (slot & !layout.tag_mask).wrapping_sub(1)
-        };
-        let mut overflows = Vec::new();
-        let guess_index = |(position, &id): (usize, &AccountId)| {
-            if let Some(&later_id) = ids.get(position + PREFETCH_DISTANCE) {
-                prefetch_value(&buckets[layout.locate_id(later_id).0]);
-            }
+        let locations = Vec::from_iter(ids.map(|id| {
             let (bucket, tag) = layout.locate_id(id);
-            let guess = guess_in_bucket(bucket, tag);
-            if guess == AccountIndex::MAX {
-                let next_bucket = layout.get_next_bucket(bucket);
+            (bucket as u32, tag)
+        }));
+        let prefetch_bucket = |&(bucket, _): &(u32, u32)| prefetch_value(&buckets[bucket as usize]);
+        locations.iter().take(PREFETCH_DISTANCE).for_each(prefetch_bucket);
+        let (mut guesses, mut overflows) = (vec![0; locations.len()], Vec::new());
+        for (position, (guess, &(bucket, tag))) in guesses.iter_mut().zip(&locations).enumerate() {
+            locations.get(position + PREFETCH_DISTANCE).into_iter().for_each(prefetch_bucket);
+            *guess = buckets[bucket as usize].guess_index(tag, layout.tag_mask);
+            if *guess == AccountIndex::MAX {
+                std::hint::cold_path();
+                let next_bucket = layout.get_next_bucket(bucket as usize);
                 prefetch_value(&buckets[next_bucket]);
                 overflows.push((position, next_bucket, tag));
             }
-            guess
-        };
-        let mut guesses: Vec<_> = ids.iter().enumerate().map(guess_index).collect();
+        }
         // About 1% of accounts are in the next bucket. A search for one waits for two cache misses.
         for (position, bucket, tag) in overflows {
-            guesses[position] = guess_in_bucket(bucket, tag);
+            guesses[position] = buckets[bucket].guess_index(tag, layout.tag_mask);
         }
         guesses
     }

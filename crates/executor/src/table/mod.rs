@@ -15,8 +15,8 @@ pub use self::array::prefetch_value;
 use self::array::{LargeArray, PageSize};
 pub use self::codec::{decode_signed, encode_signed};
 use self::index::HashIndex;
-pub use self::record::Record;
 use self::record::{Details, split_account};
+pub use self::record::{MAX_USAGE_COUNT, Record};
 use crate::hash::HashSeed;
 
 /// An account's position in its shard's creation order.
@@ -43,6 +43,27 @@ impl FoundAccount<'_> {
     #[inline]
     pub fn get_limits(&self) -> Limits {
         self.record.get_limits(self.details, self.index as usize)
+    }
+}
+
+/// Finds a list of accounts. The cache misses overlap if the positions ascend.
+pub struct Lookup<'a> {
+    records: &'a mut [Record],
+    details: &'a [Details],
+    index: &'a HashIndex,
+    guesses: Vec<AccountIndex>,
+}
+
+impl Lookup<'_> {
+    /// `id` is the one at `position` of the list.
+    #[inline(always)]
+    pub fn find_account(&mut self, position: usize, id: AccountId) -> Option<FoundAccount<'_>> {
+        let index = resolve_guess(self.records, self.index, id, &self.guesses, position)?;
+        Some(FoundAccount {
+            index,
+            record: &mut self.records[index as usize],
+            details: self.details,
+        })
     }
 }
 
@@ -90,31 +111,19 @@ impl AccountTable {
 
     /// Like [`Self::find_index`] for each ID, with overlapping cache misses.
     pub fn find_indices(&self, ids: &[AccountId]) -> Vec<Option<AccountIndex>> {
-        let (records, guesses) = (&*self.records, self.index.guess_indices(ids));
-        let find_index = |position| resolve_guess(records, &self.index, ids, &guesses, position);
-        (0..ids.len()).map(find_index).collect()
+        let (records, guesses) = (&*self.records, self.index.guess_indices(ids.iter().copied()));
+        let find_index =
+            |(position, &id)| resolve_guess(records, &self.index, id, &guesses, position);
+        ids.iter().enumerate().map(find_index).collect()
     }
 
-    /// Calls `visit` with each position of `ids` in order, with overlapping cache misses.
-    #[inline]
-    pub fn visit_accounts(
-        &mut self,
-        ids: &[AccountId],
-        mut visit: impl FnMut(usize, Option<FoundAccount>),
-    ) {
+    #[inline(always)]
+    pub fn start_lookup(&mut self, ids: impl Iterator<Item = AccountId>) -> Lookup<'_> {
         let guesses = self.index.guess_indices(ids);
         let (records, details) = (&mut *self.records, &*self.details);
         let first_guesses = guesses.iter().take(PREFETCH_DISTANCE);
         first_guesses.filter_map(|&guess| records.get(guess as usize)).for_each(prefetch_value);
-        for position in 0..ids.len() {
-            let index = resolve_guess(records, &self.index, ids, &guesses, position);
-            let account = index.map(|index| FoundAccount {
-                index,
-                record: &mut records[index as usize],
-                details,
-            });
-            visit(position, account);
-        }
+        Lookup { records, details, index: &self.index, guesses }
     }
 
     /// Calls `visit` with each item and the record that it names, with overlapping cache misses.
@@ -188,12 +197,12 @@ impl AccountTable {
     }
 }
 
-/// Returns the index of `ids[position]`, and prefetches the record of a later guess.
+/// Returns the index of `id`, and prefetches the record of a later guess.
 #[inline(always)]
 fn resolve_guess(
     records: &[Record],
     index: &HashIndex,
-    ids: &[AccountId],
+    id: AccountId,
     guesses: &[AccountIndex],
     position: usize,
 ) -> Option<AccountIndex> {
@@ -201,9 +210,12 @@ fn resolve_guess(
     if let Some(record) = later_guess.and_then(|&guess| records.get(guess as usize)) {
         prefetch_value(record);
     }
-    let (id, guess) = (ids[position], guesses[position]);
+    let guess = guesses[position];
     match records.get(guess as usize) {
         Some(record) if record.id == id.0 => Some(guess),
-        _ => index.find_account(records, id),
+        _ => {
+            std::hint::cold_path();
+            index.find_account(records, id)
+        }
     }
 }

@@ -12,6 +12,7 @@ const HAS_CREDIT_CAP: u32 = 1 << 4;
 const HAS_REFERENCE: u32 = 1 << 5;
 const FLAG_BIT_COUNT: u32 = 6;
 pub const FLAG_MASK: u32 = (1 << FLAG_BIT_COUNT) - 1;
+pub const MAX_USAGE_COUNT: usize = (u32::MAX >> FLAG_BIT_COUNT) as usize;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(32))]
@@ -78,18 +79,14 @@ impl Record {
         self.state & flags != 0
     }
 
-    #[inline]
-    pub fn get_usage_index(&self) -> Option<u32> {
-        (self.state >> FLAG_BIT_COUNT).checked_sub(1)
-    }
-
-    #[inline]
-    pub fn set_usage_index(&mut self, usage_index: u32) {
-        assert!(
-            usage_index < u32::MAX >> FLAG_BIT_COUNT,
-            "a block touches 2^26 accounts of a shard"
-        );
-        self.state |= (usage_index + 1) << FLAG_BIT_COUNT;
+    /// Returns the usage index, which becomes `new_index` if the record has none. It takes no branch,
+    /// because that is unpredictable. `new_index` must be below [`MAX_USAGE_COUNT`].
+    #[inline(always)]
+    pub fn get_or_set_usage_index(&mut self, new_index: u32) -> u32 {
+        let new_state = self.state | (new_index + 1) << FLAG_BIT_COUNT;
+        self.state =
+            std::hint::select_unpredictable(self.state <= FLAG_MASK, new_state, self.state);
+        (self.state >> FLAG_BIT_COUNT) - 1
     }
 
     #[inline]
@@ -97,8 +94,14 @@ impl Record {
         self.state &= FLAG_MASK;
     }
 
+    /// Requires a record without extended limits. All fields but the floor are constants.
+    #[inline(always)]
+    pub fn get_plain_limits(&self) -> Limits {
+        Self { state: 0, ..*self }.get_limits(&[], 0)
+    }
+
     /// Reads `details[index]` only for the fields that have a flag.
-    #[inline]
+    #[inline(always)]
     pub fn get_limits(&self, details: &[Details], index: usize) -> Limits {
         Limits {
             floor: self.floor,
