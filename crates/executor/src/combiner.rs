@@ -7,7 +7,7 @@ use mergeledger_types::{AccountId, BodyView, Leg, MAX_AMOUNT, ShardCount, ShardI
 
 use crate::delta::{Delta, Key, collect_deltas, compute_netted_amounts, split_leg};
 use crate::demand::{DemandAmounts, DemandClass, DemandKey, Demands, LimitDemand, WideAmounts};
-use crate::hash::{HashSeed, KeyIndex, hash_key};
+use crate::hash::{HashSeed, find_first_uses};
 use crate::message::{EntryOffsets, Messages};
 use crate::options::ExecutionOptions;
 use crate::priority::{Rank, Tier};
@@ -100,11 +100,9 @@ pub fn combine_deltas(
     if max_delta_count == 0 {
         return (CombinedDemands::default(), Messages::new(options.shard_count));
     }
-    let mut keys = vec![DemandKey::default(); max_delta_count + 1];
-    // The spare capacity takes the deferred queue's links without a reallocation.
-    let mut links = Vec::with_capacity(max_delta_count + max_delta_count / 16);
-    links.resize(max_delta_count, DeltaLink::default());
-    let wide_links = link_deltas(worklist, payments, &mut keys, &mut links, options);
+    let (mut keys, mut links, wide_links) =
+        link_deltas(worklist, payments, max_delta_count, options);
+    number_demands(&mut keys, &mut links, options.seed);
     let layout = DemandLayout::new(&keys, options.shard_count);
     let combined = CombinedDemands { layout, keys, links, wide_links };
     let (amounts, wide_amounts) = &combined.sum_links(options.has_netting());
@@ -115,57 +113,93 @@ pub fn combine_deltas(
     (combined, messages)
 }
 
-/// Fills and truncates `keys` and `links`. Returns the wide links.
+/// Returns each delta's key and its link, which has no demand index yet, and the wide links.
 #[inline(never)]
 fn link_deltas(
     worklist: Worklist,
     payments: impl Iterator<Item = (Position, Tier)>,
-    keys: &mut Vec<DemandKey>,
-    links: &mut Vec<DeltaLink>,
+    max_delta_count: usize,
     options: ExecutionOptions,
-) -> Vec<[u128; 2]> {
-    let index = KeyIndex::new(links.len());
-    let mut combiner =
-        Combiner { index, seed: options.seed, keys, key_count: 0, links, link_count: 0 };
+) -> (Vec<DemandKey>, Vec<DeltaLink>, Vec<[u128; 2]>) {
+    // The spare capacity takes the deferred queue's links without a reallocation.
+    let mut links = Vec::with_capacity(max_delta_count + max_delta_count / 16);
+    let mut keys = Vec::with_capacity(max_delta_count);
     let (mut deltas, mut wide_links) = (Vec::new(), Vec::new());
     for (position, tier) in payments {
         let item = worklist.get_item(position);
-        let mut payment = Payment { position, rank: Rank::new(item.age, tier), demand_filter: 0 };
+        let rank = Rank::new(item.age, tier);
+        let create_key = |Delta { key: Key { account, side, asset }, .. }| DemandKey {
+            account,
+            class: DemandClass::new(rank, asset, side),
+        };
+        let create_link = |delta: Delta| DeltaLink {
+            position,
+            demand_index: 0,
+            amount: delta.get_saturated_amount(),
+        };
         match item.get_body() {
             BodyView::Plain(leg) => {
                 let [debit, credit] = split_leg(leg);
-                combiner.push_link(&payment, debit);
-                combiner.push_link(&payment, credit);
+                keys.extend([create_key(debit), create_key(credit)]);
+                links.extend([create_link(debit), create_link(credit)]);
             }
             BodyView::Transfer { legs, .. } => {
-                let first_link = combiner.link_count;
-                let (mut debit_bits, mut credit_bits, mut total) = (0, 0, 0u64);
+                let (first_link, mut account_bits, mut total) = (links.len(), [0; 2], 0u64);
                 for &leg in legs {
-                    let [debit, credit] = split_leg(leg);
-                    combiner.add_delta(&mut payment, first_link, debit);
-                    combiner.add_delta(&mut payment, first_link, credit);
-                    debit_bits |= compute_account_bit(leg.from);
-                    credit_bits |= compute_account_bit(leg.to);
                     total = total.saturating_add(leg.amount);
+                    for (delta, bits) in split_leg(leg).into_iter().zip(&mut account_bits) {
+                        keys.push(create_key(delta));
+                        links.push(create_link(delta));
+                        let bit = compute_account_bit(delta.key.account);
+                        if *bits & bit != 0 {
+                            merge_last_link(&mut keys, &mut links, first_link);
+                        }
+                        *bits |= bit;
+                    }
                 }
-                let shared_bits = debit_bits & credit_bits;
+                let shared_bits = account_bits[0] & account_bits[1];
                 if options.has_netting() && (shared_bits != 0 || total >= WIDE_LINK_FLAG) {
-                    let links = &mut combiner.links[first_link..combiner.link_count];
-                    net_links(links, combiner.keys, legs, shared_bits, &mut wide_links);
+                    let (links, keys) = (&mut links[first_link..], &keys[first_link..]);
+                    net_links(links, keys, legs, shared_bits, &mut wide_links);
                 }
             }
             BodyView::Other(_) => {
                 collect_deltas(item, &mut deltas);
-                for &delta in &deltas {
-                    combiner.push_link(&payment, delta);
-                }
+                keys.extend(deltas.iter().copied().map(create_key));
+                links.extend(deltas.iter().copied().map(create_link));
             }
         }
     }
-    let Combiner { key_count, link_count, .. } = combiner;
-    keys.truncate(key_count as usize);
-    links.truncate(link_count);
-    wide_links
+    (keys, links, wide_links)
+}
+
+/// Adds the last link to an earlier one with the same key, if there is one from `first_link` on.
+#[cold]
+fn merge_last_link(keys: &mut Vec<DemandKey>, links: &mut Vec<DeltaLink>, first_link: usize) {
+    let last_link = keys.len() - 1;
+    if let Some(index) = (first_link..last_link).find(|&index| keys[index] == keys[last_link]) {
+        links[index].amount = links[index].amount.saturating_add(links[last_link].amount);
+        keys.pop();
+        links.pop();
+    }
+}
+
+/// Takes the key of each link. Keeps the first use of each key, and sets the links' demand indices.
+#[inline(never)]
+fn number_demands(keys: &mut Vec<DemandKey>, links: &mut [DeltaLink], seed: HashSeed) {
+    let first_uses = find_first_uses(keys, |key| [key.account.0, key.class.0], seed);
+    let (link_keys, links) = (&mut keys[..first_uses.len()], &mut links[..first_uses.len()]);
+    let mut key_count = 0;
+    for (index, &first_use) in first_uses.iter().enumerate() {
+        // Without a branch, because it is unpredictable which keys are new.
+        links[index].demand_index = key_count as u32;
+        link_keys[key_count] = link_keys[index];
+        key_count += usize::from(first_use as usize == index);
+    }
+    for (index, &first_use) in first_uses.iter().enumerate() {
+        links[index].demand_index = links[first_use as usize].demand_index;
+    }
+    keys.truncate(key_count);
 }
 
 /// Only an account whose bit is on both sides of a payment can be netted.
@@ -183,8 +217,7 @@ fn net_links(
     shared_bits: u64,
     wide_links: &mut Vec<[u128; 2]>,
 ) {
-    for link in links {
-        let key = keys[link.demand_index as usize].to_key();
+    for (link, key) in links.iter_mut().zip(keys.iter().map(|key| key.to_key())) {
         if shared_bits & compute_account_bit(key.account) == 0 && link.amount < WIDE_LINK_FLAG {
             continue;
         }
@@ -193,60 +226,6 @@ fn net_links(
             link.amount = WIDE_LINK_FLAG + wide_links.len() as u64;
             wide_links.push(amounts);
         }
-    }
-}
-
-struct Payment {
-    position: Position,
-    rank: Rank,
-    /// Has bit `demand_index % 64` for each link of the payment so far.
-    demand_filter: u64,
-}
-
-/// All methods are inlined, so that the fields stay in registers.
-struct Combiner<'a> {
-    index: KeyIndex,
-    seed: HashSeed,
-    /// By demand index. The element at `key_count` holds the key that is being looked up.
-    keys: &'a mut [DemandKey],
-    key_count: u32,
-    links: &'a mut [DeltaLink],
-    link_count: usize,
-}
-
-impl Combiner<'_> {
-    /// Requires that `payment` has no link for the key of `delta` yet.
-    #[inline(always)]
-    fn push_link(&mut self, payment: &Payment, delta: Delta) -> DeltaLink {
-        let Key { account, side, asset } = delta.key;
-        let key = DemandKey { account, class: DemandClass::new(payment.rank, asset, side) };
-        let hash = hash_key(account.0, key.class.0, self.seed);
-        let new_index = self.key_count;
-        self.keys[new_index as usize] = key;
-        let demand_index =
-            self.index.get_or_insert(hash, new_index, |index| self.keys[index as usize] == key);
-        self.key_count += u32::from(demand_index == new_index);
-        let amount = delta.get_saturated_amount();
-        let link = DeltaLink { position: payment.position, demand_index, amount };
-        self.links[self.link_count] = link;
-        self.link_count += 1;
-        link
-    }
-
-    /// Adds a link, or adds to the link for the same key among those from `first_link` on.
-    #[inline(always)]
-    fn add_delta(&mut self, payment: &mut Payment, first_link: usize, delta: Delta) {
-        let DeltaLink { demand_index, amount, .. } = self.push_link(payment, delta);
-        let filter_bit = 1 << (demand_index % u64::BITS);
-        if payment.demand_filter & filter_bit != 0 {
-            std::hint::cold_path();
-            let mut earlier_links = self.links[first_link..self.link_count - 1].iter_mut();
-            if let Some(link) = earlier_links.find(|link| link.demand_index == demand_index) {
-                link.amount = link.amount.saturating_add(amount);
-                self.link_count -= 1;
-            }
-        }
-        payment.demand_filter |= filter_bit;
     }
 }
 

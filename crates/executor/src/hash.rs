@@ -1,8 +1,7 @@
 //! The multiplicative hash behind the crate's tables and checksums.
 
-use std::hint::select_unpredictable;
-
 const SLOTS_PER_KEY: usize = 3;
+const SLOTS_PER_USE: usize = 2;
 
 /// Seeds a ledger's hash tables, and never affects an output. It must be random and secret, because
 /// a caller who knows it can choose IDs that collide.
@@ -36,6 +35,42 @@ fn multiply_folded(first: u64, second: u64) -> u64 {
     product as u64 ^ (product >> 64) as u64
 }
 
+/// Returns, for each of `keys`, the lowest index of a key with the same words.
+///
+/// In each round, a slot goes to the first key that hashes to it, and the keys that lose their slot
+/// take another round. Unlike probing, no step depends on the previous key or takes a branch.
+#[inline(always)]
+pub fn find_first_uses<K>(
+    keys: &[K],
+    get_words: impl Fn(&K) -> [u64; 2],
+    seed: HashSeed,
+) -> Vec<u32> {
+    let mut first_uses = vec![0u32; keys.len()];
+    let mut slots = vec![0u32; keys.len() * SLOTS_PER_USE];
+    let (mut indices, mut seed) = (Vec::from_iter(0..keys.len() as u32), seed);
+    while !indices.is_empty() {
+        let slots = &mut slots[..indices.len() * SLOTS_PER_USE];
+        for &index in indices.iter().rev() {
+            let [first, second] = get_words(&keys[index as usize]);
+            let slot_index = ((hash_key(first, second, seed) >> 32) * slots.len() as u64) >> 32;
+            slots[slot_index as usize] = index;
+            first_uses[index as usize] = slot_index as u32;
+        }
+        let mut collision_count = 0;
+        for position in 0..indices.len() {
+            let index = indices[position] as usize;
+            let first_use = slots[first_uses[index] as usize];
+            first_uses[index] = first_use;
+            let [own, other] = [get_words(&keys[index]), get_words(&keys[first_use as usize])];
+            indices[collision_count] = index as u32;
+            collision_count += usize::from((own[0] ^ other[0]) | (own[1] ^ other[1]) != 0);
+        }
+        indices.truncate(collision_count);
+        seed = HashSeed(chain_word(seed.0, 1));
+    }
+    first_uses
+}
+
 /// Maps keys that the caller stores to their indices, for the duration of one step.
 ///
 /// Linear probing at a load of at most 1/3, so that the first probe nearly always decides. A slot is 0
@@ -52,20 +87,20 @@ impl KeyIndex {
         Self { slots: vec![0; slot_count], shift: u64::BITS - slot_count.ilog2() }
     }
 
+    /// Returns the stored index for which `is_match` holds, or else the key's empty slot.
     #[inline(always)]
-    pub fn find_index(&self, hash: u64, is_match: impl Fn(u32) -> bool) -> Option<u32> {
+    pub fn find_index(&self, hash: u64, is_match: impl Fn(u32) -> bool) -> Result<u32, usize> {
         let mut slot_index = (hash >> self.shift) as usize;
         loop {
-            let index = self.slots[slot_index].checked_sub(1)?;
+            let index = self.slots[slot_index].checked_sub(1).ok_or(slot_index)?;
             if is_match(index) {
-                return Some(index);
+                return Ok(index);
             }
             slot_index = (slot_index + 1) & (self.slots.len() - 1);
         }
     }
 
     /// Returns the stored index for which `is_match` holds, or else stores and returns `new_index`.
-    /// `is_match` must hold for `new_index`, so that only a collision takes a branch.
     #[inline(always)]
     pub fn get_or_insert(
         &mut self,
@@ -73,15 +108,10 @@ impl KeyIndex {
         new_index: u32,
         is_match: impl Fn(u32) -> bool,
     ) -> u32 {
-        let mut slot_index = (hash >> self.shift) as usize;
-        loop {
-            let slot = &mut self.slots[slot_index];
-            *slot = select_unpredictable(*slot == 0, new_index + 1, *slot);
-            if is_match(*slot - 1) {
-                return *slot - 1;
-            }
-            slot_index = (slot_index + 1) & (self.slots.len() - 1);
-        }
+        self.find_index(hash, is_match).unwrap_or_else(|slot_index| {
+            self.slots[slot_index] = new_index + 1;
+            new_index
+        })
     }
 }
 
@@ -90,6 +120,17 @@ mod tests {
     use std::cell::Cell;
 
     use super::*;
+
+    #[test]
+    fn first_uses_are_exact_also_if_all_keys_collide_in_the_first_round() {
+        let seed = HashSeed(7);
+        for first_word in [1, seed.0 ^ 0x243F_6A88_85A3_08D3] {
+            let keys = Vec::from_iter((0..3000u64).map(|index| index * index % 1009));
+            let find_first_use = |key| keys.iter().position(|other| other == key).unwrap() as u32;
+            let expected = Vec::from_iter(keys.iter().map(find_first_use));
+            assert_eq!(find_first_uses(&keys, |&key| [first_word, key], seed), expected);
+        }
+    }
 
     #[test]
     fn keys_that_collide_under_one_seed_spread_under_another() {
@@ -106,7 +147,7 @@ mod tests {
             }
             probe_count.get()
         };
-        assert_eq!(count_probes(known_seed), KEY_COUNT * (KEY_COUNT + 1) / 2);
-        assert!(count_probes(HashSeed(0x0FED_CBA9_8765_4321)) < 2 * KEY_COUNT);
+        assert_eq!(count_probes(known_seed), KEY_COUNT * (KEY_COUNT - 1) / 2);
+        assert!(count_probes(HashSeed(0x0FED_CBA9_8765_4321)) < KEY_COUNT);
     }
 }

@@ -41,7 +41,7 @@ impl IdSet {
 
     #[inline]
     pub(crate) fn find_index(&self, id: PaymentId) -> Option<u32> {
-        self.index.find_index(self.hash_id(id), |index| self.candidates[index as usize] == id)
+        self.index.find_index(self.hash_id(id), |index| self.candidates[index as usize] == id).ok()
     }
 
     #[inline(always)]
