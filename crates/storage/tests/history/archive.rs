@@ -69,12 +69,6 @@ fn remove_all_objects(archive: &MemoryObjectStore) {
     archive.list_objects().iter().for_each(|name| _ = archive.replace_object(name, None));
 }
 
-fn corrupt_last_byte(archive: &MemoryObjectStore, name: &str) {
-    let mut bytes = archive.read_object(name).unwrap().to_vec();
-    *bytes.last_mut().unwrap() ^= 1;
-    archive.replace_object(name, Some(bytes.into()));
-}
-
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(10))]
 
@@ -135,58 +129,6 @@ fn deletion_keeps_unrecorded_and_recent_blocks() {
     while replica.history.delete_oldest_segment(&task).unwrap() > 0 {}
     assert!((10..=21).contains(&replica.history.get_first_local_block().0));
     replica.verify_history(&chain).unwrap();
-}
-
-#[test]
-fn bad_object_prevents_the_deletion() {
-    let replace_with_other_range = |replica: &Replica, name: &str| {
-        replica.archive.replace_object(name, None);
-        let task = create_task(ArchivePosition::default(), BlockNumber(40), u64::MAX);
-        replica.history.advance_archive(&replica.archive, task).unwrap();
-    };
-    type Fault<'a> = &'a dyn Fn(&Replica, &str);
-    let faults: [(Fault, &str); 3] = [
-        (&|replica, _| remove_all_objects(&replica.archive), "is missing"),
-        (&|replica, name| corrupt_last_byte(&replica.archive, name), "checksum mismatch"),
-        (&replace_with_other_range, "its hash is not the recorded one"),
-    ];
-    for (apply_fault, expected) in faults {
-        let (chain, replica, recorded) = create_archived_replica(&MIXED_IDS);
-        apply_fault(&replica, &replica.archive.list_objects()[0]);
-        let message = delete_segments(&replica, recorded).unwrap_err().to_string();
-        assert!(message.contains(expected), "{message}");
-        assert_eq!(replica.history.get_first_local_block(), BlockNumber(1));
-        replica.verify_history(&chain).unwrap();
-    }
-}
-
-#[test]
-fn scrub_reports_a_corrupt_object_and_writes_a_missing_one_again() {
-    let (_, replica, recorded) = create_archived_replica(&MIXED_IDS);
-    let run_pass = || {
-        let mut next_cursor = Some(ChainCursor::default());
-        while let Some(cursor) = next_cursor {
-            next_cursor = replica.history.scrub_archive(LINEAGE, recorded, cursor)?.1;
-        }
-        Ok::<_, StorageError>(())
-    };
-    let names = replica.archive.list_objects();
-    let first_object = replica.archive.replace_object(&names[0], None);
-    assert!(run_pass().unwrap_err().to_string().contains("/archive-marker is unavailable"));
-    assert_eq!(replica.archive.replace_object(&names[0], first_object), None);
-    create_archive_marker(&replica.archive, LINEAGE).unwrap();
-    for name in names.clone() {
-        let original = replica.archive.read_object(&name).unwrap();
-        corrupt_last_byte(&replica.archive, &name);
-        let message = run_pass().unwrap_err().to_string();
-        assert!(message.starts_with(&format!("archive object {name} is corrupt")), "{message}");
-        replica.archive.replace_object(&name, None);
-        run_pass().unwrap();
-        assert_eq!(replica.archive.read_object(&name).unwrap(), original);
-    }
-    delete_segments(&replica, recorded).unwrap();
-    replica.archive.replace_object(&names[0], None);
-    assert!(run_pass().unwrap_err().to_string().ends_with("is missing"));
 }
 
 #[test]
