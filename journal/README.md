@@ -44,6 +44,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [index-memory](index-memory.md) | What does a random ID cost within the filters' memory, and past it? |
 | | [history-repair](history-repair.md) | How is a corrupt file repaired without deleting it or stopping the replica? |
 | | [archive](archive.md) | How does history leave the disks, and stay readable? |
+| | [archive-repair](archive-repair.md) | What happens when an archive object is corrupt or lost? |
 | Client | [client-batching](client-batching.md) | When does a client flush? |
 | | [client-failover](client-failover.md) | How does a client tell a failed node from a busy cluster? |
 | | [client-configuration](client-configuration.md) | How recent is a client's configuration? |

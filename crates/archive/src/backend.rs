@@ -9,10 +9,16 @@ use crate::ObjectEntry;
 /// The limit of S3's `PutObject`.
 const MAX_OBJECT_BYTES: u64 = 5 << 30;
 
+#[derive(Clone, Copy)]
+pub enum WriteMode {
+    Create,
+    Overwrite,
+}
+
 /// Every call blocks, and fails once it has made no progress for the backend's timeout.
 /// [`io::ErrorKind::NotFound`] and [`io::ErrorKind::AlreadyExists`] refer only to the object.
 pub trait Backend: Send + Sync {
-    fn create_object(&self, name: &str, bytes: Bytes) -> io::Result<()>;
+    fn write_object(&self, name: &str, bytes: Bytes, mode: WriteMode) -> io::Result<()>;
     /// Returns fewer bytes than `range` has if the object ends earlier. `range` must not be empty.
     fn read_object(&self, name: &str, range: Option<Range<u64>>) -> io::Result<Bytes>;
     fn list_objects(&self, directory: &str) -> io::Result<Vec<ObjectEntry>>;

@@ -12,6 +12,10 @@ impl ObjectStore for Archive {
         Archive::create_object(self, name, bytes).map_err(convert_error)
     }
 
+    fn overwrite_object(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+        Archive::overwrite_object(self, name, bytes).map_err(convert_error)
+    }
+
     fn read_object(&self, name: &str) -> io::Result<Bytes> {
         Archive::read_object(self, name).map_err(convert_error)
     }

@@ -15,7 +15,12 @@ use std::{io, ops::Range, sync::Arc};
 use bytes::Bytes;
 
 pub use self::location::ArchiveUrl;
-use self::{backend::Backend, directory::DirectoryBackend, location::Location, s3::S3Backend};
+use self::{
+    backend::{Backend, WriteMode},
+    directory::DirectoryBackend,
+    location::Location,
+    s3::S3Backend,
+};
 
 const DEFAULT_PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -73,10 +78,16 @@ impl Archive {
     /// Never replaces an object. Succeeds if an identical one exists, because an attempt that
     /// failed or was retried may have created it. S3 limits `bytes` to 5 GiB.
     pub fn create_object(&self, name: &str, bytes: Bytes) -> Result<(), ArchiveError> {
-        match self.convert_result(name, self.backend.create_object(name, bytes.clone())) {
+        match self
+            .convert_result(name, self.backend.write_object(name, bytes.clone(), WriteMode::Create))
+        {
             Err(ArchiveError::AlreadyExists(_)) if self.read_object(name)? == bytes => Ok(()),
             result => result,
         }
+    }
+
+    pub fn overwrite_object(&self, name: &str, bytes: Bytes) -> Result<(), ArchiveError> {
+        self.convert_result(name, self.backend.write_object(name, bytes, WriteMode::Overwrite))
     }
 
     pub fn read_object(&self, name: &str) -> Result<Bytes, ArchiveError> {

@@ -1,11 +1,15 @@
 //! Reads one shard's chain of history objects, and verifies that it has no gap.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use anyhow::ensure;
-use mergeledger_archive::{Archive, ArchiveError};
+use mergeledger_archive::Archive;
 use mergeledger_protocol::archive::ArchivePosition;
-use mergeledger_storage::{CatalogWriter, HistoryObject, HistoryObjectId};
+use mergeledger_storage::{
+    CatalogWriter, HistoryObject, HistoryObjectHeader, HistoryObjectId, StorageError,
+    is_hash_compatible,
+};
 use mergeledger_types::{BlockNumber, DecidedBlock, ShardId};
 
 use crate::objects::{BackupObjects, RestorePoint};
@@ -41,8 +45,8 @@ impl Cursor {
         end: ArchivePosition,
     ) -> anyhow::Result<()> {
         ensure!(
-            self.previous_hash.is_none_or(|expected| previous_hash == expected)
-                && (last_block < end.object_block || hash == end.object_hash),
+            self.previous_hash.is_none_or(|expected| is_hash_compatible(previous_hash, expected))
+                && (last_block < end.object_block || is_hash_compatible(hash, end.object_hash)),
             "archive object {} is corrupt: it is not the one that the cluster verified",
             id.format_name()
         );
@@ -64,7 +68,8 @@ impl ShardHistory<'_> {
                 return Ok(None);
             }
             let id = self.get_object_id(cursor.first_block);
-            let object = HistoryObject::read(self.archive, id)?;
+            let object =
+                HistoryObject::read_or_replacement(self.archive, id, self.find_lineage_end(id))?;
             cursor.pass_object(id, (object.last_block, object.hash, object.previous_hash), end)?;
             Ok(Some(object))
         };
@@ -84,7 +89,7 @@ impl ShardHistory<'_> {
             return Ok(ArchivePosition { block: end.object_block, ..end });
         }
         let id = self.get_object_id(self.find_object_start(block + 1)?);
-        let object_hash = HistoryObject::read_header(self.archive, id)?.previous_hash;
+        let object_hash = self.read_header(id, end)?.previous_hash;
         let block = id.first_block.saturating_sub(1);
         Ok(ArchivePosition { block, object_block: block, object_hash })
     }
@@ -98,25 +103,47 @@ impl ShardHistory<'_> {
         let mut ids = self.list_objects()?;
         ids.retain(|id| id.first_block <= fork.object_block);
         let mut cursor = Cursor::new(BlockNumber(1));
-        let create_gap_error = |cursor: &Cursor| {
-            ArchiveError::NotFound(self.get_object_id(cursor.first_block).format_name())
-        };
-        for ids in ids.chunks(HEADER_BATCH_OBJECT_COUNT) {
-            let objects = map_in_parallel(ids, REQUEST_THREAD_COUNT, |&id| {
-                Ok((id, HistoryObject::read_header(self.archive, id)?))
-            })?;
-            for (id, header) in &objects {
-                ensure!(id.first_block == cursor.first_block, create_gap_error(&cursor));
+        while cursor.first_block <= fork.object_block {
+            // The listing only prefetches: replacements are not in it, and may span listed objects.
+            let ids = &ids[ids.partition_point(|id| id.first_block < cursor.first_block)..];
+            let ids = &ids[..ids.len().min(HEADER_BATCH_OBJECT_COUNT)];
+            let mut headers =
+                BTreeMap::from_iter(map_in_parallel(ids, REQUEST_THREAD_COUNT, |&id| {
+                    Ok((id.first_block, self.read_header(id, fork)))
+                })?);
+            let mut objects = Vec::new();
+            while cursor.first_block <= fork.object_block
+                && objects.len() < HEADER_BATCH_OBJECT_COUNT
+            {
+                let id = self.get_object_id(cursor.first_block);
+                let header = headers
+                    .remove(&id.first_block)
+                    .unwrap_or_else(|| self.read_header(id, fork))?;
                 cursor.pass_object(
-                    *id,
+                    id,
                     (header.last_block, header.hash, header.previous_hash),
                     fork,
                 )?;
+                objects.push((id, header));
             }
             writer.append_objects(&objects)?;
         }
-        ensure!(cursor.first_block > fork.object_block, create_gap_error(&cursor));
         Ok(())
+    }
+
+    fn read_header(
+        self,
+        id: HistoryObjectId,
+        end: ArchivePosition,
+    ) -> Result<HistoryObjectHeader, StorageError> {
+        let max_block = self.find_lineage_end(id).min(end.object_block);
+        HistoryObject::read_header_or_replacement(self.archive, id, max_block)
+    }
+
+    /// An origin's replacement may continue with blocks after the fork.
+    fn find_lineage_end(self, id: HistoryObjectId) -> BlockNumber {
+        let owner = self.point.inherited.iter().find(|owner| owner.id == id.lineage);
+        owner.map_or(self.get_end().object_block, |owner| owner.last_blocks[self.shard.to_index()])
     }
 
     /// Later objects are unverified.

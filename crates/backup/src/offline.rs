@@ -100,6 +100,7 @@ fn upload_shard(
             lineage: objects.id,
             base,
             proposed: None,
+            may_rewrite_object: true,
             watermark: block,
             object_bytes,
         };

@@ -10,7 +10,8 @@ use mergeledger_protocol::cut::Cut;
 use mergeledger_protocol::routes::Routes;
 use mergeledger_protocol::timing::Timing;
 use mergeledger_sequencer::FeedUpdate;
-use mergeledger_types::{AssetId, BlockNumber, MonotonicTime};
+use mergeledger_storage::{DeletionTask, RecordedChain};
+use mergeledger_types::{AssetId, BlockNumber, Lineage, MonotonicTime, ShardId};
 
 pub(crate) struct Feed {
     /// The genesis configuration until the node is registered.
@@ -84,6 +85,24 @@ impl Feed {
 
     pub fn find_cut(&self, block: BlockNumber) -> Option<&Arc<Cut>> {
         self.cuts.get(&block).map(|(cut, _)| cut)
+    }
+
+    /// Returns `None` until a cut has arrived.
+    pub fn find_block_time_micros(&self) -> Option<u64> {
+        self.cuts.values().next_back().map(|(cut, _)| cut.timestamp_micros)
+    }
+
+    pub fn get_recorded_chain(&self, lineage: Lineage, shard: ShardId) -> RecordedChain {
+        RecordedChain { lineage, end: self.archive.get_position(shard) }
+    }
+
+    pub fn create_deletion_task(&self, chain: RecordedChain) -> Option<DeletionTask> {
+        let retained_block_count = self.config.get_id_window();
+        Some(DeletionTask {
+            chain,
+            retained_block_count,
+            time_micros: self.find_block_time_micros()?,
+        })
     }
 
     /// Returns whether all messages of `block` are empty, so that no shard sends or awaits them.

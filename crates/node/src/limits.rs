@@ -26,6 +26,8 @@ pub struct NodeLimits {
     pub max_cut_bytes: usize,
     /// A connection with this many IDs that wait for a replica's disk gets `Overloaded`.
     pub max_cold_id_count: usize,
+    /// The memory of all operations that wait for the disk, and also of all that wait for the archive.
+    pub max_cold_queue_bytes: usize,
     /// Below this much free disk space, the node takes no new operations.
     pub disk_reserve_bytes: u64,
 
@@ -74,9 +76,8 @@ impl NodeLimits {
     /// Turns local deletion on. It removes whole segments, so it needs several per replica.
     pub fn limit_local_history(&mut self, byte_limit: u64, config: &ClusterConfig) {
         const MIN_SEGMENT_COUNT: u64 = 4;
-        let replica_count =
-            (config.shards.len() * usize::from(config.row_count)).div_ceil(config.nodes.len());
-        let segment_bytes = byte_limit / replica_count as u64 / MIN_SEGMENT_COUNT;
+        let segment_bytes =
+            byte_limit / config.count_replicas_per_node() as u64 / MIN_SEGMENT_COUNT;
         self.history.segment_bytes = self.history.segment_bytes.min(segment_bytes);
         self.archive.local_history_bytes = Some(byte_limit);
     }
@@ -94,6 +95,7 @@ impl Default for NodeLimits {
             early_flush_bytes: 384 << 10,
             max_cut_bytes: 16 << 20,
             max_cold_id_count: 1 << 12,
+            max_cold_queue_bytes: 64 << 20,
             disk_reserve_bytes: 512 << 20,
             retransmit_timeout: Duration::from_millis(120),
             bypass_timeout: Duration::from_millis(90),

@@ -10,13 +10,13 @@ use mergeledger_protocol::backup::BackupStatus;
 use mergeledger_protocol::client::{Rejection, Request, RequestFrame, Response, ResponseFrame};
 use mergeledger_protocol::config::{ClusterConfig, NodeRecord};
 use mergeledger_protocol::flow::{ExecutionTotals, LoadReport};
-use mergeledger_protocol::peer::{PeerFrame, PeerMessage};
+use mergeledger_protocol::peer::{PeerFrame, PeerMessage, ReplicaMessage};
 use mergeledger_protocol::status::{NodeCounters, NodeStatus};
 use mergeledger_sequencer::{FeedUpdate, Sequencer, SequencerOptions, SequencerOutput};
 use mergeledger_storage::{Disk, ObjectStore, Store};
-use mergeledger_types::{BlockNumber, Lineage, MonotonicTime, NodeId, Principal};
+use mergeledger_types::{BlockNumber, Lineage, MonotonicTime, NodeId, Principal, ShardId};
 
-use crate::archive::Archiver;
+use crate::archive::{Archiver, request_checks};
 use crate::backup::{BackupSource, Restore, Restorer};
 use crate::context::Context;
 use crate::exchange::Exchange;
@@ -97,7 +97,7 @@ impl Node {
             .claim_disk(disk.as_ref())?;
         let (log, mut shard_logs) = LogWriter::open(Arc::clone(&disk), &limits)?;
         let store = Store::new(Arc::clone(&disk), limits.history).with_archive(archive.clone());
-        let archiver = Archiver::open(archive, Arc::clone(&disk), limits.scrub)?;
+        let archiver = Archiver::open(archive, Arc::clone(&disk))?;
         store.check_format_versions()?;
         for shard in store.list_shards()? {
             shard_logs.entry(shard).or_default();
@@ -300,6 +300,11 @@ impl Node {
         &self.context.feed.config
     }
 
+    /// Makes the replicas of `shard` repair the missing or corrupt objects from `block` on.
+    pub fn request_archive_repair(&mut self, shard: ShardId, block: BlockNumber) {
+        request_checks(shard, block, &mut self.context);
+    }
+
     pub fn get_archive_state(&self) -> &ArchiveState {
         &self.context.feed.archive
     }
@@ -362,8 +367,12 @@ impl Node {
                 self.exchange.handle_subscription(from, subscription, context)
             }
             PeerMessage::Replica { shard, message } => {
-                if let Some(replica) = self.replicas.find_replica(shard) {
-                    replica.handle_message(from, message, context);
+                let Some(replica) = self.replicas.find_replica(shard) else { return };
+                match message {
+                    ReplicaMessage::Archive(message) => {
+                        self.archiver.handle_message((from, message), replica, context)
+                    }
+                    message => replica.handle_message(from, message, context),
                 }
             }
         }
@@ -573,6 +582,7 @@ impl Node {
             context.snapshot_throttle.record_slow_execution();
         }
         self.replicas.iter_mut().for_each(|replica| replica.handle_tick(context));
+        self.archiver.handle_tick(&mut self.replicas, context);
         let waiters: Vec<_> =
             self.replicas.iter().filter_map(|replica| replica.get_waiter(context)).collect();
         #[cfg(feature = "planted-bugs")]

@@ -35,6 +35,8 @@ pub enum PlantedBug {
     /// The replies of a block do not list the operations that it skipped.
     ReplyOmitsSkippedOperations,
     FailedReadMeansNew,
+    /// A replica that has moved away is removed at once.
+    RemovalSkipsArchiveVerification,
     /// An operation that is appended again gets a new checked block without a new check.
     AppendDoesNotExtendCheck,
     /// Execution does not search the first block after an entry's checked block.

@@ -15,6 +15,8 @@ use crate::replica_set::ReplicaSet;
 const LOG_BYTES_PER_CHECKPOINT_BYTE: u64 = 3;
 /// Finding the oldest needed segment scans the log's index, so it is repeated only this often.
 const RECYCLING_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+/// The log of a halted node does not grow, and only checkpoints let it be recycled.
+const FULL_DISK_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct Retention {
@@ -43,11 +45,12 @@ impl Retention {
             .max(checkpoint_bytes * LOG_BYTES_PER_CHECKPOINT_BYTE);
         let turn_bytes = cycle_bytes / u64::from(replica_count);
         let written_bytes = context.log.get_written_bytes();
+        let mut cycle_time = context.limits.max_checkpoint_interval;
+        if context.is_within_disk_reserve() {
+            cycle_time = cycle_time.min(FULL_DISK_CHECKPOINT_INTERVAL);
+        }
         if written_bytes - self.accounted_bytes < turn_bytes
-            && !context.has_elapsed(
-                self.checkpoint_time,
-                context.limits.max_checkpoint_interval / replica_count,
-            )
+            && !context.has_elapsed(self.checkpoint_time, cycle_time / replica_count)
         {
             return;
         }

@@ -25,6 +25,17 @@ pub struct ArchiveVote {
     pub is_upload: bool,
 }
 
+/// Between the holders of one shard. Each is repeated for as long as it matters.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ArchiveMessage {
+    /// Neither the archive nor the sender has this block. The receiver repairs it, or lists its IDs.
+    CheckBlock(BlockNumber),
+    /// From the destination of a move to its source: the sender has not copied the blocks up to this one.
+    VerifyThrough(BlockNumber),
+    /// The answer: the archive has all of the sender's blocks up to this one.
+    VerifiedThrough(BlockNumber),
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardArchive {
     /// Verified by two replicas.

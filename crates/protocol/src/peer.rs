@@ -4,6 +4,7 @@ use bytes::Bytes;
 use mergeledger_types::{BlockNumber, Lineage, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
+use crate::archive::ArchiveMessage;
 use crate::config::ShardEpoch;
 use crate::cut::{StreamId, StreamRange};
 use crate::decisions::Decisions;
@@ -120,6 +121,8 @@ pub enum ReplicaMessage {
     Pong,
     /// For the receiver's entries, after each grant round.
     Decisions(Decisions),
+    /// Sent only from rules version 3 on.
+    Archive(ArchiveMessage),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use std::{io, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use mergeledger_protocol::archive::ArchiveState;
-use mergeledger_storage::{MemoryObjectStore, ObjectStore};
+use mergeledger_storage::{HistoryObject, HistoryObjectId, MemoryObjectStore, ObjectStore};
 use mergeledger_types::{BlockNumber, ShardId};
 
 use crate::random::Random;
@@ -25,6 +25,9 @@ pub enum ArchiveAction {
     RemoveObject,
     /// Each later write stores an inverted byte, and succeeds.
     CorruptWrites,
+    /// The probability per observation that up to four consecutive recorded objects are corrupted or
+    /// removed. `Heal` does not restore those.
+    SetLossRate(f64),
     /// Ends the faults, and restores the damaged objects, as an operator would from their versions.
     Heal,
 }
@@ -58,6 +61,9 @@ struct StoreState {
     corrupts_writes: bool,
     /// The intact content of each damaged object.
     originals: BTreeMap<String, Bytes>,
+    loss_rate: f64,
+    /// The permanently damaged objects, with their last block and their intact content.
+    lost_objects: BTreeMap<String, (BlockNumber, Bytes)>,
     request_count: u64,
     /// For each shard, the end of the last object that any node knows to be recorded.
     recorded_blocks: Vec<BlockNumber>,
@@ -73,6 +79,8 @@ impl SimulatedArchive {
             delay,
             corrupts_writes,
             originals,
+            loss_rate: 0.0,
+            lost_objects: BTreeMap::new(),
             request_count,
             recorded_blocks,
         };
@@ -104,6 +112,7 @@ impl SimulatedArchive {
         match action {
             ArchiveAction::SetErrorRate(error_rate) => state.error_rate = error_rate,
             ArchiveAction::SetDelay(delay) => state.delay = delay,
+            ArchiveAction::SetLossRate(loss_rate) => state.loss_rate = loss_rate,
             ArchiveAction::CorruptWrites => state.corrupts_writes = true,
             ArchiveAction::CorruptObject | ArchiveAction::RemoveObject => {
                 let is_removal = matches!(action, ArchiveAction::RemoveObject);
@@ -117,7 +126,8 @@ impl SimulatedArchive {
                 }
             }
             ArchiveAction::Heal => {
-                (state.error_rate, state.delay, state.corrupts_writes) = Default::default();
+                (state.error_rate, state.loss_rate, state.delay, state.corrupts_writes) =
+                    Default::default();
                 for (name, bytes) in std::mem::take(&mut state.originals) {
                     self.objects.replace_object(&name, Some(bytes));
                 }
@@ -125,14 +135,96 @@ impl SimulatedArchive {
         }
     }
 
+    /// Returns whether it has damaged an object.
+    pub(crate) fn inject_loss(&self) -> bool {
+        let state = &mut *self.lock_state();
+        if state.loss_rate == 0.0 || !state.random.draw_bool(state.loss_rate) {
+            return false;
+        }
+        let find_recorded_end = |name: String| {
+            let id: HistoryObjectId = name.parse().ok()?;
+            let last_block = HistoryObject::read(&self.objects, id).ok()?.last_block;
+            (last_block <= *state.recorded_blocks.get(id.shard.to_index())?)
+                .then_some((name, last_block))
+        };
+        let objects =
+            Vec::from_iter(self.objects.list_objects().into_iter().filter_map(find_recorded_end));
+        let Some(last_index) = objects.len().checked_sub(1) else { return false };
+        let first_index = state.random.draw_count(0..=last_index);
+        let object_count = state.random.choose_item(&[1, 1, 2, 4]);
+        for (name, last_block) in objects.into_iter().skip(first_index).take(object_count) {
+            let is_removal = state.random.draw_bool(0.5);
+            tracing::info!(name, %last_block, is_removal, "damaged an object permanently");
+            let original = self.corrupt_or_remove_object(&mut state.random, &name, is_removal);
+            state.lost_objects.entry(name).or_insert((last_block, original));
+        }
+        true
+    }
+
+    /// Returns the blocks that no intact object has, by the name of their permanently damaged object.
+    pub(crate) fn list_lost_blocks(&self) -> BTreeMap<String, (ShardId, Vec<BlockNumber>)> {
+        let (state, mut lost_blocks) = (self.lock_state(), BTreeMap::new());
+        // Damage that `Heal` will undo must not hide a repair.
+        let swap_object = |(name, bytes): (&String, Option<Bytes>)| {
+            (name.clone(), self.objects.replace_object(name, bytes))
+        };
+        let originals = state.originals.iter().map(|(name, bytes)| (name, Some(bytes.clone())));
+        let damaged_objects = Vec::from_iter(originals.map(swap_object));
+        for (name, &(last_block, _)) in &state.lost_objects {
+            let mut id: HistoryObjectId = name.parse().expect("it is a history object");
+            while id.first_block <= last_block {
+                match HistoryObject::read_or_replacement(&self.objects, id, last_block) {
+                    Ok(object) => id.first_block = object.last_block + 1,
+                    Err(_) => {
+                        let entry =
+                            lost_blocks.entry(name.clone()).or_insert((id.shard, Vec::new()));
+                        entry.1.push(id.first_block);
+                        id.first_block = id.first_block + 1;
+                    }
+                }
+            }
+        }
+        damaged_objects.into_iter().for_each(|(name, bytes)| drop(swap_object((&name, bytes))));
+        lost_blocks
+    }
+
+    pub(crate) fn restore_lost_object(&self, name: &str) {
+        tracing::info!(name, "restored an unrepairable object");
+        let (_, bytes) = self.lock_state().lost_objects.remove(name).expect("the object is lost");
+        self.objects.replace_object(name, Some(bytes));
+    }
+
     fn damage_object(&self, state: &mut StoreState, name: &str, is_removal: bool) {
+        let original = self.corrupt_or_remove_object(&mut state.random, name, is_removal);
+        state.originals.entry(name.to_owned()).or_insert(original);
+    }
+
+    /// Returns its former content.
+    fn corrupt_or_remove_object(&self, random: &mut Random, name: &str, is_removal: bool) -> Bytes {
         let original = self.objects.replace_object(name, None).expect("the object exists");
         if !is_removal {
             let mut bytes = original.to_vec();
-            bytes[state.random.draw_count(0..=original.len() - 1)] ^= 0xff;
+            bytes[random.draw_count(0..=original.len() - 1)] ^= 0xff;
             self.objects.replace_object(name, Some(bytes.into()));
         }
-        state.originals.entry(name.to_owned()).or_insert(original);
+        original
+    }
+
+    fn write_object(
+        &self,
+        name: &str,
+        write: impl FnOnce(&mut StoreState) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let result = self.start_request();
+        let mut state = self.lock_state();
+        if result.is_err() && (state.error_rate == 1.0 || state.random.draw_bool(0.5)) {
+            return result;
+        }
+        write(&mut state)?;
+        if state.corrupts_writes {
+            self.damage_object(&mut state, name, false);
+        }
+        result
     }
 
     fn start_request(&self) -> io::Result<()> {
@@ -159,16 +251,15 @@ fn list_objects_with_successor(sorted_names: &[String]) -> Vec<String> {
 
 impl ObjectStore for SimulatedArchive {
     fn create_object(&self, name: &str, bytes: Bytes) -> io::Result<()> {
-        let result = self.start_request();
-        let mut state = self.lock_state();
-        if result.is_err() && (state.error_rate == 1.0 || state.random.draw_bool(0.5)) {
-            return result;
-        }
-        self.objects.create_object(name, bytes)?;
-        if state.corrupts_writes {
-            self.damage_object(&mut state, name, false);
-        }
-        result
+        self.write_object(name, |_| self.objects.create_object(name, bytes))
+    }
+
+    fn overwrite_object(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+        self.write_object(name, |state| {
+            // `Heal` must not undo a repair.
+            state.originals.remove(name);
+            self.objects.overwrite_object(name, bytes)
+        })
     }
 
     fn read_object(&self, name: &str) -> io::Result<Bytes> {

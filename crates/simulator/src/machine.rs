@@ -52,7 +52,7 @@ pub(crate) struct RunningJob {
 pub(crate) struct Machine {
     id: NodeId,
     genesis: ClusterConfig,
-    limits: NodeLimits,
+    pub limits: NodeLimits,
     random: Random,
     max_job_micros: u64,
     pub disk: MemoryDisk,

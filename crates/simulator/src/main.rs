@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use mergeledger_simulator::{run_seed, sweep_seeds};
+use mergeledger_simulator::{ClusterParameters, run_modified_seed, run_seed, sweep_seeds};
 use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
@@ -24,6 +24,9 @@ struct Arguments {
     /// Starts no further seed after this many failures.
     #[arg(long, default_value_t = 20)]
     max_failure_count: usize,
+    /// Gives every run an archive that often loses objects, and nodes that delete history early.
+    #[arg(long)]
+    archive_loss: bool,
     /// Runs only this seed, and prints its trace.
     #[arg(long, value_name = "SEED", conflicts_with_all = ["first_seed", "seed_count"])]
     trace: Option<u64>,
@@ -34,6 +37,10 @@ struct Arguments {
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
+    let run_seed = |seed| match arguments.archive_loss {
+        true => run_modified_seed(seed, ClusterParameters::maximize_archive_loss),
+        false => run_seed(seed),
+    };
     if let Some(seed) = arguments.trace {
         let subscriber =
             tracing_subscriber::fmt().with_env_filter(EnvFilter::new(arguments.filter));

@@ -25,6 +25,8 @@ pub struct ClusterParameters {
     /// Whether timeouts and admission limits are the product's, so that latency targets apply.
     pub has_product_timing: bool,
     pub has_archive: bool,
+    /// During the faults of a random run. See [`ArchiveAction::SetLossRate`](crate::ArchiveAction).
+    pub archive_loss_rate: f64,
 }
 
 impl ClusterParameters {
@@ -46,7 +48,17 @@ impl ClusterParameters {
             may_move_replicas: false,
             has_product_timing: true,
             has_archive: false,
+            archive_loss_rate: 0.0,
         }
+    }
+
+    /// Makes nodes delete their history early, and the archive lose objects often.
+    pub fn maximize_archive_loss(&mut self) {
+        (self.has_archive, self.archive_loss_rate) = (true, 0.3);
+        let NodeLimits { archive, history, .. } = &mut self.limits;
+        archive.interval /= 2;
+        archive.local_history_bytes.get_or_insert(archive.object_bytes / 8);
+        history.segment_bytes = history.segment_bytes.min(archive.object_bytes / 2);
     }
 
     /// Small clusters are the most frequent, because they run faster and make faults collide.
@@ -87,6 +99,7 @@ impl ClusterParameters {
             may_move_replicas,
             has_product_timing,
             has_archive: draw_archive_limits(&mut limits, random),
+            archive_loss_rate: 0.05,
             limits,
         };
         parameters.limits.sequencer.speed =

@@ -27,7 +27,7 @@ define_probes! {
     Commit, Refusal, IdConflict, Cancellation, ContendedRefusal, UnknownOutcome, Read, Lookup,
     Kill, PowerLoss, FailedDiskWrite, EmptiedDisk, SupersededProcess, RolledBackDisk, CorruptedDisk, FullDisk,
     ScrubPass, ScrubbedCorruption, Outage, AddedNode, RemovedNode, DetectedDivergence,
-    ArchivedByte, ArchiveFailure, DeletedHistoryByte, ArchiveIdCheck,
+    ArchivedByte, ArchiveFailure, DeletedHistoryByte, ArchiveIdCheck, LostObject, UnrepairableObject,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -12,7 +12,8 @@ use crate::outage::{SETTLING_TIME, begin_outage, check_call_latencies, check_set
 use crate::random::Random;
 use crate::traffic::Traffic;
 use crate::{
-    Action, Cluster, ClusterParameters, NodeAction, ProbeCounts, check_divergence_detection,
+    Action, ArchiveAction, Cluster, ClusterParameters, NodeAction, ProbeCounts,
+    check_divergence_detection,
 };
 
 /// Per 12 shards, because a node may move only one replica at a time.
@@ -47,6 +48,7 @@ pub fn run_modified_seed(seed: u64, modify: impl FnOnce(&mut ClusterParameters))
         && parameters.genesis.block_interval <= DEFAULT_BLOCK_INTERVAL;
     let has_frequent_checkpoints = parameters.limits.max_checkpoint_interval.as_secs() < 2;
     let has_speed_driven_moves = parameters.limits.sequencer.speed.is_some();
+    let archive_loss = ArchiveAction::SetLossRate(parameters.archive_loss_rate);
     let mut cluster = Cluster::new(parameters, random.draw_u64());
     let mut traffic = Traffic::new(random.fork(), &mut cluster);
     let mut nemesis = Nemesis::new(random.fork(), cluster.may_move_replicas());
@@ -64,12 +66,14 @@ pub fn run_modified_seed(seed: u64, modify: impl FnOnce(&mut ClusterParameters))
     cluster.wait_until_healthy();
     traffic.create_accounts(&mut cluster);
     let fault_duration = cluster.scale_duration(random.draw_millis(3000..=12_000));
+    cluster.apply_action(Action::Archive(archive_loss));
     run_faults(&mut cluster, Some(&mut traffic), &mut nemesis, fault_duration);
 
     // Recovery must also succeed under load.
     run_traffic(&mut cluster, &mut traffic, random.draw_millis(100..=1500));
     finish_membership_changes(&mut cluster, &mut nemesis.operator);
     cluster.wait_until_healthy();
+    cluster.wait_until_archive_is_repaired();
     let checks_reclamation = has_frequent_checkpoints && random.draw_bool(0.5);
     if checks_reclamation && !has_speed_driven_moves {
         cluster.wait_until_space_is_reclaimed();

@@ -3,7 +3,7 @@
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
-use mergeledger_simulator::{Probe, run_modified_seed, run_seed, sweep_seeds};
+use mergeledger_simulator::{ClusterParameters, Probe, run_modified_seed, run_seed, sweep_seeds};
 
 #[test]
 fn random_runs_keep_every_promise_and_reach_every_probe() {
@@ -26,6 +26,15 @@ fn every_operation_gets_an_outcome_at_the_longest_block_interval() {
         })
     });
     assert_eq!(report.failures, []);
+}
+
+#[test]
+fn frequent_archive_loss_drops_no_last_copy_and_is_repaired() {
+    let report = sweep_seeds(0..200, 2, 1, |seed| {
+        run_modified_seed(seed, ClusterParameters::maximize_archive_loss)
+    });
+    assert_eq!(report.failures, []);
+    assert!(report.probes.get_count(Probe::LostObject) >= 200);
 }
 
 #[test]

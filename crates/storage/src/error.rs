@@ -48,6 +48,8 @@ pub enum ArchiveFailure {
     NewerFormat(u32),
     #[error("is unavailable: {0}")]
     Unavailable(io::Error),
+    #[error("{cause}, and this replica lacks the blocks through {last_block} to repair it")]
+    Lost { last_block: BlockNumber, cause: String },
 }
 
 impl From<io::Error> for ArchiveFailure {
@@ -64,6 +66,12 @@ impl StorageError {
     /// Returns whether only the data that the call needed is affected, so that the node can go on.
     pub fn is_read_failure(&self) -> bool {
         matches!(self, Self::Corrupt { .. } | Self::Archive { .. } | Self::IncompleteIndex { .. })
+    }
+
+    /// Returns whether the archive answered, and the object is missing or corrupt.
+    pub fn is_object_loss(&self) -> bool {
+        use ArchiveFailure::{Corrupt, Lost, Missing};
+        matches!(self, Self::Archive { failure: Missing | Corrupt(_) | Lost { .. }, .. })
     }
 
     pub(crate) fn new_corrupt(file_name: &str, reason: impl fmt::Display) -> Self {

@@ -1,4 +1,4 @@
-//! The archive's interface: named, immutable objects.
+//! The archive's interface: named objects.
 
 use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
 
@@ -11,6 +11,8 @@ pub trait ObjectStore: Send + Sync {
     /// Atomic and durable. Never replaces an object, but fails with
     /// [`io::ErrorKind::AlreadyExists`]. After any other error the object may exist.
     fn create_object(&self, name: &str, bytes: Bytes) -> io::Result<()>;
+    /// Atomic and durable. Only repairs use it.
+    fn overwrite_object(&self, name: &str, bytes: Bytes) -> io::Result<()>;
     fn read_object(&self, name: &str) -> io::Result<Bytes>;
     /// Fails if `range` exceeds the object.
     fn read_object_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes>;
@@ -44,6 +46,11 @@ impl ObjectStore for MemoryObjectStore {
             return Err(io::ErrorKind::AlreadyExists.into());
         }
         objects.insert(name.to_owned(), bytes);
+        Ok(())
+    }
+
+    fn overwrite_object(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+        self.replace_object(name, Some(bytes));
         Ok(())
     }
 

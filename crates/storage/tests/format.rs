@@ -96,9 +96,20 @@ fn archive_object_and_catalog_have_fixed_bytes_and_a_newer_object_is_refused() {
     let store = store.with_archive(Some(Arc::new(archive.clone())));
     let (history, _) = store.open_shard(ShardId(3)).unwrap();
     let (base, watermark) = (Default::default(), BlockNumber(2));
-    let task = ArchiveTask { lineage, base, proposed: None, watermark, object_bytes: u64::MAX };
-    let recorded = history.advance_archive(&archive, task).unwrap().unwrap().position;
-    let task = DeletionTask { lineage, recorded, retained_block_count: 0, verifies_content: true };
+    let task = ArchiveTask {
+        lineage,
+        base,
+        proposed: None,
+        may_rewrite_object: true,
+        watermark,
+        object_bytes: u64::MAX,
+    };
+    let end = history.advance_archive(&archive, task).unwrap().unwrap().position;
+    let task = DeletionTask {
+        chain: RecordedChain { lineage, end },
+        retained_block_count: 0,
+        time_micros: 1 << 55,
+    };
     history.delete_oldest_segment(&task).unwrap();
     let mut bytes =
         archive.read_object("0000000000000005/history/00003/000000000001").unwrap().to_vec();

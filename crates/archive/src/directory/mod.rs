@@ -12,7 +12,7 @@ use bytes::Bytes;
 
 use self::request::{ReportProgress, RequestRunner};
 use crate::ObjectEntry;
-use crate::backend::{Backend, allocate_buffer};
+use crate::backend::{Backend, WriteMode, allocate_buffer};
 
 /// The unit of progress. A write syncs each one, because the last sync would otherwise transfer
 /// the whole object.
@@ -30,9 +30,9 @@ impl DirectoryBackend {
 }
 
 impl Backend for DirectoryBackend {
-    fn create_object(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+    fn write_object(&self, name: &str, bytes: Bytes, mode: WriteMode) -> io::Result<()> {
         let path = self.root.join(name);
-        self.runner.run_request(bytes.len(), move |report| create_file(&path, &bytes, report))
+        self.runner.run_request(bytes.len(), move |report| write_file(&path, &bytes, mode, report))
     }
 
     fn read_object(&self, name: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
@@ -72,7 +72,12 @@ impl Backend for DirectoryBackend {
     }
 }
 
-fn create_file(path: &Path, bytes: &[u8], report_progress: ReportProgress) -> io::Result<()> {
+fn write_file(
+    path: &Path,
+    bytes: &[u8],
+    mode: WriteMode,
+    report_progress: ReportProgress,
+) -> io::Result<()> {
     let directory = path.parent().expect("an object has a name");
     create_directories(directory)?;
     // The umask decides, as for any other file.
@@ -83,7 +88,10 @@ fn create_file(path: &Path, bytes: &[u8], report_progress: ReportProgress) -> io
         file.as_file().sync_all()?;
         report_progress()?;
     }
-    file.persist_noclobber(path)?;
+    match mode {
+        WriteMode::Create => file.persist_noclobber(path)?,
+        WriteMode::Overwrite => file.persist(path)?,
+    };
     File::open(directory)?.sync_all()
 }
 

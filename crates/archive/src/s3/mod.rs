@@ -16,7 +16,7 @@ use serde::Deserialize;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::ObjectEntry;
-use crate::backend::{Backend, allocate_buffer};
+use crate::backend::{Backend, WriteMode, allocate_buffer};
 use crate::location::S3Location;
 
 /// An error becomes part of the node's status.
@@ -95,9 +95,13 @@ impl Drop for S3Backend {
 }
 
 impl Backend for S3Backend {
-    fn create_object(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+    fn write_object(&self, name: &str, bytes: Bytes, mode: WriteMode) -> io::Result<()> {
+        let mode = match mode {
+            WriteMode::Create => PutMode::Create,
+            WriteMode::Overwrite => PutMode::Overwrite,
+        };
         self.run_request(name, |store, path| async move {
-            store.put_opts(&path, bytes.into(), PutMode::Create.into()).await.map(drop)
+            store.put_opts(&path, bytes.into(), mode.into()).await.map(drop)
         })
     }
 

@@ -1,6 +1,7 @@
 //! The list of commands. Each module has an `Arguments` type and a `run_command` function.
 
 mod account;
+mod archive;
 mod asset;
 mod audit;
 mod backup;
@@ -46,6 +47,9 @@ pub enum Command {
     Indexer(indexer::Arguments),
     /// Found the ledger of a new cluster, once, after all its nodes have started
     Bootstrap(bootstrap::Arguments),
+    /// Handle lost archive objects
+    #[command(subcommand)]
+    Archive(archive::Arguments),
     /// Create and list backups
     #[command(subcommand)]
     Backup(backup::Arguments),
@@ -123,6 +127,7 @@ impl Command {
             Self::Gateway(arguments) => gateway::run_command(options, arguments).await,
             Self::Indexer(arguments) => indexer::run_command(options, arguments).await,
             Self::Bootstrap(arguments) => bootstrap::run_command(options, arguments).await,
+            Self::Archive(arguments) => archive::run_command(options, arguments),
             Self::Backup(arguments) => backup::run_command(options, arguments).await,
             Self::Status(arguments) => status::run_command(options, arguments).await,
             Self::Trace(arguments) => trace::run_command(options, arguments).await,

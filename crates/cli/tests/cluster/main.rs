@@ -3,6 +3,7 @@
 mod access;
 mod archive;
 mod archive_location;
+mod archive_loss;
 mod backup;
 mod bench;
 mod clickhouse;

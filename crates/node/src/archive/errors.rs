@@ -14,6 +14,8 @@ const READ_ERROR_DURATION: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum ErrorSource {
+    /// Recorded blocks that this replica cannot repair.
+    Loss,
     Upload,
     Maintenance,
     Scrub,
@@ -33,20 +35,25 @@ impl ArchiveErrors {
         (!messages.is_empty()).then(|| messages.join("; "))
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+    /// A loss does not count, because the archive still answers.
+    pub fn has_failed_request(&self) -> bool {
+        self.0.keys().any(|(source, _)| *source != ErrorSource::Loss)
     }
 
     pub fn clear_error(&mut self, shard: ShardId, source: ErrorSource) {
         self.0.remove(&(source, shard));
     }
 
-    pub fn remove_obsolete_errors(&mut self, context: &Context) {
+    pub fn remove_obsolete_errors(
+        &mut self,
+        has_replica: impl Fn(ShardId) -> bool,
+        context: &Context,
+    ) {
         self.0.retain(|&(source, shard), &mut (time, _)| {
             let placement = context.feed.config.get_placement(shard);
             match source {
                 ErrorSource::Upload => placement.replicas.contains(&context.node),
-                ErrorSource::Maintenance => placement.has_holder(context.node),
+                ErrorSource::Loss | ErrorSource::Maintenance => has_replica(shard),
                 ErrorSource::Scrub => is_scrubbing_replica(shard, context),
                 ErrorSource::Read => !context.has_elapsed(time, READ_ERROR_DURATION),
             }

@@ -1,68 +1,89 @@
-//! Chooses a shard's next step in the archive's maintenance lane: it repairs the catalog, completes
-//! the index, or deletes the oldest segment.
+//! The steps of the archive's maintenance lane, and the choice among those for local history.
 
-use mergeledger_storage::{DeletionTask, ShardStore, StorageError};
-use mergeledger_types::{Lineage, ShardId};
+use mergeledger_storage::{
+    ChainPosition, DeletionTask, LinkCheck, RecordedChain, ShardStore, StorageError,
+};
+use mergeledger_types::{BlockNumber, ShardId};
 
 use crate::context::Context;
 use crate::replica::Replica;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum CheckReason {
+    Repair,
+    Handover,
+}
+
 #[derive(Clone, Copy)]
 pub(super) enum MaintenanceStep {
+    CheckLink(CheckReason, RecordedChain, ChainPosition),
     RepairCatalog { has_siblings: bool },
     ExtendIndex,
     DeleteSegment(DeletionTask),
+    UpdateIdFilters { time_micros: u64 },
+}
+
+pub(crate) enum StepResult {
+    Completed,
+    CheckedLink(CheckReason, BlockNumber, LinkCheck),
+    DeletedBytes(u64),
+    UpdatedIdFilters { has_more_work: bool },
 }
 
 impl MaintenanceStep {
-    /// Returns the size of the deleted history.
-    pub fn run_step(self, store: &ShardStore) -> Result<u64, StorageError> {
-        match self {
-            Self::RepairCatalog { has_siblings } => store.repair_catalog(has_siblings).map(|()| 0),
-            Self::ExtendIndex => store.index_archived_blocks().map(|()| 0),
-            Self::DeleteSegment(task) => store.delete_oldest_segment(&task),
-        }
+    pub fn run_step(self, store: &ShardStore) -> Result<StepResult, StorageError> {
+        Ok(match self {
+            Self::CheckLink(reason, chain, position) => {
+                let check = store.check_archive_link(chain, position)?;
+                StepResult::CheckedLink(reason, position.block, check)
+            }
+            Self::RepairCatalog { has_siblings } => {
+                store.repair_catalog(has_siblings).map(|()| StepResult::Completed)?
+            }
+            Self::ExtendIndex => store.index_archived_blocks().map(|()| StepResult::Completed)?,
+            Self::DeleteSegment(task) => {
+                StepResult::DeletedBytes(store.delete_oldest_segment(&task)?)
+            }
+            Self::UpdateIdFilters { time_micros } => StepResult::UpdatedIdFilters {
+                has_more_work: store.update_id_filters(time_micros)?,
+            },
+        })
     }
 }
 
 /// `byte_limit` is the replica's share of the node's local history, if that is limited.
-pub(super) fn choose_step(
-    lineage: Lineage,
-    (shard, replica): (ShardId, &mut Replica),
+pub(super) fn choose_local_step(
+    chain: RecordedChain,
+    replica: &mut Replica,
     byte_limit: Option<u64>,
     context: &Context,
 ) -> Option<MaintenanceStep> {
-    let (store, config) = (replica.get_store()?, &context.feed.config);
-    let has_siblings = config.row_count > 1;
-    if store.is_catalog_repairable(has_siblings) {
-        return Some(MaintenanceStep::RepairCatalog { has_siblings });
-    }
+    let store = replica.get_store()?;
     if !store.is_index_complete() {
         return Some(MaintenanceStep::ExtendIndex);
     }
-    let excess_bytes = store.get_segment_bytes().checked_sub(byte_limit? + 1)?;
-    let task = DeletionTask {
-        lineage,
-        recorded: context.feed.archive.get_position(shard),
-        retained_block_count: config.get_id_window(),
-        verifies_content: is_scrubbing_replica(shard, context),
-    };
+    // Within the reserve the node takes no payments, so it frees all that it can, at any cost.
+    let is_disk_full = context.is_within_disk_reserve();
+    let byte_limit = byte_limit.map(|limit| if is_disk_full { 0 } else { limit })?;
+    let excess_bytes = store.get_block_bytes().checked_sub(byte_limit + 1)?;
+    let task = context.feed.create_deletion_task(chain)?;
     if store.is_deletion_due(&task) {
         return Some(MaintenanceStep::DeleteSegment(task));
     }
-    // Only the checkpoint's age can prevent the deletion then. A new one costs less than it frees.
-    let next_block = store.find_archived_segment_end(task.recorded)? + task.retained_block_count;
-    if excess_bytes >= replica.get_checkpoint_bytes()
-        && replica.get_replaceable_checkpoint_block()? < next_block
-        && next_block <= replica.get_finished_block()
+    // The blocks are then too close to the checkpoint, or within it. A new one costs less than it frees.
+    let max_block = replica.get_finished_block().saturating_sub(task.retained_block_count);
+    let last_block = store.find_oldest_segment_end(max_block.min(chain.end.object_block))?;
+    let checkpoint_block = replica.get_replaceable_checkpoint_block()?;
+    if (is_disk_full || excess_bytes >= replica.estimate_checkpoint_state_bytes())
+        && (checkpoint_block < last_block + task.retained_block_count || !store.has_segment())
     {
+        store.request_flush(last_block);
         replica.request_checkpoint();
     }
     None
 }
 
-/// One replica of each shard reads whole objects, in the scrub and before it deletes their blocks.
-/// With three rows, it is the one that normally neither wrote nor verified them.
+/// With three rows, it is the replica that normally neither wrote nor verified the objects.
 pub(super) fn is_scrubbing_replica(shard: ShardId, context: &Context) -> bool {
     let replicas = &context.feed.config.get_placement(shard).replicas;
     replicas[(shard.to_index() + 2) % replicas.len()] == context.node

@@ -4,29 +4,36 @@
 //! delays nothing else.
 
 mod errors;
+mod handover;
 mod maintenance;
+mod repair;
 mod schedule;
 mod scrub;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use mergeledger_protocol::archive::{ArchivePosition, ArchiveVote};
+use mergeledger_protocol::archive::{ArchiveMessage, ArchivePosition, ArchiveVote};
 use mergeledger_protocol::status::ArchiveStatus;
 use mergeledger_storage::{
-    ArchiveStep, ArchiveTask, Disk, HistoryObject, HistoryObjectId, ObjectStore, ShardStore,
-    StorageError, check_archive_marker, create_archive_marker,
+    ArchiveStep, ArchiveTask, Disk, LinkCheck, ObjectStore, ShardStore, StorageError,
+    check_archive_marker, create_archive_marker,
 };
-use mergeledger_types::{Lineage, MonotonicTime, ShardId};
+use mergeledger_types::{BlockNumber, Lineage, MonotonicTime, NodeId, ShardId};
 
 use self::errors::{ArchiveErrors, ErrorSource};
-use self::maintenance::{choose_step, is_scrubbing_replica};
+use self::handover::Handovers;
+use self::maintenance::{
+    CheckReason, MaintenanceStep, StepResult, choose_local_step, is_scrubbing_replica,
+};
+use self::repair::RepairQueue;
+pub(crate) use self::repair::request_checks;
 use self::schedule::UploadSchedule;
-use self::scrub::{ArchiveScrub, ScrubResult};
-use crate::ScrubLimits;
+use self::scrub::ArchiveScrub;
 use crate::context::Context;
 use crate::feed::Feed;
 use crate::lane::{Lane, ShardWork};
+use crate::replica::Replica;
 use crate::replica_set::ReplicaSet;
 
 /// Votes and errors appear only when a job ends, and siblings take over a step without a vote.
@@ -37,9 +44,16 @@ type ArchiveWork = ShardWork<ArchiveEvent>;
 pub(crate) enum ArchiveEvent {
     /// With the recorded position that the step continues.
     Advanced(ArchivePosition, Result<Option<ArchiveStep>, StorageError>),
-    /// The size of the deleted history.
-    Maintained(Result<u64, StorageError>),
-    Scrubbed(ScrubResult),
+    Maintained(Result<StepResult, StorageError>),
+    Scrubbed(BlockNumber, Result<LinkCheck, StorageError>),
+}
+
+#[derive(Default)]
+struct ShardMaintenance {
+    /// When the next step may start, after a failed one.
+    retry_time: MonotonicTime,
+    id_filter_update_time: MonotonicTime,
+    repairs: RepairQueue,
 }
 
 pub(crate) struct Archiver {
@@ -47,8 +61,10 @@ pub(crate) struct Archiver {
     lineage: Option<Lineage>,
     archive: Option<Arc<dyn ObjectStore>>,
     schedules: BTreeMap<ShardId, UploadSchedule>,
-    /// When each shard whose maintenance has failed tries again.
-    retry_times: BTreeMap<ShardId, MonotonicTime>,
+    shards: BTreeMap<ShardId, ShardMaintenance>,
+    handovers: Handovers,
+    /// The newest block that `backup create` has requested.
+    requested_block: BlockNumber,
     scrub: ArchiveScrub,
     errors: ArchiveErrors,
     votes: Vec<ArchiveVote>,
@@ -60,15 +76,16 @@ impl Archiver {
     pub fn open(
         archive: Option<Arc<dyn ObjectStore>>,
         disk: Arc<dyn Disk>,
-        scrub_limits: ScrubLimits,
     ) -> Result<Self, StorageError> {
-        let (schedules, retry_times, errors, votes, search_times) = Default::default();
-        let scrub = ArchiveScrub::open(disk, scrub_limits)?;
+        let (schedules, shards, handovers, errors, votes, search_times) = Default::default();
+        let scrub = ArchiveScrub::open(disk)?;
         Ok(Self {
             lineage: None,
             archive,
             schedules,
-            retry_times,
+            shards,
+            handovers,
+            requested_block: BlockNumber(0),
             scrub,
             errors,
             votes,
@@ -91,9 +108,9 @@ impl Archiver {
         })
     }
 
-    /// Returns `None` while the archive has an error.
+    /// Returns `None` while requests to the archive fail.
     pub fn find_healthy_lineage(&self) -> Option<Lineage> {
-        self.lineage.filter(|_| self.errors.is_empty())
+        self.lineage.filter(|_| !self.errors.has_failed_request())
     }
 
     /// Reports `error`, which must be a read failure, if the archive caused it.
@@ -105,6 +122,30 @@ impl Archiver {
     ) {
         assert!(error.is_read_failure(), "not a read failure: {error}");
         self.errors.record_result::<()>(shard, ErrorSource::Read, Err(error), context);
+    }
+
+    pub fn handle_message(
+        &mut self,
+        (from, message): (NodeId, ArchiveMessage),
+        replica: &Replica,
+        context: &mut Context,
+    ) {
+        let shard = replica.get_shard_id();
+        match message {
+            ArchiveMessage::CheckBlock(block) => {
+                self.shards.entry(shard).or_default().repairs.request_check(block.into())
+            }
+            ArchiveMessage::VerifyThrough(block) => {
+                self.handovers.handle_request((from, block), replica, context)
+            }
+            ArchiveMessage::VerifiedThrough(block) => {
+                self.handovers.handle_response(from, shard, block)
+            }
+        }
+    }
+
+    pub fn handle_tick(&mut self, replicas: &mut ReplicaSet, context: &mut Context) {
+        self.handovers.handle_tick(replicas.iter_mut(), context);
     }
 
     /// `lane` must be idle, and be [`Lane::Archive`] or [`Lane::ArchiveMaintenance`].
@@ -124,7 +165,8 @@ impl Archiver {
         if lane == Lane::Archive {
             return self.create_upload_tasks(lineage, replicas, context);
         }
-        self.errors.remove_obsolete_errors(context);
+        let has_replica = |shard| replicas.iter().any(|replica| replica.get_shard_id() == shard);
+        self.errors.remove_obsolete_errors(has_replica, context);
         let mut tasks = self.create_maintenance_tasks(lineage, replicas, context);
         tasks.extend(self.create_scrub_task(lineage, replicas, context));
         tasks
@@ -152,13 +194,8 @@ impl Archiver {
         let is_new_archive = !context.feed.archive.has_advanced();
         let create_upload = |(_, shard, store, task): (_, _, ShardStore, ArchiveTask)| {
             let archive = Arc::clone(&archive);
-            let needs_object = self.schedules[&shard].has_sibling_proposed_object(shard, context);
             create_task(shard, move || {
-                let (lineage, first_block) = (task.lineage, task.base.object_block + 1);
-                let id = HistoryObjectId { lineage, shard, first_block };
-                let header = needs_object.then(|| HistoryObject::read_header(&*archive, id));
-                let result = (header.transpose())
-                    .and_then(|_| run_upload_task(&store, &*archive, task, is_new_archive));
+                let result = run_upload_task(&store, &*archive, task, is_new_archive);
                 ArchiveEvent::Advanced(task.base, result)
             })
         };
@@ -172,26 +209,59 @@ impl Archiver {
         replicas: &mut ReplicaSet,
         context: &mut Context,
     ) -> Vec<ArchiveWork> {
-        self.retry_times.retain(|_, time| context.now < *time);
         let replica_count = replicas.iter().len().max(1) as u64;
         let byte_limit =
             context.limits.archive.local_history_bytes.map(|bytes| bytes / replica_count);
-        let mut tasks = Vec::new();
+        let (mut previous_shards, mut tasks) = (std::mem::take(&mut self.shards), Vec::new());
         for replica in replicas.iter_mut() {
             let shard = replica.get_shard_id();
-            if self.retry_times.contains_key(&shard) {
-                continue;
+            let mut state = previous_shards.remove(&shard).unwrap_or_default();
+            if context.now >= state.retry_time {
+                let step = self.choose_step(lineage, (replica, &mut state), byte_limit, context);
+                match step.zip(replica.find_history_store().cloned()) {
+                    Some((step, store)) => tasks.push(create_task(shard, move || {
+                        ArchiveEvent::Maintained(step.run_step(&store))
+                    })),
+                    None => self.errors.clear_error(shard, ErrorSource::Maintenance),
+                }
             }
-            match choose_step(lineage, (shard, replica), byte_limit, context)
-                .zip(replica.get_store().cloned())
-            {
-                Some((step, store)) => tasks.push(create_task(shard, move || {
-                    ArchiveEvent::Maintained(step.run_step(&store))
-                })),
-                None => self.errors.clear_error(shard, ErrorSource::Maintenance),
-            }
+            self.shards.insert(shard, state);
         }
         tasks
+    }
+
+    fn choose_step(
+        &self,
+        lineage: Lineage,
+        (replica, state): (&mut Replica, &mut ShardMaintenance),
+        byte_limit: Option<u64>,
+        context: &Context,
+    ) -> Option<MaintenanceStep> {
+        // A snapshot may extend the catalog.
+        if replica.get_store().is_none() {
+            state.id_filter_update_time = context.now;
+        }
+        let (shard, store) = (replica.get_shard_id(), replica.find_history_store()?);
+        let chain = context.feed.get_recorded_chain(lineage, shard);
+        store.take_unreadable_blocks().for_each(|block| state.repairs.request_check(block.into()));
+        let has_siblings = context.feed.config.row_count > 1;
+        if store.is_catalog_repairable(has_siblings) {
+            return Some(MaintenanceStep::RepairCatalog { has_siblings });
+        }
+        if self.archive.is_some() {
+            if let Some(position) = state.repairs.find_due_position(shard, context) {
+                return Some(MaintenanceStep::CheckLink(CheckReason::Repair, chain, position));
+            }
+            if let Some(position) = self.handovers.find_due_position(shard, store, context) {
+                return Some(MaintenanceStep::CheckLink(CheckReason::Handover, chain, position));
+            }
+        }
+        choose_local_step(chain, replica, byte_limit, context).or_else(|| {
+            let has_catalog = replica.get_store()?.get_first_local_block() > BlockNumber(1);
+            let time_micros = context.feed.find_block_time_micros()?;
+            (has_catalog && context.now >= state.id_filter_update_time)
+                .then_some(MaintenanceStep::UpdateIdFilters { time_micros })
+        })
     }
 
     fn create_scrub_task(
@@ -205,10 +275,18 @@ impl Archiver {
         let mut stores = replicas.collect_current_stores(context);
         stores.retain(|&shard, _| is_scrubbing_replica(shard, context) && has_object(shard));
         let scrub = &mut self.scrub;
+        scrub.finish_passes(context);
+        // The new backup depends on all earlier objects.
+        let requested_block = context.feed.archive.requested_block;
+        if std::mem::replace(&mut self.requested_block, requested_block) < requested_block {
+            stores.keys().for_each(|&shard| scrub.resume_shard(shard));
+        }
         let shard = scrub.choose_shard(context.now, stores.keys().copied())?;
-        let recorded = context.feed.archive.get_position(shard);
-        let run_step = scrub.create_step((shard, stores[&shard].clone()), lineage, recorded);
-        Some(create_task(shard, move || ArchiveEvent::Scrubbed(run_step())))
+        let chain = context.feed.get_recorded_chain(lineage, shard);
+        let has_loss = |shard| self.shards.get(&shard).is_some_and(|it| it.repairs.has_loss());
+        let run_step = scrub.create_step((shard, stores[&shard].clone()), chain, has_loss);
+        let block = scrub.get_position(shard).block;
+        Some(create_task(shard, move || ArchiveEvent::Scrubbed(block, run_step())))
     }
 
     pub fn handle_event(&mut self, shard: ShardId, event: ArchiveEvent, context: &mut Context) {
@@ -225,16 +303,46 @@ impl Archiver {
                 }
             }
             ArchiveEvent::Maintained(result) => {
+                let state = self.shards.entry(shard).or_default();
                 match self.errors.record_result(shard, ErrorSource::Maintenance, result, context) {
-                    Some(deleted_bytes) => context.counters.deleted_history_bytes += deleted_bytes,
-                    None => drop(self.retry_times.insert(shard, retry_time)),
+                    None => state.retry_time = retry_time,
+                    Some(StepResult::CheckedLink(reason, block, check)) => {
+                        if reason == CheckReason::Handover {
+                            self.handovers.record_progress(shard, check.next_cursor.into());
+                        }
+                        self.record_link_check(shard, block, check, context);
+                    }
+                    Some(StepResult::DeletedBytes(byte_count)) => {
+                        context.counters.deleted_history_bytes += byte_count
+                    }
+                    Some(StepResult::UpdatedIdFilters { has_more_work: false }) => {
+                        state.id_filter_update_time = context.now + context.limits.archive.interval
+                    }
+                    Some(StepResult::Completed | StepResult::UpdatedIdFilters { .. }) => {}
                 }
             }
-            ArchiveEvent::Scrubbed(result) => {
-                self.scrub.record_step(context.now, shard, &result);
-                let step = self.errors.record_result(shard, ErrorSource::Scrub, result, context);
-                context.counters.archive_scrubbed_bytes += step.map_or(0, |step| step.0);
+            ArchiveEvent::Scrubbed(block, result) => {
+                let check = self.errors.record_result(shard, ErrorSource::Scrub, result, context);
+                self.scrub.record_step(shard, check.as_ref(), context);
+                if let Some(check) = check {
+                    context.counters.archive_scrubbed_bytes += check.verified_bytes;
+                    self.record_link_check(shard, block, check, context);
+                }
             }
+        }
+    }
+
+    fn record_link_check(
+        &mut self,
+        shard: ShardId,
+        block: BlockNumber,
+        check: LinkCheck,
+        context: &mut Context,
+    ) {
+        let repairs = &mut self.shards.entry(shard).or_default().repairs;
+        // Only the oldest loss is remembered, so a new pass has to find the next one.
+        if repairs.record_check((shard, block), check, &mut self.errors, context) {
+            self.scrub.restart_pass(shard);
         }
     }
 }

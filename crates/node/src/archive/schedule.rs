@@ -49,18 +49,18 @@ impl UploadSchedule {
             lineage,
             base,
             proposed: proposed.map(|(position, _)| position),
+            may_rewrite_object: !self.has_sibling_proposal(shard, context),
             watermark: feed.watermark,
             object_bytes: limits.object_bytes,
         };
         (context.now >= start_time).then_some((start_time, task))
     }
 
-    /// Returns whether a sibling has proposed a new object. While that sibling is a replica, only it
-    /// may write the object again: a verifier that misses it may not share the sibling's archive.
-    pub fn has_sibling_proposed_object(&self, shard: ShardId, context: &Context) -> bool {
-        self.state.proposed.is_some_and(|(position, node)| {
-            position.object_block > self.state.recorded.object_block
-                && node != context.node
+    /// While the proposer is a replica, only it may write the object again: a verifier that misses the
+    /// object may not share the proposer's archive.
+    fn has_sibling_proposal(&self, shard: ShardId, context: &Context) -> bool {
+        self.state.proposed.is_some_and(|(_, node)| {
+            node != context.node
                 && context.feed.config.get_placement(shard).replicas.contains(&node)
         })
     }

@@ -1,31 +1,31 @@
 //! Paces the verification of recorded objects, and keeps its cursors across restarts.
 //!
-//! The shards take turns, one object each. A cursor stays at a bad object, so its error is reported
-//! until the object is repaired.
+//! The shards take turns, one object each. A pass goes on after a lost object.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use mergeledger_protocol::archive::ArchivePosition;
 use mergeledger_protocol::{decode, encode};
 use mergeledger_storage::{
-    ChainCursor, Disk, ShardStore, StorageError, read_atomic_file, write_atomic_file,
+    ChainCursor, ChainPosition, Disk, LinkCheck, RecordedChain, ShardStore, StorageError,
+    read_atomic_file, write_atomic_file,
 };
-use mergeledger_types::{Lineage, MonotonicTime, ShardId};
+use mergeledger_types::{MonotonicTime, ShardId};
 
 use crate::ScrubLimits;
+use crate::context::Context;
+use crate::lane::Work;
 
 const CURSOR_FILE_NAME: &str = "archive-scrub-cursors";
 const SAVE_INTERVAL_STEP_COUNT: u64 = 64;
 /// The archive is read this many times more slowly than the disk.
 const SLOWDOWN_FACTOR: f64 = 4.0;
 
-/// The bytes that were verified, and the next cursor unless the pass has ended.
-pub(super) type ScrubResult = Result<(u64, Option<ChainCursor>), StorageError>;
+/// A small object counts as this share of a step, which bounds the rate of requests.
+const MIN_STEP_SHARE: f64 = 0.25;
 
 pub(super) struct ArchiveScrub {
     disk: Arc<dyn Disk>,
-    limits: ScrubLimits,
     cursors: BTreeMap<ShardId, ChainCursor>,
     /// The earliest time of each shard's next step.
     shard_times: BTreeMap<ShardId, MonotonicTime>,
@@ -35,14 +35,14 @@ pub(super) struct ArchiveScrub {
 
 impl ArchiveScrub {
     /// Starts new passes if the saved cursors are missing or corrupt.
-    pub fn open(disk: Arc<dyn Disk>, limits: ScrubLimits) -> Result<Self, StorageError> {
+    pub fn open(disk: Arc<dyn Disk>) -> Result<Self, StorageError> {
         let bytes = match read_atomic_file(&*disk, CURSOR_FILE_NAME) {
             Err(StorageError::Corrupt { .. }) => None,
             result => result?,
         };
         let cursors = bytes.and_then(|bytes| decode(&bytes).ok()).unwrap_or_default();
         let (shard_times, next_step_time, step_count) = Default::default();
-        Ok(Self { disk, limits, cursors, shard_times, next_step_time, step_count })
+        Ok(Self { disk, cursors, shard_times, next_step_time, step_count })
     }
 
     /// Returns the one of `shards` that has waited longest, if a step is due.
@@ -56,40 +56,61 @@ impl ArchiveScrub {
         (now >= time.max(self.next_step_time)).then_some(shard)
     }
 
+    /// Ends the pause between two passes.
+    pub fn resume_shard(&mut self, shard: ShardId) {
+        self.shard_times.remove(&shard);
+    }
+
+    pub fn restart_pass(&mut self, shard: ShardId) {
+        self.cursors.remove(&shard);
+        self.resume_shard(shard);
+    }
+
+    pub fn get_position(&self, shard: ShardId) -> ChainPosition {
+        self.cursors.get(&shard).copied().unwrap_or_default().into()
+    }
+
+    /// The cursor of a shard with a loss is not saved, so that the next process finds the loss again.
     pub fn create_step(
         &mut self,
         (shard, store): (ShardId, ShardStore),
-        lineage: Lineage,
-        recorded: ArchivePosition,
-    ) -> impl FnOnce() -> ScrubResult + Send + use<> {
+        chain: RecordedChain,
+        has_loss: impl Fn(ShardId) -> bool,
+    ) -> Work<Result<LinkCheck, StorageError>> {
         self.step_count += 1;
-        let is_save_due = self.step_count.is_multiple_of(SAVE_INTERVAL_STEP_COUNT);
-        let saved_cursors = is_save_due.then(|| (Arc::clone(&self.disk), encode(&self.cursors)));
-        let cursor = self.cursors.get(&shard).copied().unwrap_or_default();
-        move || {
+        let saved_cursors = self.step_count.is_multiple_of(SAVE_INTERVAL_STEP_COUNT).then(|| {
+            let mut cursors = self.cursors.clone();
+            cursors.retain(|&shard, _| !has_loss(shard));
+            (Arc::clone(&self.disk), encode(&cursors))
+        });
+        let position = self.get_position(shard);
+        Box::new(move || {
             if let Some((disk, bytes)) = saved_cursors {
                 write_atomic_file(&*disk, CURSOR_FILE_NAME, &bytes)?;
             }
-            store.scrub_archive(lineage, recorded, cursor)
-        }
+            store.check_archive_link(chain, position)
+        })
     }
 
-    pub fn record_step(&mut self, now: MonotonicTime, shard: ShardId, result: &ScrubResult) {
-        let ScrubLimits { step_bytes, step_interval, pass_interval } = self.limits;
-        let read_bytes = result.as_ref().map_or(0, |step| step.0);
-        let share = (read_bytes as f64 / step_bytes as f64).max(1.0);
-        self.next_step_time = now + step_interval.mul_f64(share * SLOWDOWN_FACTOR);
-        let pause = match result {
-            Ok((_, Some(cursor))) => {
-                self.cursors.insert(shard, *cursor);
-                step_interval
-            }
-            Ok((_, None)) => {
-                self.cursors.remove(&shard);
-                pass_interval
-            }
-            Err(_) => pass_interval / 60,
+    /// `check` is `None` if the step has failed.
+    pub fn record_step(&mut self, shard: ShardId, check: Option<&LinkCheck>, context: &Context) {
+        let ScrubLimits { step_bytes, step_interval, .. } = context.limits.scrub;
+        let read_bytes = check.map_or(0, |check| check.verified_bytes);
+        let share = (read_bytes as f64 / step_bytes as f64).max(MIN_STEP_SHARE);
+        self.next_step_time = context.now + step_interval.mul_f64(share * SLOWDOWN_FACTOR);
+        self.cursors.extend(check.map(|check| (shard, check.next_cursor)));
+        let pause = check.map_or(context.limits.archive.takeover_timeout, |_| step_interval);
+        self.shard_times.insert(shard, context.now + pause);
+    }
+
+    /// Starts the pause of each shard whose cursor has passed all recorded objects.
+    pub fn finish_passes(&mut self, context: &Context) {
+        let is_finished = |shard: &ShardId, cursor: &mut ChainCursor| {
+            ChainPosition::from(*cursor).block
+                > context.feed.archive.get_position(*shard).object_block
         };
-        self.shard_times.insert(shard, now + pause);
+        for (shard, _) in self.cursors.extract_if(.., is_finished) {
+            self.shard_times.insert(shard, context.now + context.limits.scrub.pass_interval);
+        }
     }
 }

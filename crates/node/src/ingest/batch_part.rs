@@ -60,6 +60,14 @@ impl BatchPart {
         self.first_response.as_ref().map_or(0, |response| response.cost)
     }
 
+    pub(super) fn get_memory_bytes(&self) -> usize {
+        let results = self.first_response.as_ref().map(|response| &response.other_results[..]);
+        size_of::<Self>()
+            + self.bytes.len()
+            + self.ids.len() * (size_of::<PaymentId>() + size_of::<u32>())
+            + results.map_or(0, size_of_val)
+    }
+
     pub(super) fn clear_outstanding_cost(&mut self) {
         self.first_response.iter_mut().for_each(|response| response.cost = 0);
     }
@@ -87,7 +95,7 @@ impl BatchPart {
         encode_batches(&selected, &mut bytes);
         Self {
             address: self.address,
-            bytes: bytes.into(),
+            bytes: bytes.into_boxed_slice().into(),
             ids: indices.iter().map(|&index| self.ids[index as usize]).collect(),
             checked_block: self.checked_block,
             client_indices: Some(indices.iter().map(|&it| self.get_client_index(it)).collect()),

@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 
 use mergeledger_executor::compute_repeat_result;
 use mergeledger_protocol::client::OperationResult;
-use mergeledger_storage::{ArchiveFailure, MemoryLookup, ShardStore, StorageError};
+use mergeledger_storage::{MemoryLookup, ShardStore, StorageError};
 use mergeledger_types::{BlockNumber, PaymentId, StoredOperation};
 
 use super::batch_part::{BatchPart, Exceptions};
@@ -26,18 +26,17 @@ pub(crate) enum LookupScope {
 }
 
 impl LookupScope {
-    /// The unresolved IDs need a wider scope.
+    /// The unresolved IDs need a wider scope, or else the lost archive object whose error is returned.
     pub fn find_operations(
         self,
         store: &ShardStore,
         ids: &[PaymentId],
         blocks: RangeInclusive<BlockNumber>,
-    ) -> Result<MemoryLookup, StorageError> {
+    ) -> Result<(MemoryLookup, Option<StorageError>), StorageError> {
         match self {
-            Self::Memory => Ok(store.find_operations_in_memory(ids, blocks)),
-            Self::Disk => store.find_local_operations(ids, blocks),
-            Self::Archive => (store.find_operations_in_range(ids, blocks))
-                .map(|stored| MemoryLookup { stored, unresolved_positions: Vec::new() }),
+            Self::Memory => Ok((store.find_operations_in_memory(ids, blocks), None)),
+            Self::Disk => Ok((store.find_local_operations(ids, blocks)?, None)),
+            Self::Archive => store.find_intact_operations(ids, blocks),
         }
     }
 }
@@ -49,7 +48,7 @@ pub(crate) struct IdCheckResult {
     pub block: BlockNumber,
     pub id_count: usize,
     pub(super) new_parts: Vec<BatchPart>,
-    /// Their IDs need a lookup with a wider scope.
+    /// Their IDs need a lookup with a wider scope, or a lost archive object.
     pub(super) cold_parts: Vec<BatchPart>,
     /// Each with a result for every index. Those that are in another part are `Deferred`.
     pub(super) answers: Vec<(BatchPart, Exceptions)>,
@@ -92,15 +91,12 @@ impl IdCheckResult {
         blocks: RangeInclusive<BlockNumber>,
     ) {
         match find_ids(store, &parts, blocks.clone(), self.scope) {
-            Ok(lookup) => self.distribute_lookup(parts, &lookup),
-            // A corrupt page or a lost object fails only the parts that need it.
-            Err(
-                StorageError::Corrupt { .. }
-                | StorageError::Archive {
-                    failure: ArchiveFailure::Missing | ArchiveFailure::Corrupt(_),
-                    ..
-                },
-            ) if parts.len() > 1 => {
+            Ok((lookup, loss)) => {
+                self.error = self.error.take().or(loss);
+                self.distribute_lookup(parts, &lookup)
+            }
+            // A corrupt page fails only the parts that need it.
+            Err(StorageError::Corrupt { .. }) if parts.len() > 1 => {
                 for part in parts {
                     self.check_parts(store, vec![part], blocks.clone());
                 }
@@ -185,18 +181,18 @@ fn find_ids(
     parts: &[BatchPart],
     blocks: RangeInclusive<BlockNumber>,
     scope: LookupScope,
-) -> Result<MemoryLookup, StorageError> {
+) -> Result<(MemoryLookup, Option<StorageError>), StorageError> {
     #[cfg(feature = "planted-bugs")]
     if is_planted(PlantedBug::DuplicateCheckSkipsHistory)
         || is_planted(PlantedBug::AppendDoesNotExtendCheck) && blocks.start().0 > 1
     {
-        return Ok(MemoryLookup::default());
+        return Ok(Default::default());
     }
     let ids = Vec::from_iter(parts.iter().map(|part| &part.ids[..])).concat();
     let lookup = scope.find_operations(store, &ids, blocks);
     #[cfg(feature = "planted-bugs")]
     if lookup.is_err() && is_planted(PlantedBug::FailedReadMeansNew) {
-        return Ok(MemoryLookup::default());
+        return Ok(Default::default());
     }
     lookup
 }

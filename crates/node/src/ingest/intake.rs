@@ -19,9 +19,6 @@ use crate::outgoing::ConnectionId;
 /// reads delay another's.
 const COLD_JOB_ID_COUNT: usize = 8 * COLD_PART_ID_COUNT;
 
-/// A replica's cold queues hold at most this many times the limit of one connection.
-const MAX_FULL_COLD_QUEUE_COUNT: usize = 64;
-
 /// The IDs that each connection has in the cold job that is being created.
 pub(crate) type ColdJobUsage = BTreeMap<ConnectionId, usize>;
 
@@ -41,6 +38,7 @@ pub(crate) struct Intake {
 struct ColdQueue {
     parts: VecDeque<BatchPart>,
     id_count: usize,
+    memory_bytes: usize,
 }
 
 impl Intake {
@@ -96,6 +94,7 @@ impl Intake {
             while let Some(part) = queue.parts.pop_front_if(|_| *used_count < limit) {
                 *used_count += part.ids.len();
                 queue.id_count -= part.ids.len();
+                queue.memory_bytes -= part.get_memory_bytes();
                 parts.push(part);
             }
             !queue.parts.is_empty()
@@ -122,16 +121,18 @@ impl Intake {
             part.send_results(result.block, 0..results.len() as u32, &results, context);
         }
         let mut rejected_parts = result.failed_parts;
-        let cold_count: usize = self.cold_queues.values().map(|queue| queue.id_count).sum();
-        let max_id_count = MAX_FULL_COLD_QUEUE_COUNT * context.limits.max_cold_id_count;
+        let cold_bytes: usize = self.cold_queues.values().map(|queue| queue.memory_bytes).sum();
+        let max_bytes =
+            context.limits.max_cold_queue_bytes / context.feed.config.count_replicas_per_node();
         if result.scope == LookupScope::Disk {
-            rejected_parts.extend(self.archive_queue.queue_parts(result.cold_parts, max_id_count));
-        } else if cold_count < max_id_count {
+            rejected_parts.extend(self.archive_queue.queue_parts(result.cold_parts, max_bytes));
+        } else if result.scope == LookupScope::Memory && cold_bytes < max_bytes {
             for mut part in result.cold_parts {
                 // Otherwise one caller's reads would shrink the credits of all.
                 part.clear_outstanding_cost();
                 let queue = self.cold_queues.entry(part.address.connection).or_default();
                 queue.id_count += part.ids.len();
+                queue.memory_bytes += part.get_memory_bytes();
                 queue.parts.push_back(part);
             }
         } else {

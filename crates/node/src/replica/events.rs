@@ -6,7 +6,7 @@ use std::time::Duration;
 use mergeledger_executor::Outbox;
 use mergeledger_protocol::client::{Rejection, Response};
 use mergeledger_protocol::peer::{ReplicaMessage, RoundId};
-use mergeledger_storage::{ScrubStep, StorageError};
+use mergeledger_storage::{ScrubStep, ShardStore, StorageError};
 use mergeledger_types::{BlockNumber, NodeId, ShardId, StoredOperation};
 
 use super::cross_check::report_duplicates;
@@ -46,6 +46,7 @@ pub(crate) enum ReplicaEvent {
     /// The next request for the siblings, if there is one.
     RepairAdvanced(Result<Option<Vec<u8>>, StorageError>),
     SnapshotAdvanced(SnapshotResult),
+    HistoryOpened(Result<ShardStore, StorageError>),
     Removed(Result<(), StorageError>),
 }
 
@@ -186,6 +187,9 @@ impl Replica {
                 if !transfer.handle_progress(receiver, progress, context) {
                     self.enter_phase(Phase::Closed(context.now), context);
                 }
+            }
+            (ReplicaEvent::HistoryOpened(result), Phase::Releasing(store)) => {
+                *store = Some(result?)
             }
             (ReplicaEvent::Removed(result), Phase::Removing) => {
                 result?;

@@ -8,6 +8,7 @@ mod cross_check;
 mod digests;
 mod events;
 mod execution;
+mod handover;
 mod log_leases;
 mod maintenance;
 mod membership;
@@ -30,7 +31,7 @@ use mergeledger_protocol::flow::LagState;
 use mergeledger_protocol::peer::{BlockRequest, ReplicaMessage, StreamEntry};
 use mergeledger_protocol::status::NodeStatus;
 use mergeledger_sequencer::FeedUpdate;
-use mergeledger_storage::LogLocation;
+use mergeledger_storage::{LogLocation, ShardStore};
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
 
 pub(crate) use self::events::{ReplicaEvent, ReplicaOutput};
@@ -69,6 +70,8 @@ pub(crate) struct Replica {
     service: ServiceMonitor,
     sibling_requests: SiblingRequests,
     log_leases: LogLeases,
+    /// While the replica joins, the one that it replaces has verified the archive through this block.
+    handover_block: BlockNumber,
 }
 
 enum Phase {
@@ -77,7 +80,9 @@ enum Phase {
     Opening,
     Open(Box<OpenShard>),
     Receiving(SnapshotTransfer),
-    /// The node no longer holds the shard, and deletes its files.
+    /// The node no longer holds the shard, and verifies the archive before it deletes the history.
+    Releasing(Option<ShardStore>),
+    /// The node deletes the files.
     Removing,
     Removed,
 }
@@ -96,6 +101,7 @@ impl Replica {
             service: ServiceMonitor::default(),
             sibling_requests: SiblingRequests::default(),
             log_leases: LogLeases::default(),
+            handover_block: BlockNumber(0),
         }
     }
 
@@ -107,17 +113,13 @@ impl Replica {
         self.streams.writer.mark_cut(update.cut_positions.get(&self.id).copied().unwrap_or(0));
         self.membership.update_placement(self.id, context);
         self.service.handle_feed_update(self.find_oldest_request_block(), context);
-        let is_held = context.feed.config.get_placement(self.id).has_holder(context.node);
-        if !is_held && !self.is_removed() {
-            self.enter_phase(Phase::Removing, context);
-            self.log = ShardLog::default();
-        }
+        self.update_ownership(context);
     }
 
     pub fn handle_message(&mut self, from: NodeId, message: ReplicaMessage, context: &mut Context) {
         let can_log_entries = self.can_log_entries(context);
         match (message, &mut self.phase) {
-            (_, Phase::Removing | Phase::Removed) => {}
+            (_, Phase::Releasing(_) | Phase::Removing | Phase::Removed) => {}
             (ReplicaMessage::Entries(entries), _) if can_log_entries => {
                 self.handle_entries(from, entries, context)
             }
@@ -157,9 +159,7 @@ impl Replica {
                 self.sibling_requests.queue_snapshot_request(from, request, &open.shard.store);
             }
             (ReplicaMessage::FetchSnapshot(request), Phase::Receiving(transfer)) => {
-                if let Some(store) = transfer.get_store() {
-                    self.sibling_requests.queue_snapshot_request(from, request, store);
-                }
+                self.sibling_requests.queue_snapshot_request(from, request, transfer.get_store());
             }
             (ReplicaMessage::SnapshotChunk(chunk), Phase::Open(open)) => {
                 context.snapshot_throttle.record_chunk(chunk.len());
@@ -264,10 +264,8 @@ impl Replica {
                 );
                 if let Some(source) = source.filter(|_| *free_transfer_count > 0) {
                     *free_transfer_count -= 1;
-                    self.enter_phase(
-                        Phase::Receiving(SnapshotTransfer::new(self.id, source)),
-                        context,
-                    );
+                    let transfer = SnapshotTransfer::new(self.id, source, open.shard.store.clone());
+                    self.enter_phase(Phase::Receiving(transfer), context);
                 }
             }
             Phase::Receiving(transfer) => {
@@ -285,7 +283,8 @@ impl Replica {
         let durable_block = self.get_open_shard()?.durable_block;
         // No move may replace a complete index with an incomplete one.
         let is_joining = context.feed.config.get_placement(self.id).joining == Some(context.node)
-            && self.has_complete_index();
+            && self.has_complete_index()
+            && self.is_handover_complete();
         let (certified_position, certified_hash) =
             self.streams.writer.get_cuttable_prefix(context.limits.max_cut_bytes);
         let (shard, epoch) = (self.id, self.streams.writer.get_epoch());
@@ -313,6 +312,12 @@ impl Replica {
 
     pub fn get_checkpoint_bytes(&self) -> u64 {
         self.checkpoint.byte_count
+    }
+
+    /// Excludes the unflushed history, which the checkpoint also holds.
+    pub fn estimate_checkpoint_state_bytes(&self) -> u64 {
+        let table_bytes = self.get_open_shard().map_or(0, |open| open.account_table_bytes);
+        self.checkpoint.byte_count.min(table_bytes)
     }
 
     /// Returns about what a move of the replica would copy.

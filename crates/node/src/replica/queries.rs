@@ -208,7 +208,8 @@ fn find_payments(
     block: BlockNumber,
     scope: LookupScope,
 ) -> Result<Option<Vec<Option<StoredOperation>>>, StorageError> {
-    let lookup = scope.find_operations(store, ids, BlockNumber(1)..=block)?;
+    let (lookup, loss) = scope.find_operations(store, ids, BlockNumber(1)..=block)?;
+    loss.map_or(Ok(()), Err)?;
     let mut payments = vec![None; ids.len()];
     for (index, stored) in lookup.stored {
         payments[index as usize] = Some(stored);

@@ -3,9 +3,9 @@
 use bytes::Bytes;
 use mergeledger_protocol::peer::ReplicaMessage;
 use mergeledger_storage::{
-    DeletionTask, ShardStore, SnapshotProgress, SnapshotReceiver, StorageError,
+    ShardStore, SnapshotArchiveUse, SnapshotProgress, SnapshotReceiver, StorageError,
 };
-use mergeledger_types::{BlockNumber, Lineage, MonotonicTime, NodeId, ShardId};
+use mergeledger_types::{Lineage, MonotonicTime, NodeId, ShardId};
 
 use super::{ReplicaEvent, Work};
 use crate::context::Context;
@@ -19,8 +19,9 @@ pub(super) struct SnapshotTransfer {
     source: NodeId,
     /// `None` before the first task, and while a task has it.
     receiver: Option<Box<SnapshotReceiver>>,
-    /// The history of `receiver`, which stays readable while a task has `receiver`.
-    store: Option<ShardStore>,
+    /// The history of `receiver`, which stays readable while a task has `receiver`. Before the first
+    /// task, it is that of the replica.
+    store: ShardStore,
     chunk: Option<Bytes>,
     request_time: Option<MonotonicTime>,
     request_count: u32,
@@ -29,21 +30,21 @@ pub(super) struct SnapshotTransfer {
 pub(crate) type SnapshotResult = Result<(Box<SnapshotReceiver>, SnapshotProgress), StorageError>;
 
 impl SnapshotTransfer {
-    pub fn new(shard: ShardId, source: NodeId) -> Self {
+    pub fn new(shard: ShardId, source: NodeId, store: ShardStore) -> Self {
         tracing::info!(%shard, %source, "copying a snapshot");
         Self {
             shard,
             source,
             receiver: None,
-            store: None,
+            store,
             chunk: None,
             request_time: None,
             request_count: 0,
         }
     }
 
-    pub fn get_store(&self) -> Option<&ShardStore> {
-        self.store.as_ref()
+    pub fn get_store(&self) -> &ShardStore {
+        &self.store
     }
 
     pub fn handle_chunk(&mut self, from: NodeId, chunk: Bytes) {
@@ -58,18 +59,26 @@ impl SnapshotTransfer {
         archive_lineage: Option<Lineage>,
         context: &Context,
     ) -> Option<Work> {
+        let archive_use =
+            archive_lineage.and_then(|it| choose_archive_use(self.shard, it, context));
+        let archive_use = archive_use.unwrap_or(SnapshotArchiveUse::None);
         if self.receiver.is_none() {
-            let (store, shard) = (context.store.clone(), self.shard);
-            return Some(Box::new(move || {
-                let result = SnapshotReceiver::new(&store, shard);
-                ReplicaEvent::SnapshotAdvanced(
-                    result.map(|receiver| (Box::new(receiver), SnapshotProgress::Continue)),
-                )
-            }));
+            let (store, history) = (context.store.clone(), self.store.clone());
+            let (shard, watermark) = (self.shard, context.feed.watermark);
+            let open_receiver = move || {
+                // The receiver reopens the shard, and blocks in memory may be needed to repair the archive.
+                if store.has_archive() && !history.is_closed() {
+                    history.flush_blocks(watermark)?;
+                }
+                let mut receiver = Box::new(SnapshotReceiver::new(&store, shard)?);
+                receiver.set_archive_use(archive_use);
+                Ok((receiver, SnapshotProgress::Continue))
+            };
+            return Some(Box::new(move || ReplicaEvent::SnapshotAdvanced(open_receiver())));
         }
         let chunk = self.chunk.take()?;
         let mut receiver = self.receiver.take()?;
-        receiver.set_deletion(create_snapshot_deletion(self.shard, archive_lineage, context));
+        receiver.set_archive_use(archive_use);
         Some(Box::new(move || {
             let result = receiver.handle_response(&chunk);
             ReplicaEvent::SnapshotAdvanced(result.map(|progress| (receiver, progress)))
@@ -83,7 +92,7 @@ impl SnapshotTransfer {
         progress: SnapshotProgress,
         context: &mut Context,
     ) -> bool {
-        self.store = Some(receiver.get_shard_store().clone());
+        self.store = receiver.get_shard_store().clone();
         self.receiver = Some(receiver);
         match progress {
             SnapshotProgress::Continue => (self.request_time, self.request_count) = (None, 0),
@@ -114,27 +123,25 @@ impl SnapshotTransfer {
     }
 }
 
-/// Returns what a snapshot's receiver leaves in the archive, instead of copying it. Its reads occupy
-/// the recovery lane, so it copies everything unless the archive is current and has no error.
-fn create_snapshot_deletion(
+/// The receiver's reads occupy the recovery lane, so it uses only an archive that is current.
+fn choose_archive_use(
     shard: ShardId,
-    archive_lineage: Option<Lineage>,
+    lineage: Lineage,
     context: &Context,
-) -> Option<(DeletionTask, BlockNumber)> {
+) -> Option<SnapshotArchiveUse> {
     /// A new ID that is delayed falls into the ranges of recent blocks, so they are copied.
     const COPIED_INTERVAL_COUNT: u32 = 2;
-    const MAX_LAG_INTERVAL_COUNT: u32 = 4;
     let (feed, limits) = (&context.feed, &context.limits.archive);
-    let count_blocks =
-        |interval_count| feed.config.convert_to_block_count(limits.interval * interval_count);
-    let recorded = feed.archive.get_position(shard);
-    let is_usable = limits.local_history_bytes.is_some()
-        && feed.watermark <= recorded.block + count_blocks(MAX_LAG_INTERVAL_COUNT);
-    let task = DeletionTask {
-        lineage: archive_lineage.filter(|_| is_usable)?,
-        recorded,
-        retained_block_count: feed.config.get_id_window(),
-        verifies_content: false,
-    };
-    Some((task, feed.watermark.saturating_sub(count_blocks(COPIED_INTERVAL_COUNT))))
+    let chain = feed.get_recorded_chain(lineage, shard);
+    // This replica's absence delays the upload and the verification.
+    let max_lag = (limits.interval + limits.takeover_timeout) * 3;
+    if feed.watermark > chain.end.block + feed.config.convert_to_block_count(max_lag) {
+        return None;
+    }
+    if limits.local_history_bytes.is_none() {
+        return Some(SnapshotArchiveUse::CopyBlocks);
+    }
+    let copied_count = feed.config.convert_to_block_count(limits.interval * COPIED_INTERVAL_COUNT);
+    let task = feed.create_deletion_task(chain)?;
+    Some(SnapshotArchiveUse::SkipBlocks(task, feed.watermark.saturating_sub(copied_count)))
 }

@@ -117,11 +117,17 @@ impl Replica {
                 })
             }
             Phase::Receiving(transfer) => transfer.create_work(archive_lineage, context)?,
+            Phase::Releasing(history) if history.as_ref().is_none_or(ShardStore::is_closed) => {
+                let store = context.store.clone();
+                Box::new(move || ReplicaEvent::HistoryOpened(store.open_shard(id).map(|it| it.0)))
+            }
             Phase::Removing => {
                 let store = context.store.clone();
                 Box::new(move || ReplicaEvent::Removed(store.remove_shard(id)))
             }
-            Phase::Closed(_) | Phase::Opening | Phase::Removed => return None,
+            Phase::Closed(_) | Phase::Opening | Phase::Releasing(_) | Phase::Removed => {
+                return None;
+            }
         };
         Some(self.create_task(work))
     }

@@ -94,6 +94,7 @@ impl Cluster {
             NodeAction::CorruptDisk => {
                 if let Some(file_name) = machine.disk.corrupt_random_range("") {
                     tracing::info!(file_name, "corrupted");
+                    self.last_copies.record_corruption(node);
                     environment.probes.record_hit(Probe::CorruptedDisk);
                 }
             }
@@ -166,6 +167,7 @@ impl Cluster {
     fn cut_power(&mut self, node: NodeId, new_disk: Option<MemoryDisk>) {
         let machine = self.machines.get_mut(&node).expect("the caller has found the machine");
         machine.cut_power(new_disk, &mut self.environment);
+        self.last_copies.remove_copies(node);
         self.break_connections_silently(node);
     }
 

@@ -1,9 +1,12 @@
 //! Checks the archive against the replicas.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use mergeledger_storage::{ArchiveFailure, HistoryObject, HistoryObjectId, StorageError};
+use mergeledger_storage::{
+    ArchiveFailure, HistoryObject, HistoryObjectId, StorageError, is_hash_compatible,
+};
 use mergeledger_types::{BlockNumber, DecidedBlock, NodeId, ShardId, StoredOperation};
 
 use super::Cluster;
@@ -37,12 +40,30 @@ impl Cluster {
 
     /// Returns the last block that the node has deleted locally, for each shard that has one.
     pub fn find_deleted_blocks(&self, node: NodeId) -> BTreeMap<ShardId, BlockNumber> {
-        let parse_name = |name: &String| {
-            let (shard, range) =
-                name.strip_prefix("shard-")?.strip_suffix(".catalog")?.split_once('-')?;
-            Some((ShardId(shard.parse().ok()?), range.split_once('-')?.1.parse().ok()?))
+        let files = self.list_history_files(node, "catalog").into_iter();
+        files.map(|(shard, blocks)| (shard, *blocks.end())).collect()
+    }
+
+    /// Takes effect at the node's next start.
+    pub fn set_local_history_limit(&mut self, node: NodeId, byte_limit: Option<u64>) {
+        let machine = self.machines.get_mut(&node).expect("the node has a machine");
+        machine.limits.archive.local_history_bytes = byte_limit;
+    }
+
+    /// Returns the shard and the blocks of each file, sorted. A destroyed node has none.
+    pub fn list_history_files(
+        &self,
+        node: NodeId,
+        extension: &str,
+    ) -> Vec<(ShardId, RangeInclusive<BlockNumber>)> {
+        let parse_name = |name: String| {
+            let stem = name.strip_prefix("shard-")?.strip_suffix(extension)?.strip_suffix('.')?;
+            let (shard, range) = stem.split_once('-')?;
+            let (first, last) = range.split_once('-')?;
+            Some((ShardId(shard.parse().ok()?), first.parse().ok()?..=last.parse().ok()?))
         };
-        self.get_disk(node).peek_file_names().iter().filter_map(parse_name).collect()
+        let names = self.machines.get(&node).map(|machine| machine.disk.peek_file_names());
+        names.into_iter().flatten().filter_map(parse_name).collect()
     }
 
     /// Panics if a node has deleted a block that the sequencer has not recorded, or without being
@@ -77,11 +98,15 @@ impl Cluster {
         let mut id = HistoryObjectId { lineage, shard, first_block: BlockNumber(1) };
         let (mut blocks, mut hash) = (Vec::new(), 0);
         while id.first_block <= last_block {
-            let object = match HistoryObject::read(&archive.objects, id) {
+            let object = match HistoryObject::read_or_replacement(&archive.objects, id, last_block)
+            {
                 Err(StorageError::Archive { failure: ArchiveFailure::Missing, .. }) => break,
                 result => result.expect("the archive is healed"),
             };
-            assert_eq!(object.previous_hash, hash, "{id:?} does not continue the chain");
+            assert!(
+                is_hash_compatible(object.previous_hash, hash),
+                "{id:?} does not continue the chain"
+            );
             blocks.extend(object.decode_blocks().filter(|decided| decided.block <= last_block));
             (id.first_block, hash) = (object.last_block + 1, object.hash);
         }

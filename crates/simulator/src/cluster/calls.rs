@@ -122,6 +122,7 @@ impl Cluster {
     pub fn verify_run(&mut self) -> RunReport {
         self.heal_faults();
         self.wait_until_healthy();
+        self.wait_until_archive_is_repaired();
         self.wait_for_all_calls();
         let mut operations = self.history.list_undecided_operations();
         for operation in operations.iter_mut().step_by(3) {

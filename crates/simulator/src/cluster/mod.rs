@@ -5,6 +5,7 @@
 
 mod actions;
 mod archive;
+mod archive_loss;
 mod calls;
 mod inspection;
 pub(crate) mod load;
@@ -52,6 +53,7 @@ pub struct Cluster {
     connections: Connections,
     history: History,
     monitor: Monitor,
+    last_copies: archive_loss::LastCopyMonitor,
     direct_responses: BTreeMap<RequestId, Response>,
     direct_request_count: RequestId,
 }
@@ -74,6 +76,7 @@ impl Cluster {
             connections: Connections::default(),
             history: History::default(),
             monitor: Monitor::default(),
+            last_copies: Default::default(),
             direct_responses: BTreeMap::new(),
             direct_request_count: 0,
         };
@@ -176,6 +179,8 @@ impl Cluster {
                     self.monitor.inspect_status(status, &mut environment.probes);
                 }
                 self.check_local_deletions();
+                self.check_last_copies();
+                self.inject_archive_loss();
             }
         }
     }

@@ -7,30 +7,31 @@ use mergeledger_simulator::{
     Action, ArchiveAction, Call, Cluster, ClusterParameters, NORMAL_LATENCY, NodeAction,
 };
 use mergeledger_storage::ObjectStore;
-use mergeledger_types::{BlockNumber, NodeId, Operation, Outcome, PaymentId};
+use mergeledger_types::{BlockNumber, Body, NodeId, Operation, Outcome, PaymentId};
 
 use crate::archive::list_archive_errors;
 use crate::ledger::{Ledger, create_leg, run_custom_scenario};
 
-const TIMEOUT: Duration = Duration::from_secs(60);
-const STOP_ARCHIVE: Action = Action::Archive(ArchiveAction::SetErrorRate(1.0));
+pub const TIMEOUT: Duration = Duration::from_secs(60);
+pub const STOP_ARCHIVE: Action = Action::Archive(ArchiveAction::SetErrorRate(1.0));
+
+pub fn create_deletion_parameters(seed: u64) -> ClusterParameters {
+    let mut parameters = ClusterParameters::new(3, 3, 2, seed);
+    let limits = &mut parameters.limits;
+    (limits.history.flush_operation_count, limits.history.segment_bytes) = (8, 0);
+    (limits.archive.interval, limits.archive.local_history_bytes) =
+        (Duration::from_secs(1), Some(1));
+    (limits.log_segment_bytes, limits.retained_log_bytes) = (16 << 10, 0);
+    limits.scrub.pass_interval = Duration::from_secs(1);
+    ClusterParameters { has_archive: true, ..parameters }
+}
 
 fn run_deletion_scenario(scenario: impl Fn(&mut Ledger) + Sync) {
-    let create_parameters = |seed| {
-        let mut parameters = ClusterParameters::new(3, 3, 2, seed);
-        let limits = &mut parameters.limits;
-        (limits.history.flush_operation_count, limits.history.segment_bytes) = (8, 0);
-        (limits.archive.interval, limits.archive.local_history_bytes) =
-            (Duration::from_secs(1), Some(1));
-        (limits.log_segment_bytes, limits.retained_log_bytes) = (16 << 10, 0);
-        limits.scrub.pass_interval = Duration::from_secs(1);
-        ClusterParameters { has_archive: true, ..parameters }
-    };
-    run_custom_scenario(create_parameters, scenario);
+    run_custom_scenario(create_deletion_parameters, scenario);
 }
 
 /// Half of the IDs are time-ordered, and half random.
-fn create_payments(ledger: &mut Ledger, count: u128) -> Vec<Operation> {
+pub fn create_payments(ledger: &mut Ledger, count: u128) -> Vec<Operation> {
     let time_prefix = u128::from(ledger.cluster.get_unix_micros() / 1000) << 80;
     let create_payment = |index: u128| {
         let bits = (time_prefix >> 80 | index << 64)
@@ -42,7 +43,7 @@ fn create_payments(ledger: &mut Ledger, count: u128) -> Vec<Operation> {
 }
 
 /// Returns the longest latency of the payments, which all have new IDs.
-fn run_payments(ledger: &mut Ledger, seconds: u32) -> Duration {
+pub fn run_payments(ledger: &mut Ledger, seconds: u32) -> Duration {
     let run_call = |_| {
         let (start_time, payments) = (ledger.cluster.get_time(), create_payments(ledger, 4));
         ledger.decide_operations(payments);
@@ -54,7 +55,7 @@ fn run_payments(ledger: &mut Ledger, seconds: u32) -> Duration {
 }
 
 /// Returns the last block that every replica has deleted.
-fn find_deleted_block(cluster: &Cluster) -> BlockNumber {
+pub fn find_deleted_block(cluster: &Cluster) -> BlockNumber {
     let find_block = |node| {
         let blocks = cluster.find_deleted_blocks(node);
         blocks.values().copied().min().filter(|_| blocks.len() == 2).unwrap_or_default()
@@ -63,7 +64,7 @@ fn find_deleted_block(cluster: &Cluster) -> BlockNumber {
 }
 
 /// Returns payments that only the archive holds, and their outcomes.
-fn create_deleted_payments(ledger: &mut Ledger) -> (Vec<Operation>, Vec<Outcome>) {
+pub fn create_deleted_payments(ledger: &mut Ledger) -> (Vec<Operation>, Vec<Outcome>) {
     let payments = create_payments(ledger, 40);
     let outcomes = ledger.decide_operations(payments.clone());
     run_payments(ledger, 12);
@@ -158,5 +159,91 @@ fn new_replica_votes_at_once_and_serves_when_its_index_is_complete() {
         ledger.client = ledger.add_client(0, TIMEOUT);
         assert_eq!(ledger.decide_operations(payments), outcomes);
         assert!(ledger.cluster.get_status(NodeId(1)).unwrap().counters.archive_id_count > 0);
+    });
+}
+
+/// Returns payments whose IDs are dated `offset_seconds` after the present.
+pub fn create_skewed_payments(ledger: &Ledger, count: u128, offset_seconds: i64) -> Vec<Operation> {
+    let micros = ledger.cluster.get_unix_micros();
+    let millis = u128::from((micros / 1000).strict_add_signed(offset_seconds * 1000));
+    let create_payment = |index: u128| Operation {
+        id: PaymentId((millis + index * 1000 / count) << 80 | index << 64 | u128::from(micros)),
+        body: create_leg(0, 1, 1).into(),
+    };
+    (0..count).map(create_payment).collect()
+}
+
+#[test]
+fn new_ids_in_the_ranges_of_deleted_blocks_need_no_archive() {
+    // A caller's clock was ahead; new IDs are delayed.
+    for (deleted_offset_seconds, new_offset_seconds) in [(60, 0), (0, -60)] {
+        run_deletion_scenario(|ledger| {
+            let start_time = ledger.cluster.get_time();
+            while ledger.cluster.get_time() < start_time + Duration::from_secs(20) {
+                ledger.decide_operations(create_skewed_payments(
+                    ledger,
+                    20,
+                    deleted_offset_seconds,
+                ));
+            }
+            let block = ledger.cluster.get_last_cut_block();
+            run_payments(ledger, 15);
+            assert!(find_deleted_block(&ledger.cluster) >= block);
+            // This replica never had the blocks.
+            ledger.cluster.apply_to_node(NodeId(1), NodeAction::EmptyDisk);
+            ledger.cluster.apply_to_node(NodeId(1), NodeAction::Start);
+            ledger
+                .cluster
+                .run_for(start_time + Duration::from_secs(58) - ledger.cluster.get_time());
+
+            ledger.cluster.apply_action(STOP_ARCHIVE);
+            ledger.apply_to_all_nodes(NodeAction::Kill);
+            ledger.apply_to_all_nodes(NodeAction::Start);
+            ledger.cluster.run_for(Duration::from_secs(5));
+            for row in [0, 1, 2, 0, 1, 2] {
+                ledger.client = ledger.add_client(row, Duration::from_secs(2));
+                ledger.decide_operations(create_skewed_payments(ledger, 20, new_offset_seconds));
+            }
+            for node in ledger.cluster.list_nodes() {
+                assert_eq!(ledger.cluster.get_status(node).unwrap().counters.archive_id_count, 0);
+            }
+        });
+    }
+}
+
+fn create_large_payments(ledger: &Ledger) -> Vec<Operation> {
+    let legs = Vec::from_iter((0..16).map(|index| create_leg(0, 1, (1 << 56) + index)));
+    let body = Body::Transfer { legs: legs.into(), code: 0, reference: 0 };
+    let payments = create_skewed_payments(ledger, 500, 0).into_iter();
+    payments.map(|payment| Operation { body: body.clone(), ..payment }).collect()
+}
+
+#[test]
+fn disk_that_an_outage_has_filled_with_checkpoints_is_freed() {
+    const FREE_BYTES: u64 = 2 << 20;
+    let create_parameters = |seed| {
+        let mut parameters = create_deletion_parameters(seed);
+        let limits = &mut parameters.limits;
+        (limits.history, limits.disk_reserve_bytes) = (Default::default(), 8 * FREE_BYTES);
+        (limits.checkpoint_log_bytes, limits.max_checkpoint_interval) = (32 << 10, TIMEOUT * 10);
+        // Otherwise the sequencer's log alone could grow by `FREE_BYTES`.
+        (limits.sequencer.snapshot_entry_count, limits.sequencer.log_segment_bytes) = (4, 4096);
+        parameters
+    };
+    run_custom_scenario(create_parameters, |ledger| {
+        ledger.cluster.apply_action(STOP_ARCHIVE);
+        ledger.apply_to_all_nodes(NodeAction::LimitDisk { free_bytes: Some(9 * FREE_BYTES) });
+        let client = ledger.add_client(0, TIMEOUT);
+        let mut is_decided = || {
+            let call = Call::Submit(create_large_payments(ledger));
+            let results = &ledger.cluster.run_call(client, call).results;
+            results.values().all(|result| result.get_outcome().is_some())
+        };
+        assert!((0..100).any(|_| !is_decided()), "the disks did not fill");
+        ledger.cluster.apply_action(Action::Archive(ArchiveAction::Heal));
+        for _ in 0..3 {
+            let payments = create_large_payments(ledger);
+            ledger.cluster.decide_operations(client, payments);
+        }
     });
 }

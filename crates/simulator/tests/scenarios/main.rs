@@ -5,6 +5,7 @@ mod idle_blocks;
 mod ledger;
 
 mod archive;
+mod archive_loss;
 mod backlog;
 mod clients;
 mod contention;

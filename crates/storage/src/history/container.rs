@@ -81,8 +81,9 @@ pub(super) fn write_directory(
     Ok(writer.get_offset())
 }
 
+/// A segment keeps its checksum when it is retained.
 fn compute_directory_checksum(name: &str, bytes: &[u8]) -> u64 {
-    xxh3_64_with_seed(bytes, xxh3_64(name.as_bytes()))
+    xxh3_64_with_seed(bytes, xxh3_64(name.trim_end_matches("-retained").as_bytes()))
 }
 
 /// Reads one file for the duration of one call. The file is opened at the first read, so no

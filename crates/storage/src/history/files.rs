@@ -45,6 +45,23 @@ impl BlockRange {
     pub fn contains_block(self, block: BlockNumber) -> bool {
         (self.first..=self.last).contains(&block)
     }
+
+    /// Returns the end of the longest prefix in which none of `boundaries` follows the first block.
+    pub fn find_prefix_end(self, boundaries: impl IntoIterator<Item = BlockNumber>) -> BlockNumber {
+        let later_blocks = boundaries.into_iter().filter(|&block| block > self.first);
+        later_blocks.map(|block| block.saturating_sub(1)).fold(self.last, Ord::min)
+    }
+
+    pub fn format_file_name(self, extension: &str) -> String {
+        format!("{:012}-{:012}.{extension}", self.first, self.last)
+    }
+
+    /// Also returns the extension.
+    pub fn parse_file_name(name: &str) -> Option<(Self, &str)> {
+        let (range, extension) = name.split_once('.')?;
+        let (first, last) = range.split_once('-')?;
+        Some((Self { first: first.parse().ok()?, last: last.parse().ok()? }, extension))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -53,6 +70,8 @@ pub(super) enum FileKind {
     Segment(BlockRange),
     IndexRun(BlockRange),
     Catalog(BlockRange),
+    RetainedSegment(BlockRange),
+    IdFilter(BlockRange),
 }
 
 impl FileKind {
@@ -60,13 +79,13 @@ impl FileKind {
         if suffix == "checkpoint" {
             return Some(Self::Checkpoint);
         }
-        let (range, extension) = suffix.split_once('.')?;
-        let (first, last) = range.split_once('-')?;
-        let range = BlockRange { first: first.parse().ok()?, last: last.parse().ok()? };
+        let (range, extension) = BlockRange::parse_file_name(suffix)?;
         match extension {
             "segment" => Some(Self::Segment(range)),
             "index" => Some(Self::IndexRun(range)),
             "catalog" => Some(Self::Catalog(range)),
+            "segment-retained" => Some(Self::RetainedSegment(range)),
+            "filter" => Some(Self::IdFilter(range)),
             _ => None,
         }
     }
@@ -84,6 +103,8 @@ pub(super) struct ShardFiles {
     pub startup_names: Mutex<Option<Vec<String>>>,
     /// The files in which a read has failed since the shard was opened, until they are replaced.
     pub corrupt_files: Mutex<BTreeSet<FileKind>>,
+    /// Deleted blocks whose archive object a read has found missing or corrupt.
+    pub unreadable_blocks: Mutex<BTreeSet<BlockNumber>>,
     /// The last block of each segment that has been renamed, by its first block. Held during a
     /// rename, and locked before `corrupt_files`.
     pub grown_segments: Mutex<BTreeMap<BlockNumber, BlockNumber>>,
@@ -100,8 +121,10 @@ impl ShardFiles {
             FileKind::Segment(range) => (range, "segment"),
             FileKind::IndexRun(range) => (range, "index"),
             FileKind::Catalog(range) => (range, "catalog"),
+            FileKind::RetainedSegment(range) => (range, "segment-retained"),
+            FileKind::IdFilter(range) => (range, "filter"),
         };
-        format!("{prefix}{:012}-{:012}.{extension}", range.first, range.last)
+        prefix + &range.format_file_name(extension)
     }
 
     /// Returns every file of the shard, sorted by name. A temporary or unknown file has no kind.

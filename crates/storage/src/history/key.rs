@@ -46,6 +46,12 @@ impl IdHash {
         self.0.wrapping_mul(multiplier)
     }
 
+    /// Preserves the order.
+    pub fn to_bytes(self) -> [u8; 5] {
+        let [_, _, _, bytes @ ..] = self.0.to_be_bytes();
+        bytes
+    }
+
     #[inline]
     pub fn get_low_bytes(self) -> [u8; 2] {
         (self.0 as u16).to_le_bytes()

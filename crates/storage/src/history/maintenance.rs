@@ -54,7 +54,9 @@ pub(super) fn plan_flush(
             (total_bytes >= threshold_bytes).then(|| block.get_block())
         });
     }
-    let last = full_end.into_iter().chain(reachable_gap_end).min()?;
+    let requested = view.get_memory_blocks_through(watermark.min(state.requested_flush_block));
+    let requested_end = requested.last().map(|block| block.get_block());
+    let last = full_end.into_iter().chain(requested_end).chain(reachable_gap_end).min()?;
     let range = BlockRange { first, last };
     // An append writes its run first. No other file may hold its blocks then, because that could
     // have other outliers, and a crash would pair it with the run.

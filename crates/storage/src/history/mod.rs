@@ -48,8 +48,10 @@ use mergeledger_types::{BlockNumber, ShardId};
 use parking_lot::Mutex;
 
 pub use self::archive::{
-    ArchiveStep, ArchiveTask, CatalogWriter, ChainCursor, DeletionTask, HistoryObject,
-    HistoryObjectHeader, HistoryObjectId, check_archive_marker, create_archive_marker,
+    ArchiveStep, ArchiveTask, CatalogWriter, ChainCursor, ChainPosition, DeclarationError,
+    DeletionTask, HistoryObject, HistoryObjectHeader, HistoryObjectId, LinkCheck, LinkState,
+    RecordedChain, check_archive_marker, create_archive_marker, declare_blocks_lost,
+    is_hash_compatible,
 };
 pub use self::checkpoint::Checkpoint;
 use self::files::ShardFiles;
@@ -57,7 +59,7 @@ pub use self::lookup::MemoryLookup;
 pub use self::scrub::{ScrubPosition, ScrubStep};
 pub use self::shard::ShardStore;
 use self::shard::WeakShardStore;
-pub use self::snapshot::{SnapshotProgress, SnapshotReceiver};
+pub use self::snapshot::{SnapshotArchiveUse, SnapshotProgress, SnapshotReceiver};
 use crate::disk::RecentFileCache;
 use crate::{Disk, ObjectStore, StorageError};
 
@@ -143,6 +145,10 @@ impl Store {
     /// Without an archive, every read of a locally deleted block fails.
     pub fn with_archive(self, archive: Option<Arc<dyn ObjectStore>>) -> Self {
         Self { archive, ..self }
+    }
+
+    pub fn has_archive(&self) -> bool {
+        self.archive.is_some()
     }
 
     /// Removes incomplete files, and returns the checkpoint if history is complete up to its block.
@@ -234,6 +240,7 @@ impl Store {
             merge_throttle,
             startup_names,
             corrupt_files,
+            unreadable_blocks: Mutex::default(),
             grown_segments,
             replacement_lock,
         }

@@ -26,6 +26,17 @@ impl ShardFiles {
         }
     }
 
+    /// Records and discards a [`StorageError::Corrupt`].
+    pub fn skip_corruption<T>(
+        &self,
+        result: Result<T, StorageError>,
+    ) -> Result<Option<T>, StorageError> {
+        match result.inspect_err(|error| self.record_corruption(error)) {
+            Err(StorageError::Corrupt { .. }) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
     /// Commits an append to the segment of `range`. The caller must sync the directory.
     pub fn rename_segment(
         &self,

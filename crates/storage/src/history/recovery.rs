@@ -5,12 +5,15 @@
 //! A segment or checkpoint that cannot be opened keeps its name until it has a replacement.
 
 use std::cmp::Reverse;
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+};
 
 use mergeledger_types::BlockNumber;
 use parking_lot::Mutex;
 
-use super::archive::{Catalog, find_unindexed_ranges, open_catalog};
+use super::archive::{Catalog, find_unindexed_ranges, open_catalog, open_retained_segments};
 use super::checkpoint::{Checkpoint, LoadedCheckpoint, read_checkpoint_file};
 use super::files::{BlockRange, FileKind, ShardFiles};
 use super::index::Run;
@@ -47,6 +50,7 @@ pub(super) fn recover_shard(files: &ShardFiles) -> Result<RecoveredShard, Storag
 struct FoundFiles {
     catalog: Catalog,
     segments: Vec<Segment>,
+    retained_segments: Vec<Segment>,
     /// The last block of the segments that are to be attached.
     chain_end: BlockNumber,
     runs: VecDeque<Run>,
@@ -61,6 +65,7 @@ impl FoundFiles {
         // A killed process may have left renames that are only in the page cache.
         files.disk.sync_directory()?;
         let (mut found, mut catalog_ranges) = (Self::default(), Vec::new());
+        let (mut retained_ranges, mut id_filters) = (BTreeSet::new(), Vec::new());
         let names = files.list_files()?;
         let mut later_names = names.iter().skip(1);
         later_names
@@ -80,6 +85,14 @@ impl FoundFiles {
                     catalog_ranges.push(range);
                     Ok(())
                 }
+                Some(FileKind::RetainedSegment(range)) => {
+                    retained_ranges.insert(range);
+                    Ok(())
+                }
+                Some(FileKind::IdFilter(range)) => {
+                    id_filters.push((range, files.cache.allocate_file_id()));
+                    Ok(())
+                }
                 Some(FileKind::Checkpoint) => {
                     read_checkpoint_file(files).map(|loaded| found.checkpoint = Some(loaded))
                 }
@@ -97,7 +110,8 @@ impl FoundFiles {
             }
         }
         found.catalog = open_catalog(files, catalog_ranges)?;
-        found.remove_archived_segments(files)?;
+        found.catalog.id_filters.extend(id_filters);
+        found.retain_archived_segments(files, retained_ranges)?;
         found.segments.sort_by_key(|segment| segment.blocks);
         found.remove_overlapping_segments(files)?;
         found.chain_end = found.find_chain_end().min(last_usable_block);
@@ -107,17 +121,21 @@ impl FoundFiles {
         Ok(found)
     }
 
-    /// Completes a local deletion, or the import of a sibling's catalog.
-    fn remove_archived_segments(&mut self, files: &ShardFiles) -> Result<(), StorageError> {
+    /// Renames the segments that the catalog has superseded. The index may describe another encoding
+    /// of their blocks, so they must not be attached again even if the catalog is lost.
+    fn retain_archived_segments(
+        &mut self,
+        files: &ShardFiles,
+        mut retained_ranges: BTreeSet<BlockRange>,
+    ) -> Result<(), StorageError> {
         let archived_block = self.catalog.get_last_block();
-        let archived =
-            self.segments.extract_if(.., |segment| segment.blocks.first <= archived_block);
-        archived.map(|segment| segment.blocks).try_for_each(|range| {
-            match range.last <= archived_block {
-                true => files.remove_file(FileKind::Segment(range)),
-                false => files.quarantine_file(FileKind::Segment(range)),
-            }
-        })
+        for segment in self.segments.extract_if(.., |it| it.blocks.first <= archived_block) {
+            let new_name = files.format_name(FileKind::RetainedSegment(segment.blocks));
+            files.disk.rename_file(&files.format_name(segment.get_file_kind()), &new_name)?;
+            retained_ranges.insert(segment.blocks);
+        }
+        self.retained_segments = open_retained_segments(files, retained_ranges)?;
+        Ok(())
     }
 
     /// Removes the inputs of finished segment merges. Other overlaps need an interrupted removal of
@@ -204,6 +222,7 @@ impl FoundFiles {
             state.get_mut().attach_segment(*segment, None);
         }
         let mut state = state.into_inner();
+        state.retained_segments = std::mem::take(&mut self.retained_segments);
         state.detached_segments = self.segments[count..].iter().rev().copied().collect();
         state.has_small_segments = choose_segments(files, &state.view.segments).is_some();
         maintenance.update_merge_flag(files, &mut state);

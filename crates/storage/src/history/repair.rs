@@ -61,7 +61,9 @@ impl PartialSegment {
 impl ShardStore {
     /// Returns whether a file is known to be corrupt or missing, and has no replacement yet.
     pub fn has_corrupt_file(&self) -> bool {
-        !self.get_files().list_corrupt_files().is_empty() || self.find_gap().is_some()
+        // No read depends on a retained segment, so it needs no replacement.
+        let is_needed = |kind: &FileKind| !matches!(kind, FileKind::RetainedSegment(_));
+        self.get_files().list_corrupt_files().iter().any(is_needed) || self.find_gap().is_some()
     }
 
     /// The next [`Self::write_checkpoint`] repairs it.

@@ -65,6 +65,7 @@ impl ShardStore {
                     .iter()
                     .any(|file| file.blocks == range)
                     .then_some(position.file),
+                FileKind::RetainedSegment(_) | FileKind::IdFilter(_) => None,
                 // The segment may have grown.
                 FileKind::Segment(range) => (view.segments.get_segments_from(range.first).first())
                     .filter(|segment| segment.blocks.first == range.first)
@@ -93,6 +94,7 @@ fn find_next_file(view: &View, file: FileKind) -> Option<ScrubPosition> {
     let last_block = view.segments.get_last_block();
     let mut runs = view.runs.iter().rev().map(|run| run.blocks);
     let (run, segment_block) = match file {
+        FileKind::RetainedSegment(_) | FileKind::IdFilter(_) => return None,
         FileKind::Checkpoint => (runs.next(), last_block),
         FileKind::IndexRun(range) => (runs.find(|&other| other < range), last_block),
         FileKind::Segment(range) | FileKind::Catalog(range) => {
@@ -148,6 +150,9 @@ fn verify_window(
             list_segment_sections(&segment, &reader, window)?
         }
         FileKind::Catalog(_) => vec![reader.read_directory::<CatalogDirectory>()?.entries],
+        FileKind::RetainedSegment(_) | FileKind::IdFilter(_) => {
+            unreachable!("no pass has {file:?}")
+        }
         FileKind::IndexRun(_) => list_run_sections(&reader, window)?,
     };
     let sections_end = sections.iter().map(|section| section.get_end()).max().unwrap_or(0);

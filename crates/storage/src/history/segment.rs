@@ -30,6 +30,7 @@ pub(super) struct Segment {
     /// Contains the dense ranges of all its blocks.
     pub dense_range: KeyRange,
     pub has_outliers: bool,
+    is_retained: bool,
     /// The end of its trailer. The file is longer during an append, and after an interrupted one.
     pub file_bytes: u64,
     /// Stays the same when the segment grows, because its sections do.
@@ -54,11 +55,27 @@ impl Segment {
 
     /// Verifies only the list of parts. Other sections are verified whenever they are read.
     pub fn open(files: &ShardFiles, range: BlockRange) -> Result<Self, StorageError> {
-        let mut reader = files.create_reader(FileKind::Segment(range));
+        Self::open_file(files, FileKind::Segment(range), range)
+    }
+
+    pub fn open_file(
+        files: &ShardFiles,
+        kind: FileKind,
+        range: BlockRange,
+    ) -> Result<Self, StorageError> {
+        let mut reader = files.create_reader(kind);
         let (extent, bytes) = reader.find_committed_directory()?;
         let parts = parse_parts(&reader, range, extent, &bytes)?;
-        let file_bytes = reader.get_length()?;
-        Ok(Self::summarize_parts(range, &parts, file_bytes, files.cache.allocate_file_id()))
+        let (file_bytes, file_id) = (reader.get_length()?, files.cache.allocate_file_id());
+        let is_retained = kind == FileKind::RetainedSegment(range);
+        Ok(Self { is_retained, ..Self::summarize_parts(range, &parts, file_bytes, file_id) })
+    }
+
+    pub fn get_file_kind(&self) -> FileKind {
+        match self.is_retained {
+            true => FileKind::RetainedSegment(self.blocks),
+            false => FileKind::Segment(self.blocks),
+        }
     }
 
     /// Durably appends the parts that `write_parts` writes, which must continue the block range.
@@ -170,7 +187,7 @@ impl Segment {
     }
 
     fn create_reader<'a>(&self, files: &'a ShardFiles) -> ContainerReader<'a> {
-        files.create_reader(FileKind::Segment(self.blocks)).follow_segment(files, self.file_bytes)
+        files.create_reader(self.get_file_kind()).follow_segment(files, self.file_bytes)
     }
 
     /// No section starts at the last byte of a trailer.
@@ -187,7 +204,7 @@ impl Segment {
         let mut dense_range = KeyRange::EMPTY;
         parts.iter().for_each(|part| dense_range.include_range(part.dense_range));
         let has_outliers = parts.iter().any(|part| part.has_outliers);
-        Self { blocks, dense_range, has_outliers, file_bytes, file_id }
+        Self { blocks, dense_range, has_outliers, is_retained: false, file_bytes, file_id }
     }
 }
 

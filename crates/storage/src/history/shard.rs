@@ -94,11 +94,20 @@ impl ShardStore {
         ids: &[PaymentId],
         blocks: RangeInclusive<BlockNumber>,
     ) -> Result<Vec<(u32, StoredOperation)>, StorageError> {
-        let (mut hits, archive_search) =
+        let (lookup, loss) = self.find_intact_operations(ids, blocks)?;
+        loss.map_or(Ok(lookup.stored), Err)
+    }
+
+    /// Like [`Self::find_operations_in_range`], but a missing or corrupt archive object leaves only the
+    /// IDs unresolved that it may hold. Its error is returned with them.
+    pub fn find_intact_operations(
+        &self,
+        ids: &[PaymentId],
+        blocks: RangeInclusive<BlockNumber>,
+    ) -> Result<(MemoryLookup, Option<StorageError>), StorageError> {
+        let (hits, archive_search) =
             self.read_view(|files, view| lookup::find_operations(files, view, ids, blocks))?;
-        hits.extend(archive_search.read_operations(&self.0.files, ids)?);
-        hits.sort_by_key(|hit| hit.0);
-        Ok(hits)
+        archive_search.read_operations(&self.0.files, ids, hits)
     }
 
     /// Answers as much of [`Self::find_operations_in_range`] as it can without reading the archive.
@@ -186,6 +195,17 @@ impl ShardStore {
             }
             Ok(())
         })
+    }
+
+    /// Makes the next maintenance step or checkpoint flush the blocks up to `block`.
+    pub fn request_flush(&self, block: BlockNumber) {
+        self.lock_state().requested_flush_block = block;
+    }
+
+    /// Writes the blocks up to `watermark` to segments.
+    pub fn flush_blocks(&self, watermark: BlockNumber) -> Result<(), StorageError> {
+        self.request_flush(watermark);
+        self.complete_flushes(watermark)
     }
 
     /// Makes history durable through `block`, and replaces the checkpoint atomically. `block` must

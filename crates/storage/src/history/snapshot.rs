@@ -38,8 +38,8 @@ enum Request {
 #[derive(Serialize, Deserialize)]
 struct SnapshotRequest {
     next_block: BlockNumber,
-    /// The block after the receiver's catalog.
-    first_local_block: BlockNumber,
+    /// Where the entries start, if the source answers with its catalog.
+    first_catalog_block: BlockNumber,
     /// The partly received checkpoint, and the number of its bytes that have arrived.
     checkpoint: Option<(CheckpointId, u64)>,
 }
@@ -130,7 +130,7 @@ fn read_snapshot(
         let Some((blocks, last)) =
             read_encoded_blocks(files, view, range, remaining_bytes, estimate_transfer_bytes)?
         else {
-            let entries = export_entries(files, &view.catalog, request.first_local_block)?;
+            let entries = export_entries(files, &view.catalog, request.first_catalog_block)?;
             return Ok(Response {
                 catalog: Some((view.catalog.get_last_block(), entries)),
                 ..response
@@ -167,19 +167,35 @@ pub enum SnapshotProgress {
     Installed,
 }
 
+/// What a receiver reads from the archive. A failed read fails [`SnapshotReceiver::handle_response`].
+#[derive(Clone, Copy, Debug)]
+pub enum SnapshotArchiveUse {
+    None,
+    /// Up to the given block, it catalogs the blocks that the task would delete, instead of copying them.
+    SkipBlocks(DeletionTask, BlockNumber),
+    /// If it has local history, it continues that with the blocks that the source has deleted.
+    CopyBlocks,
+}
+
 /// The receiving side of a transfer. It closes the shard's current [`ShardStore`].
 pub struct SnapshotReceiver {
     store: Store,
     shard: ShardId,
     shard_store: ShardStore,
     checkpoint: Option<(CheckpointId, Vec<u8>)>,
-    deletion: Option<(DeletionTask, BlockNumber)>,
+    archive_use: SnapshotArchiveUse,
 }
 
 impl SnapshotReceiver {
     pub fn new(store: &Store, shard: ShardId) -> Result<Self, StorageError> {
         let (shard_store, _) = store.open_shard(shard)?;
-        Ok(Self { store: store.clone(), shard, shard_store, checkpoint: None, deletion: None })
+        Ok(Self {
+            store: store.clone(),
+            shard,
+            shard_store,
+            checkpoint: None,
+            archive_use: SnapshotArchiveUse::None,
+        })
     }
 
     /// Returns the history received so far, which can serve the repairs of siblings.
@@ -187,18 +203,18 @@ impl SnapshotReceiver {
         &self.shard_store
     }
 
-    /// With `deletion`, the receiver does not copy the blocks up to the given one that the task would
-    /// delete, but reads the directories of their objects.
-    /// [`Self::handle_response`] then fails if the archive does.
-    pub fn set_deletion(&mut self, deletion: Option<(DeletionTask, BlockNumber)>) {
-        self.deletion = deletion;
+    pub fn set_archive_use(&mut self, archive_use: SnapshotArchiveUse) {
+        self.archive_use = archive_use;
     }
 
     pub fn create_request(&self) -> Vec<u8> {
         let next_block = self.shard_store.get_last_block() + 1;
         let checkpoint = self.checkpoint.as_ref().map(|(id, bytes)| (*id, bytes.len() as u64));
-        let first_local_block = self.shard_store.get_first_local_block();
-        let request = SnapshotRequest { next_block, first_local_block, checkpoint };
+        let first_catalog_block = match self.is_copying_from_archive() {
+            true => next_block,
+            false => self.shard_store.get_first_local_block(),
+        };
+        let request = SnapshotRequest { next_block, first_catalog_block, checkpoint };
         encode_message(self.shard, &Request::Snapshot(request))
     }
 
@@ -226,7 +242,7 @@ impl SnapshotReceiver {
         if history.is_none() && chunk.is_none() {
             return Ok(SnapshotProgress::SourceHasNoCheckpoint);
         }
-        if let Some((task, max_block)) = self.deletion {
+        if let SnapshotArchiveUse::SkipBlocks(task, max_block) = self.archive_use {
             let last_block = checkpoint_block.saturating_sub(task.retained_block_count);
             let entries = self.shard_store.read_next_entries(&task, last_block.min(max_block))?;
             if let Some(archived_block) = entries.last().map(|entry| entry.blocks.last) {
@@ -252,6 +268,12 @@ impl SnapshotReceiver {
         if archived_block <= self.shard_store.get_last_block() {
             return Ok(SnapshotProgress::Ignored);
         }
+        if self.is_copying_from_archive() {
+            return match self.shard_store.copy_archived_blocks(&entries)? {
+                true => self.run_maintenance().map(|()| SnapshotProgress::Continue),
+                false => Ok(SnapshotProgress::Ignored),
+            };
+        }
         match self.shard_store.import_entries(entries) {
             Ok(false) => Ok(SnapshotProgress::Ignored),
             result @ (Ok(true) | Err(StorageError::NoSpace)) => {
@@ -260,6 +282,11 @@ impl SnapshotReceiver {
             }
             Err(error) => Err(error),
         }
+    }
+
+    fn is_copying_from_archive(&self) -> bool {
+        matches!(self.archive_use, SnapshotArchiveUse::CopyBlocks)
+            && self.shard_store.get_first_local_block() <= self.shard_store.get_last_block()
     }
 
     fn accept_chunk(&mut self, CheckpointChunk { id, offset, bytes }: CheckpointChunk) -> bool {

@@ -62,6 +62,10 @@ pub(super) struct ShardState {
     pub recent_ranges: RecentRanges,
     /// Segments after a lost one, newest first. Each is attached when history reaches it.
     pub detached_segments: Vec<Segment>,
+    /// Segments that the catalog has superseded, but whose objects are unverified. In block order.
+    pub retained_segments: Vec<Segment>,
+    /// The blocks up to this one are flushed, however small they are.
+    pub requested_flush_block: BlockNumber,
     /// The block of the checkpoint file, if history is complete up to it.
     pub checkpoint_block: Option<BlockNumber>,
     pub unusable_checkpoint: Option<UnusableCheckpoint>,

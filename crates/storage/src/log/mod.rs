@@ -137,6 +137,9 @@ impl Log {
             } else {
                 disk.remove_file(&name)?;
             }
+            while let Some(spare_name) = self.spare_file_names.pop_if(|_| !has_free_space) {
+                disk.remove_file(&spare_name)?;
+            }
             segments.lock().remove(&id.number);
             disk.sync_directory()?;
         }

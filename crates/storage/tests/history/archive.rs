@@ -9,11 +9,18 @@ use crate::chain::{Chain, IdKind, list_ids};
 use crate::replica::{Replica, SHARD, TINY_OPTIONS, generate_options};
 use crate::snapshot::transfer_snapshot;
 
-const LINEAGE: Lineage = Lineage(3);
-const MIXED_IDS: [IdKind; 3] = [IdKind::TimeOrdered, IdKind::TimeOrdered, IdKind::Random];
+pub const LINEAGE: Lineage = Lineage(3);
+pub const MIXED_IDS: [IdKind; 3] = [IdKind::TimeOrdered, IdKind::TimeOrdered, IdKind::Random];
 
 fn create_task(base: ArchivePosition, watermark: BlockNumber, object_bytes: u64) -> ArchiveTask {
-    ArchiveTask { lineage: LINEAGE, base, proposed: None, watermark, object_bytes }
+    ArchiveTask {
+        lineage: LINEAGE,
+        base,
+        proposed: None,
+        may_rewrite_object: true,
+        watermark,
+        object_bytes,
+    }
 }
 
 /// Returns the position after `replicas` have written and verified objects in turn.
@@ -32,22 +39,26 @@ fn archive_history(replicas: [&Replica; 2], object_bytes: u64) -> ArchivePositio
     task.base
 }
 
-fn create_sibling(replica: &Replica, seed: u64, options: HistoryOptions) -> Replica {
+pub fn create_sibling(replica: &Replica, seed: u64, options: HistoryOptions) -> Replica {
     Replica::open_with_archive(MemoryDisk::new(seed), options, replica.archive.clone()).unwrap()
 }
 
-fn create_deletion(recorded: ArchivePosition) -> DeletionTask {
-    DeletionTask { lineage: LINEAGE, recorded, retained_block_count: 2, verifies_content: true }
+pub fn create_deletion(end: ArchivePosition) -> DeletionTask {
+    DeletionTask {
+        chain: RecordedChain { lineage: LINEAGE, end },
+        retained_block_count: 2,
+        time_micros: 1 << 55,
+    }
 }
 
-fn delete_segments(replica: &Replica, recorded: ArchivePosition) -> Result<(), StorageError> {
+pub fn delete_segments(replica: &Replica, recorded: ArchivePosition) -> Result<(), StorageError> {
     while replica.history.is_deletion_due(&create_deletion(recorded)) {
         assert!(replica.history.delete_oldest_segment(&create_deletion(recorded))? > 0);
     }
     replica.complete_maintenance()
 }
 
-fn complete_index(replica: &Replica) {
+pub fn complete_index(replica: &Replica) {
     replica.complete_maintenance().unwrap();
     while !replica.history.is_index_complete() {
         replica.history.index_archived_blocks().unwrap();
@@ -56,7 +67,7 @@ fn complete_index(replica: &Replica) {
 }
 
 /// Returns a chain of 40 blocks, and a replica that has archived them.
-fn create_archived_replica(kinds: &[IdKind]) -> (Chain, Replica, ArchivePosition) {
+pub fn create_archived_replica(kinds: &[IdKind]) -> (Chain, Replica, ArchivePosition) {
     let mut chain = Chain::new(1);
     (0..40).for_each(|_| _ = chain.push_block(30, kinds));
     let options = HistoryOptions { segment_bytes: 12 << 10, cache_bytes: 0, ..TINY_OPTIONS };
@@ -65,15 +76,41 @@ fn create_archived_replica(kinds: &[IdKind]) -> (Chain, Replica, ArchivePosition
     (chain, replica, recorded)
 }
 
+/// Returns two replicas that have archived a chain. The second has restarted and forgotten its recent
+/// dense ranges, and so has encoded some blocks differently.
+pub fn create_differing_replicas(
+    seed: u64,
+    options: [HistoryOptions; 2],
+    object_bytes: u64,
+) -> (Chain, [Replica; 2], ArchivePosition) {
+    let mut chain = Chain::generate_mixed(seed, 20);
+    (0..36).for_each(|_| _ = chain.push_block(64, &[IdKind::Narrow]));
+    chain.push_block(300, &MIXED_IDS);
+    let last_block = chain.get_last_block();
+    let first = Replica::create_at_block(&chain, last_block.0, options[0]);
+    let mut second = create_sibling(&first, seed, options[1]);
+    for block in [BlockNumber(40), last_block] {
+        second.apply_through(&chain, block).unwrap();
+        second.write_checkpoint().unwrap();
+        second.restart().unwrap();
+    }
+    let recorded = archive_history([&first, &second], object_bytes);
+    (chain, [first, second], recorded)
+}
+
 fn remove_all_objects(archive: &MemoryObjectStore) {
     archive.list_objects().iter().for_each(|name| _ = archive.replace_object(name, None));
+}
+
+pub fn corrupt_last_byte(archive: &MemoryObjectStore, name: &str) {
+    let mut bytes = archive.read_object(name).unwrap().to_vec();
+    *bytes.last_mut().unwrap() ^= 1;
+    archive.replace_object(name, Some(bytes.into()));
 }
 
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(10))]
 
-    /// A replica that restarts forgets its recent dense ranges, and so encodes these blocks
-    /// differently from one that does not.
     #[test]
     fn deleted_history_stays_readable_on_every_replica(
         seed: u64,
@@ -81,19 +118,9 @@ proptest! {
         object_bytes in 1..20_000_u64,
         target_block in 0..30_u64,
     ) {
-        let mut chain = Chain::generate_mixed(seed, 20);
-        (0..36).for_each(|_| _ = chain.push_block(64, &[IdKind::Narrow]));
-        chain.push_block(300, &MIXED_IDS);
-        let last_block = chain.get_last_block();
-        let first = Replica::create_at_block(&chain, last_block.0, options[0]);
-        let mut second = create_sibling(&first, seed, options[1]);
-        for block in [BlockNumber(40), last_block] {
-            second.apply_through(&chain, block).unwrap();
-            second.write_checkpoint().unwrap();
-            second.restart().unwrap();
-        }
-        let recorded = archive_history([&first, &second], object_bytes);
-        for mut source in [first, second] {
+        let (chain, replicas, recorded) =
+            create_differing_replicas(seed, [options[0], options[1]], object_bytes);
+        for mut source in replicas {
             delete_segments(&source, recorded).unwrap();
             source.verify_history(&chain).unwrap();
             source.disk.crash();
@@ -129,6 +156,32 @@ fn deletion_keeps_unrecorded_and_recent_blocks() {
     while replica.history.delete_oldest_segment(&task).unwrap() > 0 {}
     assert!((10..=21).contains(&replica.history.get_first_local_block().0));
     replica.verify_history(&chain).unwrap();
+}
+
+#[test]
+fn bad_object_prevents_the_deletion_until_it_is_repaired() {
+    let replace_with_other_range = |replica: &Replica, name: &str| {
+        replica.archive.replace_object(name, None);
+        let task = create_task(ArchivePosition::default(), BlockNumber(40), u64::MAX);
+        replica.history.advance_archive(&replica.archive, task).unwrap();
+    };
+    type Fault<'a> = &'a dyn Fn(&Replica, &str);
+    let faults: [Fault; 3] = [
+        &|replica, _| remove_all_objects(&replica.archive),
+        &|replica, name| corrupt_last_byte(&replica.archive, name),
+        &replace_with_other_range,
+    ];
+    for apply_fault in faults {
+        let (chain, replica, recorded) = create_archived_replica(&MIXED_IDS);
+        apply_fault(&replica, &replica.archive.list_objects()[0]);
+        let message = delete_segments(&replica, recorded).unwrap_err().to_string();
+        assert!(message.contains("archive-marker is unavailable"), "{message}");
+        assert_eq!(replica.history.get_first_local_block(), BlockNumber(1));
+        create_archive_marker(&replica.archive, LINEAGE).unwrap();
+        delete_segments(&replica, recorded).unwrap();
+        assert!(replica.history.get_first_local_block() > BlockNumber(30));
+        replica.verify_history(&chain).unwrap();
+    }
 }
 
 #[test]
@@ -175,7 +228,10 @@ fn receiver_that_deletes_copies_no_recorded_block_that_the_source_still_has() {
         }
         let mut target = create_sibling(&source, 1, TINY_OPTIONS);
         let mut receiver = SnapshotReceiver::new(&target.store, SHARD).unwrap();
-        receiver.set_deletion(Some((create_deletion(recorded), BlockNumber(40))));
+        receiver.set_archive_use(SnapshotArchiveUse::SkipBlocks(
+            create_deletion(recorded),
+            BlockNumber(40),
+        ));
         let mut progress = SnapshotProgress::Continue;
         while progress == SnapshotProgress::Continue {
             let response = source.history.serve_snapshot_request(&receiver.create_request());

@@ -1,6 +1,7 @@
 //! Tests of the history store through its public interface.
 
 mod archive;
+mod archive_repair;
 mod chain;
 mod collisions;
 mod costs;

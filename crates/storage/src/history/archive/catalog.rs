@@ -5,6 +5,8 @@
 //!
 //! Only the last file grows. Its entries stay in memory, so no reader needs the file that it replaces.
 
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use mergeledger_protocol::{decode, encode};
@@ -12,7 +14,7 @@ use mergeledger_types::BlockNumber;
 use serde::{Deserialize, Serialize};
 
 use super::chain::ChainCursor;
-use super::object::HistoryObjectId;
+use super::name::HistoryObjectId;
 use crate::StorageError;
 use crate::history::cache::{CacheValue, FileId};
 use crate::history::container::{Extent, write_directory, write_section};
@@ -104,11 +106,17 @@ pub(in crate::history) struct Catalog {
     pub last_entries: Arc<Vec<CatalogEntry>>,
     /// Gaps between the index's runs that may have outliers, in block order.
     pub unindexed_ranges: Vec<BlockRange>,
+    /// By the blocks of the entry.
+    pub id_filters: BTreeMap<BlockRange, FileId>,
 }
 
 impl Catalog {
     pub fn get_last_block(&self) -> BlockNumber {
         self.files.last().map_or(BlockNumber(0), |file| file.blocks.last)
+    }
+
+    pub fn find_unindexed_range(&self, blocks: &RangeInclusive<BlockNumber>) -> Option<BlockRange> {
+        self.unindexed_ranges.iter().copied().find(|range| range.intersects_range(blocks))
     }
 
     pub fn select_files(&self, range: BlockRange) -> &[CatalogFile] {
@@ -167,6 +175,24 @@ impl Catalog {
         self.files.push(file);
         self.last_entries = Arc::new(entries);
         Ok(replaced.map(|file| FileKind::Catalog(file.blocks)))
+    }
+
+    /// Durably replaces the entry with the same blocks. The caller must hold `replacement_lock`.
+    pub fn replace_entry(
+        &mut self,
+        files: &ShardFiles,
+        entry: CatalogEntry,
+    ) -> Result<(), StorageError> {
+        let file_index = self.files.partition_point(|file| file.blocks.last < entry.blocks.first);
+        let mut entries = self.load_entries(files, &self.files[file_index])?.to_vec();
+        let index = entries.binary_search_by_key(&entry.blocks, |other| other.blocks);
+        entries[index.expect("the catalog has an entry with these blocks")] = entry;
+        self.files[file_index] =
+            CatalogFile::create(files, &entries, files.cache.allocate_file_id())?;
+        if file_index + 1 == self.files.len() {
+            self.last_entries = Arc::new(entries);
+        }
+        Ok(())
     }
 }
 

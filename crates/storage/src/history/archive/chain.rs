@@ -1,141 +1,233 @@
-//! Follows a shard's chain of recorded objects, for the scrub and before a local deletion.
+//! Follows a shard's chain of recorded objects, and repairs it with this replica's blocks.
 //!
-//! A missing object is written again, if this replica's blocks give exactly the recorded hash.
+//! A missing or corrupt object is written again if the blocks give exactly the recorded hash. Else
+//! they become a *replacement*, which needs neither the lost boundaries nor the original encoding.
+//! So once a link is verified, the archive has each of its blocks that is intact on this replica.
 
 use mergeledger_protocol::archive::ArchivePosition;
 use mergeledger_types::{BlockNumber, Lineage};
 use serde::{Deserialize, Serialize};
 
 use super::marker::check_archive_marker;
-use super::object::{HistoryObject, HistoryObjectHeader, HistoryObjectId, encode_object};
+use super::name::{HistoryObjectId, RepairKind, RepairListing};
+use super::object::{
+    HistoryObject, HistoryObjectHeader, ReadDepth, UNKNOWN_HASH, encode_object, is_hash_compatible,
+};
 use crate::history::ShardStore;
+use crate::history::export::BlockSequence;
 use crate::history::files::BlockRange;
-use crate::{ArchiveFailure, ObjectStore, StorageError};
+use crate::{ObjectStore, StorageError};
 
-/// Bounds the memory of an attempt to write a gap of several objects as one.
-const MAX_REWRITTEN_BYTES: u64 = 256 << 20;
+/// Bounds the memory of a repair. It exceeds the default size of an object.
+const MAX_REPAIR_BYTES: u64 = 48 << 20;
 
-/// The start of an object. The default is the start of the chain.
+/// A shard's chain, as far as the sequencer has recorded it.
+#[derive(Clone, Copy, Debug)]
+pub struct RecordedChain {
+    pub lineage: Lineage,
+    pub end: ArchivePosition,
+}
+
+/// The start of a link. The default is the start of the chain.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChainCursor {
-    /// The end of the previous object.
+    /// The end of the previous link.
     pub(super) block: BlockNumber,
     pub(super) hash: u64,
 }
 
+pub(super) enum ChainLink {
+    /// An original object, or a replacement.
+    Object { id: HistoryObjectId, header: HistoryObjectHeader, was_repaired: bool },
+    /// Blocks that are intact neither in the archive nor on this replica.
+    Gap { id: HistoryObjectId, last_block: BlockNumber, cause: StorageError },
+}
+
+impl ChainLink {
+    pub fn get_next_cursor(&self) -> ChainCursor {
+        match self {
+            Self::Object { header, .. } => {
+                ChainCursor { block: header.last_block, hash: header.hash }
+            }
+            Self::Gap { last_block, .. } => ChainCursor { block: *last_block, hash: UNKNOWN_HASH },
+        }
+    }
+}
+
+/// What the catalog and the sequencer state about the object at a cursor.
+#[derive(Clone, Copy)]
+struct ExpectedObject {
+    id: HistoryObjectId,
+    previous_hash: u64,
+    hash: u64,
+    /// No later block is recorded under the lineage of `id`.
+    max_block: BlockNumber,
+}
+
 pub(super) struct ChainReader<'a> {
     store: &'a ShardStore,
-    archive: &'a dyn ObjectStore,
-    lineage: Lineage,
-    recorded: ArchivePosition,
+    pub archive: &'a dyn ObjectStore,
+    chain: RecordedChain,
 }
 
 impl<'a> ChainReader<'a> {
-    pub fn new(
-        store: &'a ShardStore,
-        lineage: Lineage,
-        recorded: ArchivePosition,
-    ) -> Result<Self, StorageError> {
-        let id = HistoryObjectId {
-            lineage,
-            shard: store.get_files().shard,
-            first_block: BlockNumber(1),
-        };
-        Ok(Self { store, archive: store.get_files().get_archive(id)?, lineage, recorded })
+    pub fn new(store: &'a ShardStore, chain: RecordedChain) -> Result<Self, StorageError> {
+        let (lineage, shard) = (chain.lineage, store.get_files().shard);
+        let id = HistoryObjectId { lineage, shard, first_block: BlockNumber(1) };
+        Ok(Self { store, archive: store.get_files().get_archive(id)?, chain })
     }
 
-    /// A restored shard's catalog may start with objects of another lineage.
-    pub fn find_id(&self, first_block: BlockNumber) -> Result<HistoryObjectId, StorageError> {
-        let range = BlockRange::from_block(first_block);
-        let entries =
-            self.store.read_view(|files, view| view.catalog.load_first_entries(files, range))?;
-        let lineage = entries.first().map_or(self.lineage, |(_, entry)| entry.object.lineage);
-        Ok(HistoryObjectId { lineage, shard: self.store.get_files().shard, first_block })
-    }
-
-    /// Reads the object at `cursor`, which must be recorded. Its hash is confirmed if it is the last
-    /// one, and otherwise by the read of its successor.
-    pub fn read_header(&self, cursor: ChainCursor) -> Result<HistoryObjectHeader, StorageError> {
-        let id = self.find_id(cursor.block + 1)?;
-        let header = match HistoryObject::read_header(self.archive, id) {
-            Err(StorageError::Archive { failure: ArchiveFailure::Missing, .. }) => {
-                self.rewrite_object(id, cursor.hash)?;
-                HistoryObject::read_header(self.archive, id)?
-            }
-            result => result?,
-        };
-        if header.previous_hash != cursor.hash {
-            return Err(id.create_corruption_error("it does not continue the previous object"));
-        }
-        if self.is_last_object(&header) && header.hash != self.recorded.object_hash {
-            return Err(id.create_replacement_error());
-        }
-        Ok(header)
-    }
-
-    pub fn is_last_object(&self, header: &HistoryObjectHeader) -> bool {
-        header.last_block >= self.recorded.object_block
-    }
-
-    /// Reads the whole object, and returns the size of its blocks.
-    pub fn verify_content(&self, id: HistoryObjectId, hash: u64) -> Result<u64, StorageError> {
-        let object = HistoryObject::read(self.archive, id)?;
-        let byte_count = object.blocks.iter().map(|block| block.body.len() as u64).sum();
-        (object.hash == hash).then_some(byte_count).ok_or_else(|| id.create_replacement_error())
-    }
-
-    /// Does nothing if this replica has deleted the blocks, or has encoded them differently.
-    fn rewrite_object(&self, id: HistoryObjectId, previous_hash: u64) -> Result<(), StorageError> {
-        if id.first_block < self.store.get_first_local_block() {
-            return Ok(());
-        }
-        let (last_block, expected_hash) = self.find_recorded_end(id)?;
-        let own_blocks =
-            self.store.read_own_blocks(id.first_block, last_block, MAX_REWRITTEN_BYTES)?;
-        let Some((blocks, _)) = own_blocks else { return Ok(()) };
-        let (bytes, hash) = encode_object(id, last_block, previous_hash, &blocks);
-        if hash == expected_hash {
-            check_archive_marker(self.archive, self.lineage)?;
-            let result = self.archive.create_object(&id.format_name(), bytes);
-            result.map_err(|error| id.create_error(error.into()))?;
-            tracing::warn!(object_name = id.format_name(), "wrote a missing archive object again");
-        }
-        Ok(())
-    }
-
-    /// Returns the last block and the hash of the object, according to the next one that exists.
-    fn find_recorded_end(&self, id: HistoryObjectId) -> Result<(BlockNumber, u64), StorageError> {
-        let first_blocks = id.list_first_blocks(self.archive)?.into_iter();
-        let later_blocks = id.first_block + 1..=self.recorded.object_block;
-        let Some(next_block) = first_blocks.filter(|block| later_blocks.contains(block)).min()
-        else {
-            return Ok((self.recorded.object_block, self.recorded.object_hash));
-        };
-        let successor = HistoryObject::read_header(self.archive, self.find_id(next_block)?)?;
-        Ok((next_block.saturating_sub(1), successor.previous_hash))
-    }
-}
-
-impl ShardStore {
-    /// Verifies the whole object at `cursor`. Returns the size of its blocks, and the next cursor
-    /// unless it is the last recorded object.
-    pub fn scrub_archive(
+    /// Returns the link that contains `block`, which must be recorded and follow `cursor`.
+    pub fn read_link_of_block(
         &self,
-        lineage: Lineage,
-        recorded: ArchivePosition,
-        cursor: ChainCursor,
-    ) -> Result<(u64, Option<ChainCursor>), StorageError> {
-        if cursor.block >= recorded.object_block {
-            return Ok((0, None));
+        mut cursor: ChainCursor,
+        block: BlockNumber,
+        depth: ReadDepth,
+    ) -> Result<ChainLink, StorageError> {
+        let (first, last) = (cursor.block + 1, self.chain.end.object_block);
+        assert!((first..=last).contains(&block), "block {block} is outside {first} to {last}");
+        loop {
+            let link = self.read_link(cursor, depth)?;
+            cursor = link.get_next_cursor();
+            if cursor.block >= block {
+                return Ok(link);
+            }
         }
-        let reader = ChainReader::new(self, lineage, recorded)?;
-        let header = reader.read_header(cursor)?;
-        let byte_count = reader.verify_content(reader.find_id(cursor.block + 1)?, header.hash)?;
-        let next_cursor = ChainCursor { block: header.last_block, hash: header.hash };
-        if reader.is_last_object(&header) {
-            return Ok((byte_count, None));
+    }
+
+    /// Returns a cursor shortly before `block`.
+    pub fn find_cursor(&self, block: BlockNumber) -> Result<ChainCursor, StorageError> {
+        let catalog_block = block.min(self.store.get_first_local_block()).saturating_sub(1);
+        let cursor = match self.store.find_catalog_entry(catalog_block)? {
+            Some((_, entry)) if entry.next_cursor.block > catalog_block => {
+                return self.find_cursor(entry.object.first_block);
+            }
+            entry => entry.map_or_else(ChainCursor::default, |(_, entry)| entry.next_cursor),
+        };
+        if catalog_block + 1 == block {
+            return Ok(cursor);
         }
-        // The cursor must never take the hash of an object that is not the recorded one.
-        reader.read_header(next_cursor).map(|_| (byte_count, Some(next_cursor)))
+        // The hash of the preceding object is needed to write the object of `block` again.
+        let id = self.find_expected_object(ChainCursor { block, ..cursor })?.id;
+        let mut first_blocks = id.list_first_blocks(self.archive)?;
+        let listing = RepairListing::read(self.archive, id)?;
+        first_blocks.extend(listing.iter_ranges(RepairKind::Replacement).map(|range| range.first));
+        first_blocks.retain(|first_block| (cursor.block + 2..block).contains(first_block));
+        Ok(first_blocks.iter().max().map_or(cursor, |first_block| ChainCursor {
+            block: first_block.saturating_sub(1),
+            hash: UNKNOWN_HASH,
+        }))
+    }
+
+    fn read_link(&self, cursor: ChainCursor, depth: ReadDepth) -> Result<ChainLink, StorageError> {
+        let expected @ ExpectedObject { id, .. } = self.find_expected_object(cursor)?;
+        let cause = match self.read_object(expected, depth) {
+            Ok(header) => return Ok(ChainLink::Object { id, header, was_repaired: false }),
+            Err(error) if error.is_object_loss() => error,
+            Err(error) => return Err(error),
+        };
+        check_archive_marker(self.archive, self.chain.lineage)?;
+        let mut range = BlockRange { first: id.first_block, last: expected.max_block };
+        range.last = range.find_prefix_end(id.list_first_blocks(self.archive)?);
+        let listing = RepairListing::read(self.archive, id)?;
+        match self.store.read_held_blocks(range, MAX_REPAIR_BYTES)? {
+            Some(sequence) if sequence.range.first == range.first => {
+                self.write_blocks(expected, &listing, sequence)?;
+                let header = self.read_object(expected, ReadDepth::Content)?;
+                Ok(ChainLink::Object { id, header, was_repaired: true })
+            }
+            sequence => {
+                range.last = range.find_prefix_end(sequence.map(|sequence| sequence.range.first));
+                Ok(ChainLink::Gap { id, last_block: listing.find_gap_end(range), cause })
+            }
+        }
+    }
+
+    /// A restored shard's catalog may start with objects of other lineages.
+    fn find_expected_object(&self, cursor: ChainCursor) -> Result<ExpectedObject, StorageError> {
+        let (RecordedChain { lineage, end }, first_block) = (self.chain, cursor.block + 1);
+        let mut expected = ExpectedObject {
+            id: HistoryObjectId { lineage, shard: self.store.get_files().shard, first_block },
+            previous_hash: cursor.hash,
+            hash: UNKNOWN_HASH,
+            max_block: end.object_block,
+        };
+        let Some((_, entry)) = self.store.find_catalog_entry(first_block)? else {
+            return Ok(expected);
+        };
+        expected.id.lineage = entry.object.lineage;
+        if entry.object == expected.id {
+            expected.hash = entry.object_hash;
+        }
+        // No segment has split an inherited object, so its entry ends with it.
+        if entry.object.lineage != lineage {
+            expected.max_block = entry.blocks.last;
+        }
+        Ok(expected)
+    }
+
+    fn read_object(
+        &self,
+        expected: ExpectedObject,
+        depth: ReadDepth,
+    ) -> Result<HistoryObjectHeader, StorageError> {
+        self.read_original(expected, depth).or_else(|error| {
+            let ExpectedObject { id, max_block, .. } = expected;
+            HistoryObjectHeader::read_replacement(self.archive, id, max_block, depth, error)
+                .map(|(header, _)| header)
+        })
+    }
+
+    fn read_original(
+        &self,
+        ExpectedObject { id, previous_hash, hash, .. }: ExpectedObject,
+        depth: ReadDepth,
+    ) -> Result<HistoryObjectHeader, StorageError> {
+        let name = id.to_name();
+        let (header, _) = HistoryObjectHeader::read(self.archive, &name, id.first_block, depth)?;
+        if !is_hash_compatible(header.previous_hash, previous_hash) {
+            return Err(name.create_corruption_error("it does not continue the previous object"));
+        }
+        let hash = self.find_recorded_hash(hash, header.last_block)?;
+        is_hash_compatible(header.hash, hash).then_some(header).ok_or(name.create_hash_error())
+    }
+
+    /// Returns the hash of the object that ends with `last_block`, according to the catalog, the
+    /// sequencer or its successor.
+    fn find_recorded_hash(
+        &self,
+        catalog_hash: u64,
+        last_block: BlockNumber,
+    ) -> Result<u64, StorageError> {
+        if catalog_hash != UNKNOWN_HASH {
+            return Ok(catalog_hash);
+        }
+        if last_block >= self.chain.end.object_block {
+            return Ok(self.chain.end.object_hash);
+        }
+        let cursor = ChainCursor { block: last_block, hash: UNKNOWN_HASH };
+        match HistoryObject::read_header(self.archive, self.find_expected_object(cursor)?.id) {
+            Err(error) if error.is_object_loss() => Ok(UNKNOWN_HASH),
+            result => result.map(|successor| successor.previous_hash),
+        }
+    }
+
+    fn write_blocks(
+        &self,
+        expected: ExpectedObject,
+        listing: &RepairListing,
+        BlockSequence { range, blocks }: BlockSequence,
+    ) -> Result<(), StorageError> {
+        let mut name = expected.id.to_name();
+        let (mut bytes, hash) = encode_object(&name, range.last, expected.previous_hash, &blocks);
+        if hash != self.find_recorded_hash(expected.hash, range.last)? {
+            name = listing.format_name(RepairKind::Replacement, range);
+            drop(bytes);
+            bytes = encode_object(&name, range.last, UNKNOWN_HASH, &blocks).0;
+        }
+        drop(blocks);
+        name.overwrite_object(self.archive, bytes)?;
+        tracing::warn!(object_name = name.0, "repaired the archive with local blocks");
+        Ok(())
     }
 }

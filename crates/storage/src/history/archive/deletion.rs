@@ -1,15 +1,17 @@
-//! Replaces the oldest segment with catalog entries, once the archive is known to hold its blocks.
+//! Replaces the oldest segment with catalog entries, right after verifying the content of its objects.
 //!
-//! The entries are durable before the segment is removed, and recovery completes the removal.
+//! The entries are durable before the segment is removed. A crash in between leaves a retained segment.
 
 use std::sync::Arc;
 
-use mergeledger_protocol::archive::ArchivePosition;
-use mergeledger_types::{BlockNumber, Lineage};
+use mergeledger_types::BlockNumber;
 
 use super::catalog::{CatalogEntry, select_in_blocks};
-use super::chain::{ChainCursor, ChainReader};
-use super::object::{HistoryObjectHeader, HistoryObjectId};
+use super::chain::{ChainCursor, ChainLink, ChainReader, RecordedChain};
+use super::check::ChainPosition;
+use super::id_filter::needs_id_filter;
+use super::name::HistoryObjectId;
+use super::object::{HistoryObjectHeader, ReadDepth};
 use crate::StorageError;
 use crate::history::ShardStore;
 use crate::history::block::BlockHeader;
@@ -24,61 +26,70 @@ const MAX_DENSE_GAP: u128 = 16_384 << ID_SUFFIX_BITS;
 
 #[derive(Clone, Copy, Debug)]
 pub struct DeletionTask {
-    pub lineage: Lineage,
-    /// The position that the sequencer has recorded.
-    pub recorded: ArchivePosition,
+    pub chain: RecordedChain,
     /// This many blocks before the checkpoint's stay local.
     pub retained_block_count: u64,
-    /// Whether the objects are read whole. Otherwise only their directories are.
-    pub verifies_content: bool,
+    /// The current block time.
+    pub time_micros: u64,
 }
 
 impl ShardStore {
-    pub fn get_segment_bytes(&self) -> u64 {
-        self.lock_state().view.segments.get_file_bytes()
+    /// Returns the size of the blocks that a deletion can free. Unflushed ones are in the checkpoint.
+    pub fn get_block_bytes(&self) -> u64 {
+        let state = self.lock_state();
+        let retained_bytes: u64 = state.retained_segments.iter().map(|it| it.file_bytes).sum();
+        state.view.segments.get_file_bytes() + retained_bytes + state.unflushed_bytes as u64
     }
 
-    /// Returns the last block of the oldest segment, if the archive has all its blocks.
-    pub fn find_archived_segment_end(&self, recorded: ArchivePosition) -> Option<BlockNumber> {
-        let last_block = self.find_oldest_segment()?.blocks.last;
-        (last_block <= recorded.object_block).then_some(last_block)
+    /// Returns the end of the oldest segment, if that is at most `max_block`. Without a segment, it
+    /// returns the end of the one that [`Self::request_flush`] would write.
+    pub fn find_oldest_segment_end(&self, max_block: BlockNumber) -> Option<BlockNumber> {
+        let Some(segment) = self.find_oldest_segment() else {
+            let state = self.lock_state();
+            return Some(state.view.get_memory_blocks_through(max_block).last()?.get_block());
+        };
+        (segment.blocks.last <= max_block).then_some(segment.blocks.last)
+    }
+
+    pub fn has_segment(&self) -> bool {
+        self.find_oldest_segment().is_some()
     }
 
     pub fn is_deletion_due(&self, task: &DeletionTask) -> bool {
-        let end = self.find_archived_segment_end(task.recorded);
-        // A corrupt run is rebuilt from the segments.
-        let is_run = |kind: &FileKind| matches!(kind, FileKind::IndexRun(_));
-        end.is_some_and(|end| Some(end + task.retained_block_count) <= self.get_checkpoint_block())
-            && !self.get_files().list_corrupt_files().iter().any(is_run)
+        self.find_deletable_retained_segment(task).or(self.find_deletable_segment(task)).is_some()
     }
 
-    /// Does nothing unless the deletion is due. Fails if an object is missing or is not the recorded
-    /// one. Returns the size of the deleted segment.
+    /// Does nothing unless the deletion is due. Fails if an object can be neither verified nor
+    /// repaired. Returns the size of the deleted segment.
     pub fn delete_oldest_segment(&self, task: &DeletionTask) -> Result<u64, StorageError> {
-        let segment = self.find_oldest_segment().filter(|_| self.is_deletion_due(task));
-        let Some(segment) = segment else { return Ok(0) };
+        if let Some(segment) = self.find_deletable_retained_segment(task) {
+            return self.delete_retained_segment(task.chain, segment);
+        }
+        let Some(segment) = self.find_deletable_segment(task) else { return Ok(0) };
         let is_unchanged =
             |other: Segment| (other.file_id, other.blocks) == (segment.file_id, segment.blocks);
-        let (own_headers, view) = self.read_view(|files, view| {
+        let (own_headers, runs) = self.read_view(|files, view| {
             let is_current = view.segments.find_segment(segment.blocks).is_some_and(is_unchanged);
             let headers = is_current.then(|| read_block_headers(files, &segment)).transpose()?;
-            let runs = Vec::from_iter(view.runs.iter().map(|run| run.blocks));
-            Ok((headers, (runs, view.catalog.last_entries.last().cloned())))
+            Ok((headers, Vec::from_iter(view.runs.iter().map(|run| run.blocks))))
         })?;
-        let (Some(own_headers), (runs, last_entry)) = (own_headers, view) else { return Ok(0) };
+        let Some(own_headers) = own_headers else { return Ok(0) };
+        let objects =
+            self.read_recorded_objects(task.chain, segment.blocks, usize::MAX, ReadDepth::Content)?;
         let mut entries = Vec::new();
-        self.visit_recorded_objects(
-            task,
-            (segment.blocks, usize::MAX),
-            last_entry,
-            |id, object| {
-                entries.push(create_entry(id, object, segment.blocks, &own_headers, &runs)?);
-                Ok(())
-            },
-        )?;
+        for (id, object) in objects {
+            let entry = create_entry(id, &object, segment.blocks, &own_headers, &runs)?;
+            if needs_id_filter(&entry, task.time_micros) {
+                match self.create_id_filter(entry.blocks) {
+                    // The deletion frees the space, and the filter is then created from the archive.
+                    Err(StorageError::NoSpace) => {}
+                    result => result?,
+                }
+            }
+            entries.push(entry);
+        }
         self.write_files(|_| {
-            if !self.is_deletion_due(task) || !self.find_oldest_segment().is_some_and(is_unchanged)
-            {
+            if !self.find_deletable_segment(task).is_some_and(is_unchanged) {
                 return Ok(0);
             }
             self.replace_oldest_segment(segment.blocks, entries).map(|()| segment.file_bytes)
@@ -89,32 +100,59 @@ impl ShardStore {
         self.lock_state().view.segments.get_segments_from(BlockNumber(0)).first().copied()
     }
 
-    /// Visits the objects that intersect `blocks`. The hash of each is confirmed, by its successor or
-    /// by the sequencer, before this returns.
-    pub(super) fn visit_recorded_objects(
+    fn find_deletable_segment(&self, task: &DeletionTask) -> Option<Segment> {
+        let max_block = self.get_checkpoint_block()?.saturating_sub(task.retained_block_count);
+        // A corrupt run is rebuilt from the segments.
+        let is_run = |kind: &FileKind| matches!(kind, FileKind::IndexRun(_));
+        self.find_oldest_segment().filter(|segment| {
+            segment.blocks.last <= max_block.min(task.chain.end.object_block)
+                && !self.get_files().list_corrupt_files().iter().any(is_run)
+        })
+    }
+
+    fn find_deletable_retained_segment(&self, task: &DeletionTask) -> Option<Segment> {
+        let oldest = self.lock_state().retained_segments.first().copied();
+        oldest.filter(|segment| segment.blocks.last <= task.chain.end.block)
+    }
+
+    /// A block that is lost in the archive and corrupt in `segment` does not prevent the deletion.
+    fn delete_retained_segment(
         &self,
-        task: &DeletionTask,
-        (blocks, max_object_count): (BlockRange, usize),
-        last_entry: Option<CatalogEntry>,
-        mut visit: impl FnMut(HistoryObjectId, &HistoryObjectHeader) -> Result<(), StorageError>,
-    ) -> Result<(), StorageError> {
-        let chain = ChainReader::new(self, task.lineage, task.recorded)?;
-        let mut cursor = last_entry.map_or_else(ChainCursor::default, |entry| entry.next_cursor);
-        for object_count in 0.. {
-            let (id, object) = (chain.find_id(cursor.block + 1)?, chain.read_header(cursor)?);
-            if cursor.block >= blocks.last || object_count == max_object_count {
-                break;
-            }
-            if task.verifies_content {
-                chain.verify_content(id, object.hash)?;
-            }
-            visit(id, &object)?;
-            if chain.is_last_object(&object) {
-                break;
-            }
-            cursor = ChainCursor { block: object.last_block, hash: object.hash };
+        chain: RecordedChain,
+        segment: Segment,
+    ) -> Result<u64, StorageError> {
+        let mut position = ChainPosition::from(segment.blocks.first);
+        while position.block <= segment.blocks.last.min(chain.end.object_block) {
+            position = self.check_archive_link(chain, position)?.next_cursor.into();
         }
-        Ok(())
+        let files = self.get_files();
+        self.write_files(|_| {
+            let _replacement_guard = files.replacement_lock.write();
+            self.lock_state().retained_segments.retain(|other| other.blocks != segment.blocks);
+            files.remove_file(segment.get_file_kind()).map(|()| segment.file_bytes)
+        })
+    }
+
+    /// Returns the first objects that intersect `blocks`, which must be recorded.
+    pub(super) fn read_recorded_objects(
+        &self,
+        chain: RecordedChain,
+        mut blocks: BlockRange,
+        max_object_count: usize,
+        depth: ReadDepth,
+    ) -> Result<Vec<(HistoryObjectId, HistoryObjectHeader)>, StorageError> {
+        let reader = ChainReader::new(self, chain)?;
+        let (mut cursor, mut objects) = (reader.find_cursor(blocks.first)?, Vec::new());
+        while blocks.first <= blocks.last && objects.len() < max_object_count {
+            let link = reader.read_link_of_block(cursor, blocks.first, depth)?;
+            cursor = link.get_next_cursor();
+            blocks.first = cursor.block + 1;
+            match link {
+                ChainLink::Object { id, header, .. } => objects.push((id, header)),
+                ChainLink::Gap { cause, .. } => return Err(cause),
+            }
+        }
+        Ok(objects)
     }
 
     /// The caller must hold the maintenance lock.
@@ -148,8 +186,18 @@ fn read_block_headers(
     Ok(headers)
 }
 
+/// For `blocks` that the replica has never stored.
+pub(super) fn create_entry_from_object(
+    id: HistoryObjectId,
+    object: &HistoryObjectHeader,
+    blocks: BlockRange,
+) -> Result<CatalogEntry, StorageError> {
+    let headers = Vec::from_iter(object.blocks.iter().map(|block| block.header.clone()));
+    create_entry(id, object, blocks, &headers, &[])
+}
+
 /// `own_headers` are those of the segment, and `runs` the ranges of the index's runs.
-pub(super) fn create_entry(
+fn create_entry(
     id: HistoryObjectId,
     object: &HistoryObjectHeader,
     segment_blocks: BlockRange,
@@ -167,7 +215,7 @@ pub(super) fn create_entry(
     if blocks.first > blocks.last
         || !headers.iter().copied().map(summarize).eq(own_headers.iter().map(summarize))
     {
-        return Err(id.create_corruption_error("it differs from this replica's history"));
+        return Err(id.to_name().create_corruption_error("it differs from this replica's history"));
     }
     let pairs = || headers.iter().copied().zip(own_headers);
     let has_outliers = |(header, own): &(&BlockHeader, &BlockHeader)| {
@@ -202,7 +250,7 @@ pub(super) fn create_entry(
     })
 }
 
-fn merge_ranges(ranges: impl Iterator<Item = KeyRange>) -> Vec<KeyRange> {
+pub(super) fn merge_ranges(ranges: impl Iterator<Item = KeyRange>) -> Vec<KeyRange> {
     let mut ranges = Vec::from_iter(ranges.filter(|range| !range.is_empty()));
     ranges.sort_unstable_by_key(|range| range.first);
     ranges.dedup_by(|later, earlier| {

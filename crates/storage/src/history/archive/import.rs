@@ -1,18 +1,25 @@
 //! Fills the catalog of a snapshot's receiver, in place of blocks: from the sibling's catalog, and
 //! then from the objects of the blocks that the sibling still has.
+//!
+//! No object's content is verified here, so no block is dropped: the receiver's own blocks become
+//! [retained segments](super::held_blocks).
 
 use std::sync::Arc;
 
 use mergeledger_types::BlockNumber;
 
 use super::catalog::{Catalog, CatalogEntry};
-use super::deletion::{DeletionTask, create_entry};
+use super::deletion::{DeletionTask, create_entry_from_object};
+use super::object::ReadDepth;
+use super::reader::EntrySource;
 use crate::StorageError;
 use crate::history::ShardStore;
+use crate::history::export::{BlockSequence, estimate_transfer_bytes};
 use crate::history::files::{BlockRange, FileKind, ShardFiles};
 
 /// Bounds the time of one step of a transfer.
 const MAX_STEP_OBJECT_COUNT: usize = 32;
+const MAX_STEP_BYTES: u64 = 8 << 20;
 
 /// Returns the entries from `first_block` on, up to the end of one catalog file.
 pub(in crate::history) fn export_entries(
@@ -41,34 +48,45 @@ impl ShardStore {
         last_block: BlockNumber,
     ) -> Result<Vec<CatalogEntry>, StorageError> {
         let view = self.lock_state().view.clone();
-        let last = last_block.min(task.recorded.object_block);
-        let (blocks, mut entries) = (BlockRange { first: view.last_block + 1, last }, Vec::new());
+        let last = last_block.min(task.chain.end.object_block);
+        let blocks = BlockRange { first: view.last_block + 1, last };
         if blocks.first > blocks.last || view.last_block > view.catalog.get_last_block() {
-            return Ok(entries);
+            return Ok(Vec::new());
         }
-        let last_entry = view.catalog.last_entries.last().cloned();
-        self.visit_recorded_objects(
-            task,
-            (blocks, MAX_STEP_OBJECT_COUNT),
-            last_entry,
-            |id, object| {
-                let headers =
-                    Vec::from_iter(object.blocks.iter().map(|block| block.header.clone()));
-                entries.push(create_entry(id, object, blocks, &headers, &[])?);
-                Ok(())
-            },
+        let objects = self.read_recorded_objects(
+            task.chain,
+            blocks,
+            MAX_STEP_OBJECT_COUNT,
+            ReadDepth::Directory,
         )?;
-        Ok(entries)
+        objects.iter().map(|(id, object)| create_entry_from_object(*id, object, blocks)).collect()
     }
 
-    /// Appends `entries` to the catalog, in place of the attached segments, and closes the store.
-    /// The archive must hold every block that this store has. Returns false, and changes
-    /// nothing, if `entries` do not continue the catalog.
+    /// Extends history with the next blocks of a sibling's `entries`, which it reads from the archive.
+    /// Returns false if no entry has the next block.
+    pub(in crate::history) fn copy_archived_blocks(
+        &self,
+        entries: &[CatalogEntry],
+    ) -> Result<bool, StorageError> {
+        let (files, first) = (self.get_files(), self.get_last_block() + 1);
+        let Some(entry) = entries.iter().find(|entry| entry.blocks.contains_block(first)) else {
+            return Ok(false);
+        };
+        let range = BlockRange { first, ..entry.blocks };
+        let source = EntrySource { files, file_id: files.cache.allocate_file_id(), entry };
+        let (blocks, last) =
+            source.read_first_blocks(range, MAX_STEP_BYTES, estimate_transfer_bytes)?;
+        self.extend_history(BlockSequence { range: BlockRange { first, last }, blocks })
+    }
+
+    /// Appends `entries` to the catalog, and closes the store. The watermark must have passed all its
+    /// blocks. Returns false, and changes no history, if `entries` do not continue the catalog.
     pub(in crate::history) fn import_entries(
         &self,
         entries: Vec<CatalogEntry>,
     ) -> Result<bool, StorageError> {
         let files = self.get_files();
+        self.flush_blocks(self.get_last_block())?;
         self.write_files(|_| {
             let view = self.lock_state().view.clone();
             let first_block = view.catalog.get_last_block() + 1;
@@ -89,10 +107,6 @@ impl ShardStore {
             }
             files.disk.sync_directory()?;
             Arc::unwrap_or_clone(view.catalog).append_entries(files, entries)?;
-            let segments = view.segments.get_segments_from(first_block);
-            segments
-                .iter()
-                .try_for_each(|segment| files.remove_file(FileKind::Segment(segment.blocks)))?;
             Ok(true)
         })
     }

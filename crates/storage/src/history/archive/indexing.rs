@@ -2,11 +2,15 @@
 
 use std::sync::Arc;
 
-use super::reader::EntryReader;
+use super::catalog::CatalogEntry;
+use super::deletion::merge_ranges;
+use super::loss::IdList;
+use super::name::RepairListing;
+use super::reader::{EntryReader, EntrySource};
 use crate::StorageError;
 use crate::history::ShardStore;
 use crate::history::files::BlockRange;
-use crate::history::key::IndexEntry;
+use crate::history::key::{IndexEntry, KeyRange};
 use crate::history::maintenance::index_outliers;
 
 /// A step ends with the object that reaches this many index partitions, which bounds its memory.
@@ -52,18 +56,8 @@ impl ShardStore {
             self.read_view(|files, view| view.catalog.load_first_entries(files, range))?;
         for (file_id, entry) in &entries {
             last = entry.blocks.last.min(range.last);
-            for &outlier_blocks in &entry.outlier_blocks {
-                let reader = EntryReader::open(files, *file_id, entry)?;
-                let blocks = reader.select_blocks(outlier_blocks.intersect_range(range));
-                for group in blocks.split(|block| block.header.outlier_count == 0) {
-                    for block in reader.read_blocks(group)? {
-                        let result = block.collect_outliers();
-                        outliers.extend(
-                            result.map_err(|error| entry.object.create_corruption_error(error))?,
-                        );
-                    }
-                }
-            }
+            let source = EntrySource { files, file_id: *file_id, entry };
+            outliers.extend(self.read_entry_outliers(source, range)?);
             object_count += usize::from(!entry.outlier_blocks.is_empty());
             if outliers.len() >= outlier_limit || object_count == MAX_STEP_OBJECT_COUNT {
                 break;
@@ -71,4 +65,70 @@ impl ShardStore {
         }
         Ok((outliers, BlockRange { last, ..range }))
     }
+
+    /// Returns index entries for at least those IDs in `range` that are outside the entry's ranges.
+    fn read_entry_outliers(
+        &self,
+        source @ EntrySource { files, entry, .. }: EntrySource,
+        range: BlockRange,
+    ) -> Result<Vec<IndexEntry>, StorageError> {
+        let (mut outliers, mut listed_ranges) = (Vec::new(), Vec::new());
+        for blocks in &entry.outlier_blocks {
+            let mut remainder = blocks.intersect_range(range);
+            while remainder.first <= remainder.last {
+                let (mut prefix, result) = source.read_prefix(remainder, read_outliers);
+                match result {
+                    Err(error) if error.is_object_loss() => {
+                        let archive = files.get_archive(entry.object)?;
+                        let listing = RepairListing::read(archive, entry.object)?;
+                        let (blocks, mut list) =
+                            IdList::find(archive, &listing, prefix.first)?.ok_or(error)?;
+                        prefix = prefix.intersect_range(blocks);
+                        let entries = list.index_entries.into_iter().map(IndexEntry);
+                        outliers.extend(entries.filter(|it| prefix.contains_block(it.get_block())));
+                        let prefix_blocks = prefix.first..=prefix.last;
+                        list.dense_ranges.retain(|it| it.0.intersects_range(&prefix_blocks));
+                        listed_ranges.extend(list.dense_ranges.iter().map(|it| it.1));
+                    }
+                    result => outliers.extend(result?),
+                }
+                remainder.first = prefix.last + 1;
+            }
+        }
+        // The writer of a list may have chosen other dense ranges, and so have indexed fewer IDs.
+        if !listed_ranges.is_empty() {
+            let dense_ranges =
+                merge_ranges(entry.dense_ranges.iter().copied().chain(listed_ranges));
+            let entry =
+                CatalogEntry { dense_ranges, has_unindexed_outliers: true, ..entry.clone() };
+            self.replace_catalog_entry(entry)?;
+        }
+        Ok(outliers)
+    }
+
+    fn replace_catalog_entry(&self, entry: CatalogEntry) -> Result<(), StorageError> {
+        let files = self.get_files();
+        self.write_files(|_| {
+            let _replacement_guard = files.replacement_lock.write();
+            let mut catalog = Arc::clone(&self.lock_state().view.catalog);
+            Arc::make_mut(&mut catalog).replace_entry(files, entry)?;
+            self.lock_state().view.catalog = catalog;
+            Ok(())
+        })
+    }
+}
+
+/// Any ID of a replacement may be an outlier in the original object, so all of them are returned.
+fn read_outliers(reader: &EntryReader) -> Result<Vec<IndexEntry>, StorageError> {
+    let (mut outliers, is_replacement) = (Vec::new(), reader.is_replacement());
+    let convert_error = |error| reader.name.create_corruption_error(error);
+    for group in reader.get_blocks().split(|it| it.header.outlier_count == 0 && !is_replacement) {
+        for mut block in reader.read_blocks(group)? {
+            if is_replacement {
+                block.header.dense_range = KeyRange::EMPTY;
+            }
+            outliers.extend(block.collect_outliers().map_err(convert_error)?);
+        }
+    }
+    Ok(outliers)
 }

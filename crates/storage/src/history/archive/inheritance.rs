@@ -3,8 +3,9 @@
 use mergeledger_types::ShardId;
 
 use super::catalog::Catalog;
-use super::deletion::create_entry;
-use super::object::{HistoryObjectHeader, HistoryObjectId};
+use super::deletion::create_entry_from_object;
+use super::name::HistoryObjectId;
+use super::object::HistoryObjectHeader;
 use crate::StorageError;
 use crate::history::Store;
 use crate::history::files::{BlockRange, ShardFiles};
@@ -27,8 +28,7 @@ impl CatalogWriter {
     ) -> Result<(), StorageError> {
         let convert_object = |(id, object): &(HistoryObjectId, HistoryObjectHeader)| {
             let blocks = BlockRange { first: id.first_block, last: object.last_block };
-            let headers = Vec::from_iter(object.blocks.iter().map(|block| block.header.clone()));
-            create_entry(*id, object, blocks, &headers, &[])
+            create_entry_from_object(*id, object, blocks)
         };
         for objects in objects.chunks(self.files.options.catalog_file_entry_count) {
             let entries = objects.iter().map(convert_object).collect::<Result<_, _>>()?;

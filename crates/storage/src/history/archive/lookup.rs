@@ -8,12 +8,13 @@ use std::ops::RangeInclusive;
 use mergeledger_types::{BlockNumber, PaymentId, StoredOperation};
 
 use super::catalog::{Catalog, CatalogEntry, select_in_blocks};
-use super::reader::EntryReader;
+use super::id_filter::IdFilter;
+use super::reader::{EntryReader, EntrySource};
 use crate::StorageError;
 use crate::history::cache::FileId;
 use crate::history::files::{BlockRange, ShardFiles};
 use crate::history::key::{IdHash, KeyRange};
-use crate::history::lookup::{CandidateResolver, group_by_block, select_pages};
+use crate::history::lookup::{CandidateResolver, MemoryLookup, group_by_block, select_pages};
 use crate::history::page::Page;
 use crate::history::part::StoredBlock;
 use crate::history::query::{Candidate, Query, QueryList, probe_filter};
@@ -25,6 +26,7 @@ pub(in crate::history) struct ArchiveSearch {
     probes: BTreeMap<BlockNumber, EntryProbe>,
 }
 
+#[derive(Clone)]
 struct EntryProbe {
     file_id: FileId,
     entry: CatalogEntry,
@@ -39,7 +41,7 @@ impl ArchiveSearch {
         catalog: &Catalog,
         blocks: &RangeInclusive<BlockNumber>,
     ) -> Result<Self, StorageError> {
-        match catalog.unindexed_ranges.iter().find(|range| range.intersects_range(blocks)) {
+        match catalog.find_unindexed_range(blocks) {
             Some(range) => Err(StorageError::IncompleteIndex { first_block: range.first }),
             None => Ok(Self { blocks: blocks.into(), probes: BTreeMap::new() }),
         }
@@ -55,9 +57,16 @@ impl ArchiveSearch {
             if !list.select_range(file.directory.dense_range).is_empty() {
                 let entries = catalog.load_entries(files, file)?;
                 for entry in select_in_blocks(&entries, self.blocks, |entry| entry.blocks) {
-                    visit_dense_queries(&entry.dense_ranges, list, |query| {
-                        self.get_probe(file.file_id, entry).dense_queries.push(*query)
-                    });
+                    let mut queries = Vec::new();
+                    visit_dense_queries(&entry.dense_ranges, list, |query| queries.push(*query));
+                    if !queries.is_empty()
+                        && let Some(filter) = IdFilter::load(files, catalog, entry.blocks)?
+                    {
+                        queries.retain(|query| filter.contains_hash(query.hash));
+                    }
+                    if !queries.is_empty() {
+                        self.get_probe(file.file_id, entry).dense_queries.extend(queries);
+                    }
                 }
             }
         }
@@ -82,41 +91,47 @@ impl ArchiveSearch {
 
     /// Returns the positions in `ids` that the archive may hold, sorted.
     pub fn list_positions(&self, ids: &[PaymentId]) -> Vec<u32> {
-        let (mut positions, mut hashes) = (BTreeSet::new(), BTreeSet::new());
-        for probe in self.probes.values() {
-            positions.extend(probe.dense_queries.iter().map(|query| query.position));
-            for candidate in &probe.index_candidates {
-                match candidate.position {
-                    Some(position) => positions.insert(position),
-                    None => hashes.insert(candidate.hash),
-                };
-            }
-        }
-        if !hashes.is_empty() {
-            let matches = (0..).zip(ids).filter(|(_, id)| hashes.contains(&IdHash::new(**id)));
-            positions.extend(matches.map(|(position, _)| position));
-        }
-        positions.into_iter().collect()
+        list_positions(self.probes.values(), ids)
     }
 
+    /// The unresolved positions are those that a missing or corrupt object may hold. They come with
+    /// the error of one such object.
     pub fn read_operations(
         self,
         files: &ShardFiles,
         ids: &[PaymentId],
-    ) -> Result<Vec<(u32, StoredOperation)>, StorageError> {
-        let mut resolver = CandidateResolver::new(ids);
-        for EntryProbe { file_id, entry, dense_queries, index_candidates } in
-            self.probes.into_values()
-        {
-            let reader = EntryReader::open(files, file_id, &entry)?;
-            let blocks = reader.select_blocks(self.blocks);
-            let mut candidates = index_candidates;
-            collect_dense_candidates(&reader, blocks, dense_queries, &mut candidates)?;
-            candidates.sort_unstable();
-            candidates.dedup();
-            resolve_candidates(&reader, blocks, &candidates, &mut resolver)?;
+        local_hits: Vec<(u32, StoredOperation)>,
+    ) -> Result<(MemoryLookup, Option<StorageError>), StorageError> {
+        let (mut resolver, mut failed_probes, mut loss) =
+            (CandidateResolver::new(ids), Vec::new(), None);
+        for probe in self.probes.into_values() {
+            let source = EntrySource { files, file_id: probe.file_id, entry: &probe.entry };
+            let mut range = self.blocks.intersect_range(probe.entry.blocks);
+            while range.first <= range.last {
+                let (prefix, result) =
+                    source.read_prefix(range, |reader| probe.search_blocks(reader, &mut resolver));
+                match result {
+                    Err(error) if error.is_object_loss() => {
+                        let mut probe = probe.clone();
+                        probe.index_candidates.retain(|it| prefix.contains_block(it.block));
+                        failed_probes.push(probe);
+                        loss.get_or_insert(error);
+                    }
+                    result => result?,
+                }
+                range.first = prefix.last + 1;
+            }
         }
-        Ok(resolver.into_hits())
+        let mut stored = local_hits;
+        stored.extend(resolver.into_hits());
+        stored.sort_by_key(|hit| hit.0);
+        // A replacement repeats the hits in the intact pages of a corrupt object.
+        stored.dedup();
+        let mut unresolved_positions = list_positions(failed_probes.iter(), ids);
+        unresolved_positions
+            .retain(|position| stored.binary_search_by_key(position, |hit| hit.0).is_err());
+        let loss = loss.filter(|_| !unresolved_positions.is_empty());
+        Ok((MemoryLookup { stored, unresolved_positions }, loss))
     }
 
     fn get_probe(&mut self, file_id: FileId, entry: &CatalogEntry) -> &mut EntryProbe {
@@ -129,6 +144,52 @@ impl ArchiveSearch {
     }
 }
 
+impl EntryProbe {
+    fn search_blocks(
+        &self,
+        reader: &EntryReader,
+        resolver: &mut CandidateResolver,
+    ) -> Result<(), StorageError> {
+        let (blocks, mut candidates) = (reader.get_blocks(), self.index_candidates.clone());
+        candidates
+            .retain(|it| blocks.binary_search_by_key(&it.block, |it| it.header.block).is_ok());
+        collect_dense_candidates(reader, self.dense_queries.clone(), &mut candidates)?;
+        if self.entry.has_unindexed_outliers || reader.is_replacement() {
+            for block in blocks.iter().filter(|block| block.header.outlier_count > 0) {
+                let queries = self.dense_queries.iter();
+                candidates.extend(queries.map(|query| query.create_candidate(block.header.block)));
+            }
+        }
+        candidates.sort_unstable();
+        candidates.dedup();
+        let (pages, page_candidates) = select_pages(blocks, &candidates);
+        reader.visit_sections(&pages, |index, page| {
+            let (format, group) = page_candidates[index];
+            let result =
+                Page::parse(format, page).and_then(|page| resolver.search_page(page, group));
+            result.map_err(|error| reader.name.create_corruption_error(error))
+        })
+    }
+}
+
+fn list_positions<'a>(probes: impl Iterator<Item = &'a EntryProbe>, ids: &[PaymentId]) -> Vec<u32> {
+    let (mut positions, mut hashes) = (BTreeSet::new(), BTreeSet::new());
+    for probe in probes {
+        positions.extend(probe.dense_queries.iter().map(|query| query.position));
+        for candidate in &probe.index_candidates {
+            match candidate.position {
+                Some(position) => positions.insert(position),
+                None => hashes.insert(candidate.hash),
+            };
+        }
+    }
+    if !hashes.is_empty() {
+        let matches = (0..).zip(ids).filter(|(_, id)| hashes.contains(&IdHash::new(**id)));
+        positions.extend(matches.map(|(position, _)| position));
+    }
+    positions.into_iter().collect()
+}
+
 /// Appends the position of each query that the catalog cannot rule out without reading a file.
 pub(in crate::history) fn screen_catalog(
     files: &ShardFiles,
@@ -138,7 +199,7 @@ pub(in crate::history) fn screen_catalog(
     positions: &mut Vec<u32>,
 ) {
     let mut add_position = |query: &Query| positions.push(query.position);
-    if catalog.unindexed_ranges.iter().any(|range| range.intersects_range(blocks)) {
+    if catalog.find_unindexed_range(blocks).is_some() {
         return list.get_queries().iter().for_each(add_position);
     }
     for file in catalog.select_files(blocks.into()) {
@@ -163,7 +224,6 @@ fn visit_dense_queries(ranges: &[KeyRange], list: &mut QueryList, mut visit: imp
 
 fn collect_dense_candidates(
     reader: &EntryReader,
-    blocks: &[StoredBlock],
     mut queries: Vec<Query>,
     candidates: &mut Vec<Candidate>,
 ) -> Result<(), StorageError> {
@@ -173,32 +233,14 @@ fn collect_dense_candidates(
         let tail = &queries[queries.partition_point(|query| query.key < range.first)..];
         &tail[..tail.partition_point(|query| query.key <= range.last)]
     };
-    let matches = Vec::from_iter(blocks.iter().filter(|block| !select_queries(block).is_empty()));
+    let matches = Vec::from_iter(
+        reader.get_blocks().iter().filter(|block| !select_queries(block).is_empty()),
+    );
     for (block, filter) in matches.iter().zip(reader.load_filters(&matches)?) {
         let header = &block.header;
         probe_filter(select_queries(block), header.dense_range, &filter, |query| {
             candidates.push(query.create_candidate(header.block))
         });
     }
-    if reader.entry.has_unindexed_outliers {
-        for block in blocks.iter().filter(|block| block.header.outlier_count > 0) {
-            candidates
-                .extend(queries.iter().map(|query| query.create_candidate(block.header.block)));
-        }
-    }
     Ok(())
-}
-
-fn resolve_candidates(
-    reader: &EntryReader,
-    blocks: &[StoredBlock],
-    candidates: &[Candidate],
-    resolver: &mut CandidateResolver,
-) -> Result<(), StorageError> {
-    let (pages, page_candidates) = select_pages(blocks, candidates);
-    reader.visit_sections(&pages, |index, page| {
-        let (format, group) = page_candidates[index];
-        let result = Page::parse(format, page).and_then(|page| resolver.search_page(page, group));
-        result.map_err(|error| reader.entry.object.create_corruption_error(error))
-    })
 }

@@ -9,10 +9,11 @@ use std::ops::{Range, RangeInclusive};
 
 use bytes::{Buf, BufMut, Bytes};
 use mergeledger_protocol::{decode, encode};
-use mergeledger_types::{BlockNumber, DecidedBlock, Lineage, ShardId};
+use mergeledger_types::{BlockNumber, DecidedBlock};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64;
 
+use super::name::{HistoryObjectId, ObjectName, RepairListing};
 use crate::history::block::EncodedBlock;
 use crate::history::files::BlockRange;
 use crate::history::part::StoredBlock;
@@ -20,59 +21,19 @@ use crate::{ArchiveFailure, FORMAT_VERSION, ObjectStore, StorageError};
 
 const PREAMBLE_BYTES: usize = 24;
 
-/// The name has no last block, so that a create-only write decides between competing ranges, and a
-/// reader finds an object's successor without a listing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct HistoryObjectId {
-    pub lineage: Lineage,
-    pub shard: ShardId,
-    pub first_block: BlockNumber,
+/// Both hashes of a replacement, which is not part of the hash chain.
+pub(super) const UNKNOWN_HASH: u64 = u64::MAX;
+
+/// Returns whether two statements of an object's hash agree. That of a replacement agrees with any.
+pub fn is_hash_compatible(hash: u64, other_hash: u64) -> bool {
+    hash == other_hash || hash == UNKNOWN_HASH || other_hash == UNKNOWN_HASH
 }
 
-impl HistoryObjectId {
-    pub fn format_name(self) -> String {
-        format!("{}/{:012}", self.format_directory(), self.first_block)
-    }
-
-    fn format_directory(self) -> String {
-        format!("{}/history/{:05}", self.lineage, self.shard)
-    }
-
-    /// Returns the first blocks of all objects of the shard.
-    pub(super) fn list_first_blocks(
-        self,
-        archive: &dyn ObjectStore,
-    ) -> Result<Vec<BlockNumber>, StorageError> {
-        let names = archive.list_object_names(&self.format_directory());
-        let names = names.map_err(|error| self.create_error(error.into()))?;
-        Ok(names.iter().filter_map(|name| name.rsplit('/').next()?.parse().ok()).collect())
-    }
-
-    pub(super) fn create_error(self, failure: ArchiveFailure) -> StorageError {
-        StorageError::Archive { object_name: self.format_name(), failure }
-    }
-
-    pub(super) fn create_corruption_error(self, reason: impl ToString) -> StorageError {
-        self.create_error(ArchiveFailure::Corrupt(reason.to_string()))
-    }
-
-    pub(super) fn create_replacement_error(self) -> StorageError {
-        self.create_corruption_error("its hash is not the recorded one")
-    }
-
-    /// The caller must verify the bytes.
-    pub(super) fn read_range(
-        self,
-        archive: &dyn ObjectStore,
-        range: Range<u64>,
-    ) -> Result<Bytes, StorageError> {
-        let result = archive.read_object_range(&self.format_name(), range);
-        result.map_err(|error| self.create_error(error.into()))
-    }
-
-    fn compute_hash(self, directory: &[u8]) -> u64 {
-        xxh3_64_with_seed(directory, xxh3_64(self.format_name().as_bytes()))
-    }
+/// How much of an object is read and verified.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ReadDepth {
+    Directory,
+    Content,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -93,37 +54,106 @@ pub struct HistoryObjectHeader {
 }
 
 impl HistoryObjectHeader {
+    /// Also returns the blocks, if `depth` includes them.
+    pub(super) fn read(
+        archive: &dyn ObjectStore,
+        name: &ObjectName,
+        first_block: BlockNumber,
+        depth: ReadDepth,
+    ) -> Result<(Self, Vec<EncodedBlock>), StorageError> {
+        if depth == ReadDepth::Content {
+            return Self::parse_content(name, first_block, name.read_object(archive)?);
+        }
+        Ok((Self::parse(name, first_block, |range| name.read_range(archive, range))?, Vec::new()))
+    }
+
+    /// Like [`Self::read`], for the blocks of a replacement from `id` up to at most `max_block`.
+    /// Returns `original_error` unless it is a loss and an intact replacement exists.
+    pub(super) fn read_replacement(
+        archive: &dyn ObjectStore,
+        id: HistoryObjectId,
+        max_block: BlockNumber,
+        depth: ReadDepth,
+        original_error: StorageError,
+    ) -> Result<(Self, Vec<EncodedBlock>), StorageError> {
+        assert!(id.first_block <= max_block, "{id:?} starts after max_block {max_block}");
+        if !original_error.is_object_loss() {
+            return Err(original_error);
+        }
+        let read_object = |name, first_block| {
+            let (header, blocks) = Self::read(archive, &name, first_block, depth)?;
+            header.require_block(&name, id.first_block).map(|()| (header, blocks))
+        };
+        let (mut header, mut blocks) = RepairListing::read(archive, id)?
+            .read_replacement(archive, id.first_block, read_object)?
+            .ok_or(original_error)?;
+        let range = BlockRange { first: id.first_block, last: header.last_block.min(max_block) };
+        header.blocks.retain(|block| range.contains_block(block.header.block));
+        blocks.retain(|block| range.contains_block(block.header.block));
+        let (hash, previous_hash) = (UNKNOWN_HASH, UNKNOWN_HASH);
+        Ok((Self { last_block: range.last, hash, previous_hash, ..header }, blocks))
+    }
+
+    pub(super) fn require_block(
+        &self,
+        name: &ObjectName,
+        block: BlockNumber,
+    ) -> Result<(), StorageError> {
+        let create_error = || name.create_corruption_error(format!("it ends before block {block}"));
+        (block <= self.last_block).then_some(()).ok_or_else(create_error)
+    }
+
+    fn parse_content(
+        name: &ObjectName,
+        first_block: BlockNumber,
+        bytes: Bytes,
+    ) -> Result<(Self, Vec<EncodedBlock>), StorageError> {
+        let read_range = |range: Range<u64>| {
+            let section = bytes.get(range.start as usize..range.end as usize);
+            let describe = || format!("its {} bytes end before offset {}", bytes.len(), range.end);
+            Ok(bytes.slice_ref(section.ok_or_else(|| name.create_corruption_error(describe()))?))
+        };
+        let header = Self::parse(name, first_block, read_range)?;
+        let load_block = |stored: &StoredBlock| {
+            let body = read_range(get_body_range(stored))?;
+            verify_block(name, EncodedBlock { header: stored.header.clone(), body })
+        };
+        let blocks = header.blocks.iter().map(load_block).collect::<Result<_, _>>()?;
+        Ok((header, blocks))
+    }
+
     /// `read_range` returns exactly the requested bytes of the object.
     fn parse(
-        id: HistoryObjectId,
+        name: &ObjectName,
+        first_block: BlockNumber,
         read_range: impl Fn(Range<u64>) -> Result<Bytes, StorageError>,
     ) -> Result<Self, StorageError> {
         let mut preamble = &read_range(0..PREAMBLE_BYTES as u64)?[..];
         if preamble.get_u64_le() != xxh3_64(preamble) {
-            return Err(id.create_corruption_error("preamble checksum mismatch"));
+            return Err(name.create_corruption_error("preamble checksum mismatch"));
         }
         let version = preamble.get_u32_le();
         if version > FORMAT_VERSION {
-            return Err(id.create_error(ArchiveFailure::NewerFormat(version)));
+            return Err(name.create_error(ArchiveFailure::NewerFormat(version)));
         }
         let directory_end = PREAMBLE_BYTES as u64 + u64::from(preamble.get_u32_le());
         let (hash, bytes) =
             (preamble.get_u64_le(), read_range(PREAMBLE_BYTES as u64..directory_end)?);
-        if id.compute_hash(&bytes) != hash {
-            return Err(id.create_corruption_error("directory checksum mismatch"));
+        if name.compute_hash(&bytes) != hash {
+            return Err(name.create_corruption_error("directory checksum mismatch"));
         }
         let Directory { last_block, previous_hash, mut blocks } =
-            decode(&bytes).map_err(|error| id.create_corruption_error(error))?;
-        let range = BlockRange { first: id.first_block, last: last_block };
+            decode(&bytes).map_err(|error| name.create_corruption_error(error))?;
+        let range = BlockRange { first: first_block, last: last_block };
         let is_in_range = |block: &StoredBlock| block.is_within_bounds(range, u64::MAX / 2);
         let is_ordered = |left: &StoredBlock, right: &StoredBlock| {
             left.header.block < right.header.block && get_body_range(left).end == right.body_offset
         };
-        if last_block < id.first_block
+        if last_block < first_block
             || !blocks.iter().all(is_in_range)
             || !blocks.is_sorted_by(is_ordered)
         {
-            return Err(id.create_corruption_error("a block is out of order or out of bounds"));
+            return Err(name.create_corruption_error("a block is out of order or out of bounds"));
         }
         for block in &mut blocks {
             block.body_offset = block.body_offset.saturating_add(directory_end);
@@ -143,24 +173,11 @@ pub struct HistoryObject {
 impl HistoryObject {
     /// Verifies every checksum.
     pub fn parse(id: HistoryObjectId, bytes: Bytes) -> Result<Self, StorageError> {
-        let read_range = |range: Range<u64>| {
-            let section = bytes.get(range.start as usize..range.end as usize);
-            let describe = || format!("its {} bytes end before offset {}", bytes.len(), range.end);
-            Ok(bytes.slice_ref(section.ok_or_else(|| id.create_corruption_error(describe()))?))
-        };
-        let HistoryObjectHeader { last_block, hash, previous_hash, blocks } =
-            HistoryObjectHeader::parse(id, read_range)?;
-        let load_block = |stored: StoredBlock| {
-            let body = read_range(get_body_range(&stored))?;
-            verify_block(id, EncodedBlock { header: stored.header, body })
-        };
-        let blocks = blocks.into_iter().map(load_block).collect::<Result<_, _>>()?;
-        Ok(Self { last_block, hash, previous_hash, blocks })
+        HistoryObjectHeader::parse_content(&id.to_name(), id.first_block, bytes).map(Self::new)
     }
 
     pub fn read(archive: &dyn ObjectStore, id: HistoryObjectId) -> Result<Self, StorageError> {
-        let result = archive.read_object(&id.format_name());
-        Self::parse(id, result.map_err(|error| id.create_error(error.into()))?)
+        Self::parse(id, id.to_name().read_object(archive)?)
     }
 
     /// Reads and verifies only the directory.
@@ -168,7 +185,44 @@ impl HistoryObject {
         archive: &dyn ObjectStore,
         id: HistoryObjectId,
     ) -> Result<HistoryObjectHeader, StorageError> {
-        HistoryObjectHeader::parse(id, |range| id.read_range(archive, range))
+        HistoryObjectHeader::read(archive, &id.to_name(), id.first_block, ReadDepth::Directory)
+            .map(|(header, _)| header)
+    }
+
+    /// If the object is missing or corrupt, reads the blocks of a replacement from `id` up to at most
+    /// `max_block`. Its hashes must be compared with [`is_hash_compatible`].
+    pub fn read_or_replacement(
+        archive: &dyn ObjectStore,
+        id: HistoryObjectId,
+        max_block: BlockNumber,
+    ) -> Result<Self, StorageError> {
+        Self::read(archive, id).or_else(|error| {
+            HistoryObjectHeader::read_replacement(archive, id, max_block, ReadDepth::Content, error)
+                .map(Self::new)
+        })
+    }
+
+    /// Like [`Self::read_or_replacement`], for only the directory.
+    pub fn read_header_or_replacement(
+        archive: &dyn ObjectStore,
+        id: HistoryObjectId,
+        max_block: BlockNumber,
+    ) -> Result<HistoryObjectHeader, StorageError> {
+        Self::read_header(archive, id).or_else(|error| {
+            HistoryObjectHeader::read_replacement(
+                archive,
+                id,
+                max_block,
+                ReadDepth::Directory,
+                error,
+            )
+            .map(|(header, _)| header)
+        })
+    }
+
+    fn new((header, blocks): (HistoryObjectHeader, Vec<EncodedBlock>)) -> Self {
+        let HistoryObjectHeader { last_block, hash, previous_hash, .. } = header;
+        Self { last_block, hash, previous_hash, blocks }
     }
 
     /// Like [`Self::decode_blocks`], for the blocks in `range`.
@@ -189,7 +243,7 @@ impl HistoryObject {
 
 /// Returns the object and its hash.
 pub(super) fn encode_object(
-    id: HistoryObjectId,
+    name: &ObjectName,
     last_block: BlockNumber,
     previous_hash: u64,
     blocks: &[EncodedBlock],
@@ -202,7 +256,7 @@ pub(super) fn encode_object(
     };
     let stored_blocks = blocks.iter().map(locate_block).collect();
     let directory = encode(&Directory { last_block, previous_hash, blocks: stored_blocks });
-    let hash = id.compute_hash(&directory);
+    let hash = name.compute_hash(&directory);
     let mut bytes = Vec::with_capacity(PREAMBLE_BYTES + directory.len() + body_bytes);
     bytes.put_u64_le(0);
     bytes.put_u32_le(FORMAT_VERSION);
@@ -220,10 +274,10 @@ pub(super) fn get_body_range(stored: &StoredBlock) -> Range<u64> {
 }
 
 pub(super) fn verify_block(
-    id: HistoryObjectId,
+    name: &ObjectName,
     block: EncodedBlock,
 ) -> Result<EncodedBlock, StorageError> {
     let describe = |_| format!("checksum mismatch in block {}", block.header.block);
-    block.verify_body().map_err(|error| id.create_corruption_error(describe(error)))?;
+    block.verify_body().map_err(|error| name.create_corruption_error(describe(error)))?;
     Ok(block)
 }

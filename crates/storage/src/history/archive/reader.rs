@@ -9,7 +9,8 @@ use bytes::Bytes;
 use mergeledger_types::BlockNumber;
 
 use super::catalog::{CatalogEntry, select_in_blocks};
-use super::object::{HistoryObject, HistoryObjectId, get_body_range, verify_block};
+use super::name::{HistoryObjectId, ObjectName, RepairListing};
+use super::object::{HistoryObject, HistoryObjectHeader, ReadDepth, get_body_range, verify_block};
 use crate::history::ShardStore;
 use crate::history::block::{BlockHeader, EncodedBlock};
 use crate::history::cache::{CacheKey, FileId};
@@ -21,35 +22,108 @@ use crate::{ArchiveFailure, ObjectStore, StorageError};
 
 /// Reading this many unused bytes takes about as long as another request.
 const MAX_GAP_BYTES: u64 = 256 << 10;
+/// Sections in different windows of this size share no request, which bounds the memory of a lookup.
+const SPAN_WINDOW_BYTES: u64 = 1 << 20;
 
-pub(super) struct EntryReader<'a> {
-    files: &'a ShardFiles,
-    archive: &'a dyn ObjectStore,
-    file_id: FileId,
+#[derive(Clone, Copy)]
+pub(super) struct EntrySource<'a> {
+    pub files: &'a ShardFiles,
+    pub file_id: FileId,
     pub entry: &'a CatalogEntry,
-    directory: Arc<BlockDirectory>,
 }
 
-impl<'a> EntryReader<'a> {
-    pub fn open(
-        files: &'a ShardFiles,
-        file_id: FileId,
-        entry: &'a CatalogEntry,
-    ) -> Result<Self, StorageError> {
-        let archive = files.get_archive(entry.object)?;
-        let directory = files.cache.get_or_load(get_cache_key(file_id, entry, 0), || {
-            let header = HistoryObject::read_header(archive, entry.object)?;
-            (header.hash == entry.object_hash)
-                .then_some(header.blocks)
-                .ok_or_else(|| entry.object.create_replacement_error())
-        })?;
-        Ok(Self { files, archive, file_id, entry, directory })
+impl EntrySource<'_> {
+    /// Calls `read` for the entry's object, and after a loss for a replacement. `range` must be within
+    /// the entry. Returns the prefix of `range` to which the result applies.
+    pub fn read_prefix<T>(
+        self,
+        range: BlockRange,
+        read: impl FnMut(&EntryReader) -> Result<T, StorageError>,
+    ) -> (BlockRange, Result<T, StorageError>) {
+        let mut prefix = range;
+        let result = self.read_and_shorten(&mut prefix, read);
+        if result.as_ref().is_err_and(StorageError::is_object_loss) {
+            self.files.unreadable_blocks.lock().insert(range.first);
+        }
+        (prefix, result)
     }
 
-    /// Returns the entry's non-empty blocks in `range`.
-    pub fn select_blocks(&self, range: BlockRange) -> &[StoredBlock] {
+    /// Like [`read_encoded_blocks`]. The entry must contain `range.first`.
+    pub fn read_first_blocks(
+        self,
+        range: BlockRange,
+        size_limit: u64,
+        get_size: impl Fn(&BlockHeader) -> u64,
+    ) -> Result<(Vec<EncodedBlock>, BlockNumber), StorageError> {
+        let read_blocks = |reader: &EntryReader| {
+            let (blocks, mut total_size) = (reader.get_blocks(), 0);
+            let limit_index = blocks.iter().position(|block| {
+                total_size += get_size(&block.header);
+                total_size >= size_limit
+            });
+            Ok(match limit_index {
+                Some(index) => (reader.read_blocks(&blocks[..=index])?, blocks[index].header.block),
+                None => (reader.read_blocks(blocks)?, reader.range.last),
+            })
+        };
+        self.read_prefix(range.intersect_range(self.entry.blocks), read_blocks).1
+    }
+
+    fn read_and_shorten<T>(
+        self,
+        range: &mut BlockRange,
+        mut read: impl FnMut(&EntryReader) -> Result<T, StorageError>,
+    ) -> Result<T, StorageError> {
+        let Self { files, file_id, entry } = self;
+        let archive = files.get_archive(entry.object)?;
+        let mut read_object = |name, hash, directory, range| {
+            read(&EntryReader { source: self, archive, name, hash, directory, range })
+        };
+        let directory =
+            files.cache.get_or_load(get_cache_key(file_id, entry.object_hash, 0), || {
+                let header = HistoryObject::read_header(archive, entry.object)?;
+                (header.hash == entry.object_hash)
+                    .then_some(header.blocks)
+                    .ok_or_else(|| entry.object.to_name().create_hash_error())
+            });
+        let (name, hash) = (entry.object.to_name(), entry.object_hash);
+        let error = match directory.and_then(|it| read_object(name, hash, it, *range)) {
+            Err(error) if error.is_object_loss() => error,
+            result => return result,
+        };
+        let listing = RepairListing::read(archive, entry.object)?;
+        let replacement = listing.read_replacement(archive, range.first, |name, first_block| {
+            let (header, _) =
+                HistoryObjectHeader::read(archive, &name, first_block, ReadDepth::Directory)?;
+            header.require_block(&name, range.first)?;
+            let prefix = BlockRange { last: range.last.min(header.last_block), ..*range };
+            Ok((prefix.last, read_object(name, header.hash, Arc::new(header.blocks), prefix)?))
+        })?;
+        range.last = replacement.as_ref().map_or_else(|| listing.find_gap_end(*range), |it| it.0);
+        replacement.map(|(_, value)| value).ok_or(error)
+    }
+}
+
+/// Reads the blocks in `range` from an entry's object, or from a replacement.
+pub(super) struct EntryReader<'a> {
+    source: EntrySource<'a>,
+    archive: &'a dyn ObjectStore,
+    pub name: ObjectName,
+    hash: u64,
+    directory: Arc<BlockDirectory>,
+    pub range: BlockRange,
+}
+
+impl EntryReader<'_> {
+    /// A replacement may have any dense ranges: the entry does not describe its encoding.
+    pub fn is_replacement(&self) -> bool {
+        self.hash != self.source.entry.object_hash
+    }
+
+    /// Returns the non-empty blocks.
+    pub fn get_blocks(&self) -> &[StoredBlock] {
         let get_range = |block: &StoredBlock| BlockRange::from_block(block.header.block);
-        select_in_blocks(&self.directory, range.intersect_range(self.entry.blocks), get_range)
+        select_in_blocks(&self.directory, self.range, get_range)
     }
 
     /// `blocks` must be consecutive in the object.
@@ -57,12 +131,12 @@ impl<'a> EntryReader<'a> {
         let (Some(first), Some(last)) = (blocks.first(), blocks.last()) else {
             return Ok(Vec::new());
         };
-        let (id, start) = (self.entry.object, first.body_offset);
+        let start = first.body_offset;
         let span = self.read_span(start..get_body_range(last).end)?;
         let load_block = |stored: &StoredBlock| {
             let Range { start: offset, end } = get_body_range(stored);
             let body = span.slice((offset - start) as usize..(end - start) as usize);
-            verify_block(id, EncodedBlock { header: stored.header.clone(), body })
+            verify_block(&self.name, EncodedBlock { header: stored.header.clone(), body })
         };
         blocks.iter().map(load_block).collect()
     }
@@ -74,8 +148,11 @@ impl<'a> EntryReader<'a> {
         mut visit: impl FnMut(usize, &[u8]) -> Result<(), StorageError>,
     ) -> Result<(), StorageError> {
         let mut indices = 0..;
-        for group in extents.chunk_by(|left, right| right.offset <= left.get_end() + MAX_GAP_BYTES)
-        {
+        let shares_request = |left: &Extent, right: &Extent| {
+            right.offset <= left.get_end() + MAX_GAP_BYTES
+                && left.offset / SPAN_WINDOW_BYTES == right.offset / SPAN_WINDOW_BYTES
+        };
+        for group in extents.chunk_by(shares_request) {
             let offset = group[0].offset;
             let span = self.read_span(offset..group[group.len() - 1].get_end())?;
             for (&extent, index) in group.iter().zip(&mut indices) {
@@ -83,7 +160,7 @@ impl<'a> EntryReader<'a> {
                 let section = extent.verify_in(&span, offset);
                 visit(
                     index,
-                    section.ok_or_else(|| self.entry.object.create_corruption_error(describe()))?,
+                    section.ok_or_else(|| self.name.create_corruption_error(describe()))?,
                 )?;
             }
         }
@@ -92,9 +169,9 @@ impl<'a> EntryReader<'a> {
 
     /// Returns the filters of `blocks`. A block with one page has an empty one.
     pub fn load_filters(&self, blocks: &[&StoredBlock]) -> Result<Vec<Arc<Vec<u8>>>, StorageError> {
-        let cache = &self.files.cache;
+        let cache = &self.source.files.cache;
         let get_extent = |block: &StoredBlock| block.header.filter.add_offset(block.body_offset);
-        let get_key = |extent: Extent| get_cache_key(self.file_id, self.entry, extent.offset);
+        let get_key = |extent: Extent| get_cache_key(self.source.file_id, self.hash, extent.offset);
         let (mut filters, mut missing_indices, mut extents) = (Vec::new(), Vec::new(), Vec::new());
         for (index, extent) in blocks.iter().map(|block| get_extent(block)).enumerate() {
             let cached = cache.get_value(get_key(extent));
@@ -113,13 +190,13 @@ impl<'a> EntryReader<'a> {
     }
 
     fn read_span(&self, range: Range<u64>) -> Result<Bytes, StorageError> {
-        self.entry.object.read_range(self.archive, range)
+        self.name.read_range(self.archive, range)
     }
 }
 
 /// The hash spreads the objects' offsets over the 64-bit range, in which their sections are sparse.
-fn get_cache_key(file_id: FileId, entry: &CatalogEntry, offset: u64) -> CacheKey {
-    (file_id, entry.object_hash.wrapping_add(offset))
+fn get_cache_key(file_id: FileId, object_hash: u64, offset: u64) -> CacheKey {
+    (file_id, object_hash.wrapping_add(offset))
 }
 
 impl ShardFiles {
@@ -129,7 +206,7 @@ impl ShardFiles {
     ) -> Result<&dyn ObjectStore, StorageError> {
         let create_error = || std::io::Error::other("the node file names no archive");
         (self.archive.as_deref())
-            .ok_or_else(|| id.create_error(ArchiveFailure::Unavailable(create_error())))
+            .ok_or_else(|| id.to_name().create_error(ArchiveFailure::Unavailable(create_error())))
     }
 }
 
@@ -157,17 +234,9 @@ impl ShardStore {
         size_limit: u64,
         get_size: impl Fn(&BlockHeader) -> u64,
     ) -> Result<(Vec<EncodedBlock>, BlockNumber), StorageError> {
-        let (file_id, entry) = self.find_catalog_entry(range.first.max(BlockNumber(1)))?;
-        let reader = EntryReader::open(self.get_files(), file_id, &entry)?;
-        let (blocks, mut total_size) = (reader.select_blocks(range), 0);
-        let limit_index = blocks.iter().position(|block| {
-            total_size += get_size(&block.header);
-            total_size >= size_limit
-        });
-        Ok(match limit_index {
-            Some(index) => (reader.read_blocks(&blocks[..=index])?, blocks[index].header.block),
-            None => (reader.read_blocks(blocks)?, range.last.min(entry.blocks.last)),
-        })
+        let (file_id, entry) = self.get_catalog_entry(range.first.max(BlockNumber(1)))?;
+        let source = EntrySource { files: self.get_files(), file_id, entry: &entry };
+        source.read_first_blocks(range, size_limit, get_size)
     }
 
     /// `block` must have been deleted locally.
@@ -175,19 +244,26 @@ impl ShardStore {
         &self,
         block: BlockNumber,
     ) -> Result<Option<u64>, StorageError> {
-        let (file_id, entry) = self.find_catalog_entry(block)?;
-        let reader = EntryReader::open(self.get_files(), file_id, &entry)?;
-        let blocks = reader.select_blocks(BlockRange::from_block(block));
-        Ok(blocks.first().map(|stored| stored.header.timestamp_micros))
+        let (file_id, entry) = self.get_catalog_entry(block)?;
+        let source = EntrySource { files: self.get_files(), file_id, entry: &entry };
+        let read_time = |reader: &EntryReader| {
+            Ok(reader.get_blocks().first().map(|stored| stored.header.timestamp_micros))
+        };
+        source.read_prefix(BlockRange::from_block(block), read_time).1
     }
 
-    fn find_catalog_entry(
+    pub(super) fn find_catalog_entry(
+        &self,
+        block: BlockNumber,
+    ) -> Result<Option<(FileId, CatalogEntry)>, StorageError> {
+        let range = BlockRange::from_block(block);
+        Ok(self.read_view(|files, view| view.catalog.load_first_entries(files, range))?.pop())
+    }
+
+    fn get_catalog_entry(
         &self,
         block: BlockNumber,
     ) -> Result<(FileId, CatalogEntry), StorageError> {
-        let range = BlockRange::from_block(block);
-        let mut entries =
-            self.read_view(|files, view| view.catalog.load_first_entries(files, range))?;
-        Ok(entries.pop().expect("the catalog covers every deleted block"))
+        Ok(self.find_catalog_entry(block)?.expect("the catalog covers every deleted block"))
     }
 }

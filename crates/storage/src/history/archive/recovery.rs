@@ -1,6 +1,7 @@
 //! Opens the catalog, and finds the archived blocks that the index lacks.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use mergeledger_types::BlockNumber;
@@ -9,6 +10,7 @@ use super::catalog::{Catalog, CatalogFile, select_in_blocks};
 use crate::StorageError;
 use crate::history::ShardStore;
 use crate::history::files::{BlockRange, FileKind, ShardFiles};
+use crate::history::segment::Segment;
 
 /// Opens the chain of intact files from block 1. Later files are quarantined: the blocks before them
 /// will be copied again, maybe in another encoding, and the index must then match the catalog.
@@ -24,12 +26,18 @@ pub(in crate::history) fn open_catalog(
         } else if range.first != catalog.get_last_block() + 1 {
             files.quarantine_file(FileKind::Catalog(range))?;
         } else {
-            let file = skip_corrupt_file(files, range, CatalogFile::open(files, range))?;
+            let file = skip_corrupt_file(
+                files,
+                FileKind::Catalog(range),
+                CatalogFile::open(files, range),
+            )?;
             catalog.files.extend(file);
         }
     }
     while let Some(file) = catalog.files.last() {
-        if let Some(entries) = skip_corrupt_file(files, file.blocks, file.read_entries(files))? {
+        if let Some(entries) =
+            skip_corrupt_file(files, FileKind::Catalog(file.blocks), file.read_entries(files))?
+        {
             catalog.last_entries = Arc::new(entries);
             break;
         }
@@ -40,16 +48,26 @@ pub(in crate::history) fn open_catalog(
 
 fn skip_corrupt_file<T>(
     files: &ShardFiles,
-    range: BlockRange,
+    kind: FileKind,
     result: Result<T, StorageError>,
 ) -> Result<Option<T>, StorageError> {
-    match result {
-        Err(error @ StorageError::Corrupt { .. }) => {
-            files.record_corruption(&error);
-            files.remove_file(FileKind::Catalog(range)).map(|()| None)
-        }
-        result => result.map(Some),
+    let value = files.skip_corruption(result)?;
+    if value.is_none() {
+        files.remove_file(kind)?;
     }
+    Ok(value)
+}
+
+/// Returns the segments in block order. One that cannot be opened is quarantined.
+pub(in crate::history) fn open_retained_segments(
+    files: &ShardFiles,
+    ranges: BTreeSet<BlockRange>,
+) -> Result<Vec<Segment>, StorageError> {
+    let open_segment = |range| {
+        let kind = FileKind::RetainedSegment(range);
+        skip_corrupt_file(files, kind, Segment::open_file(files, kind, range)).transpose()
+    };
+    ranges.into_iter().filter_map(open_segment).collect()
 }
 
 /// `runs` are the ranges of all runs, in block order.

@@ -6,7 +6,8 @@ use std::io;
 use mergeledger_protocol::archive::ArchivePosition;
 use mergeledger_types::{BlockNumber, Lineage};
 
-use super::object::{HistoryObject, HistoryObjectId, encode_object};
+use super::name::HistoryObjectId;
+use super::object::{HistoryObject, encode_object};
 use crate::history::ShardStore;
 use crate::history::block::EncodedBlock;
 use crate::history::export::{estimate_transfer_bytes, read_encoded_blocks};
@@ -22,6 +23,8 @@ pub struct ArchiveTask {
     pub base: ArchivePosition,
     /// The position that a replica has proposed to follow `base`.
     pub proposed: Option<ArchivePosition>,
+    /// Whether this replica writes a proposed object again if it is missing or corrupt.
+    pub may_rewrite_object: bool,
     pub watermark: BlockNumber,
     /// An object ends with the block that reaches this size.
     pub object_bytes: u64,
@@ -42,7 +45,7 @@ impl ShardStore {
         archive: &dyn ObjectStore,
         task: ArchiveTask,
     ) -> Result<Option<ArchiveStep>, StorageError> {
-        let ArchiveTask { lineage, base, proposed, watermark, object_bytes } = task;
+        let ArchiveTask { lineage, base, proposed, watermark, object_bytes, .. } = task;
         let shard = self.get_files().shard;
         let id = HistoryObjectId { lineage, shard, first_block: base.object_block + 1 };
         let available_block = watermark.min(self.get_last_block());
@@ -50,10 +53,16 @@ impl ShardStore {
         if last <= base.block || last > available_block {
             return Ok(None);
         }
+        let (name, mut corruption) = (id.to_name(), None);
+        let compare_object = |object| self.compare_object(id, object, base, available_block);
         if proposed.is_some_and(|position| position.object_block > base.object_block) {
-            match self.compare_object(archive, id, base, available_block) {
+            match HistoryObject::read(archive, id) {
+                Ok(object) => return compare_object(object),
+                Err(error) if !task.may_rewrite_object || !error.is_object_loss() => {
+                    return Err(error);
+                }
                 Err(StorageError::Archive { failure: ArchiveFailure::Missing, .. }) => {}
-                result => return result,
+                Err(error) => corruption = Some(error),
             }
         }
         // An offline backup copies also the blocks that were deleted locally.
@@ -66,67 +75,60 @@ impl ShardStore {
         // A replica that takes over would otherwise send the whole object only to have it refused.
         match HistoryObject::read_header(archive, id) {
             Err(StorageError::Archive { failure: ArchiveFailure::Missing, .. }) => {}
+            _ if corruption.is_some() => {}
             result => {
                 drop(blocks);
-                return result
-                    .and_then(|_| self.compare_object(archive, id, base, available_block));
+                return result.and_then(|_| compare_object(HistoryObject::read(archive, id)?));
             }
         }
-        let (bytes, object_hash) = encode_object(id, last, base.object_hash, &blocks);
+        let (bytes, object_hash) = encode_object(&name, last, base.object_hash, &blocks);
         drop(blocks);
-        let uploaded_bytes = Some(bytes.len() as u64);
-        match archive.create_object(&id.format_name(), bytes) {
-            Ok(()) => {
-                let position = ArchivePosition { block: last, object_block: last, object_hash };
-                Ok(Some(ArchiveStep { position, uploaded_bytes }))
-            }
-            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
-                self.compare_object(archive, id, base, available_block)
-            }
-            Err(error) => Err(id.create_error(ArchiveFailure::Unavailable(error))),
+        let position = ArchivePosition { block: last, object_block: last, object_hash };
+        let step = Some(ArchiveStep { position, uploaded_bytes: Some(bytes.len() as u64) });
+        match corruption {
+            // Another range could overwrite the object after it was repaired and recorded.
+            Some(error) if proposed != Some(position) => Err(error),
+            Some(_) => name.overwrite_object(archive, bytes).map(|()| step),
+            None => match archive.create_object(&name.0, bytes) {
+                Ok(()) => Ok(step),
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+                    compare_object(HistoryObject::read(archive, id)?)
+                }
+                Err(error) => Err(name.create_error(ArchiveFailure::Unavailable(error))),
+            },
         }
     }
 
     fn compare_object(
         &self,
-        archive: &dyn ObjectStore,
         id: HistoryObjectId,
+        HistoryObject { last_block, hash, previous_hash, blocks }: HistoryObject,
         base: ArchivePosition,
         available_block: BlockNumber,
     ) -> Result<Option<ArchiveStep>, StorageError> {
-        let HistoryObject { last_block, hash, previous_hash, blocks } =
-            HistoryObject::read(archive, id)?;
         if last_block > available_block {
             return Ok(None);
         }
         // A wrong `last_block` must not make the replica read its whole history into memory.
         let object_bytes: u64 =
             blocks.iter().map(|block| estimate_transfer_bytes(&block.header)).sum();
-        let own_blocks = self.read_own_blocks(id.first_block, last_block, 4 * object_bytes)?;
+        let range = BlockRange { first: id.first_block, last: last_block };
+        let own_blocks = self.read_view(|files, view| {
+            read_encoded_blocks(files, view, range, 4 * object_bytes, estimate_transfer_bytes)
+        })?;
         let Some((own_blocks, own_last_block)) = own_blocks else { return Ok(None) };
         let is_equal = (previous_hash, last_block) == (base.object_hash, own_last_block)
             && last_block > base.block
             && blocks.len() == own_blocks.len()
             && blocks.iter().zip(&own_blocks).all(|(block, own)| is_equivalent_block(block, own));
         if !is_equal {
-            return Err(id.create_corruption_error("it differs from this replica's history"));
+            return Err(id
+                .to_name()
+                .create_corruption_error("it differs from this replica's history"));
         }
         let position =
             ArchivePosition { block: last_block, object_block: last_block, object_hash: hash };
         Ok(Some(ArchiveStep { position, uploaded_bytes: None }))
-    }
-
-    /// Returns `None` if `first` was deleted locally.
-    pub(super) fn read_own_blocks(
-        &self,
-        first: BlockNumber,
-        last: BlockNumber,
-        byte_limit: u64,
-    ) -> Result<Option<(Vec<EncodedBlock>, BlockNumber)>, StorageError> {
-        let range = BlockRange { first, last };
-        self.read_view(|files, view| {
-            read_encoded_blocks(files, view, range, byte_limit, estimate_transfer_bytes)
-        })
     }
 }
 

@@ -10,7 +10,7 @@ use super::page::IndexPage;
 use super::run::{Run, select_entries};
 use crate::StorageError;
 use crate::history::container::{ContainerReader, Extent};
-use crate::history::files::{FileKind, ShardFiles};
+use crate::history::files::{BlockRange, FileKind, ShardFiles};
 use crate::history::key::{IndexEntry, KeyRange};
 use crate::history::query::{Candidate, Query, QueryList};
 
@@ -98,6 +98,21 @@ impl<'a> RunReader<'a> {
             self.read_pages(&Vec::from_iter(pages), range, entries)?;
         }
         Ok(())
+    }
+
+    /// Reads the whole run.
+    pub fn read_entries_of_blocks(
+        &self,
+        blocks: BlockRange,
+    ) -> Result<Vec<IndexEntry>, StorageError> {
+        let (mut selected, mut entries) = (Vec::new(), Vec::new());
+        for partition in &self.run.partitions {
+            self.read_range(partition.keys, &mut entries)?;
+            selected.extend(entries.drain(..).filter(|it| blocks.contains_block(it.get_block())));
+        }
+        selected.sort_unstable();
+        selected.dedup();
+        Ok(selected)
     }
 
     /// Loads the filters that `queries` need, if memory is allocated to them.

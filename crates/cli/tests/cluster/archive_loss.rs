@@ -1,0 +1,81 @@
+//! Archive objects that nodes repair, and objects that an operator declares lost.
+
+use std::fs;
+use std::path::PathBuf;
+
+use mergeledger_types::NodeId;
+
+use crate::backup::{create_backup, get_archive_path, restore_cluster};
+use crate::harness::{TestCluster, wait_until};
+use crate::ledger_content::LedgerContent;
+
+const OPTIONS: &str = "--shards 1 --block-interval 50ms --local-history-mib 1";
+
+/// Returns the cluster and its four history objects, whose blocks every node still has.
+fn start_cluster_with_objects(node_count: u32) -> (TestCluster, Vec<PathBuf>) {
+    let cluster = TestCluster::start(&format!("{OPTIONS} --nodes {node_count} --archive archive"));
+    for account in 1..=4 {
+        cluster.run_json(&format!("account create {account} --asset 1 --id open-{account}"));
+        create_backup(&cluster);
+    }
+    let lineage = cluster.get_node_statuses()[0].sequencer.lineage.unwrap();
+    let entries = fs::read_dir(format!("{}/{lineage}/history/00000", get_archive_path(&cluster)));
+    let mut paths = Vec::from_iter(entries.unwrap().map(|entry| entry.unwrap().path()));
+    paths.sort();
+    (cluster, paths)
+}
+
+fn exceed_local_history(cluster: &TestCluster) {
+    cluster.run_json("bench --quiet --accounts 2000 --rate 40k --duration 4s");
+    wait_until("every node has deleted history", || {
+        cluster.get_node_statuses().iter().all(|status| status.counters.deleted_history_bytes > 0)
+    });
+}
+
+#[test]
+fn gap_of_several_objects_is_repaired_and_restores() {
+    let (cluster, paths) = start_cluster_with_objects(3);
+    paths[..2].iter().for_each(|path| fs::remove_file(path).unwrap());
+    fs::write(&paths[2], "truncated").unwrap();
+    exceed_local_history(&cluster);
+    create_backup(&cluster);
+    let (content, archive) = (LedgerContent::read(&cluster), get_archive_path(&cluster));
+    cluster.run_json("local stop --directory .");
+    for options in [format!("{OPTIONS} --archive {archive}"), "--shards 2".to_owned()] {
+        let (restored, _) = restore_cluster(&archive, &format!("--nodes 1 {options}"));
+        LedgerContent::read(&restored).assert_equal(&content);
+    }
+}
+
+#[test]
+fn node_without_its_index_and_an_object_serves_once_the_loss_is_declared() {
+    let (cluster, paths) = start_cluster_with_objects(1);
+    exceed_local_history(&cluster);
+    let archive = get_archive_path(&cluster);
+    let name = paths[0].strip_prefix(&archive).unwrap().display();
+    let last_block = paths[1].file_name().unwrap().to_str().unwrap().parse::<u64>().unwrap() - 1;
+    let declare =
+        format!("archive declare-lost {name} --last-block {last_block} --archive archive");
+    assert!(cluster.run_text(&declare, 1).contains("block 1 is intact in the archive"));
+
+    fs::remove_file(&paths[0]).unwrap();
+    cluster.kill_node(NodeId(1));
+    let entries = fs::read_dir(cluster.get_data_directory(NodeId(1))).unwrap();
+    let files = entries.map(|entry| entry.unwrap().path());
+    (files.filter(|path| path.extension() == Some("index".as_ref())))
+        .for_each(|path| fs::remove_file(path).unwrap());
+    std::thread::scope(|scope| {
+        scope.spawn(|| cluster.restart_nodes());
+        let message =
+            format!("{name} is missing, and this replica lacks the blocks through {last_block} ");
+        wait_until("the loss is reported", || cluster.read_file("node-1.log").contains(&message));
+        assert!(cluster.run_text(&declare, 1).contains("can be paid again"));
+        let declare = format!("{declare} --ids ids.csv");
+        cluster.write_file("ids.csv", "id\nopen-1\n");
+        assert!(cluster.run_text(&declare, 1).contains("no column \"block\""));
+        cluster.write_file("ids.csv", format!("id,block\nopen-1,{last_block}\n"));
+        cluster.run_json(&declare);
+    });
+    cluster.run_json("account create 5 --asset 1 --id open-5");
+    cluster.run_text("account create 6 --asset 1 --id open-1 --timeout 2s", 4);
+}

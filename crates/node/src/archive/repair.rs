@@ -1,0 +1,95 @@
+//! Checks the objects that a read, the scrub or a sibling has found missing or corrupt, without delay.
+//!
+//! A check repairs the object if this replica has its blocks. Otherwise it asks the siblings, and the
+//! shard's oldest loss is reported and checked again until it is repaired or declared.
+
+use std::collections::BTreeMap;
+
+use mergeledger_protocol::archive::ArchiveMessage;
+use mergeledger_storage::{ChainPosition, LinkCheck, LinkState};
+use mergeledger_types::{BlockNumber, MonotonicTime, ShardId};
+
+use super::errors::{ArchiveErrors, ErrorSource};
+use super::handover::send_archive_message;
+use crate::context::Context;
+
+/// A request that finds the queue full is dropped. The read or sibling that needs it repeats it.
+const MAX_QUEUED_CHECK_COUNT: usize = 64;
+/// A block is checked at most once per this many archive intervals.
+const RECHECK_INTERVAL_COUNT: u32 = 2;
+
+#[derive(Default)]
+pub(super) struct RepairQueue {
+    positions: BTreeMap<BlockNumber, ChainPosition>,
+    /// Of the recent checks.
+    check_times: BTreeMap<BlockNumber, MonotonicTime>,
+    first_lost_block: Option<BlockNumber>,
+}
+
+impl RepairQueue {
+    pub fn request_check(&mut self, position: ChainPosition) {
+        if self.positions.len() < MAX_QUEUED_CHECK_COUNT
+            && !self.check_times.contains_key(&position.block)
+        {
+            self.positions.entry(position.block).or_insert(position);
+        }
+    }
+
+    pub fn has_loss(&self) -> bool {
+        self.first_lost_block.is_some()
+    }
+
+    /// The position stays queued until its check has a result.
+    pub fn find_due_position(
+        &mut self,
+        shard: ShardId,
+        context: &Context,
+    ) -> Option<ChainPosition> {
+        let interval = context.limits.archive.interval * RECHECK_INTERVAL_COUNT;
+        self.check_times.retain(|_, time| !context.has_elapsed(*time, interval));
+        self.first_lost_block.into_iter().for_each(|block| self.request_check(block.into()));
+        let recorded_blocks =
+            BlockNumber(1)..=context.feed.archive.get_position(shard).object_block;
+        self.positions.retain(|block, _| recorded_blocks.contains(block));
+        self.positions.values().next().copied()
+    }
+
+    /// Takes the result of any check at `block`. Returns whether it has ended the reported loss.
+    pub fn record_check(
+        &mut self,
+        (shard, block): (ShardId, BlockNumber),
+        LinkCheck { state, next_cursor, .. }: LinkCheck,
+        errors: &mut ArchiveErrors,
+        context: &mut Context,
+    ) -> bool {
+        let is_lost = matches!(state, LinkState::Lost(_));
+        let is_reported = self.first_lost_block == Some(block);
+        if self.positions.remove(&block).is_some() || is_lost {
+            self.check_times.insert(block, context.now);
+        }
+        // The next link is often affected too.
+        if matches!(state, LinkState::Repaired) || is_lost != is_reported {
+            self.request_check(next_cursor.into());
+        }
+        let LinkState::Lost(error) = state else {
+            if is_reported {
+                self.first_lost_block = None;
+                errors.clear_error(shard, ErrorSource::Loss);
+            }
+            return is_reported;
+        };
+        request_checks(shard, block, context);
+        if self.first_lost_block.is_none_or(|first_block| block <= first_block) {
+            self.first_lost_block = Some(block);
+            errors.record_result::<()>(shard, ErrorSource::Loss, Err(error), context);
+        }
+        false
+    }
+}
+
+/// Makes every holder of `shard`, which may include this node, check the archive at `block`.
+pub(crate) fn request_checks(shard: ShardId, block: BlockNumber, context: &mut Context) {
+    for node in Vec::from_iter(context.feed.config.get_placement(shard).iter_holders()) {
+        send_archive_message(node, shard, ArchiveMessage::CheckBlock(block), context);
+    }
+}

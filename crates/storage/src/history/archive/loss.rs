@@ -1,0 +1,185 @@
+//! Blocks that neither the archive nor a replica has.
+//!
+//! A replica's catalog and index still tell which IDs those blocks may hold. It publishes that as an
+//! *ID list*, from which a new replica builds its index. So only those IDs wait, on every replica.
+
+use bytes::{BufMut, Bytes};
+use mergeledger_protocol::{decode, encode};
+use mergeledger_types::{BlockNumber, PaymentId};
+use serde::{Deserialize, Serialize};
+
+use super::marker::check_archive_marker;
+use super::name::{HistoryObjectId, RepairKind, RepairListing};
+use super::object::HistoryObject;
+use crate::history::ShardStore;
+use crate::history::files::BlockRange;
+use crate::history::key::{IdHash, IndexEntry, KeyRange, MAX_BLOCK};
+use crate::{ObjectStore, StorageError};
+
+/// Bounds the size of a list. Catalog entries without outliers do not count.
+const MAX_LIST_OBJECT_COUNT: usize = 8;
+
+/// Every ID of its blocks is in `dense_ranges` or in `index_entries`.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct IdList {
+    pub dense_ranges: Vec<(BlockRange, KeyRange)>,
+    pub index_entries: Vec<u128>,
+}
+
+impl IdList {
+    /// Returns an intact list that contains `block`, and its blocks.
+    pub fn find(
+        archive: &dyn ObjectStore,
+        listing: &RepairListing,
+        block: BlockNumber,
+    ) -> Result<Option<(BlockRange, Self)>, StorageError> {
+        listing.read_intact_object(RepairKind::IdList, block, |name, _| {
+            let bytes = name.read_object(archive)?;
+            let (payload, _) = (bytes.split_last_chunk())
+                .filter(|(payload, hash)| name.compute_hash(payload).to_le_bytes() == **hash)
+                .ok_or_else(|| name.create_corruption_error("checksum mismatch"))?;
+            decode(payload).map_err(|error| name.create_corruption_error(error))
+        })
+    }
+
+    fn write_object(
+        &self,
+        archive: &dyn ObjectStore,
+        listing: &RepairListing,
+        blocks: BlockRange,
+    ) -> Result<(), StorageError> {
+        let (name, mut bytes) = (listing.format_name(RepairKind::IdList, blocks), encode(self));
+        bytes.put_u64_le(name.compute_hash(&bytes));
+        name.overwrite_object(archive, bytes.into())
+    }
+}
+
+impl ShardStore {
+    /// Lists the IDs of the lost blocks in `range`, as far as this replica has indexed them.
+    pub(super) fn write_id_lists(
+        &self,
+        archive: &dyn ObjectStore,
+        listing: &RepairListing,
+        mut range: BlockRange,
+    ) -> Result<(), StorageError> {
+        while let Some(unlisted) = find_unlisted_blocks(archive, listing, range)?
+            && let Some((blocks, list)) = self.create_id_list(unlisted)?
+        {
+            list.write_object(archive, listing, blocks)?;
+            range.first = blocks.last + 1;
+        }
+        Ok(())
+    }
+
+    /// Returns a prefix of `range` and its list, unless the catalog or the index lacks that prefix.
+    fn create_id_list(
+        &self,
+        range: BlockRange,
+    ) -> Result<Option<(BlockRange, IdList)>, StorageError> {
+        self.read_view(|files, view| {
+            let (mut list, mut last_block, mut object_count) = (IdList::default(), None, 0);
+            for (_, entry) in view.catalog.load_first_entries(files, range)? {
+                let blocks = entry.blocks.intersect_range(range);
+                let has_outliers = !entry.outlier_blocks.is_empty();
+                object_count += usize::from(has_outliers);
+                let unindexed = view.catalog.find_unindexed_range(&(blocks.first..=blocks.last));
+                if has_outliers && unindexed.is_some() || object_count > MAX_LIST_OBJECT_COUNT {
+                    break;
+                }
+                list.dense_ranges.extend(entry.dense_ranges.iter().map(|&keys| (blocks, keys)));
+                last_block = Some(blocks.last);
+            }
+            let Some(last) = last_block else { return Ok(None) };
+            let blocks = BlockRange { last, ..range };
+            for run in view.runs.iter().filter(|_| object_count > 0) {
+                if run.blocks.intersects_range(&(blocks.first..=last)) {
+                    let entries = run.create_reader(files).read_entries_of_blocks(blocks)?;
+                    list.index_entries.extend(entries.iter().map(|entry| entry.0));
+                }
+            }
+            Ok(Some((blocks, list)))
+        })
+    }
+}
+
+/// Returns the first consecutive blocks of `range` that no intact list contains.
+fn find_unlisted_blocks(
+    archive: &dyn ObjectStore,
+    listing: &RepairListing,
+    mut range: BlockRange,
+) -> Result<Option<BlockRange>, StorageError> {
+    while range.first <= range.last {
+        let Some((blocks, _)) = IdList::find(archive, listing, range.first)? else {
+            let first_blocks = listing.iter_ranges(RepairKind::IdList).map(|range| range.first);
+            return Ok(Some(BlockRange { last: range.find_prefix_end(first_blocks), ..range }));
+        };
+        range.first = blocks.last + 1;
+    }
+    Ok(None)
+}
+
+/// Returns the first block of `range` that no operator has declared lost.
+pub(super) fn find_undeclared_block(
+    listing: &RepairListing,
+    mut range: BlockRange,
+) -> Option<BlockNumber> {
+    let iter_declarations = || listing.iter_ranges(RepairKind::LossDeclaration);
+    while let Some(declared) = iter_declarations().find(|it| it.contains_block(range.first)) {
+        range.first = (declared.last < range.last).then(|| declared.last + 1)?;
+    }
+    Some(range.first)
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum DeclarationError {
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error("the last block must be from {first_block} to {MAX_BLOCK}, but it is {last_block}")]
+    InvalidRange { first_block: BlockNumber, last_block: BlockNumber },
+    #[error("block {0} is intact in the archive")]
+    IntactBlock(BlockNumber),
+    #[error("no replica has listed the IDs of blocks {first_block} to {last_block}")]
+    UnknownIds { first_block: BlockNumber, last_block: BlockNumber },
+}
+
+/// Records that the blocks from `id` through `last_block` are lost, so that nodes stop reporting them.
+///
+/// `saved_ids` are used for the blocks that have no ID list. An ID of those blocks that they omit
+/// becomes new again, unless it is in a dense range.
+pub fn declare_blocks_lost(
+    archive: &dyn ObjectStore,
+    id: HistoryObjectId,
+    last_block: BlockNumber,
+    saved_ids: Option<&[(PaymentId, BlockNumber)]>,
+) -> Result<(), DeclarationError> {
+    let range = BlockRange { first: id.first_block, last: last_block };
+    if !(range.first..=MAX_BLOCK).contains(&last_block) {
+        return Err(DeclarationError::InvalidRange { first_block: range.first, last_block });
+    }
+    check_archive_marker(archive, id.lineage)?;
+    let listing = RepairListing::read(archive, id)?;
+    let replacements = listing.iter_ranges(RepairKind::Replacement).map(|range| range.first);
+    let first_blocks = id.list_first_blocks(archive)?.into_iter().chain(replacements);
+    for first_block in first_blocks.chain([range.first]).filter(|&it| range.contains_block(it)) {
+        let id = HistoryObjectId { first_block, ..id };
+        match HistoryObject::read_or_replacement(archive, id, last_block) {
+            Ok(_) => return Err(DeclarationError::IntactBlock(first_block)),
+            Err(error) if error.is_object_loss() => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    let mut remainder = range;
+    while let Some(blocks) = find_unlisted_blocks(archive, &listing, remainder)? {
+        let (first_block, last_block) = (blocks.first, blocks.last);
+        let ids = saved_ids.ok_or(DeclarationError::UnknownIds { first_block, last_block })?;
+        let index_entries = (ids.iter().filter(|(_, block)| blocks.contains_block(*block)))
+            .map(|&(id, block)| IndexEntry::new(id, IdHash::new(id), block).0)
+            .collect();
+        IdList { index_entries, ..IdList::default() }.write_object(archive, &listing, blocks)?;
+        remainder.first = last_block + 1;
+    }
+    let content = Bytes::from_static(b"An operator has declared these blocks lost.\n");
+    Ok(listing
+        .format_name(RepairKind::LossDeclaration, range)
+        .overwrite_object(archive, content)?)
+}

@@ -1,0 +1,178 @@
+//! Repairs of the archive, and blocks that nothing can repair.
+
+use mergeledger_protocol::archive::ArchivePosition;
+use mergeledger_storage::*;
+use mergeledger_types::{BlockNumber, PaymentId};
+use proptest::prelude::*;
+
+use crate::archive::*;
+use crate::chain::{Chain, list_ids};
+use crate::replica::{Replica, TINY_OPTIONS, generate_options};
+use crate::snapshot::transfer_snapshot;
+
+/// Returns the errors of the losses that no operator has declared.
+fn run_scrub_pass(replica: &Replica, end: ArchivePosition) -> Result<Vec<String>, StorageError> {
+    let (mut position, mut losses) = (ChainPosition::from(ChainCursor::default()), Vec::new());
+    while position.block <= end.object_block {
+        let check = replica.history.check_archive_link(create_deletion(end).chain, position)?;
+        if let LinkState::Lost(error) = check.state {
+            losses.push(error.to_string());
+        }
+        position = check.next_cursor.into();
+    }
+    Ok(losses)
+}
+
+fn create_new_replica(source: &Replica) -> Replica {
+    let mut target = create_sibling(source, 1, TINY_OPTIONS);
+    transfer_snapshot(source, &mut target).unwrap();
+    target
+}
+
+fn list_block_ids(chain: &Chain) -> Vec<(PaymentId, BlockNumber)> {
+    let blocks = chain.blocks.iter();
+    blocks.flat_map(|it| list_ids(it).into_iter().map(|id| (id, it.block))).collect()
+}
+
+/// Panics if a stored ID is reported as new. Returns the blocks of the unresolved ones.
+fn list_unresolved_blocks(replica: &Replica, chain: &Chain) -> Vec<BlockNumber> {
+    let (ids, blocks): (Vec<_>, Vec<_>) = list_block_ids(chain).into_iter().unzip();
+    let range = BlockNumber(1)..=chain.get_last_block();
+    let (lookup, _) = replica.history.find_intact_operations(&ids, range).unwrap();
+    assert_eq!(lookup.stored.len() + lookup.unresolved_positions.len(), ids.len());
+    lookup.unresolved_positions.iter().map(|&position| blocks[position as usize]).collect()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(10))]
+
+    #[test]
+    fn replica_with_another_encoding_repairs_any_set_of_objects(
+        seed: u64,
+        options in [generate_options(), generate_options()],
+        object_bytes in 1..20_000_u64,
+        faults in prop::collection::vec(0..3, 1..20),
+    ) {
+        let (chain, [holder, other], recorded) = create_differing_replicas(seed, options, object_bytes);
+        delete_segments(&other, recorded).unwrap();
+        for (name, fault) in holder.archive.list_objects().iter().zip(faults.iter().cycle()) {
+            match fault {
+                0 => drop(holder.archive.replace_object(name, None)),
+                1 => corrupt_last_byte(&holder.archive, name),
+                _ => {}
+            }
+        }
+        create_archive_marker(&holder.archive, LINEAGE).unwrap();
+        prop_assert_eq!(run_scrub_pass(&holder, recorded).unwrap(), [""; 0]);
+        delete_segments(&holder, recorded).unwrap();
+        for replica in [create_new_replica(&holder), create_new_replica(&other), holder, other] {
+            complete_index(&replica);
+            replica.verify_history(&chain).unwrap();
+        }
+    }
+
+    #[test]
+    fn id_list_of_a_replica_with_another_encoding_makes_no_id_new(
+        seed: u64,
+        object_bytes in 1..20_000_u64,
+        is_reversed: bool,
+    ) {
+        let (chain, mut replicas, recorded) = create_differing_replicas(seed, [TINY_OPTIONS; 2], object_bytes);
+        replicas.rotate_left(is_reversed.into());
+        replicas.iter().for_each(|replica| delete_segments(replica, recorded).unwrap());
+        let (mut target, archive) = (create_new_replica(&replicas[0]), &replicas[0].archive);
+        let remove_object = |name: String| (archive.replace_object(&name, None), name);
+        let originals = Vec::from_iter(archive.list_objects().into_iter().map(remove_object));
+        create_archive_marker(archive, LINEAGE).unwrap();
+        prop_assert_eq!(run_scrub_pass(&replicas[1], recorded).unwrap().len(), 1);
+        complete_index(&target);
+        target.disk.crash();
+        target.restart().unwrap();
+        complete_index(&target);
+        prop_assert!(!list_unresolved_blocks(&target, &chain).is_empty());
+        originals.into_iter().for_each(|(bytes, name)| _ = archive.replace_object(&name, bytes));
+        target.verify_history(&chain).unwrap();
+    }
+}
+
+#[test]
+fn scrub_writes_a_corrupt_or_missing_object_again_where_the_marker_exists() {
+    let (_, replica, recorded) = create_archived_replica(&MIXED_IDS);
+    let names = replica.archive.list_objects();
+    let first_object = replica.archive.replace_object(&names[0], None);
+    let message = run_scrub_pass(&replica, recorded).unwrap_err().to_string();
+    assert!(message.contains("/archive-marker is unavailable"), "{message}");
+    assert_eq!(replica.archive.list_objects(), names[1..]);
+    replica.archive.replace_object(&names[0], first_object);
+    create_archive_marker(&replica.archive, LINEAGE).unwrap();
+    let remove_object =
+        |archive: &MemoryObjectStore, name: &str| _ = archive.replace_object(name, None);
+    for name in &names {
+        let original = replica.archive.read_object(name).unwrap();
+        for apply_fault in [corrupt_last_byte, remove_object] {
+            apply_fault(&replica.archive, name);
+            assert_eq!(run_scrub_pass(&replica, recorded).unwrap(), [""; 0]);
+            assert_eq!(replica.archive.read_object(name).unwrap(), original);
+        }
+    }
+    delete_segments(&replica, recorded).unwrap();
+    remove_object(&replica.archive, &names[0]);
+    corrupt_last_byte(&replica.archive, &names[2]);
+    let losses = run_scrub_pass(&replica, recorded).unwrap();
+    assert!(
+        losses[0].starts_with(&format!("archive object {} is missing", names[0])),
+        "{losses:?}"
+    );
+    assert!(
+        losses[1].starts_with(&format!("archive object {} is corrupt", names[2])),
+        "{losses:?}"
+    );
+}
+
+#[test]
+fn loss_that_no_replica_can_list_is_declared_only_with_saved_ids() {
+    let (chain, source, recorded) = create_archived_replica(&MIXED_IDS);
+    delete_segments(&source, recorded).unwrap();
+    let (target, archive) = (create_new_replica(&source), &source.archive);
+    let id: HistoryObjectId = archive.list_objects()[3].parse().unwrap();
+    let last_block = HistoryObject::read_header(archive, id).unwrap().last_block;
+    create_archive_marker(archive, LINEAGE).unwrap();
+    archive.replace_object(&id.format_name(), None);
+    assert!((0..9).any(|_| target.history.index_archived_blocks().is_err()));
+    assert_eq!(run_scrub_pass(&target, recorded).unwrap().len(), 1);
+
+    let saved_ids = list_block_ids(&chain);
+    let result = declare_blocks_lost(archive, id, last_block, None);
+    assert!(matches!(result, Err(DeclarationError::UnknownIds { .. })), "{result:?}");
+    let result = declare_blocks_lost(archive, id, last_block + 1, Some(&saved_ids));
+    assert!(matches!(result, Err(DeclarationError::IntactBlock(_))), "{result:?}");
+    declare_blocks_lost(archive, id, last_block, Some(&saved_ids)).unwrap();
+    complete_index(&target);
+    assert_eq!(run_scrub_pass(&target, recorded).unwrap(), [""; 0]);
+    let mut lost_blocks = Vec::from_iter(saved_ids.iter().map(|(_, block)| *block));
+    lost_blocks.retain(|block| (id.first_block..=last_block).contains(block));
+    assert_eq!(list_unresolved_blocks(&target, &chain), lost_blocks);
+}
+
+#[test]
+fn id_filters_are_rebuilt_if_corrupt_and_removed_once_their_ids_are_old() {
+    let (chain, mut replica, recorded) = create_archived_replica(&MIXED_IDS);
+    let time_micros = chain.get_block(BlockNumber(40)).timestamp_micros;
+    let task = DeletionTask { time_micros, ..create_deletion(recorded) };
+    while replica.history.delete_oldest_segment(&task).unwrap() > 0 {}
+    let new_ids = Vec::from_iter(list_block_ids(&chain).iter().map(|(id, _)| PaymentId(id.0 + 1)));
+    let needs_archive = |replica: &Replica| {
+        let lookup =
+            replica.history.find_local_operations(&new_ids, BlockNumber(1)..=BlockNumber(40));
+        replica.verify_history(&chain).unwrap();
+        !lookup.unwrap().unresolved_positions.is_empty()
+    };
+    assert!(!needs_archive(&replica));
+    replica.list_files(".filter").iter().for_each(|name| replica.disk.corrupt_byte(name, 0));
+    replica.restart().unwrap();
+    assert!(needs_archive(&replica));
+    while replica.history.update_id_filters(time_micros).unwrap() {}
+    assert!(!needs_archive(&replica) && !replica.history.has_corrupt_file());
+    replica.history.update_id_filters(time_micros + 121_000_000).unwrap();
+    assert_eq!(replica.list_files(".filter"), [""; 0]);
+}

@@ -1,0 +1,53 @@
+# Corrupt and lost archive objects
+
+**Problem.** The simulator restored every object at the end of its faults, which hid four defects.
+
+1. Only one replica read an object whole before a deletion. After a bit flip it alone kept the blocks, and its next snapshot or move dropped them.
+2. With random IDs, one lost object kept every new replica from completing its index.
+3. A new ID needed the archive if it fell into a deleted block's dense range: one of a caller whose clock was ahead, or a recent one.
+4. Deletion counted only segments, so history in checkpoints kept a small disk full.
+
+## When a replica may drop a block
+
+| Path | Choice | Rejected |
+| --- | --- | --- |
+| Deletion | Every replica reads the objects whole. | One reader: the other two then depend on its disk. |
+| Snapshot | Superseded segments are renamed, and deleted later by the normal rule. | Verifying before the import: a lagging replica could not vote during an outage. Keeping the names: if the catalog is lost, recovery would pair them with an index of another encoding, and call an old ID new. |
+| Move | The destination tells the source where its catalog ends, and reports to the sequencer once the source has verified that far, or has been silent for 5 s. The source verifies before its removal in any case. | Only the latter: a removed node stops when its last move ends. Verification by the destination: it does not know which blocks the source has. Verifying everything: without local deletion, each move would read a shard's whole archive. |
+
+## Repairing a gap
+
+The hash of an object covers its boundaries and its encoding. In a gap of several objects the inner boundaries are lost.
+
+| Option | Verdict |
+| --- | --- |
+| Search the boundaries | About 50 candidates per object, and only the last hash confirms them all. |
+| Derive them from the period | `backup create` and the existing objects have other boundaries. |
+| Keep a list of objects on each replica | Does not help existing archives, another encoding, or a replica with half an object. That replica could then never delete or move. |
+| Other objects under the same names | An operator who restores some originals creates overlaps, and every failed read lists a directory of 8,640 names per day. |
+| Replacements in a directory of their own, named by both ends | Chosen. The listing is small, a name determines the content, and a repair always succeeds. They are outside the hash chain, so only their checksums and the lineage in their name protect them. |
+
+An exact rewrite is still tried first. A lookup searches all outliers of a replacement, and an index takes all its IDs, because the catalog does not describe its encoding.
+
+## A lost object
+
+Its outliers can have any value. Assuming that they are older than its blocks would let time-ordered IDs go on, but pay a future-dated ID twice, and
+still stop all random IDs. Siblings know the keys from their index, so they publish those in the archive. A peer message was rejected: extracting them scans whole runs, and the
+list must outlive the disks. The list also has its writer's dense ranges, which the reader adds to its catalog entry, because an ID that was dense for the writer is not in its index.
+
+## New IDs in deleted ranges
+
+| Option | Verdict |
+| --- | --- |
+| Make future IDs outliers | Does not help delayed IDs or existing blocks, and costs 15 bytes per ID forever. |
+| Keep two minutes of blocks | Breaks the byte limit, and a clock that is a day ahead keeps a day. |
+| Keep the blocks' own filters | Their false positives would still wait for the archive. |
+| A file of 40-bit hashes per catalog entry, while its ranges are near the present | Chosen. It is derived data, so new replicas and upgraded nodes build it from the archive. With over two minutes of local history there is none. |
+
+## What the simulator found
+
+Runs now corrupt or remove recorded objects for good. A monitor fails a run in which a node drops a block that the archive lacks. At the end, nodes must have repaired every
+block that a replica has. Only then are the other objects put back, because the audit needs every outcome.
+
+- A replacement ended within an object that was later restored, and no reader looked for an original that starts earlier.
+- A test of the full disk showed that spare log files kept their space while the node was within its reserve.
