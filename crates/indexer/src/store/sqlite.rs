@@ -2,6 +2,7 @@
 //!
 //! SQLite's integers are signed, so IDs are stored with the same bits as `i64` or `i128`.
 
+use std::ffi::OsStr;
 use std::fs::{self, OpenOptions, Permissions};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
@@ -71,10 +72,18 @@ impl OpenFile {
         // Even an unused writable connection recovers or checkpoints another program's journal.
         check_schema(&Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?)?;
         let metadata = path.metadata()?;
+        // Earlier releases created readable files. Only their owner can change that.
         if metadata.mode() & 0o007 != 0 {
-            fs::set_permissions(path, Permissions::from_mode(metadata.mode() & !0o077))?;
+            for suffix in ["-wal", "-shm", ""] {
+                let name = [path.as_os_str(), suffix.as_ref()].join(OsStr::new(""));
+                _ = fs::set_permissions(name, Permissions::from_mode(0o600));
+            }
         }
         let writer = Connection::open(path)?;
+        if metadata.len() == 0 {
+            // A crash must leave no rollback journal, which a read-only connection cannot recover.
+            writer.execute_batch("PRAGMA journal_mode = MEMORY")?;
+        }
         writer.execute_batch(WRITER_SETTINGS)?;
         Ok(Self { inode: metadata.ino(), writer: writer.into(), idle_readers: Mutex::default() })
     }
