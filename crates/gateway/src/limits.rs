@@ -20,7 +20,7 @@ pub const MAX_PENDING_BATCH_BYTES: usize = 512 << 20;
 /// The same for all other routes.
 pub const MAX_PENDING_SINGLE_BYTES: usize = 64 << 20;
 
-/// A body that takes longer to arrive gets 408.
+/// A body that takes longer to arrive gets 408. A page that takes longer to be read is truncated.
 pub const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A read waits for a `min_block` that is at most this far ahead of the ledger, and else gets 422.

@@ -1,36 +1,27 @@
 //! Bounds the memory of the pages that are being built or sent. Further requests wait, in order.
 
-use std::sync::Arc;
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use axum::body::Bytes;
-use axum::http::{StatusCode, header};
+use axum::body::Body;
+use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use futures_util::stream;
 use serde::Serialize;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::timeout;
 
-use crate::limits::{MAX_PENDING_PAGE_BYTES, PAGE_QUEUE_TIMEOUT};
+use crate::limits::{BODY_TIMEOUT, MAX_PENDING_PAGE_BYTES, PAGE_QUEUE_TIMEOUT};
 use crate::problem::Problem;
 
 /// The JSON of a payment with 16 legs and the longest values.
 const MAX_ROW_BYTES: u32 = 2304;
 /// Covers a request's own state, so that the number of small pages is bounded too.
 const PAGE_OVERHEAD_BYTES: u32 = 256 << 10;
+const CHUNK_BYTES: usize = 64 << 10;
 
 pub(crate) struct PageBudget(Arc<Semaphore>);
 
 pub(crate) struct PageReservation(OwnedSemaphorePermit);
-
-struct PageBody {
-    json: Box<[u8]>,
-    _permit: OwnedSemaphorePermit,
-}
-
-impl AsRef<[u8]> for PageBody {
-    fn as_ref(&self) -> &[u8] {
-        &self.json
-    }
-}
 
 impl PageBudget {
     pub fn new() -> Self {
@@ -50,13 +41,31 @@ impl PageBudget {
 }
 
 impl PageReservation {
-    /// The body's bytes stay reserved until the connection has sent or dropped them.
+    /// The page stays reserved until its last chunk is sent. A caller that stops reading gets a
+    /// truncated body after `BODY_TIMEOUT`, so it cannot keep the memory from others.
     pub fn create_response(self, page: impl Serialize) -> Response {
         let json = serde_json::to_vec(&page).expect("a page has string keys").into_boxed_slice();
+        let headers = [
+            (header::CONTENT_TYPE, HeaderValue::from_static("application/json")),
+            (header::CONTENT_LENGTH, json.len().into()),
+        ];
+        if json.len() <= CHUNK_BYTES {
+            return (headers, json).into_response();
+        }
+        (headers, self.create_chunked_body(json, BODY_TIMEOUT)).into_response()
+    }
+
+    fn create_chunked_body(self, json: Box<[u8]>, send_timeout: Duration) -> Body {
         let Self(mut permit) = self;
         drop(permit.split(permit.num_permits().saturating_sub(json.len())));
-        let body = Bytes::from_owner(PageBody { json, _permit: permit });
-        ([(header::CONTENT_TYPE, "application/json")], body).into_response()
+        let (sender, mut receiver) = mpsc::channel::<Result<_, Infallible>>(1);
+        tokio::spawn(timeout(send_timeout, async move {
+            let _permit = permit;
+            for chunk in json.chunks(CHUNK_BYTES) {
+                let Ok(()) = sender.send(Ok(chunk.to_vec())).await else { return };
+            }
+        }));
+        Body::from_stream(stream::poll_fn(move |context| receiver.poll_recv(context)))
     }
 }
 
@@ -65,11 +74,13 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn response_holds_its_size_until_it_is_dropped() {
-        let budget = PageBudget::new();
-        let response = budget.reserve_page(100).await.unwrap().create_response([1, 2]);
-        assert_eq!(budget.0.available_permits(), MAX_PENDING_PAGE_BYTES - "[1,2]".len());
-        drop(response);
-        assert_eq!(budget.0.available_permits(), MAX_PENDING_PAGE_BYTES);
+    async fn unread_body_holds_its_size_until_the_timeout() {
+        let (budget, byte_count) = (PageBudget::new(), 1 << 20);
+        let reservation = budget.reserve_page(1000).await.unwrap();
+        let _body =
+            reservation.create_chunked_body(vec![0; byte_count].into(), Duration::from_millis(10));
+        assert_eq!(budget.0.available_permits(), MAX_PENDING_PAGE_BYTES - byte_count);
+        let acquire_all = budget.0.acquire_many(MAX_PENDING_PAGE_BYTES as u32);
+        assert!(timeout(BODY_TIMEOUT, acquire_all).await.is_ok());
     }
 }

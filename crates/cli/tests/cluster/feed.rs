@@ -88,6 +88,8 @@ fn concurrent_readers_take_bounded_memory() {
     let (http, pid) =
         (HttpClient::new(&cluster, 0), cluster.read_manifest()["nodes"][0]["pid"].take());
     let expected = http.get_path("/v1/feed?limit=1").expect_status(200);
+    let large_page = http.get_path("/v1/feed?limit=10000").expect_status(200);
+    assert_eq!(large_page["operations"].as_array().unwrap().len(), 10_000);
     let initial_kib = read_peak_resident_kib(&pid);
     let request =
         format!("GET /v1/feed?limit=1 HTTP/1.0\r\nAuthorization: Bearer {}\r\n\r\n", http.token);
