@@ -197,6 +197,10 @@ impl Leader {
 
     /// Makes the decisions that are due, and hands all proposals to `member` as one batch.
     pub fn poll_decisions(&mut self, context: &mut Context, member: &mut RaftMember) {
+        member.poll_commit_timer(context);
+        if member.get_leading_term().is_none() {
+            return;
+        }
         self.distributor.min_commit_duration = member.commit_timer.get_min_duration();
         if let Some(entry) =
             self.cuts.poll_cut(context, &self.state, &self.reports, member.get_clocks())

@@ -309,6 +309,19 @@ impl RaftMember {
         }
         self.election_timer.last_leader_contact = Some(context.now);
         self.links.poll_followers(context, &mut self.node);
+        let timeout = context.limits.election_timeout;
+        if self.node.raft.lead_transferee.is_some()
+            && self.last_transfer_time.is_none_or(|time| context.poll_deadline(time + timeout))
+        {
+            self.node.raft.abort_leader_transfer();
+        }
+        self.poll_commit_timer(context);
+    }
+
+    /// Transfers the leadership if this leader is slow. It must also precede new proposals, because
+    /// no successor has the whole log after them.
+    pub fn poll_commit_timer(&mut self, context: &Context) {
+        assert!(self.is_leader(), "node {} times commits without leading", context.node);
         let log = &self.node.raft.raft_log;
         let indexes = LogIndexes {
             last: log.last_index(),
@@ -316,12 +329,9 @@ impl RaftMember {
             persisted: log.persisted,
         };
         self.commit_timer.record_indexes(context.now, indexes);
-        let timeout = context.limits.election_timeout;
-        if self.node.raft.lead_transferee.is_some() {
-            if self.last_transfer_time.is_none_or(|time| context.poll_deadline(time + timeout)) {
-                self.node.raft.abort_leader_transfer();
-            }
-        } else if self.commit_timer.is_leader_slow(context.now, indexes.committed) {
+        if self.node.raft.lead_transferee.is_none()
+            && self.commit_timer.is_leader_slow(context.now, indexes.committed)
+        {
             self.transfer_leadership(context);
             if self.node.raft.lead_transferee.is_some() {
                 tracing::warn!("the sequencer's leader is slow, and transfers the leadership");

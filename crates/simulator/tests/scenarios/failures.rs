@@ -137,6 +137,19 @@ fn payments_continue_while_a_node_cannot_send_to_one_of_its_relays() {
     });
 }
 
+/// Each turn of its event loop takes over a block interval, and so proposes a cut.
+#[test]
+fn leader_with_a_slow_event_loop_transfers_the_leadership() {
+    run_scenario(3, |ledger| {
+        ledger.run_load(Duration::from_secs(1));
+        let leader = ledger.cluster.find_leader().unwrap();
+        let slowdown = 1700 + 150 * ledger.seed as u32;
+        ledger.cluster.apply_to_node(leader, NodeAction::SetSlowdown(slowdown));
+        check_load_latency(ledger, Duration::from_secs(2), MAX_OUTAGE_LATENCY);
+        assert_ne!(ledger.cluster.find_leader(), Some(leader));
+    });
+}
+
 #[test]
 fn leader_whose_quorum_needs_a_stalled_disk_transfers_the_leadership() {
     let create_parameters = |seed| ClusterParameters::new(5, 5, 2, seed);
