@@ -358,9 +358,10 @@ impl<'a> ReceivedDemands<'a> {
                 received.suffixes.push((source, &input[1..unread_length]));
             }
         }
-        order
-            .to_consecutive()
-            .sort_items(&mut received.suffixes, shard_count.0.into(), |item| item.0);
+        received.suffixes =
+            order
+                .to_consecutive()
+                .sort_items(&received.suffixes, shard_count.0.into(), |item| item.0);
         Ok(received)
     }
 

@@ -1,5 +1,8 @@
 //! The messages of one step for one shard.
 
+use std::ops::Range;
+
+use bytes::Bytes;
 use mergeledger_protocol::{DecodeError, decode_prefix};
 use mergeledger_types::ShardId;
 use serde::de::DeserializeOwned;
@@ -9,12 +12,13 @@ use crate::table::prefetch_value;
 
 const CACHE_LINE_BYTES: usize = 64;
 
-/// Holds only the non-empty messages, in one buffer, so its cost does not grow with the number of
-/// shards. The order of insertion never affects an output.
+/// Refers to the non-empty messages in the buffers in which they arrived, so a pair of shards costs
+/// no copy and no allocation. The order of insertion never affects an output.
 #[derive(Clone, Debug, Default)]
 pub struct Inbox {
-    bytes: Vec<u8>,
+    buffers: Vec<Bytes>,
     spans: Vec<Span>,
+    byte_count: usize,
     /// Exceeds every source in `spans`.
     source_limit: u32,
 }
@@ -22,27 +26,45 @@ pub struct Inbox {
 #[derive(Clone, Copy, Debug)]
 struct Span {
     source: ShardId,
-    start: usize,
-    length: usize,
+    buffer_index: u32,
+    start: u32,
+    length: u32,
 }
 
 #[derive(Clone, Copy)]
 pub struct Message<'a> {
     pub source: ShardId,
-    /// Runs to the end of the inbox, so that most loads can read a whole word.
+    /// Runs to the end of its buffer, so that most loads can read a whole word.
     pub padded_bytes: &'a [u8],
     pub length: usize,
 }
 
 impl Inbox {
-    /// Only the first non-empty message of each source counts.
+    /// Adds the message `buffer[range]`. Only the first non-empty message of each source counts.
+    /// Consecutive calls with the same `buffer` share one reference to it.
     #[inline]
-    pub fn insert_message(&mut self, source: ShardId, message: &[u8]) {
-        if !message.is_empty() {
-            self.spans.push(Span { source, start: self.bytes.len(), length: message.len() });
-            self.bytes.extend_from_slice(message);
-            self.source_limit = self.source_limit.max(u32::from(source.0) + 1);
+    pub fn insert_message(&mut self, source: ShardId, buffer: &Bytes, range: Range<usize>) {
+        const MIN_SPAN_CAPACITY: usize = 64;
+        if range.is_empty() {
+            return;
         }
+        assert!(
+            range.end <= buffer.len().min(u32::MAX as usize),
+            "range must end within buffer and 4 GiB"
+        );
+        if self.buffers.last().is_none_or(|last| last.as_ptr_range() != buffer.as_ptr_range()) {
+            self.buffers.push(buffer.clone());
+            self.spans.reserve(MIN_SPAN_CAPACITY);
+        }
+        let (start, length) = (range.start as u32, range.len() as u32);
+        self.spans.push(Span {
+            source,
+            buffer_index: self.buffers.len() as u32 - 1,
+            start,
+            length,
+        });
+        self.byte_count += range.len();
+        self.source_limit = self.source_limit.max(u32::from(source.0) + 1);
     }
 
     /// Puts each source's message of `earlier` before its message of `self`.
@@ -50,39 +72,55 @@ impl Inbox {
         if earlier.spans.is_empty() {
             return;
         }
-        let mut messages = Vec::from_iter(earlier.iter_messages(ShardOrder::ASCENDING));
-        messages.extend(self.iter_messages(ShardOrder::ASCENDING));
-        messages.sort_by_key(|message| message.source);
-        let mut bytes = Vec::with_capacity(earlier.bytes.len() + self.bytes.len());
-        let join_messages = |messages: &[Message]| {
-            let start = bytes.len();
-            messages.iter().for_each(|it| bytes.extend_from_slice(&it.padded_bytes[..it.length]));
-            Span { source: messages[0].source, start, length: bytes.len() - start }
-        };
-        let sources = messages.chunk_by(|left, right| left.source == right.source);
-        let spans = sources.map(join_messages).collect();
-        *self = Self { bytes, spans, source_limit: self.source_limit.max(earlier.source_limit) };
+        let mut parts = Vec::from_iter([earlier, self].into_iter().flat_map(|inbox| {
+            let spans = inbox.sort_spans(ShardOrder::ASCENDING).into_iter();
+            spans.map(|Span { source, buffer_index, start, length }| {
+                (
+                    source,
+                    &inbox.buffers[buffer_index as usize],
+                    start as usize..(start + length) as usize,
+                )
+            })
+        }));
+        parts.sort_by_key(|part| part.0);
+        let mut joined = Self::default();
+        for parts in parts.chunk_by(|left, right| left.0 == right.0) {
+            let (source, buffer, range) = parts[0].clone();
+            match parts.get(1).cloned() {
+                None => joined.insert_message(source, buffer, range),
+                Some((_, later_buffer, later_range)) => {
+                    let bytes = Bytes::from([&buffer[range], &later_buffer[later_range]].concat());
+                    joined.insert_message(source, &bytes, 0..bytes.len());
+                }
+            }
+        }
+        *self = joined;
     }
 
     pub(crate) fn get_byte_count(&self) -> usize {
-        self.bytes.len()
+        self.byte_count
     }
 
     pub(crate) fn get_source_limit(&self) -> u32 {
         self.source_limit
     }
 
+    fn sort_spans(&self, order: ShardOrder) -> Vec<Span> {
+        order.sort_items(&self.spans, self.source_limit, |span| span.source)
+    }
+
     pub(crate) fn iter_messages(&self, order: ShardOrder) -> impl Iterator<Item = Message<'_>> {
-        // The buffer was filled a while ago, and is read out of order.
-        self.bytes.chunks(CACHE_LINE_BYTES).for_each(prefetch_value);
-        let mut spans = self.spans.clone();
-        order.sort_items(&mut spans, self.source_limit, |span| span.source);
-        spans.dedup_by_key(|span| span.source);
-        spans.into_iter().map(|Span { source, start, length }| Message {
+        let get_message = |Span { source, buffer_index, start, length }| Message {
             source,
-            padded_bytes: &self.bytes[start..],
-            length,
-        })
+            padded_bytes: &self.buffers[buffer_index as usize][start as usize..],
+            length: length as usize,
+        };
+        // The buffers were filled a while ago, and are read out of order.
+        for Message { padded_bytes, length, .. } in self.spans.iter().copied().map(get_message) {
+            padded_bytes[..length].chunks(CACHE_LINE_BYTES).for_each(prefetch_value);
+            prefetch_value(&padded_bytes[length - 1]);
+        }
+        self.sort_spans(order).into_iter().map(get_message)
     }
 
     /// Calls `visit` with the source and the content of each postcard record, by ascending source.
@@ -103,9 +141,14 @@ impl Inbox {
 /// Takes the message of each source in order, from shard 0 on.
 impl<M: AsRef<[u8]>> FromIterator<M> for Inbox {
     fn from_iter<I: IntoIterator<Item = M>>(messages: I) -> Self {
-        let mut inbox = Self::default();
-        for (source, message) in (0..=u16::MAX).zip(messages) {
-            inbox.insert_message(ShardId(source), message.as_ref());
+        let (mut bytes, mut offsets) = (Vec::new(), vec![0]);
+        for message in messages {
+            bytes.extend_from_slice(message.as_ref());
+            offsets.push(bytes.len());
+        }
+        let (mut inbox, buffer) = (Self::default(), Bytes::from(bytes));
+        for (source, ends) in (0..=u16::MAX).zip(offsets.windows(2)) {
+            inbox.insert_message(ShardId(source), &buffer, ends[0]..ends[1]);
         }
         inbox
     }
@@ -119,10 +162,20 @@ mod tests {
     use crate::priority::ShardSequence;
 
     #[test]
+    fn earlier_messages_precede_those_of_the_same_source() {
+        let mut inbox = Inbox::from_iter(["b", "", "d", ""]);
+        inbox.prepend_messages(&Inbox::from_iter(["a", "c", "", "", "e"]));
+        let messages = inbox.iter_messages(ShardOrder::ASCENDING);
+        let actual =
+            Vec::from_iter(messages.map(|it| (it.source.0, &it.padded_bytes[..it.length])));
+        assert_eq!(actual, [(0, &b"ab"[..]), (1, b"c"), (2, b"d"), (4, b"e")]);
+    }
+
+    #[test]
     fn messages_are_in_rotated_order_without_empty_or_repeated_ones() {
         let mut inbox = Inbox::default();
         for (source, message) in [(7, "g"), (1, "aa"), (5, ""), (9, "i"), (1, "x"), (3, "c")] {
-            inbox.insert_message(ShardId(source), message.as_bytes());
+            inbox.insert_message(ShardId(source), &message.into(), 0..message.len());
         }
         let create_order =
             |block| ShardOrder::new(ShardCount(10), BlockNumber(block), ShardSequence::Consecutive);

@@ -3,6 +3,7 @@
 //! Those messages list only exceptions, as consecutive postcard records, so most are empty. A
 //! record names a demand by its `entry_index` in the demand message between the same two shards.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use mergeledger_protocol::{DecodeError, encode_into};
@@ -70,6 +71,19 @@ impl Outbox {
     #[inline]
     pub fn get_message(&self, destination: ShardId) -> &[u8] {
         self.messages.as_ref().map_or(&[], |messages| messages.get_message(destination))
+    }
+
+    /// Returns the concatenated messages for consecutive `destinations`, and the length of each.
+    /// Returns `None` if all are empty.
+    #[inline]
+    pub fn get_messages(
+        &self,
+        destinations: Range<usize>,
+    ) -> Option<(&[u8], impl Iterator<Item = u32>)> {
+        let messages = self.messages.as_ref()?;
+        let offsets = &messages.offsets[destinations.start..=destinations.end];
+        let bytes = &messages.bytes[offsets[0] as usize..offsets[destinations.len()] as usize];
+        (!bytes.is_empty()).then(|| (bytes, offsets.windows(2).map(|ends| ends[1] - ends[0])))
     }
 
     /// Returns the total length of all messages.
@@ -199,7 +213,7 @@ impl EntryOffsets {
     }
 
     #[inline]
-    pub fn get_range(&self, shard: ShardId) -> std::ops::Range<usize> {
+    pub fn get_range(&self, shard: ShardId) -> Range<usize> {
         let get_end = |index: usize| self.ends.get(index).map_or(0, |&end| end as usize);
         shard.to_index().checked_sub(1).map_or(0, get_end)..get_end(shard.to_index())
     }

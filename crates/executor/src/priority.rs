@@ -8,7 +8,6 @@ use mergeledger_types::{BlockNumber, ShardCount, ShardId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::MAX_AGE;
-use crate::sort::sort_by_radix;
 
 /// A payment's size class in one pass. Each tier is four times larger than the one before it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -86,24 +85,36 @@ impl ShardOrder {
         Self { sequence: ShardSequence::Consecutive, ..self }
     }
 
-    /// Sorts `items` stably. All their shards are below `shard_limit`.
+    /// Returns the first of each shard's `items`, in order. All shards are below `shard_limit`.
     pub fn sort_items<T: Copy>(
         self,
-        items: &mut Vec<T>,
+        items: &[T],
         shard_limit: u32,
         get_shard: impl Fn(&T) -> ShardId,
-    ) {
+    ) -> Vec<T> {
+        if items.len() < 2 {
+            return items.to_vec();
+        }
         let key_limit = shard_limit.max(u32::from(self.first_shard.0) + 1).next_power_of_two();
         let get_key = |shard: ShardId| match self.sequence {
-            ShardSequence::Consecutive => u32::from(shard.0),
+            ShardSequence::Consecutive => usize::from(shard.0),
             ShardSequence::Interleaved => {
-                u32::from(shard.0).reverse_bits().unbounded_shr(u32::BITS - key_limit.ilog2())
+                shard.0.reverse_bits().unbounded_shr(u16::BITS - key_limit.ilog2()).into()
             }
         };
-        sort_by_radix(items, key_limit, |item| get_key(get_shard(item)));
-        let first_key = get_key(self.first_shard);
-        let lower_count = items.partition_point(|item| get_key(get_shard(item)) < first_key);
-        items.rotate_left(lower_count);
+        // By priority: 0, or 1 + an index into `items`.
+        let mut slots = vec![0u32; key_limit as usize];
+        let (first_key, key_mask) = (get_key(self.first_shard), slots.len() - 1);
+        for (index, item) in items.iter().enumerate().rev() {
+            slots[get_key(get_shard(item)).wrapping_sub(first_key) & key_mask] = index as u32 + 1;
+        }
+        let mut item_count = 0;
+        for priority in 0..slots.len() {
+            let slot = slots[priority];
+            slots[item_count] = slot;
+            item_count += usize::from(slot != 0);
+        }
+        slots[..item_count].iter().map(|&slot| items[slot as usize - 1]).collect()
     }
 }
 
@@ -121,8 +132,8 @@ mod tests {
                 BlockNumber(block),
                 ShardSequence::Interleaved,
             );
-            let mut shards: Vec<_> = (0..shard_count).map(ShardId).collect();
-            order.sort_items(&mut shards, shard_count.into(), |&shard| shard);
+            let shards: Vec<_> = (0..shard_count).map(ShardId).collect();
+            let shards = order.sort_items(&shards, shard_count.into(), |&shard| shard);
             let mut nodes: Vec<_> = shards.iter().rev().take(15).map(|shard| shard.0 / 8).collect();
             nodes.sort_unstable();
             assert!(

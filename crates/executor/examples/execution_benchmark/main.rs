@@ -98,7 +98,10 @@ fn run_worker(
     thread: u16,
 ) -> (Samples, Vec<(ShardId, ShardLedger)>) {
     let shard_count = ShardCount(arguments.shards);
-    let shards = (thread..arguments.shards).step_by(arguments.threads.into()).map(ShardId);
+    let get_thread = |shard: &ShardId| {
+        shard.to_index() * usize::from(arguments.threads) / shard_count.to_usize()
+    };
+    let shards = shard_count.iter_shards().filter(|shard| get_thread(shard) == usize::from(thread));
     let ledgers = shards
         .map(|shard| (shard, ShardLedger::new(shard, shard_count, HashSeed(rand::random()))))
         .collect();

@@ -1,5 +1,6 @@
 //! One thread that runs its shards through each step together, as a one-core node does.
 
+use std::ops::Range;
 use std::sync::{Barrier, RwLock};
 use std::time::Duration;
 
@@ -116,16 +117,33 @@ impl Worker<'_> {
         self.exchange.barrier.wait();
         let outboxes = self.exchange.outboxes.read().expect("no worker panics").clone();
         self.exchange.barrier.wait();
-        let collect_inbox = |&(shard, _): &(ShardId, ShardLedger)| {
-            let messages = outboxes.iter().map(|outbox| outbox.get_message(shard));
-            messages
-                .inspect(|bytes| sample.message_count += usize::from(!bytes.is_empty()))
-                .collect()
-        };
+        let first_shard = self.ledgers[0].0.to_index();
+        let destinations = first_shard..first_shard + self.ledgers.len();
         measure_call(&mut sample.inbox_duration, || {
-            self.ledgers.iter().map(collect_inbox).collect()
+            collect_inboxes(&outboxes, destinations, &mut sample.message_count)
         })
     }
+}
+
+/// Packs the messages for `destinations` into one buffer and distributes them, as nodes do.
+fn collect_inboxes(
+    outboxes: &[Outbox],
+    destinations: Range<usize>,
+    message_count: &mut usize,
+) -> Vec<Inbox> {
+    let sources = Vec::from_iter((0..).zip(outboxes).filter_map(|(source, outbox)| {
+        Some((ShardId(source), outbox.get_messages(destinations.clone())?))
+    }));
+    let buffer = Vec::from_iter(sources.iter().map(|(_, messages)| messages.0)).concat().into();
+    let (mut inboxes, mut offset) = (vec![Inbox::default(); destinations.len()], 0);
+    for (source, (_, lengths)) in sources {
+        for (inbox, length) in inboxes.iter_mut().zip(lengths) {
+            inbox.insert_message(source, &buffer, offset..offset + length as usize);
+            offset += length as usize;
+            *message_count += usize::from(length > 0);
+        }
+    }
+    inboxes
 }
 
 impl Sample {

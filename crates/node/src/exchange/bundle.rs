@@ -1,6 +1,6 @@
 //! Packs the messages of many shard pairs into bundles, and unpacks them.
 
-use std::mem;
+use std::{mem, ops::Range};
 
 use mergeledger_executor::{MAX_STEP_COUNT, Outbox};
 use mergeledger_protocol::DecodeError;
@@ -17,19 +17,27 @@ pub(super) fn pack_bundles(
     is_subscribed: bool,
 ) -> Vec<ExchangeBundle> {
     let (mut bundles, mut outboxes) = (Vec::new(), outboxes.iter().peekable());
+    let runs = destinations.chunk_by(|left, right| left.to_index() + 1 == right.to_index());
+    let destination_runs =
+        Vec::from_iter(runs.map(|run| run[0].to_index()..run[0].to_index() + run.len()));
     while outboxes.peek().is_some() {
         let (mut sources, mut layout, mut messages) = (Vec::new(), Vec::new(), Vec::new());
         let (mut byte_count, mut empty_count) = (0, 0);
         while let Some((source, outbox)) = outboxes.next_if(|_| byte_count < TARGET_FRAME_BYTES) {
             sources.push(*source);
-            for message in destinations.iter().map(|&shard| outbox.get_message(shard)) {
-                if message.is_empty() {
-                    empty_count += 1;
-                } else {
-                    layout.push((mem::take(&mut empty_count), message.len() as u32));
-                    byte_count += message.len();
-                    messages.push(message);
+            for run in &destination_runs {
+                let Some((bytes, lengths)) = outbox.get_messages(run.clone()) else {
+                    empty_count += run.len() as u32;
+                    continue;
+                };
+                for length in lengths {
+                    match length {
+                        0 => empty_count += 1,
+                        _ => layout.push((mem::take(&mut empty_count), length)),
+                    }
                 }
+                byte_count += bytes.len();
+                messages.push(bytes);
             }
         }
         let (destinations, payload) = (destinations.to_vec(), messages.concat().into());
@@ -69,16 +77,16 @@ pub(super) fn validate_bundle(
     Ok(())
 }
 
-/// Yields the source index, the destination index and the bytes of each non-empty message of a
-/// validated bundle.
+/// Yields the source index, the destination index and the payload range of each non-empty message
+/// of a validated bundle.
 pub(super) fn unpack_bundle(
     bundle: &ExchangeBundle,
-) -> impl Iterator<Item = (usize, usize, &[u8])> {
+) -> impl Iterator<Item = (usize, usize, Range<usize>)> {
     let destination_count = bundle.destinations.len();
     let (mut next_pair_index, mut offset) = (0, 0);
     bundle.layout.iter().map(move |&(empty_count, length)| {
         let pair_index = next_pair_index + empty_count as usize;
-        let message = &bundle.payload[offset..offset + length as usize];
+        let message = offset..offset + length as usize;
         next_pair_index = pair_index + 1;
         offset += length as usize;
         (pair_index / destination_count, pair_index % destination_count, message)

@@ -42,7 +42,7 @@ impl Inboxes {
             if let Some(inbox) = &mut inboxes[destination_index]
                 && !inbox.is_covered[source.to_index()]
             {
-                inbox.messages.insert_message(source, message);
+                inbox.messages.insert_message(source, &bundle.payload, message);
             }
         }
         for (&destination, inbox) in bundle.destinations.iter().zip(inboxes) {
