@@ -48,6 +48,7 @@ pub fn reserve_demands<'a>(
     }
     let mut is_selected = vec![false; owner.get_usage_count()];
     usage_indices.retain(|&index| !std::mem::replace(&mut is_selected[index], true));
+    owner.prefetch_accounts(table, &usage_indices);
     owner.divided_usage_indices.append(&mut usage_indices);
     let (mut demands, mut targets) = (Vec::new(), &targets[..]);
     for rank in &received.ranks {

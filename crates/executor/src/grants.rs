@@ -34,6 +34,11 @@ impl LimitedDemands {
         self.numbers[demand_index as usize] as usize
     }
 
+    #[inline(always)]
+    pub fn prefetch_number(&self, demand_index: u32) {
+        prefetch_value(&self.numbers[demand_index as usize]);
+    }
+
     fn insert_demand(&mut self, demand_index: u32, demand_count: usize) -> usize {
         self.numbers.resize(demand_count, 0);
         if self.get_number(demand_index) == 0 {

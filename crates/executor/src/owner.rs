@@ -212,6 +212,14 @@ impl Owner {
         Ok(self.targets[self.offsets.get_entry_number(source, entry_index)?])
     }
 
+    /// Returns the entry number of such a demand, and starts loading its target.
+    #[inline]
+    pub fn prefetch_entry(&self, source: ShardId, entry_index: u32) -> Result<usize, DecodeError> {
+        let entry_number = self.offsets.get_entry_number(source, entry_index)?;
+        prefetch_value(&self.targets[entry_number]);
+        Ok(entry_number)
+    }
+
     /// Returns the account with its snapshot balance, and its used amounts by side.
     pub fn get_usage(&self, table: &AccountTable, usage_index: usize) -> (Account, [u128; 2]) {
         let usage = &self.usages[usage_index];
@@ -234,10 +242,12 @@ impl Owner {
         }
     }
 
-    pub fn release_amounts(&mut self, releases: &[(Target, u128)]) -> Result<(), DecodeError> {
-        let usages = releases.iter().filter_map(|entry| self.usages.get(entry.0.get_usage_index()));
-        usages.for_each(prefetch_value);
-        for &(target, amount) in releases {
+    /// Takes entry numbers and their amounts.
+    pub fn release_amounts(&mut self, releases: &[(usize, u128)]) -> Result<(), DecodeError> {
+        let indices = releases.iter().map(|release| self.targets[release.0].get_usage_index());
+        indices.filter_map(|index| self.usages.get(index)).for_each(prefetch_value);
+        for &(entry_number, amount) in releases {
+            let target = self.targets[entry_number];
             if let Some(usage) = self.usages.get_mut(target.get_usage_index()) {
                 let used_amount = usage.get_amount(target.get_side(), &self.large_amounts);
                 let used_amount = (used_amount.checked_sub(amount))

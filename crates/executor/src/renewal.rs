@@ -18,13 +18,15 @@ use mergeledger_protocol::{DecodeError, encode_into};
 use mergeledger_types::{AccountId, AssetId, ShardCount};
 
 use crate::combiner::CombinedDemands;
+use crate::delta::Side;
 use crate::demand::{ReceivedDemand, ReceivedDemands, WideAmounts, decode_amounts};
 use crate::grants::LimitedDemands;
 use crate::inbox::{Inbox, Message};
 use crate::message::{Messages, MessagesBuilder};
 use crate::owner::Owner;
 use crate::priority::{Rank, ShardSequence, Tier};
-use crate::requester::UndecidedPayments;
+use crate::requester::{UndecidedPayment, UndecidedPayments};
+use crate::table::prefetch_value;
 
 /// What a pass leaves for the next one at the requester.
 pub struct RenewedPayments {
@@ -39,6 +41,16 @@ struct Renewal {
 }
 
 impl RenewedPayments {
+    /// Overlaps the cache misses of the selection, which reads a sparse subset of `demands`.
+    pub fn prefetch_links(&self, demands: &CombinedDemands) {
+        let get_links = |payment: &UndecidedPayment| {
+            &demands.links[payment.links.start as usize..payment.links.end as usize]
+        };
+        let links = self.undecided.payments.iter().flat_map(get_links);
+        links.clone().for_each(prefetch_value);
+        links.for_each(|link| self.limited.prefetch_number(link.demand_index));
+    }
+
     pub fn encode_renewals(&self, demands: &CombinedDemands, shard_count: ShardCount) -> Messages {
         let mut builder = MessagesBuilder::default();
         for Renewal { demand_index, tier, amounts } in self.combine_deltas(demands) {
@@ -109,17 +121,21 @@ pub fn decode_renewals<'a>(
             input = &input[1..];
             let entry_index = decode_varint(&mut input)?.try_into().unwrap_or(u32::MAX);
             let amounts = decode_amounts(&mut input, &mut received.wide_amounts)?;
-            let target = owner.find_target(source, entry_index)?;
-            if target.get_usage_index() >= owner.get_usage_count() {
-                return Err(DecodeError::Malformed("renewal names a refused demand"));
-            }
-            let (account, asset, side) = (AccountId(0), AssetId(0), target.get_side());
+            let (account, asset, side) = (AccountId(0), AssetId(0), Side::Debit);
             rank.push(ReceivedDemand { account, amounts, asset, entry_index, source, side });
         }
         let suffix_length = input.len().checked_sub(later_length).ok_or(DecodeError::Truncated)?;
         if suffix_length > 0 {
             received.suffixes.push((source, &input[..suffix_length]));
         }
+    }
+    // In a loop of its own, the cache misses overlap.
+    for demand in received.ranks.iter_mut().flatten() {
+        let target = owner.find_target(demand.source, demand.entry_index)?;
+        if target.get_usage_index() >= owner.get_usage_count() {
+            return Err(DecodeError::Malformed("renewal names a refused demand"));
+        }
+        demand.side = target.get_side();
     }
     Ok(received)
 }

@@ -74,7 +74,7 @@ fn apply_releases(owner: &mut Owner, received: &ReceivedDemands) -> Result<bool,
     releases.reserve(received.suffixes.iter().map(|suffix| suffix.1.len() / 2).sum());
     for &(source, suffix) in &received.suffixes {
         has_demands |= visit_releases(suffix, |entry_index, amount| {
-            releases.push((owner.find_target(source, entry_index)?, amount));
+            releases.push((owner.prefetch_entry(source, entry_index)?, amount));
             Ok(())
         })?;
     }

@@ -47,6 +47,7 @@ pub fn decide_payments(
     inbox: &Inbox,
     dispositions: &mut Vec<(Position, Disposition)>,
 ) -> Result<Exclusions, DecodeError> {
+    renewed.iter().for_each(|renewed| renewed.prefetch_links(&requester.demands));
     let (undecided, limited) = renewed.map(|renewed| (renewed.undecided, renewed.limited)).unzip();
     let mut limited = limited.unwrap_or_default();
     let grants = Grants::decode(requester, inbox, &mut limited, dispositions)?;

@@ -77,7 +77,7 @@ fn handle_releases(input: StepInput, is_last_pass: bool) -> Result<Outbox, Decod
     inbox.visit_records(|source, record| {
         let ReleaseRecord { entry_index, unused_amount, smallest_excluded } = record;
         let target = owner.find_target(source, entry_index)?;
-        releases.push((target, unused_amount));
+        releases.push((owner.prefetch_entry(source, entry_index)?, unused_amount));
         short_grants.extend(smallest_excluded.map(|amount| (source, entry_index, target, amount)));
         Ok(())
     })?;
