@@ -75,7 +75,6 @@ the history, and took 34 s, 25 to 34 s of CPU time and 1.2 GB of memory per node
 
 | Assumption | Check |
 | --- | --- |
-| A local write is durable | Not by default: `object_store` 0.14 syncs the file and new directories only with `with_fsync(true)`. A create-only write is a hard link. |
 | A create-only write has one winner | S3 documents `If-None-Match: *`, with 412 for an existing key and 409 for a race. The library retries 409. Eight concurrent writers are tested on a directory and on MinIO. |
 | A retry can meet its own first attempt | So an existing object with equal content counts as success. |
 | A listing has every finished write | S3 documents that since 2020. On another store, a late listing selects an earlier restore point or checkpoint, or reports a missing object. |

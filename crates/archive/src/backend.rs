@@ -1,6 +1,6 @@
 //! What a directory and an S3 bucket have in common.
 
-use std::{io, ops::Range, time::Duration};
+use std::{io, ops::Range};
 
 use bytes::Bytes;
 
@@ -24,10 +24,6 @@ pub trait Backend: Send + Sync {
     fn list_objects(&self, directory: &str) -> io::Result<Vec<ObjectEntry>>;
     fn list_directories(&self, directory: &str) -> io::Result<Vec<String>>;
     fn delete_object(&self, name: &str) -> io::Result<()>;
-}
-
-pub fn create_timeout_error(timeout: Duration) -> io::Error {
-    io::Error::new(io::ErrorKind::TimedOut, format!("the request made no progress for {timeout:?}"))
 }
 
 /// `byte_count` comes from the archive, so a failed allocation must not abort the process.

@@ -7,6 +7,7 @@ mod backend;
 mod directory;
 mod history_store;
 mod location;
+mod progress;
 mod s3;
 
 use std::time::{Duration, SystemTime};
@@ -14,13 +15,10 @@ use std::{io, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 
+use self::backend::{Backend, WriteMode};
 pub use self::location::ArchiveUrl;
-use self::{
-    backend::{Backend, WriteMode},
-    directory::DirectoryBackend,
-    location::Location,
-    s3::S3Backend,
-};
+use self::{directory::DirectoryBackend, location::Location};
+use self::{progress::ProgressMonitor, s3::S3Backend};
 
 const DEFAULT_PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -51,6 +49,7 @@ pub struct ObjectEntry {
 pub struct Archive {
     url: Arc<ArchiveUrl>,
     backend: Arc<dyn Backend>,
+    monitor: ProgressMonitor,
 }
 
 impl Archive {
@@ -62,17 +61,25 @@ impl Archive {
     pub fn open_with_timeout(url: &ArchiveUrl, timeout: Duration) -> Result<Self, ArchiveError> {
         let create_error =
             |message| ArchiveError::Configuration(format!("cannot open archive {url}: {message}"));
+        let monitor = ProgressMonitor::new(timeout);
         let backend: Arc<dyn Backend> = match &url.location {
-            Location::Directory(path) => Arc::new(DirectoryBackend::new(path.clone(), timeout)),
+            Location::Directory(path) => {
+                Arc::new(DirectoryBackend::new(path.clone(), monitor.clone()))
+            }
             Location::S3(bucket) => {
-                Arc::new(S3Backend::new(bucket, timeout).map_err(create_error)?)
+                Arc::new(S3Backend::new(bucket, monitor.clone()).map_err(create_error)?)
             }
         };
-        Ok(Self { url: Arc::new(url.clone()), backend })
+        Ok(Self { url: Arc::new(url.clone()), backend, monitor })
     }
 
     pub fn get_url(&self) -> &ArchiveUrl {
         &self.url
+    }
+
+    /// Counts the chunks that requests moved after their first second. It rises while a slow link works.
+    pub fn get_slow_transfer_count(&self) -> u64 {
+        self.monitor.get_slow_transfer_count()
     }
 
     /// Never replaces an object. Succeeds if an identical one exists, because an attempt that

@@ -1,16 +1,16 @@
-//! Reads one shard's chain of history objects, and verifies that it has no gap.
+//! Reads one shard's chain of history objects, and verifies that its only gaps are declared losses.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use anyhow::ensure;
-use mergeledger_archive::Archive;
-use mergeledger_protocol::archive::ArchivePosition;
+use mergeledger_archive::{Archive, ObjectEntry};
+use mergeledger_protocol::archive::{ArchivePosition, ShardBlocks};
 use mergeledger_storage::{
-    CatalogWriter, HistoryObject, HistoryObjectHeader, HistoryObjectId, StorageError,
-    is_hash_compatible,
+    ArchiveFailure, CatalogWriter, HistoryObject, HistoryObjectHeader, HistoryObjectId,
+    StorageError, is_hash_compatible,
 };
 use mergeledger_types::{BlockNumber, DecidedBlock, ShardId};
+use serde::{Deserialize, Serialize};
 
 use crate::objects::{BackupObjects, RestorePoint};
 use crate::parallel::{REQUEST_THREAD_COUNT, map_in_parallel};
@@ -22,18 +22,21 @@ const HEADER_BATCH_OBJECT_COUNT: usize = 256;
 pub struct ShardHistory<'a> {
     pub archive: &'a Archive,
     pub point: &'a RestorePoint,
+    /// Declared, of any shard.
+    pub losses: &'a [ShardBlocks],
     pub shard: ShardId,
 }
 
 /// Where the next object starts.
-struct Cursor {
-    first_block: BlockNumber,
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Cursor {
+    pub first_block: BlockNumber,
     /// `None` if reading starts within the chain.
     previous_hash: Option<u64>,
 }
 
 impl Cursor {
-    fn new(first_block: BlockNumber) -> Self {
+    pub fn new(first_block: BlockNumber) -> Self {
         Self { first_block, previous_hash: (first_block.0 == 1).then_some(0) }
     }
 
@@ -43,13 +46,14 @@ impl Cursor {
         id: HistoryObjectId,
         (last_block, hash, previous_hash): (BlockNumber, u64, u64),
         end: ArchivePosition,
-    ) -> anyhow::Result<()> {
-        ensure!(
-            self.previous_hash.is_none_or(|expected| is_hash_compatible(previous_hash, expected))
-                && (last_block < end.object_block || is_hash_compatible(hash, end.object_hash)),
-            "archive object {} is corrupt: it is not the one that the cluster verified",
-            id.format_name()
-        );
+    ) -> Result<(), StorageError> {
+        if self.previous_hash.is_some_and(|expected| !is_hash_compatible(previous_hash, expected))
+            || (last_block >= end.object_block && !is_hash_compatible(hash, end.object_hash))
+        {
+            let failure =
+                ArchiveFailure::Corrupt("it is not the one that the cluster verified".into());
+            return Err(StorageError::Archive { object_name: id.format_name(), failure });
+        }
         *self = Self { first_block: last_block + 1, previous_hash: Some(hash) };
         Ok(())
     }
@@ -61,25 +65,60 @@ impl ShardHistory<'_> {
         self,
         blocks: RangeInclusive<BlockNumber>,
     ) -> anyhow::Result<impl Iterator<Item = anyhow::Result<DecidedBlock>>> {
-        let (end, last_block) = (self.get_end(), *blocks.end());
+        let last_block = self.get_end().object_block.min(*blocks.end());
         let mut cursor = Cursor::new(self.find_object_start(*blocks.start())?);
-        let mut read_object = move || {
-            if cursor.first_block > end.object_block.min(last_block) {
-                return Ok(None);
-            }
-            let id = self.get_object_id(cursor.first_block);
-            let object =
-                HistoryObject::read_or_replacement(self.archive, id, self.find_lineage_end(id))?;
-            cursor.pass_object(id, (object.last_block, object.hash, object.previous_hash), end)?;
-            Ok(Some(object))
-        };
-        Ok(std::iter::from_fn(move || read_object().transpose()).flat_map(move |result| {
+        let read_object =
+            move || (cursor.first_block <= last_block).then(|| self.read_next_object(&mut cursor));
+        Ok(std::iter::from_fn(read_object).flat_map(move |result| {
             let (decoded, error) = match result {
-                Ok(object) => (Some(object.into_blocks(blocks.clone())), None),
+                Ok(object) => {
+                    (object.map(|(id, object)| object.into_blocks(id, blocks.clone())), None)
+                }
                 Err(error) => (None, Some(Err(error))),
             };
-            decoded.into_iter().flatten().map(Ok).chain(error)
+            decoded.into_iter().flatten().chain(error).map(|result| Ok(result?))
         }))
+    }
+
+    /// Advances `cursor` past one object, or past a declared loss, for which it returns `None`.
+    pub fn read_next_object(
+        self,
+        cursor: &mut Cursor,
+    ) -> Result<Option<(HistoryObjectId, HistoryObject)>, StorageError> {
+        let id = self.get_object_id(cursor.first_block);
+        if self.pass_loss(cursor) {
+            return Ok(None);
+        }
+        let max_block = self.point.find_history_end(id.lineage, self.shard);
+        let object = HistoryObject::read_or_replacement(self.archive, id, max_block)?;
+        cursor.pass_object(
+            id,
+            (object.last_block, object.hash, object.previous_hash),
+            self.get_end(),
+        )?;
+        Ok(Some((id, object)))
+    }
+
+    /// Like [`Self::read_next_object`], but reads only the object's directory.
+    pub fn pass_next_header(self, cursor: &mut Cursor) -> Result<(), StorageError> {
+        let (id, end) = (self.get_object_id(cursor.first_block), self.get_end());
+        if self.pass_loss(cursor) {
+            return Ok(());
+        }
+        let header = self.read_header(id, end)?;
+        cursor.pass_object(id, (header.last_block, header.hash, header.previous_hash), end)
+    }
+
+    /// Returns whether `cursor` was in a declared loss.
+    fn pass_loss(self, cursor: &mut Cursor) -> bool {
+        let block = cursor.first_block;
+        let loss =
+            self.iter_losses().find(|loss| (loss.first_block..=loss.last_block).contains(&block));
+        loss.inspect(|loss| *cursor = Cursor::new(loss.last_block + 1)).is_some()
+    }
+
+    fn iter_losses(self) -> impl Iterator<Item = ShardBlocks> {
+        self.losses.iter().copied().filter(move |loss| loss.shard == self.shard)
     }
 
     /// Returns the end of the last object that has no block after `block`.
@@ -116,6 +155,11 @@ impl ShardHistory<'_> {
                 && objects.len() < HEADER_BATCH_OBJECT_COUNT
             {
                 let id = self.get_object_id(cursor.first_block);
+                if self.pass_loss(&mut cursor) {
+                    writer.append_objects(&std::mem::take(&mut objects))?;
+                    writer.append_lost_blocks(id, cursor.first_block.saturating_sub(1))?;
+                    continue;
+                }
                 let header = headers
                     .remove(&id.first_block)
                     .unwrap_or_else(|| self.read_header(id, fork))?;
@@ -136,18 +180,12 @@ impl ShardHistory<'_> {
         id: HistoryObjectId,
         end: ArchivePosition,
     ) -> Result<HistoryObjectHeader, StorageError> {
-        let max_block = self.find_lineage_end(id).min(end.object_block);
+        let max_block = self.point.find_history_end(id.lineage, self.shard).min(end.object_block);
         HistoryObject::read_header_or_replacement(self.archive, id, max_block)
     }
 
-    /// An origin's replacement may continue with blocks after the fork.
-    fn find_lineage_end(self, id: HistoryObjectId) -> BlockNumber {
-        let owner = self.point.inherited.iter().find(|owner| owner.id == id.lineage);
-        owner.map_or(self.get_end().object_block, |owner| owner.last_blocks[self.shard.to_index()])
-    }
-
     /// Later objects are unverified.
-    fn get_end(self) -> ArchivePosition {
+    pub fn get_end(self) -> ArchivePosition {
         self.point.positions[self.shard.to_index()]
     }
 
@@ -163,19 +201,25 @@ impl ShardHistory<'_> {
         if block.0 <= 1 || block > self.get_end().object_block {
             return Ok(block);
         }
-        let id = self.list_objects()?.into_iter().rfind(|id| id.first_block <= block);
-        Ok(id.map_or(BlockNumber(1), |id| id.first_block))
+        let starts = self.list_objects()?.into_iter().map(|id| id.first_block);
+        let starts = starts.chain(self.iter_losses().map(|loss| loss.last_block + 1));
+        Ok(starts.filter(|&start| start <= block).max().unwrap_or(BlockNumber(1)))
     }
 
-    /// Returns the objects in ascending order, without those that an origin wrote after its fork.
     fn list_objects(self) -> anyhow::Result<Vec<HistoryObjectId>> {
-        let mut ids = Vec::new();
-        for id in self.point.inherited.iter().map(|owner| owner.id).chain([self.point.id]) {
-            let blocks =
+        Ok(self.list_entries()?.into_iter().map(|(block, _)| self.get_object_id(block)).collect())
+    }
+
+    /// Returns the objects by ascending first block, without those that an origin wrote after its fork.
+    pub fn list_entries(self) -> anyhow::Result<Vec<(BlockNumber, ObjectEntry)>> {
+        let mut entries = Vec::new();
+        for id in self.point.iter_history_ids() {
+            let listed =
                 BackupObjects { archive: self.archive, id }.list_history_objects(self.shard)?;
-            let listed = blocks.into_iter().map(|block| self.get_object_id(block));
-            ids.extend(listed.filter(|object| object.lineage == id));
+            entries.extend(
+                listed.into_iter().filter(|entry| self.get_object_id(entry.0).lineage == id),
+            );
         }
-        Ok(ids)
+        Ok(entries)
     }
 }

@@ -4,23 +4,27 @@
 //! verified, and copies of the shards' checkpoints. Checkpoints only shorten a restore: any block up
 //! to the restore point can be computed from the outcomes alone. Every function blocks.
 
+mod audit;
 mod catalog;
 mod history;
 mod objects;
 mod offline;
 mod parallel;
 mod plan;
+mod repairs;
 mod replay;
 mod restore;
 mod uploader;
+mod verification;
 
 pub use catalog::{Backup, list_backups};
 pub use objects::{PointName, RestorePoint};
 pub use offline::back_up_directories;
-pub use plan::{RestoreTarget, find_restore_point, plan_restore};
+pub use plan::{RestoreTarget, find_restore_point, list_declared_losses, plan_restore};
 pub use replay::{
     LedgerModel, ReplayPlan, ReplayPlanner, ReplayStep, Suspension, SuspensionPhase,
     list_named_accounts,
 };
 pub use restore::restore_shards;
 pub use uploader::Uploader;
+pub use verification::{Verification, verify_backup};

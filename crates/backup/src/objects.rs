@@ -1,20 +1,38 @@
-//! The objects below `ID/backup/`: restore points, and checkpoints.
+//! The objects below `ID/backup/`: restore points, checkpoints, and the state of the audit.
 //!
 //! Each is its content, the format version (4 bytes), and a checksum (8 bytes) that is seeded with
 //! the object's name, little-endian.
 
 use std::{ops::Range, time::Duration};
 
-use anyhow::{Context, ensure};
-use mergeledger_archive::{Archive, ArchiveError};
+use anyhow::ensure;
+use mergeledger_archive::{Archive, ArchiveError, ObjectEntry};
 use mergeledger_protocol::archive::{ArchivePosition, InheritedHistory};
 use mergeledger_protocol::backup::Origin;
 use mergeledger_protocol::config::{Asset, ClusterConfig};
 use mergeledger_protocol::extensible;
-use mergeledger_storage::{FORMAT_VERSION, check_format_version};
+use mergeledger_storage::{FORMAT_VERSION, check_archive_marker, check_format_version};
 use mergeledger_types::{BlockNumber, Lineage, ShardCount, ShardId};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// The end of the year 9999.
+const MAX_TIME_SECONDS: u64 = 253_402_300_799;
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "archive object {name} is corrupt: {reason}; if it is deleted, a restore uses its predecessor"
+)]
+pub(crate) struct CorruptObject {
+    pub name: String,
+    reason: String,
+}
+
+impl CorruptObject {
+    fn new(name: &str, reason: impl ToString) -> Self {
+        Self { name: name.to_owned(), reason: reason.to_string() }
+    }
+}
 
 /// Everything that a new cluster needs besides history and checkpoints. It holds no credential.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -39,7 +57,7 @@ pub struct RestorePoint {
 }
 
 /// What the name of a restore point says.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct PointName {
     pub block: BlockNumber,
     /// The approximate time of `block`, since the Unix epoch.
@@ -78,7 +96,22 @@ impl RestorePoint {
     }
 
     pub fn get_name(&self) -> PointName {
-        let block = self.get_block();
+        self.get_block_name(self.get_block())
+    }
+
+    /// Yields the first components of the names of the history objects, oldest first.
+    pub(crate) fn iter_history_ids(&self) -> impl Iterator<Item = Lineage> {
+        self.inherited.iter().map(|owner| owner.id).chain([self.id])
+    }
+
+    /// Returns the last block of `shard` that this ledger reads from the objects of `id`.
+    pub(crate) fn find_history_end(&self, id: Lineage, shard: ShardId) -> BlockNumber {
+        let (owner, index) = (self.inherited.iter().find(|owner| owner.id == id), shard.to_index());
+        owner.map_or(self.positions[index].object_block, |owner| owner.last_blocks[index])
+    }
+
+    /// Returns the name that a point of `block` would have.
+    pub(crate) fn get_block_name(&self, block: BlockNumber) -> PointName {
         let block_count = self.last_cut_block.0.saturating_sub(block.0);
         let age_micros = block_count.saturating_mul(self.block_interval.as_micros() as u64);
         let time_seconds = self.last_cut_micros.saturating_sub(age_micros) / 1_000_000;
@@ -96,17 +129,40 @@ pub(crate) struct BackupObjects<'a> {
 impl BackupObjects<'_> {
     /// Returns the names in ascending order.
     pub fn list_points(self) -> anyhow::Result<Vec<PointName>> {
-        let parse_name = |name: String| {
+        let parse_name = |name: &str| {
             let (block, time) = name.split_once('-')?;
-            Some(PointName { block: block.parse().ok()?, time_seconds: time.parse().ok()? })
+            let is_canonical =
+                |seconds: &u64| *seconds <= MAX_TIME_SECONDS && seconds.to_string() == time;
+            Some(PointName {
+                block: parse_block(block)?,
+                time_seconds: time.parse().ok().filter(is_canonical)?,
+            })
         };
-        Ok(self.list_names("backup/points")?.filter_map(parse_name).collect())
+        Ok(self
+            .list_entries("backup/points", parse_name)?
+            .into_iter()
+            .map(|entry| entry.0)
+            .collect())
     }
 
     pub fn read_point(self, name: PointName) -> anyhow::Result<RestorePoint> {
-        let name = self.format_point_name(name);
-        extensible::decode(&self.read_object(&name)?)
-            .with_context(|| format!("archive object {name} is malformed"))
+        self.read_value(&self.format_point_name(name))
+    }
+
+    /// The state only saves requests, so a missing or corrupt one counts as the default.
+    pub fn read_audit_state<T: DeserializeOwned + Default>(self) -> anyhow::Result<T> {
+        self.read_value(&self.format_audit_name()).or_else(|error| {
+            let is_missing = matches!(error.downcast_ref(), Some(ArchiveError::NotFound(_)));
+            (is_missing || error.is::<CorruptObject>()).then(T::default).ok_or(error)
+        })
+    }
+
+    pub fn write_audit_state(self, state: &impl Serialize) -> anyhow::Result<()> {
+        check_archive_marker(self.archive, self.id)?;
+        let name = self.format_audit_name();
+        Ok(self
+            .archive
+            .overwrite_object(&name, append_trailer(&name, extensible::encode(state)).into())?)
     }
 
     pub fn write_point(self, point: &RestorePoint) -> anyhow::Result<()> {
@@ -119,12 +175,22 @@ impl BackupObjects<'_> {
 
     /// Returns the checkpoints' blocks in ascending order.
     pub fn list_checkpoints(self, shard: ShardId) -> anyhow::Result<Vec<BlockNumber>> {
-        self.list_blocks(&format!("backup/checkpoints/{shard:05}"))
+        Ok(self.list_checkpoint_entries(shard)?.into_iter().map(|entry| entry.0).collect())
     }
 
-    /// Returns the first blocks of the shard's history objects, in ascending order.
-    pub fn list_history_objects(self, shard: ShardId) -> anyhow::Result<Vec<BlockNumber>> {
-        self.list_blocks(&format!("history/{shard:05}"))
+    pub fn list_checkpoint_entries(
+        self,
+        shard: ShardId,
+    ) -> anyhow::Result<Vec<(BlockNumber, ObjectEntry)>> {
+        self.list_entries(&format!("backup/checkpoints/{shard:05}"), parse_block)
+    }
+
+    /// Returns the shard's history objects with their first blocks, in ascending order.
+    pub fn list_history_objects(
+        self,
+        shard: ShardId,
+    ) -> anyhow::Result<Vec<(BlockNumber, ObjectEntry)>> {
+        self.list_entries(&format!("history/{shard:05}"), parse_block)
     }
 
     pub fn read_checkpoint(self, shard: ShardId, block: BlockNumber) -> anyhow::Result<Vec<u8>> {
@@ -148,14 +214,26 @@ impl BackupObjects<'_> {
         format!("{}/backup/checkpoints/{shard:05}/{block:012}", self.id)
     }
 
-    fn list_blocks(self, directory: &str) -> anyhow::Result<Vec<BlockNumber>> {
-        Ok(self.list_names(directory)?.filter_map(|name| name.parse().ok()).collect())
+    fn format_audit_name(self) -> String {
+        format!("{}/backup/audit", self.id)
     }
 
-    fn list_names(self, directory: &str) -> anyhow::Result<impl Iterator<Item = String>> {
+    /// Omits the objects for whose path below `directory` `parse_name` returns `None`.
+    pub fn list_entries<T>(
+        self,
+        directory: &str,
+        parse_name: impl Fn(&str) -> Option<T>,
+    ) -> anyhow::Result<Vec<(T, ObjectEntry)>> {
         let directory = format!("{}/{directory}", self.id);
-        let entries = self.archive.list_objects(&directory)?.into_iter();
-        Ok(entries.map(move |mut entry| entry.name.split_off(directory.len() + 1)))
+        let parse_entry = |entry: ObjectEntry| {
+            Some((parse_name(entry.name.strip_prefix(&directory)?.strip_prefix('/')?)?, entry))
+        };
+        Ok(self.archive.list_objects(&directory)?.into_iter().filter_map(parse_entry).collect())
+    }
+
+    fn read_value<T: DeserializeOwned>(self, name: &str) -> anyhow::Result<T> {
+        Ok(extensible::decode(&self.read_object(name)?)
+            .map_err(|error| CorruptObject::new(name, error))?)
     }
 
     fn read_object(self, name: &str) -> anyhow::Result<Vec<u8>> {
@@ -163,23 +241,32 @@ impl BackupObjects<'_> {
         let trailer = bytes.split_off(bytes.len().saturating_sub(8));
         ensure!(
             bytes.len() >= 4 && trailer == compute_checksum(name, &bytes),
-            "archive object {name} is corrupt: checksum mismatch; if it is deleted, a restore uses \
-             its predecessor"
+            CorruptObject::new(name, "checksum mismatch")
         );
         let version = bytes.split_off(bytes.len() - 4).try_into().expect("4 bytes");
         check_format_version(name, u32::from_le_bytes(version))?;
         Ok(bytes)
     }
 
-    fn write_object(self, name: &str, mut bytes: Vec<u8>) -> anyhow::Result<()> {
-        bytes.extend(FORMAT_VERSION.to_le_bytes());
-        bytes.extend(compute_checksum(name, &bytes));
-        match self.archive.create_object(name, bytes.into()) {
+    fn write_object(self, name: &str, bytes: Vec<u8>) -> anyhow::Result<()> {
+        match self.archive.create_object(name, append_trailer(name, bytes).into()) {
             // Another node has written it, possibly in another release's encoding.
             Err(ArchiveError::AlreadyExists(_)) => self.read_object(name).map(drop),
             result => Ok(result?),
         }
     }
+}
+
+/// Accepts only the spelling that nodes write. No object has block 0.
+pub(crate) fn parse_block(text: &str) -> Option<BlockNumber> {
+    let is_canonical = text.len() == 12 && text.bytes().all(|byte| byte.is_ascii_digit());
+    text.parse().ok().filter(|block: &BlockNumber| is_canonical && block.0 > 0)
+}
+
+fn append_trailer(name: &str, mut bytes: Vec<u8>) -> Vec<u8> {
+    bytes.extend(FORMAT_VERSION.to_le_bytes());
+    bytes.extend(compute_checksum(name, &bytes));
+    bytes
 }
 
 fn compute_checksum(name: &str, bytes: &[u8]) -> [u8; 8] {

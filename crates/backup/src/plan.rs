@@ -2,14 +2,14 @@
 
 use std::time::{Duration, SystemTime};
 
-use anyhow::Context;
+use anyhow::{Context, bail, ensure};
 use mergeledger_archive::{Archive, ArchiveUrl};
 use mergeledger_protocol::archive::{
-    ArchivePosition, ArchiveState, InheritedHistory, ShardArchive,
+    ArchivePosition, ArchiveState, InheritedHistory, ShardArchive, ShardBlocks,
 };
 use mergeledger_protocol::backup::{Origin, OriginDetails, RestoreRequest};
 use mergeledger_protocol::extensible;
-use mergeledger_types::{BlockNumber, Lineage};
+use mergeledger_types::{BlockNumber, Lineage, ShardId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -17,6 +17,7 @@ use crate::catalog::{list_backups, list_gaps, select_point};
 use crate::history::ShardHistory;
 use crate::objects::{BackupObjects, RestorePoint};
 use crate::parallel::{REQUEST_THREAD_COUNT, map_in_parallel};
+use crate::repairs::{describe_needed_loss, find_needed_loss, list_repairs, select_losses};
 
 /// How far this machine's clock may be behind that of the old cluster.
 const CLOCK_MARGIN: Duration = Duration::from_secs(3600);
@@ -40,6 +41,44 @@ pub(crate) struct Plan {
     pub checkpoint_blocks: Vec<BlockNumber>,
     /// Indexed by shard: the end of the objects that are inherited. Empty if all history is copied.
     pub forks: Vec<ArchivePosition>,
+    /// The declared losses through the restored block.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub losses: Vec<ShardBlocks>,
+}
+
+impl Plan {
+    /// Returns a plan that restores `block`, and copies all history.
+    pub fn new(
+        archive: &Archive,
+        point: &RestorePoint,
+        mut losses: Vec<ShardBlocks>,
+        block: BlockNumber,
+    ) -> anyhow::Result<Self> {
+        let shards: Vec<_> = point.get_shard_count().iter_shards().collect();
+        let checkpoint_blocks = map_in_parallel(&shards, REQUEST_THREAD_COUNT, |&shard| {
+            let blocks = BackupObjects { archive, id: point.id }.list_checkpoints(shard)?;
+            Ok(blocks.into_iter().rfind(|&other| other <= block).unwrap_or_default())
+        })?;
+        losses.retain(|loss| loss.first_block <= block);
+        let (url, point) = (archive.get_url().clone(), point.clone());
+        Ok(Self { url, point, checkpoint_blocks, forks: Vec::new(), losses })
+    }
+
+    pub fn find_oldest_checkpoint(&self) -> BlockNumber {
+        self.checkpoint_blocks.iter().copied().min().unwrap_or_default()
+    }
+
+    pub fn get_history<'a>(&'a self, archive: &'a Archive, shard: ShardId) -> ShardHistory<'a> {
+        ShardHistory { archive, point: &self.point, losses: &self.losses, shard }
+    }
+}
+
+/// Returns those through the block of `target`. A restore must then inherit the history.
+pub fn list_declared_losses(target: &RestoreTarget) -> anyhow::Result<Vec<ShardBlocks>> {
+    let archive = Archive::open(&target.url)?;
+    let mut losses = select_losses(&list_repairs(&archive, &read_points(&archive, target)?.0)?);
+    losses.retain(|loss| target.block.is_none_or(|block| loss.first_block <= block));
+    Ok(losses)
 }
 
 pub fn find_restore_point(target: &RestoreTarget) -> anyhow::Result<RestorePoint> {
@@ -67,18 +106,27 @@ pub fn plan_restore(
     let (point, points) = &read_points(&archive, target)?;
     let restored_block = target.block.unwrap_or(point.get_block());
 
-    let objects = BackupObjects { archive: &archive, id: point.id };
-    let shards: Vec<_> = point.get_shard_count().iter_shards().collect();
-    let checkpoint_blocks = map_in_parallel(&shards, REQUEST_THREAD_COUNT, |&shard| {
-        let blocks = objects.list_checkpoints(shard)?.into_iter();
-        Ok(blocks.filter(|&block| block <= restored_block).max().unwrap_or_default())
+    let losses = select_losses(&list_repairs(&archive, point)?);
+    let mut plan = Plan::new(&archive, point, losses, restored_block)?;
+    if let Some(loss) =
+        find_needed_loss(&plan.losses, plan.find_oldest_checkpoint(), restored_block)
+    {
+        bail!("block {restored_block} is not restorable: {}", describe_needed_loss(loss));
+    }
+    // A copy would omit the lost blocks' IDs, which could then be paid again.
+    ensure!(
+        inherits_history || plan.losses.is_empty(),
+        "{} are declared lost, so the new cluster must have the archive {} and {} shards",
+        plan.losses[0],
+        target.url,
+        point.get_shard_count().0
+    );
+    let forked_shards =
+        Vec::from_iter(point.get_shard_count().iter_shards().filter(|_| inherits_history));
+    plan.forks = map_in_parallel(&forked_shards, REQUEST_THREAD_COUNT, |&shard| {
+        plan.get_history(&archive, shard).find_fork(restored_block)
     })?;
-    let forked_shards = if inherits_history { &shards[..] } else { &[] };
-    let forks = map_in_parallel(forked_shards, REQUEST_THREAD_COUNT, |&shard| {
-        ShardHistory { archive: &archive, point, shard }.find_fork(restored_block)
-    })?;
-    let archive_state = create_archive_state(point, &forks);
-    let plan = Plan { url: target.url.clone(), point: point.clone(), checkpoint_blocks, forks };
+    let archive_state = create_archive_state(point, &plan.forks);
     let plan = extensible::encode(&plan);
 
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();

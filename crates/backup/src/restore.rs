@@ -8,11 +8,11 @@ use std::sync::mpsc;
 
 use anyhow::Context;
 use mergeledger_archive::Archive;
-use mergeledger_executor::{Replay, find_overlapping_shards};
+use mergeledger_executor::{HashSeed, Replay, find_overlapping_shards};
 use mergeledger_node::{RestoreJob, write_ledger_checkpoint};
 use mergeledger_protocol::extensible;
 use mergeledger_storage::{CatalogWriter, ShardStore};
-use mergeledger_types::{BlockNumber, DecidedBlock, ShardId};
+use mergeledger_types::{BlockNumber, DecidedBlock, ShardCount, ShardId};
 
 use crate::history::ShardHistory;
 use crate::objects::BackupObjects;
@@ -28,7 +28,7 @@ const PREFETCH_BLOCK_COUNT: usize = 64;
 struct NodeRestore<'a> {
     job: &'a RestoreJob,
     plan: &'a Plan,
-    objects: BackupObjects<'a>,
+    archive: &'a Archive,
     /// A step is one block of one shard. Copying history takes about as long as all other work.
     copy_step_count: AtomicU64,
     replay_permille: AtomicU64,
@@ -36,10 +36,9 @@ struct NodeRestore<'a> {
 
 pub fn restore_shards(job: &RestoreJob, core_count: usize) -> anyhow::Result<()> {
     let plan: Plan = extensible::decode(&job.plan).context("the restore plan is malformed")?;
-    let archive = Archive::open(&plan.url)?;
-    let objects = BackupObjects { archive: &archive, id: plan.point.id };
+    let archive = &Archive::open(&plan.url)?;
     let (copy_step_count, replay_permille) = Default::default();
-    let restore = NodeRestore { job, plan: &plan, objects, copy_step_count, replay_permille };
+    let restore = NodeRestore { job, plan: &plan, archive, copy_step_count, replay_permille };
     tracing::info!(url = %plan.url, block = %job.origin.restored_block, "restoring a backup");
 
     let (replay, stores) = std::thread::scope(|scope| {
@@ -57,48 +56,57 @@ pub fn restore_shards(job: &RestoreJob, core_count: usize) -> anyhow::Result<()>
     Ok(())
 }
 
+/// Computes the accounts of the shards `targets` at `last_block`. `report_progress` gets permilles.
+pub(crate) fn replay_outcomes(
+    archive: &Archive,
+    plan: &Plan,
+    last_block: BlockNumber,
+    targets: (&[ShardId], ShardCount),
+    hash_seed: HashSeed,
+    report_progress: impl Fn(u64) + Send,
+) -> anyhow::Result<Replay> {
+    let mut replay = Replay::new(plan.checkpoint_blocks.clone(), targets, hash_seed);
+    let (checkpoints, objects) =
+        (replay.list_needed_checkpoints(), BackupObjects { archive, id: plan.point.id });
+    for &(source, block) in checkpoints.iter().filter(|(_, block)| block.0 > 0) {
+        replay.load_checkpoint(source, &objects.read_checkpoint(source, block)?)?;
+    }
+    let earliest_block = checkpoints.iter().map(|&(_, block)| block).min();
+    let Some(earliest_block) = earliest_block.filter(|&block| block < last_block) else {
+        return Ok(replay);
+    };
+    let (sender, receiver) = mpsc::sync_channel(PREFETCH_BLOCK_COUNT);
+    let send_outcomes = move || {
+        let source_count = plan.point.get_shard_count();
+        // The order of the shards fixes that of the accounts, which must be equal on all replicas.
+        for source in source_count.iter_shards() {
+            for block in
+                plan.get_history(archive, source).read_blocks(earliest_block + 1..=last_block)?
+            {
+                sender.send((source, block?))?;
+            }
+            report_progress((u64::from(source.0) + 1) * 1000 / u64::from(source_count.0));
+        }
+        anyhow::Ok(())
+    };
+    std::thread::scope(|scope| {
+        let reader = scope.spawn(send_outcomes);
+        let result =
+            receiver.into_iter().try_for_each(|(source, block)| replay.apply_block(source, &block));
+        let read_result = reader.join().expect("the reader does not panic");
+        result.map_err(Into::into).and(read_result)
+    })?;
+    Ok(replay)
+}
+
 impl NodeRestore<'_> {
     fn replay_outcomes(&self) -> anyhow::Result<Replay> {
         let RestoreJob { shards, shard_count, hash_seed, origin, .. } = self.job;
-        let checkpoint_blocks = self.plan.checkpoint_blocks.clone();
-        let mut replay = Replay::new(checkpoint_blocks, (shards, *shard_count), *hash_seed);
-        let checkpoints = replay.list_needed_checkpoints();
-        for &(source, block) in checkpoints.iter().filter(|(_, block)| block.0 > 0) {
-            replay.load_checkpoint(source, &self.objects.read_checkpoint(source, block)?)?;
-        }
-        let earliest_block = checkpoints.iter().map(|&(_, block)| block).min();
-        let Some(earliest_block) = earliest_block.filter(|&block| block < origin.restored_block)
-        else {
-            return Ok(replay);
-        };
-        // The order of the shards fixes that of the accounts, which must be equal on all replicas.
-        let (sender, receiver) = mpsc::sync_channel(PREFETCH_BLOCK_COUNT);
-        std::thread::scope(|scope| {
-            let reader = scope.spawn(move || self.send_outcomes(earliest_block + 1, sender));
-            let result = receiver
-                .into_iter()
-                .try_for_each(|(source, block)| replay.apply_block(source, &block));
-            let read_result = reader.join().expect("the reader does not panic");
-            result.map_err(Into::into).and(read_result)
-        })?;
-        Ok(replay)
-    }
-
-    fn send_outcomes(
-        &self,
-        first_block: BlockNumber,
-        sender: mpsc::SyncSender<(ShardId, DecidedBlock)>,
-    ) -> anyhow::Result<()> {
-        let source_count = self.plan.point.get_shard_count();
-        for source in source_count.iter_shards() {
-            for block in self.read_blocks(source, first_block)? {
-                sender.send((source, block?))?;
-            }
-            let permille = (u64::from(source.0) + 1) * 1000 / u64::from(source_count.0);
+        let (block, targets) = (origin.restored_block, (&shards[..], *shard_count));
+        replay_outcomes(self.archive, self.plan, block, targets, *hash_seed, |permille| {
             self.replay_permille.store(permille, Ordering::Relaxed);
             self.report_progress(0);
-        }
-        Ok(())
+        })
     }
 
     /// Fills the shard's history through the base block.
@@ -152,7 +160,7 @@ impl NodeRestore<'_> {
     }
 
     fn get_history(&self, shard: ShardId) -> ShardHistory<'_> {
-        ShardHistory { archive: self.objects.archive, point: &self.plan.point, shard }
+        self.plan.get_history(self.archive, shard)
     }
 
     /// Joins the operations of `shard` from one block of several source shards.

@@ -1,7 +1,8 @@
-//! A running node's part of the backup. The sequencer's leader writes restore points, and every
-//! replica may upload the checkpoint that it has written for itself.
+//! A running node's part of the backup. The sequencer's leader writes and audits restore points, and
+//! every replica may upload the checkpoint that it has written for itself.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use mergeledger_archive::Archive;
@@ -10,7 +11,9 @@ use mergeledger_protocol::backup::BackupStatus;
 use mergeledger_storage::check_archive_marker;
 use mergeledger_types::{BlockNumber, ShardId};
 
+use crate::audit::AuditSchedule;
 use crate::objects::{BackupObjects, PointName, RestorePoint};
+use crate::repairs::select_losses;
 
 /// A shard's checkpoint is uploaded once its log has grown by this multiple of the checkpoint's
 /// size, and by the minimum. That bounds both their share of the archive and a restore's replay.
@@ -21,6 +24,9 @@ const MIN_LOG_BYTES_PER_CHECKPOINT: u64 = 16 << 20;
 const RECENT_POINT_COUNT: usize = 8;
 const SECONDS_PER_HOUR: u64 = 3600;
 
+/// A node looks for lost checkpoints and declared losses this often, and for each requested backup.
+const LISTING_INTERVAL: Duration = Duration::from_secs(600);
+
 pub struct Uploader {
     archive: Archive,
     status: BackupStatus,
@@ -29,6 +35,14 @@ pub struct Uploader {
     shards: BTreeMap<ShardId, ShardSchedule>,
     /// The shards below this one are known to have a usable checkpoint.
     replayable_shard_count: u16,
+    /// The last one that this node has written since it became the leader.
+    last_point: Option<RestorePoint>,
+    audits: Option<AuditSchedule>,
+    repair_requests: Vec<(ShardId, BlockNumber)>,
+    /// The time of the last listing, and the requested block at that time.
+    last_listing: Option<(Instant, BlockNumber)>,
+    /// The last block that is declared lost, in any shard.
+    last_lost_block: BlockNumber,
 }
 
 #[derive(Default)]
@@ -49,6 +63,11 @@ impl Uploader {
             expiring_points: VecDeque::new(),
             shards: BTreeMap::new(),
             replayable_shard_count: 0,
+            last_point: None,
+            audits: None,
+            repair_requests: Vec::new(),
+            last_listing: None,
+            last_lost_block: BlockNumber(0),
         }
     }
 
@@ -56,25 +75,77 @@ impl Uploader {
         &self.status
     }
 
+    /// Returns the first missing or corrupt block of each shard in which an audit has just found one.
+    pub fn take_repair_requests(&mut self) -> Vec<(ShardId, BlockNumber)> {
+        std::mem::take(&mut self.repair_requests)
+    }
+
     /// Uploads at most one restore point and one checkpoint. Returns whether more may be due.
     pub fn run_step(&mut self, source: &BackupSource) -> bool {
-        let (point, checkpoint) = (self.upload_point(source), self.upload_due_checkpoint(source));
-        let has_more_work = matches!(checkpoint, Ok(true));
+        let point = self.upload_point(source);
+        let checkpoint =
+            self.find_lost_checkpoints(source).and_then(|()| self.upload_due_checkpoint(source));
+        self.poll_audits(source);
+        let has_more_work = matches!(checkpoint, Ok(true))
+            || self.status.audit.is_some_and(|audit| audit.is_serving_request);
         let error = point.and(checkpoint).err().map(|error| format!("{error:#}"));
+        let error = error.or_else(|| self.audits.as_ref()?.find_error());
         if let (Some(error), None) = (&error, &self.status.error) {
             tracing::warn!(%error, "cannot extend the backup");
         }
         self.status.error = error;
+        self.status.min_checkpoint_block = self.find_min_checkpoint_block(source);
+        self.status.slow_transfer_count = Some(self.archive.get_slow_transfer_count());
         has_more_work
+    }
+
+    fn poll_audits(&mut self, source: &BackupSource) {
+        if !source.is_leader {
+            (self.last_point, self.audits) = (None, None);
+        }
+        if let Some(point) = &self.last_point {
+            let audits =
+                self.audits.get_or_insert_with(|| AuditSchedule::new(self.archive.clone(), source));
+            self.repair_requests = audits.poll_audit(point, source.archive.requested_block);
+        }
+        let PointName { block, time_seconds } =
+            self.audits.as_ref().map(AuditSchedule::get_restorable_point).unwrap_or_default();
+        (self.status.restorable_block, self.status.restorable_time_seconds) = (block, time_seconds);
+        self.status.audit = self.audits.as_ref().map(AuditSchedule::get_status);
+    }
+
+    fn find_min_checkpoint_block(&self, source: &BackupSource) -> Option<BlockNumber> {
+        Some(source.config.find_replay_start_block()?.max(self.last_lost_block))
+    }
+
+    /// Makes the upload due for each shard whose checkpoint has vanished, or precedes a declared loss.
+    fn find_lost_checkpoints(&mut self, source: &BackupSource) -> anyhow::Result<()> {
+        let requested_block = source.archive.requested_block;
+        if self.last_listing.is_some_and(|(time, block)| {
+            time.elapsed() < LISTING_INTERVAL && block == requested_block
+        }) {
+            return Ok(());
+        }
+        let objects = BackupObjects { archive: &self.archive, id: source.lineage };
+        let losses = select_losses(&objects.list_repairs()?);
+        self.last_lost_block = losses.iter().map(|loss| loss.last_block).max().unwrap_or_default();
+        for (&shard, schedule) in &mut self.shards {
+            if let Some(block) = schedule.known_block
+                && (block < self.last_lost_block
+                    || objects.list_checkpoints(shard)?.pop() < Some(block))
+            {
+                *schedule = ShardSchedule::default();
+            }
+        }
+        self.last_listing = Some((Instant::now(), requested_block));
+        Ok(())
     }
 
     fn upload_point(&mut self, source: &BackupSource) -> anyhow::Result<()> {
         let BackupSource { lineage, config, archive, last_cut, .. } = source;
         let block = archive.find_complete_block();
-        if !source.is_leader
-            || block <= self.status.restorable_block
-            || !self.is_replayable(source, block)?
-        {
+        let last_name = self.last_point.as_ref().map(RestorePoint::get_name).unwrap_or_default();
+        if !source.is_leader || block <= last_name.block || !self.is_replayable(source, block)? {
             return Ok(());
         }
         let shards = config.get_shard_count().iter_shards();
@@ -90,13 +161,10 @@ impl Uploader {
         Self::check_marker(objects, source)?;
         objects.write_point(&point)?;
 
-        if name.time_seconds / SECONDS_PER_HOUR
-            == self.status.restorable_time_seconds / SECONDS_PER_HOUR
-        {
+        if name.time_seconds / SECONDS_PER_HOUR == last_name.time_seconds / SECONDS_PER_HOUR {
             self.expiring_points.push_back(name);
         }
-        (self.status.restorable_block, self.status.restorable_time_seconds) =
-            (block, name.time_seconds);
+        self.last_point = Some(point);
         if self.expiring_points.len() > RECENT_POINT_COUNT
             && let Some(name) = self.expiring_points.pop_front()
             && let Err(error) = objects.delete_point(name)
@@ -132,7 +200,7 @@ impl Uploader {
 
     /// Returns whether a checkpoint was due.
     fn upload_due_checkpoint(&mut self, source: &BackupSource) -> anyhow::Result<bool> {
-        let Some(start_block) = source.config.find_replay_start_block() else { return Ok(false) };
+        let Some(start_block) = self.find_min_checkpoint_block(source) else { return Ok(false) };
         let is_replica =
             |&shard: &ShardId| source.config.get_placement(shard).replicas.contains(&source.node);
         let shards: Vec<_> =

@@ -56,3 +56,15 @@ impl fmt::Display for ArchiveHealth {
         }
     }
 }
+
+/// Combines the leader's audit with the losses that only a read of an object's content has found.
+pub fn find_restorable_block<'a>(
+    statuses: impl Iterator<Item = &'a NodeStatus> + Clone,
+) -> Option<BlockNumber> {
+    let backups = statuses.clone().filter_map(|status| status.backup.as_ref());
+    let audited_block = backups.map(|backup| backup.restorable_block).max()?;
+    let losses =
+        statuses.filter_map(|status| status.archive.as_ref()).flat_map(|archive| &archive.losses);
+    let block = losses.map(|loss| loss.first_block.saturating_sub(1)).fold(audited_block, Ord::min);
+    (block.0 > 0).then_some(block)
+}

@@ -8,7 +8,7 @@ use mergeledger_client::{Client, ClientError, ClusterConfig, NodeRecord, NodeSta
 use mergeledger_types::{BlockNumber, Lineage, NodeId};
 use serde::Serialize;
 
-use crate::archive_health::ArchiveHealth;
+use crate::archive_health::{ArchiveHealth, find_restorable_block};
 use crate::indexer_health::IndexerHealth;
 use crate::output::{Table, join_items};
 
@@ -37,7 +37,7 @@ pub struct ClusterHealth {
     /// Unreachable nodes that lack their share of the replicas.
     pub unreachable_destinations: Vec<NodeId>,
     pub archive: Option<ArchiveHealth>,
-    /// The newest restore point that a reachable node has written since its start.
+    /// The last block that a restore would reach.
     pub restorable_block: Option<BlockNumber>,
     pub backup_error: Option<String>,
     /// The ledger that this one was restored from, and its last restored block.
@@ -122,10 +122,8 @@ impl ClusterHealth {
         let duplicate_id_nodes: Vec<_> =
             statuses().filter(has_duplicate_id).map(|status| status.node).collect();
 
-        let backups = || statuses().filter_map(|status| status.backup.as_ref());
-        let restorable_block =
-            backups().map(|backup| backup.restorable_block).max().filter(|block| block.0 > 0);
-        let backup_error = backups().find_map(|backup| backup.error.clone());
+        let restorable_block = find_restorable_block(statuses());
+        let backup_error = statuses().find_map(|status| status.backup.as_ref()?.error.clone());
         let has_fault = has_corruption
             || has_archive_error
             || backup_error.is_some()
@@ -246,6 +244,8 @@ impl fmt::Display for ClusterHealth {
         self.archive.iter().try_for_each(|archive| archive.fmt(output))?;
         if let Some(block) = self.restorable_block {
             writeln!(output, "Backup      restorable through block {block}")?;
+        } else if self.archive.is_some() {
+            writeln!(output, "Backup      no block is known to be restorable")?;
         }
         if let Some(error) = &self.backup_error {
             writeln!(output, "Backup      failing: {error}")?;

@@ -590,8 +590,9 @@ impl Node {
         self.exchange.bypass_late_sources(waiters.into_iter(), context);
         // Before that, the replicas that need the log do not exist yet.
         if context.feed.is_registered() {
-            if self.backup_status.is_some() {
-                request_backup_checkpoint(&mut self.replicas, context);
+            if let Some(BackupStatus { min_checkpoint_block: Some(block), .. }) = self.backup_status
+            {
+                request_backup_checkpoint(&mut self.replicas, block);
             }
             self.retention.schedule_checkpoint(&mut self.replicas, context);
             self.retention.recycle_segments(&mut self.replicas, context);

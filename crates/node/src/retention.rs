@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use mergeledger_types::MonotonicTime;
+use mergeledger_types::{BlockNumber, MonotonicTime};
 
 use crate::context::Context;
 use crate::replica::Replica;
@@ -103,10 +103,9 @@ impl Retention {
     }
 }
 
-/// The first restore point after an upgrade from rules version 1 waits for a later checkpoint of
-/// every shard, so these are written at once.
-pub(crate) fn request_backup_checkpoint(replicas: &mut ReplicaSet, context: &Context) {
-    let Some(start_block) = context.feed.config.find_replay_start_block() else { return };
+/// After an upgrade from rules version 1, or a loss of history, a restore needs a checkpoint of every
+/// shard from `start_block` on. So these are written at once.
+pub(crate) fn request_backup_checkpoint(replicas: &mut ReplicaSet, start_block: BlockNumber) {
     let is_outdated = |replica: &&mut Replica| {
         replica.get_finished_block() >= start_block
             && replica.get_replaceable_checkpoint_block().is_some_and(|block| block < start_block)

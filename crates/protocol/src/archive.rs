@@ -1,5 +1,7 @@
 //! How far each shard's history is in the archive, according to the sequencer.
 
+use std::fmt;
+
 use mergeledger_types::{BlockNumber, Lineage, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +44,25 @@ pub struct ShardArchive {
     pub recorded: ArchivePosition,
     /// The next position, and the node whose vote awaits a second one.
     pub proposed: Option<(ArchivePosition, NodeId)>,
+}
+
+/// A range of one shard's history. `lineage` is the first component of its objects' names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ShardBlocks {
+    pub lineage: Lineage,
+    pub shard: ShardId,
+    pub first_block: BlockNumber,
+    pub last_block: BlockNumber,
+}
+
+impl fmt::Display for ShardBlocks {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "blocks {} to {} of shard {}",
+            self.first_block, self.last_block, self.shard
+        )
+    }
 }
 
 /// Objects that a restored ledger shares with an origin.

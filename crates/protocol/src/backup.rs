@@ -70,11 +70,32 @@ pub enum RestoreProgress {
 pub struct BackupStatus {
     pub archive_url: String,
     pub deletes_local_history: bool,
-    /// Of the last restore point that this process wrote; 0 if there is none. The sequencer's
-    /// leader writes them, so the maximum over all nodes is the newest.
+    /// The last block that a restore would reach. It is 0 unless this node leads the sequencer.
     pub restorable_block: BlockNumber,
     /// The approximate time of `restorable_block`, since the Unix epoch.
     pub restorable_time_seconds: u64,
-    /// Why this node's last upload of a restore point or a checkpoint failed.
+    /// Why this node's last upload of a restore point or a checkpoint, or its last audit, failed.
     pub error: Option<String>,
+    /// `None` unless this node leads the sequencer.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub audit: Option<AuditStatus>,
+    /// A restore needs a checkpoint of every shard from this block on.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub min_checkpoint_block: Option<BlockNumber>,
+    /// Rises while a slow archive request makes progress.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub slow_transfer_count: Option<u64>,
+}
+
+/// The leader's check that the archive has every object that a restore needs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct AuditStatus {
+    pub is_serving_request: bool,
+    /// The requests up to this block have had their audit.
+    pub served_block: BlockNumber,
+    /// The shards with a missing or corrupt object.
+    pub broken_shard_count: usize,
+    /// The sum of those shards' blocks before that object.
+    pub intact_block_count: u64,
 }

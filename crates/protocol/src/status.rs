@@ -88,6 +88,9 @@ pub struct ArchiveStatus {
     pub lag_millis: u64,
     /// A failure of this node's requests that has not ended yet.
     pub error: Option<String>,
+    /// Each shard's oldest undeclared blocks that are intact neither in the archive nor on this node.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub losses: Vec<crate::archive::ShardBlocks>,
 }
 
 /// Totals since the node started.

@@ -21,7 +21,7 @@ pub fn create_restorer(core_count: usize) -> Restorer {
 /// The thread ends with the event loop.
 pub fn spawn_uploader(archive: Archive, inputs: InputSender) -> io::Result<()> {
     let mut uploader = Uploader::new(archive);
-    inputs.send_input(Input::BackupStatus(uploader.get_status().clone()));
+    inputs.send_input(Input::BackupStatus(uploader.get_status().clone().into()));
     let run_steps = move || {
         lower_thread_priority(NICENESS);
         loop {
@@ -29,7 +29,10 @@ pub fn spawn_uploader(archive: Archive, inputs: InputSender) -> io::Result<()> {
             inputs.send_input(Input::BackupSourceRequest(sender));
             let Ok(source) = receiver.blocking_recv() else { return };
             let has_more_work = source.is_some_and(|source| uploader.run_step(&source));
-            inputs.send_input(Input::BackupStatus(uploader.get_status().clone()));
+            inputs.send_input(Input::BackupStatus(uploader.get_status().clone().into()));
+            for (shard, block) in uploader.take_repair_requests() {
+                inputs.send_input(Input::ArchiveRepairRequest(shard, block));
+            }
             thread::sleep(if has_more_work { BUSY_STEP_INTERVAL } else { IDLE_STEP_INTERVAL });
         }
     };

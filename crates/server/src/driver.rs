@@ -102,7 +102,10 @@ impl Driver {
             Input::BackupSourceRequest(reply) => {
                 reply.send(self.node.get_backup_source()).ok();
             }
-            Input::BackupStatus(status) => self.node.set_backup_status(status),
+            Input::BackupStatus(status) => self.node.set_backup_status(*status),
+            Input::ArchiveRepairRequest(shard, block) => {
+                self.node.request_archive_repair(shard, block)
+            }
             Input::Shutdown => {
                 self.node.begin_shutdown(now);
                 self.stop_time.get_or_insert(now + HANDOVER_DURATION);

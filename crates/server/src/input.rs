@@ -11,7 +11,7 @@ use mergeledger_protocol::client::RequestFrame;
 use mergeledger_protocol::peer::PeerFrame;
 
 use mergeledger_transport::Connection;
-use mergeledger_types::NodeId;
+use mergeledger_types::{BlockNumber, NodeId, ShardId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use crate::clients::ClientHandle;
@@ -36,7 +36,8 @@ pub(crate) enum Input {
     JobResult(JobResult),
     StatusRequest(oneshot::Sender<ServerStatus>),
     BackupSourceRequest(oneshot::Sender<Option<BackupSource>>),
-    BackupStatus(BackupStatus),
+    BackupStatus(Box<BackupStatus>),
+    ArchiveRepairRequest(ShardId, BlockNumber),
     Shutdown,
 }
 

@@ -4,15 +4,16 @@ mod request;
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::ops::Range;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
 
 use self::request::{ReportProgress, RequestRunner};
 use crate::ObjectEntry;
 use crate::backend::{Backend, WriteMode, allocate_buffer};
+use crate::progress::ProgressMonitor;
 
 /// The unit of progress. A write syncs each one, because the last sync would otherwise transfer
 /// the whole object.
@@ -24,8 +25,8 @@ pub struct DirectoryBackend {
 }
 
 impl DirectoryBackend {
-    pub fn new(root: PathBuf, timeout: Duration) -> Self {
-        Self { root, runner: RequestRunner::new(timeout) }
+    pub fn new(root: PathBuf, monitor: ProgressMonitor) -> Self {
+        Self { root, runner: RequestRunner::new(monitor) }
     }
 }
 

@@ -2,9 +2,9 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
-use std::{io, thread, time::Duration};
+use std::{io, thread, time::Instant};
 
-use crate::backend::create_timeout_error;
+use crate::progress::ProgressMonitor;
 
 /// Bounds the memory of the requests that have timed out and still block their threads.
 const MAX_ABANDONED_BYTES: usize = 256 << 20;
@@ -14,7 +14,7 @@ const THREAD_STACK_BYTES: usize = 512 << 10;
 pub type ReportProgress<'a> = &'a dyn Fn() -> io::Result<()>;
 
 pub struct RequestRunner {
-    timeout: Duration,
+    monitor: ProgressMonitor,
     abandoned_bytes: Arc<AtomicUsize>,
 }
 
@@ -31,8 +31,8 @@ impl Drop for Reservation {
 }
 
 impl RequestRunner {
-    pub fn new(timeout: Duration) -> Self {
-        Self { timeout, abandoned_bytes: Arc::default() }
+    pub fn new(monitor: ProgressMonitor) -> Self {
+        Self { monitor, abandoned_bytes: Arc::default() }
     }
 
     /// `payload_bytes` is the memory that `request` owns.
@@ -53,15 +53,17 @@ impl RequestRunner {
             let result = request(&|| sender.send(None).map_err(|_| io::ErrorKind::TimedOut.into()));
             drop((sender.send(Some(result)), thread_reservation));
         })?;
-        while let Ok(event) = receiver.recv_timeout(self.timeout) {
-            if let Some(result) = event {
-                return result;
+        let start_time = Instant::now();
+        while let Ok(event) = receiver.recv_timeout(self.monitor.timeout) {
+            match event {
+                Some(result) => return result,
+                None => self.monitor.record_transfer(start_time),
             }
         }
         let byte_count = payload_bytes + THREAD_STACK_BYTES;
         self.abandoned_bytes.fetch_add(byte_count, Ordering::Relaxed);
         reservation.own_bytes.store(byte_count, Ordering::Relaxed);
-        Err(create_timeout_error(self.timeout))
+        Err(self.monitor.create_timeout_error())
     }
 }
 
@@ -71,8 +73,8 @@ mod tests {
 
     #[test]
     fn abandoned_requests_are_bounded_until_they_return() {
-        let (runner, (sender, receiver)) =
-            (RequestRunner::new(Duration::from_millis(200)), mpsc::channel::<()>());
+        let monitor = ProgressMonitor::new(std::time::Duration::from_millis(200));
+        let (runner, (sender, receiver)) = (RequestRunner::new(monitor), mpsc::channel::<()>());
         let result = runner.run_request(MAX_ABANDONED_BYTES, move |_| Ok(receiver.recv()));
         assert!(result.unwrap_err().to_string().contains("no progress for 200ms"));
         let result = runner.run_request(0, |_| Ok(()));

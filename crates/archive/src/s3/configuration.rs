@@ -1,12 +1,11 @@
 //! Configures `object_store` from an archive's URL and the environment.
 
-use std::time::Duration;
-
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, S3ConditionalPut};
 use object_store::{ClientConfigKey, RetryConfig};
 
 use super::transport::Connector;
 use crate::location::{S3Location, parse_endpoint};
+use crate::progress::ProgressMonitor;
 
 /// The settings that are part of a request's signature.
 const SIGNED_SETTINGS: [(AmazonS3ConfigKey, &str); 4] = [
@@ -16,14 +15,14 @@ const SIGNED_SETTINGS: [(AmazonS3ConfigKey, &str); 4] = [
     (AmazonS3ConfigKey::Region, "the parameter region, or AWS_REGION,"),
 ];
 
-pub fn create_store(location: &S3Location, timeout: Duration) -> Result<AmazonS3, String> {
+pub fn create_store(location: &S3Location, monitor: ProgressMonitor) -> Result<AmazonS3, String> {
     // This fails only if the process already has a provider.
     #[expect(deprecated, reason = "the alternative provider is a second, large C library")]
     rustls::crypto::ring::default_provider().install_default().ok();
     // Callers repeat failed calls, and should report an outage early.
-    let retry = RetryConfig { retry_timeout: timeout / 3, ..RetryConfig::default() };
+    let retry = RetryConfig { retry_timeout: monitor.timeout / 3, ..RetryConfig::default() };
     let builder = configure_s3(AmazonS3Builder::from_env(), location)?.with_retry(retry);
-    builder.with_http_connector(Connector { timeout }).build().map_err(|error| error.to_string())
+    builder.with_http_connector(Connector { monitor }).build().map_err(|error| error.to_string())
 }
 
 fn configure_s3(

@@ -5,7 +5,7 @@ mod listing;
 mod transport;
 
 use std::sync::{Arc, mpsc};
-use std::{io, ops::Range, time::Duration};
+use std::{io, ops::Range};
 
 use bytes::Bytes;
 use futures_util::TryStreamExt;
@@ -18,6 +18,7 @@ use tokio::runtime::{Builder, Runtime};
 use crate::ObjectEntry;
 use crate::backend::{Backend, WriteMode, allocate_buffer};
 use crate::location::S3Location;
+use crate::progress::ProgressMonitor;
 
 /// An error becomes part of the node's status.
 const MAX_ERROR_CHARACTER_COUNT: usize = 500;
@@ -39,8 +40,8 @@ struct ErrorDocument {
 }
 
 impl S3Backend {
-    pub fn new(location: &S3Location, timeout: Duration) -> Result<Self, String> {
-        let store = configuration::create_store(location, timeout)?;
+    pub fn new(location: &S3Location, monitor: ProgressMonitor) -> Result<Self, String> {
+        let store = configuration::create_store(location, monitor)?;
         let store = Arc::new(PrefixStore::new(store, location.prefix.clone()));
         let mut builder = Builder::new_multi_thread();
         let runtime = builder.thread_name("archive").worker_threads(1).enable_all().build();

@@ -3,8 +3,9 @@
 //! The library's own client limits the whole request. Its read timeout is no substitute, because it
 //! runs during the upload too.
 
+use std::convert::Infallible;
 use std::sync::Arc;
-use std::{convert::Infallible, time::Duration};
+use std::time::{Duration, Instant};
 
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use http_body::Frame;
@@ -17,7 +18,7 @@ use object_store::client::{
 use tokio::{sync::Notify, time};
 
 use super::listing::remove_foreign_keys;
-use crate::backend::create_timeout_error;
+use crate::progress::ProgressMonitor;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The unit of an upload's progress.
@@ -27,7 +28,7 @@ const MAX_DOCUMENT_BYTES: usize = 16 << 20;
 
 #[derive(Debug)]
 pub struct Connector {
-    pub timeout: Duration,
+    pub monitor: ProgressMonitor,
 }
 
 impl HttpConnector for Connector {
@@ -40,14 +41,14 @@ impl HttpConnector for Connector {
             .user_agent("mergeledger")
             .build()
             .map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() })?;
-        Ok(HttpClient::new(Transport { client, timeout: self.timeout }))
+        Ok(HttpClient::new(Transport { client, monitor: self.monitor.clone() }))
     }
 }
 
 #[derive(Debug)]
 struct Transport {
     client: reqwest::Client,
-    timeout: Duration,
+    monitor: ProgressMonitor,
 }
 
 #[async_trait::async_trait]
@@ -55,7 +56,7 @@ impl HttpService for Transport {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type=2"));
         let (head, body) = http::Response::from(self.send_request(request).await?).into_parts();
-        let body = StreamBody::new(receive_frames(body, self.timeout));
+        let body = StreamBody::new(receive_frames(body, self.monitor.clone()));
         let body = match head.status.is_success() {
             true if !is_listing => HttpResponseBody::new(body),
             is_success => {
@@ -86,23 +87,29 @@ impl Transport {
             });
             builder = builder.body(reqwest::Body::wrap_stream(stream::iter(chunks)));
         }
-        let wait_for_stall =
-            async { while time::timeout(self.timeout, progress.notified()).await.is_ok() {} };
+        let wait_for_stall = async {
+            let start_time = Instant::now();
+            while time::timeout(self.monitor.timeout, progress.notified()).await.is_ok() {
+                self.monitor.record_transfer(start_time);
+            }
+        };
         tokio::select! {
             result = builder.headers(head.headers).send() => result.map_err(convert_error),
-            () = wait_for_stall => Err(create_stall_error(self.timeout)),
+            () = wait_for_stall => Err(create_stall_error(&self.monitor)),
         }
     }
 }
 
 fn receive_frames(
     body: reqwest::Body,
-    timeout: Duration,
+    monitor: ProgressMonitor,
 ) -> impl Stream<Item = Result<Frame<bytes::Bytes>, HttpError>> {
-    let chunks = stream::try_unfold(body.into_data_stream(), move |mut chunks| async move {
-        let chunk = time::timeout(timeout, chunks.next()).await;
-        let chunk = chunk.map_err(|_| create_stall_error(timeout))?.transpose();
-        Ok(chunk.map_err(convert_error)?.map(|chunk| (chunk, chunks)))
+    let (state, start_time) = ((body.into_data_stream(), monitor), Instant::now());
+    let chunks = stream::try_unfold(state, move |(mut chunks, monitor)| async move {
+        let chunk = time::timeout(monitor.timeout, chunks.next()).await;
+        let chunk = chunk.map_err(|_| create_stall_error(&monitor))?.transpose();
+        monitor.record_transfer(start_time);
+        Ok(chunk.map_err(convert_error)?.map(|chunk| (chunk, (chunks, monitor))))
     });
     chunks.map_ok(Frame::data)
 }
@@ -115,6 +122,6 @@ fn convert_error(error: reqwest::Error) -> HttpError {
     HttpError::new_boxed(kind, message.into())
 }
 
-fn create_stall_error(timeout: Duration) -> HttpError {
-    HttpError::new(HttpErrorKind::Timeout, create_timeout_error(timeout))
+fn create_stall_error(monitor: &ProgressMonitor) -> HttpError {
+    HttpError::new(HttpErrorKind::Timeout, monitor.create_timeout_error())
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use futures_util::future::try_join_all;
 use mergeledger_archive::ArchiveUrl;
-use mergeledger_backup::{RestoreTarget, find_restore_point, plan_restore};
+use mergeledger_backup::{RestoreTarget, find_restore_point, list_declared_losses, plan_restore};
 use mergeledger_client::{Client, ClientError};
 use mergeledger_protocol::backup::{Origin, RestoreProgress};
 use mergeledger_types::{BlockNumber, Lineage, NodeId};
@@ -71,7 +71,7 @@ pub(super) async fn restore_nodes(client: &Client, target: &RestoreTarget) -> an
 }
 
 /// Inherited history has no copy outside the archive, which only a cluster that deletes local
-/// history has accepted.
+/// history has accepted. A history with declared losses cannot be copied.
 async fn can_inherit_history(client: &Client, target: &RestoreTarget) -> anyhow::Result<bool> {
     let (mut deletes_local_history, mut has_same_archive) = (false, true);
     for (record, status) in client.get_node_statuses().await {
@@ -84,6 +84,10 @@ async fn can_inherit_history(client: &Client, target: &RestoreTarget) -> anyhow:
     let shard_count = block_in_place(|| find_restore_point(target))?.get_shard_count();
     let is_compatible =
         has_same_archive && shard_count == client.get_cached_config().get_shard_count();
+    if let Some(loss) = block_in_place(|| list_declared_losses(target))?.first() {
+        eprintln!("warning: the backup lacks history, such as {loss}; those IDs stay in use");
+        return Ok(is_compatible);
+    }
     if deletes_local_history && !is_compatible {
         eprintln!(
             "warning: all history is copied to the nodes' disks, despite local_history_mib; a cluster \

@@ -10,7 +10,7 @@ use crate::ledger_content::LedgerContent;
 const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 
 /// Returns the cluster, and its content from before it had an archive.
-fn create_cluster_with_deleted_history(
+pub fn create_cluster_with_deleted_history(
     get_url: impl Fn(&TestCluster) -> String,
 ) -> (TestCluster, LedgerContent) {
     let cluster = TestCluster::start("--shards 1 --block-interval 50ms");

@@ -5,6 +5,7 @@ mod archive;
 mod archive_location;
 mod archive_loss;
 mod backup;
+mod backup_loss;
 mod bench;
 mod clickhouse;
 mod demo;

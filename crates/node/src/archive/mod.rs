@@ -105,6 +105,7 @@ impl Archiver {
             archived_block,
             lag_millis: lag_block_count * feed.config.block_interval.as_millis() as u64,
             error,
+            losses: self.shards.values().filter_map(|shard| shard.repairs.lost_blocks).collect(),
         })
     }
 

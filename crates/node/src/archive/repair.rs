@@ -5,8 +5,10 @@
 
 use std::collections::BTreeMap;
 
-use mergeledger_protocol::archive::ArchiveMessage;
-use mergeledger_storage::{ChainPosition, LinkCheck, LinkState};
+use mergeledger_protocol::archive::{ArchiveMessage, ShardBlocks};
+use mergeledger_storage::{
+    ArchiveFailure, ChainPosition, HistoryObjectId, LinkCheck, LinkState, StorageError,
+};
 use mergeledger_types::{BlockNumber, MonotonicTime, ShardId};
 
 use super::errors::{ArchiveErrors, ErrorSource};
@@ -24,6 +26,8 @@ pub(super) struct RepairQueue {
     /// Of the recent checks.
     check_times: BTreeMap<BlockNumber, MonotonicTime>,
     first_lost_block: Option<BlockNumber>,
+    /// What the check of `first_lost_block` has found.
+    pub lost_blocks: Option<ShardBlocks>,
 }
 
 impl RepairQueue {
@@ -73,18 +77,28 @@ impl RepairQueue {
         }
         let LinkState::Lost(error) = state else {
             if is_reported {
-                self.first_lost_block = None;
+                (self.first_lost_block, self.lost_blocks) = (None, None);
                 errors.clear_error(shard, ErrorSource::Loss);
             }
             return is_reported;
         };
         request_checks(shard, block, context);
         if self.first_lost_block.is_none_or(|first_block| block <= first_block) {
-            self.first_lost_block = Some(block);
+            (self.first_lost_block, self.lost_blocks) = (Some(block), find_lost_blocks(&error));
             errors.record_result::<()>(shard, ErrorSource::Loss, Err(error), context);
         }
         false
     }
+}
+
+fn find_lost_blocks(error: &StorageError) -> Option<ShardBlocks> {
+    let StorageError::Archive { object_name, failure: ArchiveFailure::Lost { last_block, .. } } =
+        error
+    else {
+        return None;
+    };
+    let HistoryObjectId { lineage, shard, first_block } = object_name.parse().ok()?;
+    Some(ShardBlocks { lineage, shard, first_block, last_block: *last_block })
 }
 
 /// Makes every holder of `shard`, which may include this node, check the archive at `block`.

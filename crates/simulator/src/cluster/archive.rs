@@ -107,8 +107,9 @@ impl Cluster {
                 is_hash_compatible(object.previous_hash, hash),
                 "{id:?} does not continue the chain"
             );
-            blocks.extend(object.decode_blocks().filter(|decided| decided.block <= last_block));
-            (id.first_block, hash) = (object.last_block + 1, object.hash);
+            let next_link = (object.last_block + 1, object.hash);
+            blocks.extend(object.into_blocks(id, id.first_block..=last_block).map(Result::unwrap));
+            (id.first_block, hash) = next_link;
         }
         assert_eq!(list_operations(&blocks), list_operations(expected), "archive of shard {shard}");
     }

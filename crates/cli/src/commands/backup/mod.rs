@@ -1,23 +1,26 @@
 //! `mergeledger backup`.
 
+mod create;
+mod recreate;
 mod replay;
+mod verify;
 
 use std::path::PathBuf;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, bail};
+use anyhow::Context;
 use mergeledger_archive::{Archive, ArchiveUrl};
-use mergeledger_backup::{PointName, back_up_directories, list_backups};
-use mergeledger_client::{AdminCommand, Client, NodeStatus};
+use mergeledger_backup::{PointName, RestoreTarget, list_backups};
+use mergeledger_client::{Client, NodeStatus};
 use mergeledger_types::{BlockNumber, Lineage};
 use serde_json::json;
 use tokio::task::block_in_place;
 
+use self::create::{create_offline_backup, create_online_backup};
 use crate::exit::{CommandResult, ExitStatus};
 use crate::options::GlobalOptions;
-use crate::output::{Table, create_progress_bar, print_result};
+use crate::output::{Table, print_result};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const NO_ARCHIVE: &str =
     "no reachable node has an archive; set `archive` in the node files, or see docs/backup.md";
 
@@ -33,97 +36,71 @@ pub enum Arguments {
         #[arg(value_parser = ArchiveUrl::parse_argument)]
         archive: Option<ArchiveUrl>,
     },
-    /// List restore points; every block up to a ledger's newest one is restorable
-    List {
-        /// Needs no running cluster [default: the cluster's archive]
-        #[arg(long, value_name = "URL", value_parser = ArchiveUrl::parse_argument)]
-        archive: Option<ArchiveUrl>,
+    /// List restore points, which map times to blocks
+    List(ArchiveOption),
+    /// Read everything that a restore would need, and report the last block that it would reach
+    Verify {
+        #[command(flatten)]
+        archive: ArchiveOption,
+        /// The last block to verify [default: that of the newest restore point]
+        #[arg(long, value_name = "BLOCK")]
+        to_block: Option<BlockNumber>,
+        /// The ledger to verify, if the archive has several
+        #[arg(long, value_name = "ID")]
+        lineage: Option<Lineage>,
+    },
+    /// Start a lost or emptied archive again, from the history that the nodes have
+    Recreate {
+        /// Accept the loss of the blocks that every replica has deleted; their IDs stay in use
+        #[arg(long)]
+        declare_lost: bool,
     },
     /// After a restore, give the lost operations their saved outcomes again, before callers return
     Replay(replay::Arguments),
 }
 
+#[derive(clap::Args)]
+pub struct ArchiveOption {
+    /// Needs no running cluster [default: the cluster's archive]
+    #[arg(long, value_name = "URL", value_parser = ArchiveUrl::parse_argument)]
+    archive: Option<ArchiveUrl>,
+}
+
+impl ArchiveOption {
+    async fn resolve_url(self, options: &GlobalOptions) -> anyhow::Result<ArchiveUrl> {
+        match self.archive {
+            Some(url) => Ok(url),
+            None => find_archive_url(&get_statuses(&options.connect_client().await?).await),
+        }
+    }
+}
+
 pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> CommandResult {
     match arguments {
-        Arguments::Create { data_directory, archive } => {
-            let (url, lineage, block) = match archive {
-                Some(url) => block_in_place(|| create_offline_backup(&data_directory, &url))?,
-                None => create_online_backup(options).await?,
-            };
-            let value = json!({"block": block, "lineage": lineage, "archive": url});
-            let text = format!("Lineage {lineage} is restorable through block {block} from {url}");
-            print_result(options, &value, text)?;
+        Arguments::Create { data_directory, archive: Some(url) } => {
+            block_in_place(|| create_offline_backup(options, &data_directory, &url))?;
         }
-        Arguments::List { archive } => {
-            let url = match archive {
-                Some(url) => url,
-                None => find_archive_url(&get_statuses(&options.connect_client().await?).await)?,
-            };
+        Arguments::Create { archive: None, .. } => {
+            create_online_backup(options, &options.connect_client().await?, |_| Ok(())).await?;
+        }
+        Arguments::List(archive) => {
+            let url = archive.resolve_url(options).await?;
             block_in_place(|| print_restore_points(options, &url))?;
+        }
+        Arguments::Verify { archive, to_block, lineage } => {
+            let target = RestoreTarget {
+                url: archive.resolve_url(options).await?,
+                lineage,
+                block: to_block,
+            };
+            return block_in_place(|| verify::run_command(options, &target));
+        }
+        Arguments::Recreate { declare_lost } => {
+            recreate::recreate_archive(options, declare_lost).await?
         }
         Arguments::Replay(arguments) => return replay::run_command(options, arguments).await,
     }
     Ok(ExitStatus::Success)
-}
-
-fn create_offline_backup(
-    directories: &[PathBuf],
-    url: &ArchiveUrl,
-) -> anyhow::Result<(ArchiveUrl, Lineage, BlockNumber)> {
-    let bar = create_progress_bar("backing up shards", Some(1));
-    let result = back_up_directories(directories, &Archive::open(url)?, |count, total_count| {
-        bar.set_length(total_count);
-        bar.set_position(count);
-    });
-    bar.finish_and_clear();
-    result.map(|point| (url.clone(), point.lineage, point.get_block()))
-}
-
-async fn create_online_backup(
-    options: &GlobalOptions,
-) -> anyhow::Result<(ArchiveUrl, Lineage, BlockNumber)> {
-    let client = options.connect_client().await?;
-    let url = find_archive_url(&get_statuses(&client).await)?;
-    let block = client.get_current_block().await?;
-    client.administer(AdminCommand::ArchiveThrough(block)).await?;
-    let spinner = create_progress_bar(&format!("archiving through block {block}"), None);
-    let block_interval = client.get_cached_config().block_interval;
-    let timeout = options.create_client_options().resolve_timeout(block_interval);
-    let result = wait_until_restorable(&client, block, timeout).await;
-    spinner.finish_and_clear();
-    Ok((url, client.get_lineage().await?, result?))
-}
-
-/// Fails once the archive has not grown for `timeout`, so a long backlog is no error.
-async fn wait_until_restorable(
-    client: &Client,
-    block: BlockNumber,
-    timeout: Duration,
-) -> anyhow::Result<BlockNumber> {
-    let (mut last_progress, mut progress_time) = (Default::default(), Instant::now());
-    loop {
-        let statuses = get_statuses(client).await;
-        let backups = || statuses.iter().filter_map(|status| status.backup.as_ref());
-        let archives = || statuses.iter().filter_map(|status| status.archive.as_ref());
-        let restorable_block = backups().map(|backup| backup.restorable_block).max();
-        if let Some(restorable_block) = restorable_block.filter(|&last| last >= block) {
-            return Ok(restorable_block);
-        }
-        // Uploads of later blocks are no progress.
-        let archived_block = archives().map(|archive| archive.archived_block).max();
-        let progress = (restorable_block, archived_block.min(Some(block)));
-        if progress > last_progress {
-            (last_progress, progress_time) = (progress, Instant::now());
-        } else if progress_time.elapsed() >= timeout {
-            let errors = archives().map(|archive| &archive.error);
-            let mut errors = errors.chain(backups().map(|backup| &backup.error)).flatten();
-            let cause = errors.next().map_or("see `mergeledger status`", String::as_str);
-            bail!(
-                "block {block} is not restorable, and no progress was made in {timeout:?}: {cause}"
-            );
-        }
-        tokio::time::sleep(POLL_INTERVAL).await;
-    }
 }
 
 async fn get_statuses(client: &Client) -> Vec<NodeStatus> {

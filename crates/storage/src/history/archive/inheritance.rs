@@ -1,14 +1,17 @@
 //! Starts the history of a restored shard with objects of its origin, as if they had been deleted.
 
-use mergeledger_types::ShardId;
+use mergeledger_types::{BlockNumber, ShardId};
 
-use super::catalog::Catalog;
-use super::deletion::create_entry_from_object;
-use super::name::HistoryObjectId;
-use super::object::HistoryObjectHeader;
-use crate::StorageError;
+use super::catalog::{Catalog, CatalogEntry};
+use super::chain::ChainCursor;
+use super::deletion::{create_entry_from_object, merge_ranges};
+use super::loss::IdList;
+use super::name::{HistoryObjectId, RepairKind, RepairListing};
+use super::object::{HistoryObjectHeader, UNKNOWN_HASH};
 use crate::history::Store;
 use crate::history::files::{BlockRange, ShardFiles};
+use crate::history::key::IndexEntry;
+use crate::{ArchiveFailure, StorageError};
 
 /// The shard must have no files, and must not be open.
 pub struct CatalogWriter {
@@ -32,9 +35,47 @@ impl CatalogWriter {
         };
         for objects in objects.chunks(self.files.options.catalog_file_entry_count) {
             let entries = objects.iter().map(convert_object).collect::<Result<_, _>>()?;
-            let replaced_file = self.catalog.append_entries(&self.files, entries)?;
-            replaced_file.map(|kind| self.files.remove_file(kind)).transpose()?;
+            self.append_entries(entries)?;
         }
         Ok(())
+    }
+
+    /// Continues the chain with blocks that are declared lost. The IDs that they may hold stay in use.
+    pub fn append_lost_blocks(
+        &mut self,
+        mut id: HistoryObjectId,
+        last_block: BlockNumber,
+    ) -> Result<(), StorageError> {
+        let listing = RepairListing::read(self.files.get_archive(id)?, id)?;
+        while id.first_block <= last_block {
+            let remainder = BlockRange { first: id.first_block, last: last_block };
+            let name = listing.format_name(RepairKind::IdList, remainder);
+            let (listed_blocks, list) =
+                IdList::find(self.files.get_archive(id)?, &listing, id.first_block)?
+                    .ok_or_else(|| name.create_error(ArchiveFailure::Missing))?;
+            let blocks = remainder.intersect_range(listed_blocks);
+            let outlier_blocks =
+                list.index_entries.iter().map(|&entry| IndexEntry(entry).get_block());
+            let outlier_blocks = outlier_blocks.filter(|&block| blocks.contains_block(block));
+            let outlier_range = outlier_blocks.clone().min().zip(outlier_blocks.max());
+            self.append_entries(vec![CatalogEntry {
+                blocks,
+                object: id,
+                object_hash: UNKNOWN_HASH,
+                next_cursor: ChainCursor { block: blocks.last, hash: UNKNOWN_HASH },
+                dense_ranges: merge_ranges(list.dense_ranges.iter().map(|&(_, keys)| keys)),
+                outlier_blocks: Vec::from_iter(
+                    outlier_range.map(|(first, last)| BlockRange { first, last }),
+                ),
+                has_unindexed_outliers: true,
+            }])?;
+            id.first_block = blocks.last + 1;
+        }
+        Ok(())
+    }
+
+    fn append_entries(&mut self, entries: Vec<CatalogEntry>) -> Result<(), StorageError> {
+        let replaced_file = self.catalog.append_entries(&self.files, entries)?;
+        replaced_file.map_or(Ok(()), |kind| self.files.remove_file(kind))
     }
 }

@@ -225,19 +225,15 @@ impl HistoryObject {
         Self { last_block, hash, previous_hash, blocks }
     }
 
-    /// Like [`Self::decode_blocks`], for the blocks in `range`.
+    /// Yields the non-empty blocks in `range`, in ascending order. `id` is for errors.
     pub fn into_blocks(
         self,
+        id: HistoryObjectId,
         range: RangeInclusive<BlockNumber>,
-    ) -> impl Iterator<Item = DecidedBlock> {
+    ) -> impl Iterator<Item = Result<DecidedBlock, StorageError>> {
+        let convert_error = move |error| id.to_name().create_corruption_error(error);
         (self.blocks.into_iter().filter(move |block| range.contains(&block.header.block)))
-            .map(|block| block.decode_operations().expect("a verified block is well-formed"))
-    }
-
-    /// Yields the non-empty blocks, in ascending order.
-    pub fn decode_blocks(&self) -> impl Iterator<Item = DecidedBlock> {
-        (self.blocks.iter())
-            .map(|block| block.decode_operations().expect("a verified block is well-formed"))
+            .map(move |block| block.decode_operations().map_err(convert_error))
     }
 }
 

@@ -1,0 +1,124 @@
+//! Finds the first break in one shard's chain, and reads only the objects that are new or changed.
+
+use std::time::SystemTime;
+
+use mergeledger_archive::ObjectEntry;
+use mergeledger_protocol::encode;
+use mergeledger_types::BlockNumber;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::history::{Cursor, ShardHistory};
+use crate::repairs::RepairObject;
+
+/// Bounds the directories that are read again after one object has changed.
+const MAX_SPAN_LINK_COUNT: u32 = 256;
+/// Up to this size, one request for the object costs less than the two for its directory.
+pub(super) const MAX_SMALL_OBJECT_BYTES: u64 = 256 << 10;
+
+/// Consecutive links that were intact. They still are while their listing has the same digest.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Span {
+    end: Cursor,
+    link_count: u32,
+    listing_digest: u64,
+    last_modification_time: SystemTime,
+}
+
+pub(super) struct ChainBreak {
+    pub block: BlockNumber,
+    pub cause: String,
+}
+
+pub(super) struct ChainAudit<'a> {
+    history: ShardHistory<'a>,
+    objects: Vec<(BlockNumber, ObjectEntry)>,
+    repairs: Vec<&'a RepairObject>,
+}
+
+impl<'a> ChainAudit<'a> {
+    pub fn list_chain(
+        history: ShardHistory<'a>,
+        repairs: &'a [RepairObject],
+    ) -> anyhow::Result<Self> {
+        let repairs =
+            repairs.iter().filter(|repair| repair.blocks.shard == history.shard).collect();
+        Ok(Self { history, objects: history.list_entries()?, repairs })
+    }
+
+    /// `spans` are those of earlier audits. One that has a break is kept, so that its changed objects
+    /// are read whole until they are intact.
+    pub fn find_break(&self, spans: &mut Vec<Span>) -> anyhow::Result<Option<ChainBreak>> {
+        let (mut start, mut index) = (Cursor::new(BlockNumber(1)), 0);
+        let end_block = self.history.get_end().object_block;
+        while start.first_block <= end_block {
+            let old_span = spans.get(index).copied();
+            let unchanged_span = old_span.filter(|span| {
+                span.listing_digest == self.create_span(start, span.end, 0).listing_digest
+            });
+            let (mut cursor, mut link_count) =
+                unchanged_span.map_or((start, 0), |span| (span.end, span.link_count));
+            let is_last_span = index + 1 >= spans.len();
+            while cursor.first_block <= end_block {
+                let block = cursor.first_block;
+                let old_span = old_span.filter(|span| block < span.end.first_block);
+                if old_span.is_none() && (!is_last_span || link_count >= MAX_SPAN_LINK_COUNT) {
+                    break;
+                }
+                let result = match self.needs_whole_read(block, old_span) {
+                    true => self.history.read_next_object(&mut cursor).map(drop),
+                    false => self.history.pass_next_header(&mut cursor),
+                };
+                match result {
+                    Err(error) if error.is_object_loss() => {
+                        return Ok(Some(ChainBreak { block, cause: error.to_string() }));
+                    }
+                    result => result?,
+                }
+                link_count += 1;
+            }
+            let end_index =
+                spans.partition_point(|span| span.end.first_block <= cursor.first_block);
+            spans.splice(index..end_index, [self.create_span(start, cursor, link_count)]);
+            (start, index) = (cursor, index + 1);
+        }
+        Ok(None)
+    }
+
+    /// Two replicas have verified a new object's content. It precedes its successor unless it changed.
+    fn needs_whole_read(&self, block: BlockNumber, old_span: Option<Span>) -> bool {
+        let successor = self.objects.get(self.objects.partition_point(|object| object.0 <= block));
+        let verified_time = (old_span.map(|span| span.last_modification_time))
+            .or(successor.map(|(_, entry)| entry.modification_time));
+        self.iter_entries(block, block + 1).any(|entry| {
+            entry.byte_count <= MAX_SMALL_OBJECT_BYTES
+                || verified_time.is_some_and(|time| time < entry.modification_time)
+        })
+    }
+
+    fn create_span(&self, start: Cursor, end: Cursor, link_count: u32) -> Span {
+        let (mut listing_digest, mut last_modification_time) =
+            (start.first_block.0, SystemTime::UNIX_EPOCH);
+        for entry in self.iter_entries(start.first_block, end.first_block) {
+            let time = entry.modification_time.max(SystemTime::UNIX_EPOCH);
+            let bytes = encode(&(&entry.name, entry.byte_count, time));
+            listing_digest = xxh3_64_with_seed(&bytes, listing_digest);
+            last_modification_time = last_modification_time.max(time);
+        }
+        Span { end, link_count, listing_digest, last_modification_time }
+    }
+
+    /// Yields the objects that start in the blocks from `start` to before `end`, and their repairs.
+    fn iter_entries(
+        &self,
+        start: BlockNumber,
+        end: BlockNumber,
+    ) -> impl Iterator<Item = &ObjectEntry> {
+        let find_index = |block| self.objects.partition_point(|object| object.0 < block);
+        let objects = self.objects[find_index(start)..find_index(end)].iter();
+        let repairs = (self.repairs.iter()).filter(move |repair| {
+            repair.blocks.first_block < end && start <= repair.blocks.last_block
+        });
+        objects.map(|(_, entry)| entry).chain(repairs.map(|repair| &repair.entry))
+    }
+}

@@ -1,0 +1,188 @@
+//! Determines the last block that a restore would reach. See `journal/backup-audit.md`.
+
+mod chain;
+mod schedule;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
+use std::sync::Mutex;
+
+use mergeledger_archive::{Archive, ObjectEntry};
+use mergeledger_types::{BlockNumber, Lineage, ShardId};
+
+use self::chain::{ChainAudit, ChainBreak, MAX_SMALL_OBJECT_BYTES, Span};
+pub(crate) use self::schedule::AuditSchedule;
+use crate::catalog::list_backups;
+use crate::history::ShardHistory;
+use crate::objects::{BackupObjects, CorruptObject, RestorePoint};
+use crate::parallel::{REQUEST_THREAD_COUNT, map_in_parallel};
+use crate::repairs::{describe_needed_loss, find_needed_loss, list_repairs, select_losses};
+
+#[derive(Default)]
+struct AuditReport {
+    /// If the restore point's block is not restorable: the last one that is, and the cause.
+    limit: Option<(BlockNumber, String)>,
+    /// The first missing or corrupt block of each shard that has one.
+    breaks: Vec<(ShardId, BlockNumber)>,
+    intact_block_count: u64,
+    span_count: usize,
+}
+
+impl AuditReport {
+    fn limit_to_block(&mut self, block: BlockNumber, cause: String) {
+        if self.limit.as_ref().is_none_or(|limit| block < limit.0) {
+            self.limit = Some((block, cause));
+        }
+    }
+}
+
+/// Keeps what earlier audits have verified.
+struct Auditor {
+    archive: Archive,
+    lineage: Lineage,
+    /// Indexed by shard. Empty before the first audit.
+    spans: Vec<Mutex<Vec<Span>>>,
+    /// The spans are in the archive too, for the next leader.
+    saved_span_count: usize,
+    verified_checkpoints: BTreeSet<ObjectEntry>,
+}
+
+impl Auditor {
+    fn new(archive: Archive, lineage: Lineage) -> Self {
+        let (spans, saved_span_count, verified_checkpoints) = Default::default();
+        Self { archive, lineage, spans, saved_span_count, verified_checkpoints }
+    }
+
+    fn get_objects(&self) -> BackupObjects<'_> {
+        BackupObjects { archive: &self.archive, id: self.lineage }
+    }
+
+    /// `point` must have been written. Only a requested audit reads large checkpoints.
+    fn audit_point(
+        &mut self,
+        point: &RestorePoint,
+        is_requested: bool,
+    ) -> anyhow::Result<AuditReport> {
+        let shards = Vec::from_iter(point.get_shard_count().iter_shards());
+        self.load_spans(shards.len())?;
+        let repairs = list_repairs(&self.archive, point)?;
+        let losses = &select_losses(&repairs);
+        let breaks = map_in_parallel(&shards, REQUEST_THREAD_COUNT, |&shard| {
+            let history = ShardHistory { archive: &self.archive, point, losses, shard };
+            let mut spans = self.spans[shard.to_index()].lock().expect("no holder panics");
+            ChainAudit::list_chain(history, &repairs)?.find_break(&mut spans)
+        })?;
+        let mut report = AuditReport { span_count: self.save_spans(), ..AuditReport::default() };
+        for (&shard, chain_break) in shards.iter().zip(breaks) {
+            let Some(ChainBreak { block, cause }) = chain_break else { continue };
+            report.breaks.push((shard, block));
+            report.intact_block_count += block.0;
+            report.limit_to_block(block.saturating_sub(1), cause);
+        }
+
+        let block = report.limit.iter().map(|limit| limit.0).fold(point.get_block(), Ord::min);
+        let checkpoint_block = self.audit_checkpoints(&shards, block, is_requested)?;
+        if let Some(loss) = find_needed_loss(losses, checkpoint_block, block) {
+            report.limit_to_block(loss.first_block.saturating_sub(1), describe_needed_loss(loss));
+        }
+        if let Some(start_block) =
+            point.replay_start_block.filter(|&start| checkpoint_block < start)
+        {
+            let cause = format!("a shard has no checkpoint from block {start_block} on");
+            report.limit_to_block(BlockNumber(0), cause);
+        }
+        let newest_block = self.audit_points()?;
+        if newest_block < point.get_block() {
+            let cause = format!("the restore point of block {} is missing", point.get_block());
+            report.limit_to_block(newest_block, cause);
+        }
+        if is_requested {
+            // A restore reads the newest point of every other ledger too.
+            list_backups(&self.archive)?;
+        }
+        Ok(report)
+    }
+
+    /// Returns the block of the oldest checkpoint that a restore of `block` would use.
+    fn audit_checkpoints(
+        &mut self,
+        shards: &[ShardId],
+        block: BlockNumber,
+        is_requested: bool,
+    ) -> anyhow::Result<BlockNumber> {
+        let objects = self.get_objects();
+        let checkpoints = map_in_parallel(shards, REQUEST_THREAD_COUNT / 4, |&shard| {
+            let entries = objects.list_checkpoint_entries(shard)?.into_iter().rev();
+            for (checkpoint_block, entry) in entries.filter(|entry| entry.0 <= block) {
+                let is_verified = self.verified_checkpoints.contains(&entry);
+                if !is_verified && !is_requested && entry.byte_count > MAX_SMALL_OBJECT_BYTES {
+                    return Ok((checkpoint_block, None));
+                }
+                if is_verified
+                    || self
+                        .delete_if_corrupt(objects.read_checkpoint(shard, checkpoint_block))?
+                        .is_some()
+                {
+                    return Ok((checkpoint_block, Some(entry)));
+                }
+            }
+            Ok((BlockNumber(0), None))
+        })?;
+        let oldest_block = checkpoints.iter().map(|checkpoint| checkpoint.0).min();
+        self.verified_checkpoints =
+            checkpoints.into_iter().filter_map(|(_, entry)| entry).collect();
+        Ok(oldest_block.unwrap_or_default())
+    }
+
+    /// Returns the block of the newest intact restore point.
+    fn audit_points(&self) -> anyhow::Result<BlockNumber> {
+        for name in self.get_objects().list_points()?.into_iter().rev() {
+            if self.delete_if_corrupt(self.get_objects().read_point(name))?.is_some() {
+                return Ok(name.block);
+            }
+        }
+        Ok(BlockNumber(0))
+    }
+
+    /// A restore then uses the object's predecessor.
+    fn delete_if_corrupt<T>(&self, result: anyhow::Result<T>) -> anyhow::Result<Option<T>> {
+        let Some(CorruptObject { name, .. }) =
+            result.as_ref().err().and_then(|error| error.downcast_ref())
+        else {
+            return result.map(Some);
+        };
+        if self.archive.delete_object(name).is_err() {
+            return result.map(Some);
+        }
+        tracing::warn!(object_name = name, "deleted a corrupt archive object");
+        Ok(None)
+    }
+
+    fn load_spans(&mut self, shard_count: usize) -> anyhow::Result<()> {
+        if self.spans.is_empty() {
+            let mut spans: Vec<Vec<Span>> = self.get_objects().read_audit_state()?;
+            spans.resize(shard_count, Vec::new());
+            self.saved_span_count = count_full_spans(&spans);
+            self.spans = spans.into_iter().map(Mutex::new).collect();
+        }
+        Ok(())
+    }
+
+    /// Returns the number of full spans.
+    fn save_spans(&mut self) -> usize {
+        let lock_spans = |spans: &Mutex<Vec<Span>>| spans.lock().expect("no holder panics").clone();
+        let spans = Vec::from_iter(self.spans.iter().map(lock_spans));
+        let span_count = count_full_spans(&spans);
+        if std::mem::replace(&mut self.saved_span_count, span_count) != span_count
+            && let Err(error) = self.get_objects().write_audit_state(&spans)
+        {
+            tracing::warn!(%error, "cannot save the audit; the next leader repeats it");
+        }
+        span_count
+    }
+}
+
+fn count_full_spans(spans: &[Vec<Span>]) -> usize {
+    spans.iter().map(|spans| spans.len().saturating_sub(1)).sum()
+}

@@ -1,0 +1,137 @@
+//! Runs the leader's audits in the background, and derives the restorable block from their reports.
+
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use mergeledger_archive::Archive;
+use mergeledger_node::BackupSource;
+use mergeledger_protocol::backup::AuditStatus;
+use mergeledger_types::{BlockNumber, ShardId};
+
+use super::{AuditReport, Auditor};
+use crate::objects::{PointName, RestorePoint};
+
+const MIN_PAUSE: Duration = Duration::from_secs(8);
+/// Per shard and per span. It keeps the audits to a few listing requests per second.
+const PAUSE_PER_LISTING: Duration = Duration::from_millis(250);
+/// After a failed audit, the pause is this many times shorter.
+const REPAIR_PAUSE_DIVISOR: u32 = 4;
+/// A new leader waits this long for its first audit, and serves a request up to this age.
+const TAKEOVER_DURATION: Duration = Duration::from_secs(60);
+
+struct RunningAudit {
+    thread: JoinHandle<(Auditor, anyhow::Result<AuditReport>)>,
+    block: BlockNumber,
+    /// The request that the audit serves.
+    requested_block: Option<BlockNumber>,
+}
+
+/// Exists while the node leads the sequencer.
+pub(crate) struct AuditSchedule {
+    /// `None` while an audit runs.
+    auditor: Option<Auditor>,
+    running: Option<RunningAudit>,
+    start_time: Instant,
+    due_time: Instant,
+    served_block: BlockNumber,
+    /// Of the last audit whose requests all got an answer.
+    report: Option<AuditReport>,
+    error: Option<String>,
+    restorable: PointName,
+}
+
+impl AuditSchedule {
+    pub fn new(archive: Archive, source: &BackupSource) -> Self {
+        let takeover_block_count = source.config.convert_to_block_count(TAKEOVER_DURATION);
+        Self {
+            auditor: Some(Auditor::new(archive, source.lineage)),
+            running: None,
+            start_time: Instant::now(),
+            due_time: Instant::now(),
+            served_block: source.archive.find_complete_block().saturating_sub(takeover_block_count),
+            report: None,
+            error: None,
+            restorable: PointName::default(),
+        }
+    }
+
+    /// `point` is the last one that this node has written. Returns the blocks that need a repair.
+    pub fn poll_audit(
+        &mut self,
+        point: &RestorePoint,
+        requested_block: BlockNumber,
+    ) -> Vec<(ShardId, BlockNumber)> {
+        let finished = self.running.take_if(|running| running.thread.is_finished());
+        let breaks = finished.map(|audit| self.finish_audit(audit, point)).unwrap_or_default();
+        // `backup create` returns once its block is restorable, so that block waits for its own audit.
+        let is_requested = (self.served_block + 1..=point.get_block()).contains(&requested_block);
+        let has_report = self.report.is_some() || self.start_time.elapsed() >= TAKEOVER_DURATION;
+        if has_report && !is_requested && self.error.is_none() {
+            self.publish_block(point, point.get_block());
+        }
+        if let Some(mut auditor) =
+            self.auditor.take_if(|_| is_requested || self.due_time <= Instant::now())
+        {
+            let (block, point) = (point.get_block(), point.clone());
+            let thread = thread::spawn(move || {
+                let result = auditor.audit_point(&point, is_requested);
+                (auditor, result)
+            });
+            let requested_block = is_requested.then_some(requested_block);
+            self.running = Some(RunningAudit { thread, block, requested_block });
+        }
+        breaks
+    }
+
+    fn finish_audit(
+        &mut self,
+        audit: RunningAudit,
+        point: &RestorePoint,
+    ) -> Vec<(ShardId, BlockNumber)> {
+        let (auditor, result) = audit.thread.join().expect("an audit does not panic");
+        self.auditor = Some(auditor);
+        self.served_block = audit.requested_block.unwrap_or(self.served_block);
+        self.error = result.as_ref().err().map(|error| format!("{error:#}"));
+        let mut breaks = Vec::new();
+        if let Ok(report) = result {
+            breaks.clone_from(&report.breaks);
+            self.report = Some(report);
+            self.publish_block(point, audit.block.max(self.restorable.block));
+        }
+        let listing_count =
+            point.positions.len() + self.report.as_ref().map_or(0, |report| report.span_count);
+        let pause = MIN_PAUSE.max(PAUSE_PER_LISTING * listing_count as u32);
+        self.due_time =
+            Instant::now() + self.find_error().map_or(pause, |_| pause / REPAIR_PAUSE_DIVISOR);
+        breaks
+    }
+
+    fn publish_block(&mut self, point: &RestorePoint, block: BlockNumber) {
+        self.restorable =
+            point.get_block_name(self.get_limit().map_or(block, |limit| limit.0.min(block)));
+    }
+
+    fn get_limit(&self) -> Option<&(BlockNumber, String)> {
+        self.report.as_ref()?.limit.as_ref()
+    }
+
+    pub fn get_restorable_point(&self) -> PointName {
+        self.restorable
+    }
+
+    pub fn find_error(&self) -> Option<String> {
+        self.error.clone().or_else(|| Some(self.get_limit()?.1.clone()))
+    }
+
+    pub fn get_status(&self) -> AuditStatus {
+        AuditStatus {
+            is_serving_request: self
+                .running
+                .as_ref()
+                .is_some_and(|audit| audit.requested_block.is_some()),
+            served_block: self.served_block,
+            broken_shard_count: self.report.as_ref().map_or(0, |report| report.breaks.len()),
+            intact_block_count: self.report.as_ref().map_or(0, |report| report.intact_block_count),
+        }
+    }
+}

@@ -1,0 +1,74 @@
+use std::fs::{self, File};
+use std::{sync::Arc, time::Duration};
+
+use mergeledger_protocol::archive::ArchivePosition;
+use mergeledger_protocol::config::ClusterConfig;
+use mergeledger_storage::{
+    ArchiveTask, HistoryObjectId, HistoryOptions, MemoryDisk, Store, create_archive_marker,
+};
+use mergeledger_types::{
+    AccountId, AssetId, Body, ClusterId, DecidedBlock, Operation, PaymentId, ShardCount,
+};
+
+use super::*;
+
+const LINEAGE: Lineage = Lineage(7);
+
+/// Writes one object per block.
+fn write_chain(archive: &Archive, block_count: u64) -> RestorePoint {
+    create_archive_marker(archive, LINEAGE).unwrap();
+    let store = Store::new(Arc::new(MemoryDisk::new(1)), HistoryOptions::default());
+    let ((shard, _), mut base) =
+        (store.open_shard(ShardId(0)).unwrap(), ArchivePosition::default());
+    for block in (1..=block_count).map(BlockNumber) {
+        let body = Body::create_account(AccountId(block.0), AssetId(1));
+        let operations = [Operation { id: PaymentId(block.0.into()), body }].into_iter().collect();
+        shard.append_block(DecidedBlock { block, operations, ..DecidedBlock::default() });
+        let task = ArchiveTask {
+            lineage: LINEAGE,
+            base,
+            proposed: None,
+            may_rewrite_object: true,
+            watermark: block,
+            object_bytes: 1,
+        };
+        base = shard.advance_archive(archive, task).unwrap().unwrap().position;
+    }
+    let config = ClusterConfig::new(ClusterId(1), Vec::new(), 0, ShardCount(1), Duration::ZERO);
+    let point = RestorePoint::new((LINEAGE, LINEAGE), &config, vec![base], (base.block, 0));
+    BackupObjects { archive, id: LINEAGE }.write_point(&point).unwrap();
+    point
+}
+
+#[test]
+fn next_leader_reads_only_the_spans_whose_listing_has_changed() {
+    let directory = tempfile::tempdir().unwrap();
+    let archive = Archive::open(&directory.path().to_str().unwrap().parse().unwrap()).unwrap();
+    let point = write_chain(&archive, 520);
+    let find_limit = || {
+        let report = Auditor::new(archive.clone(), LINEAGE).audit_point(&point, true).unwrap();
+        report.limit.map(|(block, _)| block.0)
+    };
+    let get_path = |block| {
+        let id = HistoryObjectId {
+            lineage: LINEAGE,
+            shard: ShardId(0),
+            first_block: BlockNumber(block),
+        };
+        directory.path().join(id.format_name())
+    };
+    assert_eq!(find_limit(), None);
+
+    let (metadata, bytes) = (fs::metadata(get_path(5)).unwrap(), fs::read(get_path(5)).unwrap());
+    fs::write(get_path(5), vec![0; bytes.len()]).unwrap();
+    File::open(get_path(5)).unwrap().set_modified(metadata.modified().unwrap()).unwrap();
+    fs::rename(get_path(300), directory.path().join("moved")).unwrap();
+    assert_eq!(find_limit(), Some(299));
+
+    fs::write(get_path(5), vec![0; bytes.len()]).unwrap();
+    assert_eq!(find_limit(), Some(4));
+
+    fs::write(get_path(5), bytes).unwrap();
+    fs::rename(directory.path().join("moved"), get_path(300)).unwrap();
+    assert_eq!(find_limit(), None);
+}

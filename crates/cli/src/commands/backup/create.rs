@@ -1,0 +1,140 @@
+//! `mergeledger backup create`.
+
+use std::cmp::Reverse;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::bail;
+use mergeledger_archive::{Archive, ArchiveUrl};
+use mergeledger_backup::back_up_directories;
+use mergeledger_client::{AdminCommand, Client, NodeStatus};
+use mergeledger_types::{BlockNumber, Lineage};
+use serde_json::json;
+
+use super::{find_archive_url, get_statuses};
+use crate::archive_health::find_restorable_block;
+use crate::options::GlobalOptions;
+use crate::output::{create_progress_bar, print_result};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// After a failed audit, each new request makes the nodes replace what is missing, and audit again.
+const REQUEST_INTERVAL: Duration = Duration::from_secs(2);
+
+pub fn create_offline_backup(
+    options: &GlobalOptions,
+    directories: &[PathBuf],
+    url: &ArchiveUrl,
+) -> anyhow::Result<()> {
+    let bar = create_progress_bar("backing up shards", Some(1));
+    let result = back_up_directories(directories, &Archive::open(url)?, |count, total_count| {
+        bar.set_length(total_count);
+        bar.set_position(count);
+    });
+    bar.finish_and_clear();
+    result.and_then(|point| print_backup(options, url, point.lineage, point.get_block()))
+}
+
+/// `handle_statuses` gets each sample of the nodes' statuses while the backup is incomplete.
+pub async fn create_online_backup(
+    options: &GlobalOptions,
+    client: &Client,
+    handle_statuses: impl FnMut(&[NodeStatus]) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let url = find_archive_url(&get_statuses(client).await)?;
+    let block = request_backup(client).await?;
+    let spinner = create_progress_bar(&format!("archiving through block {block}"), None);
+    let result = wait_until_restorable(client, block, handle_statuses).await;
+    spinner.finish_and_clear();
+    print_backup(options, &url, client.get_lineage().await?, result?)
+}
+
+/// Returns the requested block.
+pub async fn request_backup(client: &Client) -> anyhow::Result<BlockNumber> {
+    let block = client.get_current_block().await?;
+    client.administer(AdminCommand::ArchiveThrough(block)).await?;
+    Ok(block)
+}
+
+fn print_backup(
+    options: &GlobalOptions,
+    url: &ArchiveUrl,
+    lineage: Lineage,
+    block: BlockNumber,
+) -> anyhow::Result<()> {
+    let value = json!({"block": block, "lineage": lineage, "archive": url});
+    let text = format!("Lineage {lineage} is restorable through block {block} from {url}");
+    print_result(options, &value, text)
+}
+
+/// The phases of a backup in their order. Within one, a greater value is progress.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Progress {
+    Archiving { archived_block: Option<BlockNumber>, slow_transfer_count: u64 },
+    Auditing,
+    Repairing { broken_shard_count: Reverse<usize>, intact_block_count: u64 },
+}
+
+impl Progress {
+    fn from_statuses(statuses: &[NodeStatus], block: BlockNumber) -> Self {
+        let backups = statuses.iter().filter_map(|status| status.backup.as_ref());
+        let archives = statuses.iter().filter_map(|status| status.archive.as_ref());
+        match backups
+            .clone()
+            .filter_map(|backup| backup.audit)
+            .max_by_key(|audit| audit.served_block)
+        {
+            Some(audit) if audit.served_block >= block => Self::Repairing {
+                broken_shard_count: Reverse(audit.broken_shard_count),
+                intact_block_count: audit.intact_block_count,
+            },
+            Some(audit) if audit.is_serving_request => Self::Auditing,
+            // Uploads of later blocks are no progress, nor are those beside one that fails.
+            _ => Self::Archiving {
+                archived_block: archives.map(|archive| archive.archived_block.min(block)).max(),
+                slow_transfer_count: match find_error(statuses) {
+                    None => backups.filter_map(|backup| backup.slow_transfer_count).sum(),
+                    Some(_) => 0,
+                },
+            },
+        }
+    }
+}
+
+/// Fails only after the client's timeout without progress, so a long backlog is no error.
+async fn wait_until_restorable(
+    client: &Client,
+    block: BlockNumber,
+    mut handle_statuses: impl FnMut(&[NodeStatus]) -> anyhow::Result<()>,
+) -> anyhow::Result<BlockNumber> {
+    let (mut last_progress, timeout) = (None, client.get_timeout());
+    let (mut progress_time, mut request_time) = (Instant::now(), Instant::now());
+    loop {
+        let statuses = get_statuses(client).await;
+        if let Some(last) = find_restorable_block(statuses.iter()).filter(|&last| last >= block) {
+            return Ok(last);
+        }
+        handle_statuses(&statuses)?;
+        let progress = Progress::from_statuses(&statuses, block);
+        // An audit always ends, because each of its requests has a timeout.
+        if Some(progress) > last_progress || progress == Progress::Auditing {
+            (last_progress, progress_time) = (Some(progress), Instant::now());
+        } else if progress_time.elapsed() >= timeout {
+            let cause = find_error(&statuses).unwrap_or("see `mergeledger status`");
+            bail!(
+                "block {block} is not restorable, and no progress was made in {timeout:?}: {cause}"
+            );
+        }
+        if progress > Progress::Auditing && request_time.elapsed() >= REQUEST_INTERVAL {
+            request_backup(client).await?;
+            request_time = Instant::now();
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+fn find_error(statuses: &[NodeStatus]) -> Option<&str> {
+    let archive_error =
+        statuses.iter().find_map(|status| status.archive.as_ref()?.error.as_deref());
+    archive_error
+        .or_else(|| statuses.iter().find_map(|status| status.backup.as_ref()?.error.as_deref()))
+}

@@ -1,0 +1,76 @@
+//! `mergeledger backup recreate`.
+
+use std::collections::HashSet;
+
+use mergeledger_archive::Archive;
+use mergeledger_client::{ClusterConfig, NodeStatus};
+use mergeledger_protocol::archive::ShardBlocks;
+use mergeledger_storage::{
+    DeclarationError, HistoryObjectId, create_archive_marker, declare_blocks_lost,
+};
+use tokio::task::block_in_place;
+
+use super::create::{create_online_backup, request_backup};
+use super::{find_archive_url, get_statuses};
+use crate::options::GlobalOptions;
+
+pub async fn recreate_archive(
+    options: &GlobalOptions,
+    declares_losses: bool,
+) -> anyhow::Result<()> {
+    let client = options.connect_client().await?;
+    let archive = Archive::open(&find_archive_url(&get_statuses(&client).await)?)?;
+    // This checks the role before the archive changes.
+    request_backup(&client).await?;
+    let lineage = client.get_lineage().await?;
+    block_in_place(|| create_archive_marker(&archive, lineage))?;
+    let mut declared_losses = HashSet::new();
+    let declare_losses = |statuses: &[NodeStatus]| {
+        for loss in find_common_losses(&client.get_cached_config(), statuses) {
+            if declares_losses
+                && !declared_losses.contains(&loss)
+                && block_in_place(|| try_declare_loss(&archive, loss))?
+            {
+                eprintln!("warning: {loss} are now declared lost");
+                declared_losses.insert(loss);
+            }
+        }
+        Ok(())
+    };
+    create_online_backup(options, &client, declare_losses).await
+}
+
+/// Returns the blocks that every holder of their shard reports as lost. One that is down may have them.
+fn find_common_losses(config: &ClusterConfig, statuses: &[NodeStatus]) -> Vec<ShardBlocks> {
+    let find_common_loss = |shard| {
+        let mut losses = config.get_placement(shard).iter_holders().map(|node| {
+            let archive = statuses.iter().find(|status| status.node == node)?.archive.as_ref()?;
+            archive.losses.iter().copied().find(|loss| loss.shard == shard)
+        });
+        let first_loss = losses.next()??;
+        losses.try_fold(first_loss, |common, loss| {
+            let loss = loss.filter(|loss| loss.first_block == common.first_block)?;
+            Some(ShardBlocks { last_block: common.last_block.min(loss.last_block), ..common })
+        })
+    };
+    config.get_shard_count().iter_shards().filter_map(find_common_loss).collect()
+}
+
+/// Returns false if a repair has made the nodes' reports obsolete.
+fn try_declare_loss(archive: &Archive, loss: ShardBlocks) -> anyhow::Result<bool> {
+    let ShardBlocks { lineage, shard, first_block, last_block } = loss;
+    // Inherited history has the marker of its own lineage.
+    create_archive_marker(archive, lineage)?;
+    match declare_blocks_lost(
+        archive,
+        HistoryObjectId { lineage, shard, first_block },
+        last_block,
+        None,
+    ) {
+        Ok(()) => Ok(true),
+        Err(DeclarationError::IntactBlock(_)) => Ok(false),
+        Err(error) => Err(anyhow::Error::new(error).context(format!(
+            "cannot declare {loss} lost; see `mergeledger archive declare-lost`"
+        ))),
+    }
+}

@@ -1,0 +1,159 @@
+//! A block that is called restorable must be restorable, whatever the archive has lost or gained.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use mergeledger_types::NodeId;
+
+use crate::archive::create_cluster_with_deleted_history;
+use crate::backup::{
+    SMALL_CLUSTER, create_backup, get_archive_path, parse_block, read_files, restore_cluster,
+};
+use crate::harness::{TestCluster, wait_until};
+use crate::ledger_content::LedgerContent;
+
+/// Returns the paths in ascending order.
+fn list_objects(cluster: &TestCluster, kind: &str) -> Vec<PathBuf> {
+    let paths = read_files(get_archive_path(cluster)).into_keys();
+    paths.filter(|path| path.iter().any(|name| name == kind)).collect()
+}
+
+fn flip_last_bit(path: &Path) {
+    let mut bytes = fs::read(path).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+/// Unlike a recursive deletion, this does not race with the nodes' writes.
+fn remove_archive(cluster: &TestCluster, new_name: &str) {
+    fs::rename(get_archive_path(cluster), cluster.get_directory().join(new_name)).unwrap();
+}
+
+/// Adds three objects to each shard.
+fn extend_history(cluster: &TestCluster, first_account: u64, account_count: u64) {
+    for start in [0, 1, 2].map(|index| first_account + index * account_count) {
+        cluster.import_accounts((start..start + account_count).map(|id| (id, 100)));
+        create_backup(cluster);
+    }
+}
+
+#[track_caller]
+fn assert_is_restorable(cluster: &TestCluster, content: &LedgerContent) {
+    let block = create_backup(cluster);
+    assert!(parse_block(&cluster.run_json("backup verify")["block"]) >= block);
+    let (restored, _) = restore_cluster(&get_archive_path(cluster), SMALL_CLUSTER);
+    LedgerContent::read(&restored).assert_equal(content);
+}
+
+#[test]
+fn backup_repairs_missing_and_corrupt_objects_before_it_succeeds() {
+    let cluster = TestCluster::start("--shards 2 --block-interval 50ms --archive archive");
+    extend_history(&cluster, 1, 40_000);
+    let (content, paths) = (LedgerContent::read(&cluster), list_objects(&cluster, "history"));
+    let largest = paths[2..].iter().max_by_key(|path| fs::metadata(path).unwrap().len()).unwrap();
+    assert!(
+        fs::metadata(largest).unwrap().len() > 256 << 10,
+        "an audit always reads a smaller one"
+    );
+    flip_last_bit(largest);
+    paths[..2].iter().for_each(|path| fs::remove_file(path).unwrap());
+    let directory = list_objects(&cluster, "points")[0].ancestors().nth(2).unwrap().to_owned();
+    fs::create_dir_all(directory.join("checkpoints/00000")).unwrap();
+    let block = parse_block(&cluster.get_health()["block"]);
+    for name in [&format!("checkpoints/00000/{block:012}"), "points/999999999999-1"] {
+        fs::write(directory.join(name), "corrupt").unwrap();
+    }
+    assert_is_restorable(&cluster, &content);
+}
+
+#[test]
+fn emptied_archive_is_started_again() {
+    let origin = TestCluster::start(&format!("{SMALL_CLUSTER} --archive archive"));
+    extend_history(&origin, 1, 20);
+    // A restored ledger also needs its checkpoints.
+    let (cluster, _) = restore_cluster(
+        &get_archive_path(&origin),
+        "--shards 3 --block-interval 50ms --archive archive",
+    );
+    extend_history(&cluster, 100, 20);
+    let (content, marker) =
+        (LedgerContent::read(&cluster), list_objects(&cluster, "archive-marker"));
+
+    remove_archive(&cluster, "first");
+    wait_until("no block is restorable", || cluster.get_health()["restorable_block"].is_null());
+    cluster.run_text("backup recreate --profile pay.toml", 1);
+    assert!(!marker[0].exists());
+    cluster.run_json("backup recreate");
+    assert_is_restorable(&cluster, &content);
+
+    remove_archive(&cluster, "second");
+    fs::create_dir_all(marker[0].parent().unwrap()).unwrap();
+    fs::write(&marker[0], "").unwrap();
+    cluster.kill_node(cluster.find_leader());
+    assert_is_restorable(&cluster, &content);
+}
+
+#[test]
+fn archive_with_the_only_copy_is_started_again_after_a_declaration() {
+    let (cluster, content) = create_cluster_with_deleted_history(get_archive_path);
+    remove_archive(&cluster, "lost");
+    assert!(cluster.run_text("backup recreate --timeout 10s", 1).contains("is missing"));
+    assert!(cluster.get_health()["restorable_block"].is_null());
+
+    cluster.run_json("backup recreate --declare-lost --timeout 2m");
+    let report = cluster.run_json("backup verify");
+    let lost_block = parse_block(&report["declared_losses"][0]["last_block"]);
+    cluster.run_json("local stop --directory .");
+    let archive = get_archive_path(&cluster);
+    let start = format!("local start --directory . {SMALL_CLUSTER} --restore-from {archive}");
+    assert!(TestCluster::create_directory().run_text(&start, 1).contains("must have the archive"));
+
+    let (restored, _) =
+        restore_cluster(&archive, &format!("--shards 1 --block-interval 50ms --archive {archive}"));
+    restored.kill_node(NodeId(1));
+    fs::remove_dir_all(restored.get_data_directory(NodeId(1))).unwrap();
+    restored.restart_nodes();
+    let mut lost_operations = content.operations.clone();
+    lost_operations.retain(|_, (stored, _)| stored.outcome.get_block() <= lost_block);
+    for id in lost_operations.keys().step_by(lost_operations.len() / 8) {
+        restored.run_text(&format!("account create 987654321 --asset 1 --id {id} --timeout 1s"), 4);
+    }
+    let balances = content.accounts.values().map(|account| (account.id.0, account.balance));
+    assert!(restored.export_balances().into_iter().eq(balances));
+    restored.run_json("account create 987654321 --asset 1");
+    create_backup(&restored);
+    assert_eq!(restored.run_json("backup verify")["declared_losses"], report["declared_losses"]);
+}
+
+#[test]
+fn verification_reports_the_block_that_a_restore_reaches() {
+    let origin = TestCluster::start("--nodes 1 --shards 1 --block-interval 20ms --archive archive");
+    extend_history(&origin, 1, 20);
+    let (content, archive) = (LedgerContent::read(&origin), get_archive_path(&origin));
+    origin.run_json("local stop --directory .");
+    let (history, points) = (list_objects(&origin, "history"), list_objects(&origin, "points"));
+    for name in
+        ["+1", "000000000000", "18446744073709551615", "999999999999-18446744073709551615", "a\n"]
+    {
+        [&history[0], &points[0]]
+            .iter()
+            .for_each(|path| fs::write(path.with_file_name(name), "").unwrap());
+    }
+    origin.run_json("backup list --archive archive");
+    assert_eq!(origin.run_json("backup verify --archive archive")["ok"], true);
+
+    flip_last_bit(history.last().unwrap());
+    let report = origin.run_json_lines("backup verify --archive archive", 1).remove(0);
+    let block = parse_block(&report["block"]);
+    assert!(
+        report["errors"][0].as_str().unwrap().contains(&format!("{:012} is corrupt", block + 1))
+    );
+    let (restored, _) = restore_cluster(&archive, &format!("{SMALL_CLUSTER} --to-block {block}"));
+    LedgerContent::read(&restored).assert_is_prefix(&content, block);
+
+    let directory = points[0].ancestors().nth(2).unwrap().join("checkpoints/00000");
+    fs::create_dir_all(&directory).unwrap();
+    fs::write(directory.join(format!("{block:012}")), "corrupt").unwrap();
+    let text = origin.run_text("backup verify --archive archive", 1);
+    assert!(text.contains(&format!("needs --to-block {}", block.saturating_sub(1))), "{text}");
+}

@@ -1,0 +1,52 @@
+# A restorable block that is restorable
+
+## Problem
+
+A restore point said how far two replicas had once verified each chain. After one history object was deleted, or the whole archive
+was emptied and its marker recreated, `backup create` still succeeded, and the restore failed. A lost archive could not be started again.
+
+## Finding a break
+
+With 60 shards and one object per 10 s, history grows by 518,400 objects a day. The costs are computed from that, per day of history.
+
+| Option | Cost | Result |
+| --- | --- | --- |
+| Rely on the scrub | None | It reads 0.5 MiB/s per node, and pauses for an hour. Kept for corruption that no listing shows. |
+| `backup create` reads everything | All bytes, through a machine that may have no access | This is `backup verify`. |
+| Read every object's directory | 1,036,800 requests | Done once per object |
+| Count the objects in the sequencer | 519 listing requests | Existing chains have no count, and a count misses an overwrite. |
+| **Compare listings with a digest per 256 objects** | 519 listing requests | Chosen |
+
+The digest covers names, sizes and modification times. A span whose digest differs is followed again, and its newer objects are read whole.
+A span with a break keeps its old digest: otherwise the next audit would take the corrupt object for a new one, and read only its directory.
+The digests are in the archive, because a new leader would otherwise read all directories again.
+
+Only the leader audits. Replicas could share the listings, but the restorable block would then be unknown while a node is down.
+
+The audit misses two cases, which the scrub and `backup verify` find: content that changes without a new size or time, and a change to a
+shard's newest object of over 256 KiB before this leader has first seen it.
+
+## A lost archive
+
+A new chain under a new name was the first plan. Every catalog entry and cursor names the old one, and the sequencer's state cannot
+gain a field: a Raft snapshot is postcard, which a trial field in `Origin` showed by aborting two voters. So the chain stays, and
+replicas fill its gaps with replacements.
+
+Blocks that every replica had deleted stay lost. A restore that skipped them would make their IDs new again. It therefore inherits the history,
+and gives each gap a catalog entry from the replicas' ID lists. Balances come from checkpoints after the last lost block, which nodes then write at once.
+
+## Timeouts
+
+`object_store` limits a whole request to 30 s. Its read timeout is no substitute: in `reqwest` it also runs while the request's body is sent.
+A multipart upload only moves the limit to each part. So the crate has its own HTTP service, which restarts its timer with each
+chunk. A directory has its own backend for the same reason, with a thread per request.
+
+Three nodes archived one shard with 2M random IDs to MinIO, through a proxy that limited them to 20 Mbit/s in total. One run each.
+
+| Timeout | Result |
+| --- | --- |
+| Per request | Nothing was archived after 90 s |
+| Per chunk | `backup create` returned after 97 s |
+
+That service also filters listings. The library fails a whole listing for one key with `//` or a control character, and reports the
+directory marker `NAME/` as the object `NAME`.
