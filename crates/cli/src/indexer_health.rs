@@ -3,8 +3,8 @@
 use std::{fmt, time::Duration};
 
 use mergeledger_client::Client;
-use mergeledger_client::index::{IndexClient, Period};
-use mergeledger_types::{AccountId, BlockNumber};
+use mergeledger_client::index::IndexClient;
+use mergeledger_types::BlockNumber;
 use serde::Serialize;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -21,12 +21,12 @@ impl IndexerHealth {
     /// Returns `None` if the cluster has no indexer. `block` is the newest cut.
     pub async fn fetch(client: &Client, block: BlockNumber) -> Option<Self> {
         let config = client.get_cached_config();
-        let address = config.indexer_address.clone()?;
+        let address = config.find_indexer_address()?.to_owned();
         let min_block = block.saturating_sub(config.convert_to_block_count(MAX_NORMAL_LAG));
         let index = IndexClient::new(client.clone(), Duration::ZERO);
-        let probe = index.get_balance(AccountId(0), Period::default(), Some(min_block));
+        let probe = index.get_indexed_block(Some(min_block));
         let result = match tokio::time::timeout(PROBE_TIMEOUT, probe).await {
-            Ok(result) => result.map(|balance| balance.block).map_err(|error| error.to_string()),
+            Ok(result) => result.map_err(|error| error.to_string()),
             Err(_) => Err(format!("the indexer at {address} did not answer in {PROBE_TIMEOUT:?}")),
         };
         Some(Self { address, indexed_block: result.clone().ok(), error: result.err() })

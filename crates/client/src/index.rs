@@ -139,10 +139,10 @@ impl IndexClient {
     ) -> Result<(BlockNumber, IndexAnswer), IndexError> {
         check_period(period)?;
         let mut config = self.client.get_cached_config();
-        if config.indexer_address.is_none() {
+        if config.find_indexer_address().is_none() {
             config = self.client.get_current_config().await?;
         }
-        let address = config.indexer_address.clone().ok_or(IndexError::NotConfigured)?;
+        let address = config.find_indexer_address().ok_or(IndexError::NotConfigured)?.to_owned();
         let min_block = match min_block {
             Some(block) => block,
             None => self.client.get_current_block().await?,

@@ -14,6 +14,9 @@ use crate::timing::Timing;
 /// Also the interval for which the timeouts are tuned. Shorter intervals scale some of them.
 pub const DEFAULT_BLOCK_INTERVAL: Duration = Duration::from_millis(200);
 
+/// Unregisters the indexer. Unlike a new command, every version applies it to the same state.
+pub const NO_INDEXER_ADDRESS: &str = "none";
+
 /// Increases whenever a replica of the shard restarts or moves, which closes its streams and
 /// discards its reports.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -202,6 +205,10 @@ impl ClusterConfig {
         const DURATION: Duration = Duration::from_millis(3200);
         (self.id_window_block_count)
             .unwrap_or_else(|| self.convert_to_block_count(DURATION).max(MIN_BLOCK_COUNT))
+    }
+
+    pub fn find_indexer_address(&self) -> Option<&str> {
+        self.indexer_address.as_deref().filter(|&address| address != NO_INDEXER_ADDRESS)
     }
 
     pub fn get_timing(&self) -> Timing {

@@ -5,9 +5,11 @@ use std::{net::SocketAddr, path::PathBuf, sync::Arc};
 use anyhow::{Context, ensure};
 use mergeledger_indexer::store::{ClickHouseStore, SqliteStore, Store};
 use mergeledger_indexer::{IndexerSettings, run_indexer};
+use mergeledger_protocol::config::{AdminCommand, NO_INDEXER_ADDRESS};
 
 use crate::exit::{CommandResult, ExitStatus};
 use crate::options::GlobalOptions;
+use crate::output::print_result;
 use crate::stop_signal::listen_for_stop_signal;
 
 #[derive(clap::Args)]
@@ -28,9 +30,18 @@ pub struct Arguments {
     /// The address at which gateways and clients reach the indexer [default: --listen]
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<String>,
+    /// Run no indexer, but record that the cluster no longer has one
+    #[arg(long)]
+    unregister: bool,
 }
 
 pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> CommandResult {
+    if arguments.unregister {
+        let command = AdminCommand::SetIndexer { address: NO_INDEXER_ADDRESS.to_owned() };
+        options.connect_client().await?.administer(command).await?;
+        print_result(options, &serde_json::json!({"indexer": null}), "the cluster has no indexer")?;
+        return Ok(ExitStatus::Success);
+    }
     let stop_signal = listen_for_stop_signal()?;
     let profile = options.load_profile()?;
     ensure!(

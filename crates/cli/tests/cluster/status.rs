@@ -24,8 +24,10 @@ fn paused_or_dead_indexer_degrades_the_cluster() {
         kill_process(pid.unwrap(), signal).unwrap();
         wait_until_degraded(&cluster, expected);
     }
-    cluster.restart_nodes();
+    cluster.run_json("indexer --unregister");
     cluster.wait_until_healthy();
+    cluster.restart_nodes();
+    wait_until("the indexer answers", || cluster.get_health()["indexer"]["indexed_block"].is_u64());
 }
 
 #[test]
