@@ -56,6 +56,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [many-clients](many-clients.md) | Why do 500 clients prolong an overload? |
 | Backup | [backup](backup.md) | How is a lost cluster restored without pausing a running one? |
 | | [backup-audit](backup-audit.md) | How does a cluster know that a restore would succeed? |
+| | [replay-after-restore](replay-after-restore.md) | How do lost operations get their old outcomes again? |
 | Verification | [baseline](baseline.md) | What did the first complete version measure? |
 | | [benchmark-verification](benchmark-verification.md) | How is a run of millions of payments per second verified? |
 | | [simulator](simulator.md) | How are rare interleavings tested, and which bugs did that find? |

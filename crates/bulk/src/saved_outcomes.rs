@@ -69,8 +69,6 @@ struct SavedRow {
     code: Option<Decimal<u16>>,
     reference: Option<Decimal<u128>>,
     omitted_leg_count: Option<u8>,
-    #[serde(rename = "timestamp")]
-    _timestamp: Option<serde::de::IgnoredAny>,
 }
 
 #[derive(Clone, Copy, Deserialize)]
@@ -90,20 +88,31 @@ struct SavedLeg {
 }
 
 /// Returns the operations in the order of the file, which may repeat some.
-pub fn read_saved_outcomes(path: &Path) -> Result<Vec<SavedOutcome>, BulkError> {
+pub fn read_saved_outcomes(
+    path: &Path,
+    ignored_columns: &[String],
+) -> Result<Vec<SavedOutcome>, BulkError> {
     let mut input = BufReader::new(decode_text(File::open(path)?));
     let mut line_count = 0;
     while let Some(&byte) = input.fill_buf()?.first().filter(|byte| byte.is_ascii_whitespace()) {
         line_count += usize::from(byte == b'\n');
         input.consume(1);
     }
-    let is_json = matches!(input.fill_buf()?.first(), None | Some(b'{' | b'['));
+    let is_json = matches!(input.fill_buf()?.first(), Some(b'{' | b'['));
     // Errors count the skipped lines too.
     let input = std::io::Read::chain(std::io::Cursor::new(vec![b'\n'; line_count]), input);
-    if is_json { read_json(BufReader::new(input)) } else { read_csv(input) }
+    let ignored_names = [ignored_columns, &["timestamp".to_owned()]].concat();
+    if is_json {
+        read_json(BufReader::new(input), &ignored_names)
+    } else {
+        read_csv(input, ignored_names)
+    }
 }
 
-fn read_json(input: impl BufRead) -> Result<Vec<SavedOutcome>, BulkError> {
+fn read_json(
+    input: impl BufRead,
+    ignored_names: &[String],
+) -> Result<Vec<SavedOutcome>, BulkError> {
     let mut outcomes = Vec::new();
     for value in serde_json::Deserializer::from_reader(input).into_iter::<Value>() {
         let mut value = value.map_err(|error| BulkError::Input(error.into()))?;
@@ -111,7 +120,10 @@ fn read_json(input: impl BufRead) -> Result<Vec<SavedOutcome>, BulkError> {
             Value::Array(rows) => rows,
             row => vec![row],
         };
-        for row in rows {
+        for mut row in rows {
+            if let Value::Object(fields) = &mut row {
+                fields.retain(|name, _| !ignored_names.contains(name));
+            }
             let number = outcomes.len() + 1;
             outcomes.push(
                 parse_row(row).map_err(|message| BulkError::MalformedRow { number, message })?,
@@ -121,12 +133,15 @@ fn read_json(input: impl BufRead) -> Result<Vec<SavedOutcome>, BulkError> {
     Ok(outcomes)
 }
 
-fn read_csv(input: impl BufRead + Send + 'static) -> Result<Vec<SavedOutcome>, BulkError> {
+fn read_csv(
+    input: impl BufRead + Send + 'static,
+    ignored_names: Vec<String>,
+) -> Result<Vec<SavedOutcome>, BulkError> {
     let columns = Columns {
         names: CSV_COLUMNS,
         required_names: CSV_COLUMNS,
         required_integer_name: None,
-        ignored_names: vec!["timestamp".to_owned()],
+        ignored_names,
         asset_codes: Vec::new(),
     };
     let (mut reader, mut outcomes) = (RowReader::new(input, columns)?, Vec::<SavedOutcome>::new());

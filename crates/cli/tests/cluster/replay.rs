@@ -212,3 +212,19 @@ fn retry_that_preceded_the_replay_is_reported() {
     save_export(&origin, &origin, "all.csv", "");
     assert!(origin.run_text("backup replay all.csv", 1).contains("was not restored"));
 }
+
+#[test]
+fn retried_settlements_apply_once_after_a_replay() {
+    let (origin, copy) = create_origin_and_copy(SMALL_CLUSTER, SMALL_CLUSTER);
+    origin.run_json("pay --id order --from 2 --to 1 --amount 10 --asset 1");
+    let refunds =
+        [1, 2].map(|amount| format!("payment refund order --key key-{amount} --amount {amount}"));
+    refunds.iter().for_each(|refund| drop(origin.run_json(refund)));
+    copy.write_file("all.csv", "");
+    assert!(copy.run_text("backup replay all.csv", 1).contains("the file is empty"));
+    save_export(&origin, &copy, "all.csv", "");
+    copy.write_file("all.csv", copy.read_file("all.csv").replace('\n', ",memo\r\n"));
+    copy.run_json("backup replay all.csv --ignore-column memo");
+    refunds.iter().rev().for_each(|refund| drop(copy.run_json(refund)));
+    assert_eq!(assert_is_reproduced(&copy, &origin), 0);
+}

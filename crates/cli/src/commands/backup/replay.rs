@@ -35,6 +35,9 @@ pub struct Arguments {
     /// Refuse an ID as `cancelled` if its saved reason for a refusal cannot be reproduced
     #[arg(long)]
     cancel_refusals: bool,
+    /// Discard this column or JSON field; may be repeated
+    #[arg(long = "ignore-column", value_name = "NAME")]
+    ignored_columns: Vec<String>,
     /// Check the files against the ledger, and submit nothing
     #[arg(long)]
     dry_run: bool,
@@ -139,7 +142,10 @@ async fn create_plan(
 fn read_distinct_outcomes(arguments: &Arguments) -> anyhow::Result<Vec<SavedOutcome>> {
     let mut saved = Vec::new();
     for path in &arguments.files {
-        saved.extend(read_saved_outcomes(path).with_context(|| path.display().to_string())?);
+        saved.extend(
+            read_saved_outcomes(path, &arguments.ignored_columns)
+                .with_context(|| path.display().to_string())?,
+        );
     }
     saved.retain(|saved| {
         arguments.to_block.is_none_or(|last| saved.stored.outcome.get_block() <= last)
