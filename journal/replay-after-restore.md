@@ -29,6 +29,9 @@ A refused ID must stay refused, or a caller's retry would pay. The planner submi
 the same reason and account, and delays the credits that would prevent that. A refusal for a cap that other payments had used has no such step.
 Cancelling its ID changes the reason, so the operator must ask for it.
 
+The first version submitted all predicted refusals in one step, and one committed in a test: two credits that each exceed a ceiling commit
+together if each one's debit offsets the other. Those now get separate steps.
+
 ## Measurements
 
 One node on a busy 32-core machine, in the development profile; 10 s at 100,000 payments/s on 20,000 accounts; 12 shards restored into 5. One run each.

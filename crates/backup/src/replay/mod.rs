@@ -177,8 +177,12 @@ impl ReplayPlanner {
             self.model.predict_refusal(&stored.operation.body, &Usage::default())
                 == stored.outcome.get_refusal()
         });
-        let step = reproducible.map(|stored| stored.operation).collect();
-        self.push_step(step);
+        let (mut ceiling_refusals, others): (Vec<_>, Vec<_>) = reproducible
+            .partition(|stored| matches!(find_relieving_side(stored), Some((_, Side::Debit))));
+        self.push_step(others.into_iter().map(|stored| stored.operation).collect());
+        while !ceiling_refusals.is_empty() {
+            self.push_step(take_independent_refusals(&mut ceiling_refusals));
+        }
     }
 
     fn start_suspensions(&mut self, block: BlockNumber, payments: &[Operation]) {
@@ -258,6 +262,25 @@ fn find_relieving_side(stored: &StoredOperation) -> Option<(AccountId, Side)> {
         RefusalReason::CeilingExceeded => Some((account?, Side::Debit)),
         _ => None,
     }
+}
+
+/// A credit above a ceiling can commit together with a debit that offsets it. So no payment of the
+/// result debits an account at which another one is refused.
+fn take_independent_refusals(ceiling_refusals: &mut Vec<StoredOperation>) -> Vec<Operation> {
+    let (mut used_sides, mut relieving_sides) = (HashSet::new(), HashSet::new());
+    let try_add_refusal = |stored: &mut StoredOperation| {
+        let relieving_side = find_relieving_side(stored).expect("the refusal is for a ceiling");
+        let deltas = compute_deltas(&stored.operation.body);
+        let sides = deltas.iter().map(|delta| (delta.account, delta.side));
+        let is_added = !used_sides.contains(&relieving_side)
+            && !sides.clone().any(|side| relieving_sides.contains(&side));
+        if is_added {
+            used_sides.extend(sides);
+            relieving_sides.insert(relieving_side);
+        }
+        is_added
+    };
+    ceiling_refusals.extract_if(.., try_add_refusal).map(|stored| stored.operation).collect()
 }
 
 fn check_updates_commute(block: BlockNumber, operations: &[Operation]) -> anyhow::Result<()> {

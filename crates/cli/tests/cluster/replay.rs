@@ -13,6 +13,8 @@ use crate::harness::{BackgroundProcess, RecordedLoad, TestCluster, wait_until};
 use crate::ledger_content::LedgerContent;
 
 const MERCHANT: u64 = 1;
+const CSV_HEADER: &str =
+    "id,kind,from,to,amount,asset,status,block,reason,account,code,reference,timestamp\n";
 
 /// Returns a running ledger, and a restored copy that gets none of its later operations.
 fn create_origin_and_copy(
@@ -177,12 +179,10 @@ fn interrupted_suspension_is_ended_by_the_next_run() {
     let rows = [(1, 2, 1), (2, 2, 3), (3, 3, 2)].map(|(id, from, to)| {
         format!("00000000-0000-7000-8000-{id:012},transfer,{from},{to},10,1,committed,9000,,,,,\n")
     });
-    let header =
-        "id,kind,from,to,amount,asset,status,block,reason,account,code,reference,timestamp\n";
-    copy.write_file("repeated.csv", [header, &rows[0], &rows[0]].concat());
+    copy.write_file("repeated.csv", [CSV_HEADER, &rows[0], &rows[0]].concat());
     assert!(copy.run_text("backup replay repeated.csv", 1).contains("may be equal legs"));
 
-    copy.write_file("rows.csv", header.to_owned() + &rows.concat());
+    copy.write_file("rows.csv", CSV_HEADER.to_owned() + &rows.concat());
     let process = BackgroundProcess::spawn(&mut copy.create_command("backup replay rows.csv"));
     wait_until("the floor is suspended", || {
         copy.run_text("account get 2 --json", 0).contains(&i64::MIN.to_string())
@@ -227,4 +227,20 @@ fn retried_settlements_apply_once_after_a_replay() {
     copy.run_json("backup replay all.csv --ignore-column memo");
     refunds.iter().rev().for_each(|refund| drop(copy.run_json(refund)));
     assert_eq!(assert_is_reproduced(&copy, &origin), 0);
+}
+
+#[test]
+fn refusals_that_would_offset_each_other_stay_refused() {
+    let (_origin, copy) =
+        create_origin_and_copy(SMALL_CLUSTER, "--nodes 1 --shards 1 --block-interval 20ms");
+    let patch = LimitsPatch { floor: Some(-5), ceiling: Some(0), ..LimitsPatch::default() };
+    submit_bodies(&copy, [1, 3].map(|id| Body::UpdateAccount { account: AccountId(id), patch }));
+    let rows = [(1, 3), (3, 1)].map(|(from, to)| {
+        format!(
+            "{},transfer,{from},{to},5,1,refused,9000,ceiling_exceeded,{to},,,\n",
+            generate_payment_id()
+        )
+    });
+    copy.write_file("rows.csv", CSV_HEADER.to_owned() + &rows.concat());
+    assert_eq!(copy.run_json("backup replay rows.csv")["refused"], 2);
 }
