@@ -6,7 +6,7 @@ use std::time::Duration;
 use mergeledger_executor::HashSeed;
 use mergeledger_protocol::status::NodeCounters;
 use mergeledger_storage::Store;
-use mergeledger_types::{MonotonicTime, NodeId};
+use mergeledger_types::{BlockNumber, MonotonicTime, NodeId};
 
 use crate::feed::Feed;
 use crate::log::LogWriter;
@@ -44,6 +44,10 @@ impl Context {
         self.peer_frame_times.get(&peer).is_none_or(|&time| self.has_elapsed(time, timeout))
     }
 
+    pub fn is_following(&self) -> bool {
+        self.feed.followers.contains(&self.node)
+    }
+
     /// The reserve is kept for checkpoints and for the entries of siblings.
     pub fn is_within_disk_reserve(&self) -> bool {
         self.log.get_disk_free_bytes() < self.limits.disk_reserve_bytes
@@ -54,7 +58,14 @@ impl Context {
         self.feed.config.convert_to_block_count(self.limits.max_execution_lag)
     }
 
-    /// Returns how many blocks ahead of a replica its entries and messages are still buffered.
+    /// Returns whether a replica at `block` is too far behind to log new entries and effects, which it
+    /// could not recycle. It gets them with the copied blocks instead.
+    pub fn is_distant(&self, block: BlockNumber) -> bool {
+        const MAX_WINDOW_COUNT: u64 = 8;
+        block + MAX_WINDOW_COUNT * self.get_buffer_window() < self.feed.last_block
+    }
+
+    /// Returns how many blocks ahead of a replica its entries and messages stay in memory.
     pub fn get_buffer_window(&self) -> u64 {
         2 * self.feed.config.convert_to_block_count(Duration::from_millis(1600)).max(8)
     }

@@ -8,10 +8,11 @@ use mergeledger_protocol::archive::ArchiveState;
 use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_protocol::cut::Cut;
 use mergeledger_protocol::routes::Routes;
+use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_protocol::timing::Timing;
 use mergeledger_sequencer::FeedUpdate;
 use mergeledger_storage::{DeletionTask, RecordedChain};
-use mergeledger_types::{AssetId, BlockNumber, Lineage, MonotonicTime, ShardId};
+use mergeledger_types::{AssetId, BlockNumber, Lineage, MonotonicTime, NodeId, ShardId};
 
 pub(crate) struct Feed {
     /// The genesis configuration until the node is registered.
@@ -20,7 +21,11 @@ pub(crate) struct Feed {
     pub archive: Arc<ArchiveState>,
     /// Those of the newest cut.
     pub routes: Arc<Routes>,
+    /// The nodes that do not execute under `routes`.
+    pub followers: Vec<NodeId>,
     pub watermark: BlockNumber,
+    /// When the watermark last advanced.
+    pub watermark_time: MonotonicTime,
     report_loss_time: Option<MonotonicTime>,
     pub last_block: BlockNumber,
     /// With their arrival times.
@@ -37,7 +42,9 @@ impl Feed {
             config: Arc::new(genesis),
             archive: Arc::default(),
             routes: Arc::default(),
+            followers: Vec::new(),
             watermark: BlockNumber(0),
+            watermark_time: MonotonicTime::default(),
             report_loss_time: None,
             last_block: BlockNumber(0),
             cuts: BTreeMap::new(),
@@ -61,12 +68,22 @@ impl Feed {
         self.config = Arc::clone(&update.config);
         self.archive = Arc::clone(&update.archive);
         self.routes = Arc::clone(&update.routes);
-        self.watermark = update.watermark;
+        if update.watermark > self.watermark {
+            (self.watermark, self.watermark_time) = (update.watermark, now);
+        }
         self.last_block = update.last_block;
+        if self.can_follow() {
+            self.followers = self.routes.list_followers(&self.config);
+        }
         self.cuts.extend(update.cuts.iter().map(|cut| (cut.block, (Arc::clone(cut), now))));
         self.cuts = self.cuts.split_off(&self.watermark.saturating_sub(slack));
         self.idle_blocks.extend(&update.idle_blocks);
         self.idle_blocks.retain(|block| self.cuts.contains_key(block));
+    }
+
+    /// Returns whether every node knows the messages of followers.
+    pub fn can_follow(&self) -> bool {
+        self.config.get_rules_version(self.last_block + 1) >= RulesVersion::PROTOCOL_3
     }
 
     pub fn is_registered(&self) -> bool {

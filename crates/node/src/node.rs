@@ -207,6 +207,8 @@ impl Node {
         let duration = start_time.map(|start_time| now - start_time);
         if let (Lane::Compute | Lane::Demand, Some(duration)) = (result.lane, duration) {
             self.record_compute_job(duration, result.results.len());
+        } else if result.lane == Lane::Recovery && self.context.is_following() {
+            self.requests.load_meter.record_apply_time(duration.unwrap_or_default());
         }
         tracing::trace!(lane = ?result.lane, task_count = result.results.len(), ?duration, "finished a job");
         let lane = result.lane;
@@ -436,10 +438,11 @@ impl Node {
     }
 
     fn handle_log_write(&mut self, result: LogWriteResult) {
+        let buffer_window = self.context.get_buffer_window();
         let written =
             self.context.log.handle_result(self.context.now, result, |header, location| {
                 if let Some(replica) = self.replicas.find_replica(header.get_shard()) {
-                    replica.mark_durable(header, location);
+                    replica.mark_durable(header, location, buffer_window);
                 }
             });
         if let Err(error) = written {

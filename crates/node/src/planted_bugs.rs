@@ -48,6 +48,13 @@ pub enum PlantedBug {
     IdWindowOmitsUnfinishedBlock,
     /// An owner grants a block's first demands without those of deferred payments.
     GrantIgnoresDeferredDemands,
+    /// A block at or below the watermark is copied only while every sibling could confirm it.
+    CopyNeedsAllSiblings,
+    /// A follower executes only when the routes say so.
+    FollowerHasNoTimeout,
+    CopiedDigestVotes,
+    /// The watermark advances during a tie, so the tied block's messages are dropped.
+    TieRetainsNoMessages,
     /// A writer takes a sibling's pending, deferred and skipped operations for commits.
     SiblingDecisionsOmitUndecided,
     /// A writer counts IDs as checked through the newest block of a sibling's decisions.

@@ -123,6 +123,19 @@ pub enum ReplicaMessage {
     Decisions(Decisions),
     /// Sent only from rules version 3 on.
     Archive(ArchiveMessage),
+    /// Asks for the digest of each block up to `last_block` as it finishes, and `source` also for
+    /// its `Effects`.
+    Follow {
+        last_block: BlockNumber,
+        source: NodeId,
+    },
+    /// Without entries, which the follower has from their writers.
+    Effects(CopiedBlock),
+    /// A `Digest` that is no vote, because it may depend on effects that the sender copied.
+    CopiedDigest {
+        block: BlockNumber,
+        digest: u128,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

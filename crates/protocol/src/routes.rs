@@ -12,13 +12,26 @@ use crate::config::{ClusterConfig, ShardPlacement};
 pub struct Routes {
     /// Only protocol version 2 uses it.
     pub hubs: Vec<NodeId>,
-    /// Slow or silent nodes. They still receive and execute every round, but nobody waits for them.
+    /// Slow or silent nodes. Nobody waits for their rounds.
     pub substituted_nodes: Vec<NodeId>,
 }
 
 impl Routes {
     pub fn is_substituted(&self, node: NodeId) -> bool {
         self.substituted_nodes.contains(&node)
+    }
+
+    /// Returns the substituted nodes that apply their siblings' effects instead of executing: those
+    /// without which a majority of each shard still executes.
+    pub fn list_followers(&self, config: &ClusterConfig) -> Vec<NodeId> {
+        let mut followers = self.substituted_nodes.clone();
+        for ShardPlacement { replicas, .. } in &config.shards {
+            let executors = replicas.iter().filter(|&&node| !self.is_substituted(node));
+            if executors.count() < config.get_quorum_size() {
+                followers.retain(|node| !replicas.contains(node));
+            }
+        }
+        followers
     }
 
     /// Returns the node that sends the messages of `shard` to `row`: the row's own replica, or its

@@ -127,6 +127,8 @@ pub struct NodeCounters {
     /// Per replica and block.
     pub executed_block_count: u64,
     pub copied_block_count: u64,
+    /// Times that a shard's digests differed without a majority. Above 0 only after a divergence.
+    pub digest_tie_count: u64,
     /// Blocks whose first demands were sent before their predecessor was finished.
     pub pipelined_block_count: u64,
     pub installed_snapshot_count: u64,

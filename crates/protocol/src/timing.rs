@@ -26,6 +26,8 @@ pub struct Timing {
     pub recovering_duration: Duration,
     /// A node rejects batches if no cut has reached it, or no report the leader, for this long.
     pub feed_timeout: Duration,
+    /// Replicas whose digests differ hold the watermark this long, for a third to execute the block.
+    pub tie_timeout: Duration,
 }
 
 impl Timing {
@@ -42,6 +44,7 @@ impl Timing {
             ping_interval: Duration::from_millis(800),
             recovering_duration: Duration::from_secs(3),
             feed_timeout: block_interval + Duration::from_millis(1200),
+            tie_timeout: block_interval + Duration::from_secs(3),
         };
         let renewal_time = block_interval + control_period * 2;
         assert!(

@@ -1,50 +1,40 @@
-//! The leader's choice of the routes for each cut: which nodes are substituted.
+//! The leader's judgement of each node's speed: it executes, it follows, or it is silent.
 //!
-//! A node is judged by its own processing time, so one that only waited for another is not blamed.
-//! Every test is relative to the other nodes, so a stall or a saturated cluster blames nobody.
-//! See `journal/routes.md`.
+//! A node's *delay* is what it adds to a block: its own processing time, or its lag behind the
+//! watermark. It is compared with the siblings that would execute in its place, so a stall or a
+//! saturated cluster blames nobody. See `journal/followers.md`.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
 use mergeledger_protocol::config::ClusterConfig;
-use mergeledger_protocol::flow::LoadReport;
 use mergeledger_protocol::routes::Routes;
-use mergeledger_types::{MonotonicTime, NodeId, ShardId};
+use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
 
 use crate::context::Context;
+use crate::message::NodeReport;
 use crate::reports::ReportTable;
 use crate::state::State;
 
-/// A node is slow above this multiple of the median processing time, and of its siblings'.
-const SLOW_RATIO: f64 = 2.0;
-/// Replaces `SLOW_RATIO` where the substitutes may lack the CPU time for the node's work: in a small
-/// row, whose cores limit its capacity, and if they are busy.
-const SATURATED_SLOW_RATIO: f64 = 4.0;
-/// A node is busy if its processing time exceeds this fraction of the control period.
-const BUSY_TIME_DIVISOR: u32 = 2;
-/// A substituted node has no clients and sends nothing, so a slow one returns only below this share
-/// of the threshold.
-const RETURN_SHARE: f64 = 0.7;
-/// A node that still reports is substituted only for a fault that has lasted this long.
-const MIN_FAULT_DURATION: Duration = Duration::from_secs(1);
-/// A node is not slow while its excess is below this fraction of the control period.
-const MIN_EXCESS_DIVISOR: u32 = 8;
-/// A node returns after this long without a fault. Each further substitution doubles the backoff.
+/// A node is slow above this multiple of its siblings' delay.
+const SLOW_RATIO: u32 = 2;
+/// A node keeps up while its delay is below this fraction of the control period.
+const MIN_DELAY_DIVISOR: u32 = 4;
+/// A follower has no clients and sends no rounds, so its delay counts this many times.
+const FOLLOWER_DELAY_FACTOR: f64 = 1.5;
+/// A node that still reports is substituted only after it has been slow for this long.
+const MIN_SLOW_DURATION: Duration = Duration::from_secs(1);
+/// A node returns after this long at a normal speed. Each further substitution doubles the backoff.
 const MIN_BACKOFF: Duration = Duration::from_secs(2);
 /// This long after its return, a node's earlier substitutions no longer count.
 const MAX_BACKOFF: Duration = Duration::from_secs(64);
-const MAX_SMALL_ROW_SIZE: usize = 8;
-
-type ProcessingTimes = BTreeMap<NodeId, Duration>;
 
 pub(crate) struct RoutePlanner {
     routes: Arc<Routes>,
-    /// When each current fault began.
-    fault_times: BTreeMap<NodeId, MonotonicTime>,
+    /// Since when each slow node has been slow.
+    slow_times: BTreeMap<NodeId, MonotonicTime>,
     backoffs: BTreeMap<NodeId, Backoff>,
 }
 
@@ -52,36 +42,24 @@ pub(crate) struct RoutePlanner {
 struct Backoff {
     duration: Duration,
     end_time: MonotonicTime,
-    was_slow: bool,
-}
-
-/// In order of priority for substitution.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Fault {
-    Silent,
-    /// The node finishes blocks well after its row does, so the row is bypassing it.
-    Behind,
-    Slow,
 }
 
 /// A node that holds a voting replica.
 struct Member {
-    node: NodeId,
+    row: u8,
     shards: Vec<ShardId>,
-    report_age: Duration,
-    /// `None` until the node's current process has reported to this leader.
-    load: Option<LoadReport>,
-    processing_time: Option<Duration>,
-    fault: Option<Fault>,
+    /// `None` if the node is silent.
+    delay: Option<Duration>,
 }
+
+type Members = BTreeMap<NodeId, Member>;
 
 impl RoutePlanner {
     /// Continues with the previous leader's `routes`.
     pub fn new(now: MonotonicTime, routes: Arc<Routes>) -> Self {
-        let backoff =
-            Backoff { duration: MIN_BACKOFF, end_time: now + MIN_BACKOFF, was_slow: true };
+        let backoff = Backoff { duration: MIN_BACKOFF, end_time: now + MIN_BACKOFF };
         let backoffs = routes.substituted_nodes.iter().map(|&node| (node, backoff)).collect();
-        Self { routes, fault_times: BTreeMap::new(), backoffs }
+        Self { routes, slow_times: BTreeMap::new(), backoffs }
     }
 
     pub fn get_routes(&self) -> &Arc<Routes> {
@@ -89,181 +67,142 @@ impl RoutePlanner {
     }
 
     pub fn update_routes(&mut self, context: &Context, state: &State, reports: &ReportTable) {
-        let mut rows = collect_rows(context, state, reports);
-        let times = (rows.iter().flatten())
-            .filter_map(|member| Some((member.node, member.processing_time?)))
+        let rows = 0..state.config.row_count;
+        let members: Members =
+            rows.flat_map(|row| self.collect_row(row, context, state, reports)).collect();
+        tracing::debug!(delays = ?Vec::from_iter(members.values().map(|member| member.delay)));
+        self.slow_times = (members.keys())
+            .filter(|&&node| is_slow(node, &members, &state.config))
+            .map(|&node| (node, self.slow_times.get(&node).copied().unwrap_or(context.now)))
             .collect();
-        self.find_faults(&mut rows, &times, context, &state.config);
-        self.ignore_brief_faults(&mut rows, context.now);
-        let substituted_nodes = self.select_substituted_nodes(&rows, context, &state.config);
+        let substituted_nodes = self.select_substituted_nodes(&members, context, &state.config);
         let routes = Routes { substituted_nodes, ..Routes::default() };
-        if routes.substituted_nodes != self.routes.substituted_nodes {
-            let members = rows.iter().flatten().filter(|member| routes.is_substituted(member.node));
-            let faults: Vec<_> = members.map(|member| (member.node.0, member.fault)).collect();
-            tracing::info!(block = %state.last_block, ?faults, "changing the substituted nodes");
-        }
         if routes != *self.routes {
-            tracing::debug!(block = %state.last_block, ?routes, "changing the routes");
+            let nodes = routes.substituted_nodes.iter();
+            let delays: Vec<_> = nodes.map(|node| (node.0, members[node].delay)).collect();
+            tracing::info!(block = %state.last_block, ?delays, "changing the substituted nodes");
             self.routes = Arc::new(routes);
         }
     }
 
-    fn find_faults(
+    /// A row's nodes wait for each other, so report ages and lags count from the row's median.
+    fn collect_row(
         &self,
-        rows: &mut [Vec<Member>],
-        times: &ProcessingTimes,
+        row: u8,
         context: &Context,
-        config: &ClusterConfig,
-    ) {
-        let max_lag = config.convert_to_block_count(config.get_timing().max_serving_lag) + 1;
-        let median_time = find_lower_median(times.values().copied()).unwrap_or_default();
-        for row in rows {
-            let median_age = find_lower_median(row.iter().map(|member| member.report_age));
-            let max_age = median_age.unwrap_or_default() + context.limits.keepalive_interval * 2;
-            let loads = row.iter().filter_map(|member| member.load);
-            let median_block = find_lower_median(loads.map(|load| Reverse(load.last_block.block)));
-            let is_behind = |load: LoadReport| {
-                median_block.is_some_and(|median| load.last_block.block + max_lag < median.0)
-            };
-            let is_row_small = row.len() <= MAX_SMALL_ROW_SIZE;
-            for member in row {
-                member.fault = if member.report_age > max_age {
-                    Some(Fault::Silent)
-                } else if member.load.is_some_and(is_behind) {
-                    Some(Fault::Behind)
-                } else {
-                    self.is_slow(member, times, median_time, is_row_small, config)
-                        .then_some(Fault::Slow)
-                };
-            }
+        state: &State,
+        reports: &ReportTable,
+    ) -> Members {
+        let mut shards_by_node = BTreeMap::<_, Vec<_>>::new();
+        for shard in state.config.get_shard_count().iter_shards() {
+            let node = state.config.get_placement(shard).replicas[usize::from(row)];
+            shards_by_node.entry(node).or_default().push(shard);
         }
+        let get_age = |node| reports.get_report_age(context, node);
+        let max_age = find_lower_median(shards_by_node.keys().copied().map(get_age))
+            + context.limits.keepalive_interval * 2;
+        let measurements: BTreeMap<_, _> = (shards_by_node.iter())
+            .filter_map(|(&node, shards)| {
+                let report = reports.find_recent_report(context, node)?;
+                let processing_time = report.load.processing_time.unwrap_or_default();
+                Some((node, (processing_time, compute_lag(report, shards, state))))
+            })
+            .collect();
+        // The extra zero exposes the lag of a row's only node.
+        let row_lag =
+            find_lower_median(measurements.values().map(|it| it.1).chain([Duration::ZERO]));
+        let create_member = |(node, shards)| {
+            let (processing_time, lag) = measurements.get(&node).copied().unwrap_or_default();
+            let factor = if self.routes.is_substituted(node) { FOLLOWER_DELAY_FACTOR } else { 1.0 };
+            let delay = processing_time.min(MAX_BACKOFF).max(lag.saturating_sub(row_lag));
+            let delay = (get_age(node) <= max_age).then(|| delay.mul_f64(factor));
+            (node, Member { row, shards, delay })
+        };
+        shards_by_node.into_iter().map(create_member).collect()
     }
 
-    fn is_slow(
-        &self,
-        member: &Member,
-        times: &ProcessingTimes,
-        median_time: Duration,
-        is_row_small: bool,
-        config: &ClusterConfig,
-    ) -> bool {
-        let find_fastest_replica_time = |&shard: &ShardId| {
-            let replicas = config.get_placement(shard).replicas.iter();
-            replicas.filter_map(|node| times.get(node)).min().copied()
-        };
-        let period = config.get_timing().control_period;
-        let compute_max_time = |base_time: Duration, is_saturated| {
-            let ratio = if is_saturated { SATURATED_SLOW_RATIO } else { SLOW_RATIO };
-            base_time.mul_f64(ratio).max(base_time + period / MIN_EXCESS_DIVISOR)
-        };
-        let was_slow = self.backoffs.get(&member.node).is_some_and(|backoff| backoff.was_slow);
-        let max_time = if was_slow && self.routes.is_substituted(member.node) {
-            compute_max_time(median_time, is_row_small).mul_f64(RETURN_SHARE)
-        } else {
-            // Siblings that are as slow, as on a busier shard, are no better as substitutes.
-            let sibling_time = member.shards.iter().filter_map(find_fastest_replica_time).max();
-            let base_time = median_time.max(sibling_time.unwrap_or_default());
-            compute_max_time(base_time, is_row_small || base_time > period / BUSY_TIME_DIVISOR)
-        };
-        member.processing_time > Some(max_time)
-    }
-
-    fn ignore_brief_faults(&mut self, rows: &mut [Vec<Member>], now: MonotonicTime) {
-        let old_times = mem::take(&mut self.fault_times);
-        for member in rows.iter_mut().flatten().filter(|member| member.fault.is_some()) {
-            let start_time = old_times.get(&member.node).copied().unwrap_or(now);
-            self.fault_times.insert(member.node, start_time);
-            if now - start_time < MIN_FAULT_DURATION && !self.routes.is_substituted(member.node) {
-                member.fault.take_if(|fault| *fault != Fault::Silent);
-            }
-        }
-    }
-
-    /// Selects anew for each cut, so that a slow node returns at once when a silent one needs it.
+    /// Selects anew for each cut, so that a follower returns at once when its sibling is silent.
     fn select_substituted_nodes(
         &mut self,
-        rows: &[Vec<Member>],
+        members: &Members,
         context: &Context,
         config: &ClusterConfig,
     ) -> Vec<NodeId> {
         let now = context.now;
         self.backoffs.retain(|_, backoff| now < backoff.end_time + MAX_BACKOFF);
-        let mut candidates: Vec<_> = (rows.iter().enumerate())
-            .flat_map(|(row_index, row)| row.iter().map(move |member| (row_index, member)))
-            .filter(|(_, member)| member.fault.is_some() || self.is_in_backoff(member.node, now))
-            .collect();
-        candidates.sort_by_key(|(_, member)| {
-            let is_new = !self.routes.is_substituted(member.node);
-            (member.fault.is_none(), member.fault, is_new, Reverse(member.processing_time))
-        });
-        let mut free_counts: Vec<_> = rows
-            .iter()
-            .map(|row| (row.len() * context.limits.max_substituted_percent).div_ceil(100))
-            .collect();
-        let silent_nodes: BTreeSet<_> = (rows.iter().flatten())
-            .filter_map(|member| (member.fault == Some(Fault::Silent)).then_some(member.node))
-            .collect();
+        let is_candidate = |(node, member): &(&NodeId, &Member)| {
+            member.delay.is_none()
+                || self.slow_times.get(node).is_some_and(|&time| now - time >= MIN_SLOW_DURATION)
+                || self.backoffs.get(node).is_some_and(|backoff| now < backoff.end_time)
+        };
+        let mut candidates: Vec<_> = members.iter().filter(is_candidate).collect();
+        candidates.sort_by_key(|(_, member)| member.delay.map(Reverse));
+        let count_slots = |row| {
+            let row_size = members.values().filter(|member| member.row == row).count();
+            (row_size * context.limits.max_substituted_percent).div_ceil(100)
+        };
+        let mut free_counts: Vec<_> = (0..config.row_count).map(count_slots).collect();
         let mut selected = BTreeSet::new();
-        for (row_index, member) in candidates {
-            let can_substitute = |node: &NodeId| {
-                *node != member.node && !selected.contains(node) && !silent_nodes.contains(node)
+        for (&node, member) in candidates {
+            // The watermark needs a majority that executes. A silent node is no part of it anyway.
+            let min_count = if member.delay.is_some() { config.get_quorum_size() } else { 1 };
+            let is_executing = |&&other: &&NodeId| {
+                other != node && !selected.contains(&other) && members[&other].delay.is_some()
             };
-            let has_substitute =
-                |&shard: &ShardId| config.get_placement(shard).replicas.iter().any(can_substitute);
-            if free_counts[row_index] > 0 && member.shards.iter().all(has_substitute) {
-                free_counts[row_index] -= 1;
-                selected.insert(member.node);
-                if let Some(fault) = member.fault {
-                    self.restart_backoff(member.node, fault, now);
+            let has_executors = |&shard: &ShardId| {
+                config.get_placement(shard).replicas.iter().filter(is_executing).count()
+                    >= min_count
+            };
+            let free_count = &mut free_counts[usize::from(member.row)];
+            if *free_count > 0 && member.shards.iter().all(has_executors) {
+                *free_count -= 1;
+                selected.insert(node);
+                if self.slow_times.contains_key(&node) {
+                    self.restart_backoff(node, now);
                 }
             }
         }
         selected.into_iter().collect()
     }
 
-    fn is_in_backoff(&self, node: NodeId, now: MonotonicTime) -> bool {
-        self.backoffs.get(&node).is_some_and(|backoff| now < backoff.end_time)
-    }
-
-    fn restart_backoff(&mut self, node: NodeId, fault: Fault, now: MonotonicTime) {
-        let (duration, was_slow) = match self.backoffs.get(&node) {
-            None => (MIN_BACKOFF, false),
+    fn restart_backoff(&mut self, node: NodeId, now: MonotonicTime) {
+        let duration = match self.backoffs.get(&node) {
+            None => MIN_BACKOFF,
             Some(backoff) if self.routes.is_substituted(node) || now < backoff.end_time => {
-                (backoff.duration, backoff.was_slow)
+                backoff.duration
             }
-            Some(backoff) => ((backoff.duration * 2).min(MAX_BACKOFF), false),
+            Some(backoff) => (backoff.duration * 2).min(MAX_BACKOFF),
         };
-        let was_slow = was_slow || fault == Fault::Slow;
-        self.backoffs.insert(node, Backoff { duration, end_time: now + duration, was_slow });
+        self.backoffs.insert(node, Backoff { duration, end_time: now + duration });
     }
 }
 
-fn collect_rows(context: &Context, state: &State, reports: &ReportTable) -> Vec<Vec<Member>> {
-    let config = &state.config;
-    let collect_row = |row: u8| {
-        let mut shards_by_node = BTreeMap::<_, Vec<_>>::new();
-        for shard in config.get_shard_count().iter_shards() {
-            let node = config.get_placement(shard).replicas[usize::from(row)];
-            shards_by_node.entry(node).or_default().push(shard);
-        }
-        let create_member = |(node, shards)| {
-            let load = reports.find_recent_report(context, node).map(|report| report.load);
-            Member {
-                node,
-                shards,
-                report_age: reports.get_report_age(context, node),
-                load,
-                processing_time: load.and_then(|load| load.processing_time),
-                fault: None,
-            }
-        };
-        shards_by_node.into_iter().map(create_member).collect()
+/// Returns whether `node` is silent, or each of its shards has a much faster majority.
+fn is_slow(node: NodeId, members: &Members, config: &ClusterConfig) -> bool {
+    let Some(delay) = members[&node].delay else { return true };
+    let is_faster =
+        |other: &&NodeId| members[other].delay.is_some_and(|it| it * SLOW_RATIO < delay);
+    let has_faster_majority = |&shard: &ShardId| {
+        let replicas = &config.get_placement(shard).replicas;
+        replicas.iter().filter(is_faster).count() >= config.get_quorum_size()
     };
-    (0..config.row_count).map(collect_row).collect()
+    delay > config.get_timing().control_period / MIN_DELAY_DIVISOR
+        && members[&node].shards.iter().all(has_faster_majority)
 }
 
-fn find_lower_median<T: Copy + Ord>(values: impl Iterator<Item = T>) -> Option<T> {
+/// Returns how far the slowest of `shards` is behind the watermark, beyond a follower's normal lag.
+fn compute_lag(report: &NodeReport, shards: &[ShardId], state: &State) -> Duration {
+    let votes = report.replicas.iter().filter(|vote| shards.binary_search(&vote.shard).is_ok());
+    let durable_block = (votes.clone().map(|vote| vote.durable_block).min())
+        .filter(|_| votes.count() == shards.len())
+        .unwrap_or(BlockNumber(0));
+    let block_count = state.watermark.saturating_sub(durable_block.0).0;
+    let lag = state.config.block_interval * u32::try_from(block_count).unwrap_or(u32::MAX);
+    lag.saturating_sub(state.config.get_timing().control_period * 2)
+}
+
+fn find_lower_median(values: impl Iterator<Item = Duration>) -> Duration {
     let mut values: Vec<_> = values.collect();
-    let index = values.len().checked_sub(1)? / 2;
-    Some(*values.select_nth_unstable(index).1)
+    let index = (values.len() - 1) / 2;
+    *values.select_nth_unstable(index).1
 }

@@ -62,6 +62,7 @@ const COUNTERS: &[Counter] = &[
     ("executed_blocks", "Blocks executed, per replica", |counters| counters.executed_block_count),
     ("pipelined_blocks", "Blocks started before their predecessor was finished, per replica", |counters| counters.pipelined_block_count),
     ("copied_blocks", "Blocks applied from effects, per replica", |counters| counters.copied_block_count),
+    ("digest_ties", "Times that the digests of a shard differed without a majority", |counters| counters.digest_tie_count),
     ("installed_snapshots", "Snapshots copied from another replica", |counters| counters.installed_snapshot_count),
     ("checkpoints", "Checkpoints written", |counters| counters.checkpoint_count),
     ("bypasses", "Times that a late node was bypassed", |counters| counters.bypass_count),

@@ -17,7 +17,9 @@ pub(crate) fn alter_digests(frame: &mut PeerFrame) {
     for message in &mut frame.messages {
         let PeerMessage::Replica { message, .. } = message else { continue };
         match message {
-            ReplicaMessage::Digest { digest, .. } => *digest = !*digest,
+            ReplicaMessage::Digest { digest, .. } | ReplicaMessage::CopiedDigest { digest, .. } => {
+                *digest = !*digest
+            }
             // No operation has this index.
             ReplicaMessage::Decisions(decisions) => {
                 for entry in &mut decisions.entries {
@@ -35,10 +37,17 @@ pub(crate) fn alter_digests(frame: &mut PeerFrame) {
 /// Makes the receiver reject the effects in `frame`.
 pub(crate) fn alter_effects(frame: &mut PeerFrame) {
     for message in &mut frame.messages {
-        if let PeerMessage::Replica { message: ReplicaMessage::Blocks(blocks), .. } = message {
-            for block in blocks {
-                block.effects = block.effects.iter().map(|byte| byte ^ 1).collect();
+        let blocks = match message {
+            PeerMessage::Replica { message: ReplicaMessage::Blocks(blocks), .. } => {
+                blocks.as_mut_slice()
             }
+            PeerMessage::Replica { message: ReplicaMessage::Effects(block), .. } => {
+                std::slice::from_mut(block)
+            }
+            _ => continue,
+        };
+        for block in blocks {
+            block.effects = block.effects.iter().map(|byte| byte ^ 1).collect();
         }
     }
 }

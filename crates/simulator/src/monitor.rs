@@ -15,6 +15,7 @@ pub struct FrameCounts {
     /// Frames with a bundle or a subscription.
     pub exchange_count: u64,
     pub subscription_count: u64,
+    pub block_request_count: u64,
     /// Stream entries in all frames, including retransmissions.
     pub entry_count: u64,
 }
@@ -44,13 +45,27 @@ impl Monitor {
                 PeerMessage::Replica { message: ReplicaMessage::Entries(ref entries), .. } => {
                     counts.entry_count += entries.len() as u64;
                 }
+                PeerMessage::Replica { message: ReplicaMessage::FetchBlocks(_), .. } => {
+                    counts.block_request_count += 1;
+                }
+                PeerMessage::Replica { message: ReplicaMessage::Effects(_), .. } => {
+                    probes.record_hit(Probe::PushedEffects);
+                }
                 PeerMessage::Replica { message: ReplicaMessage::FetchEntries(_), .. } => {
                     probes.record_hit(Probe::FetchedEntry);
                 }
                 PeerMessage::Replica {
                     shard,
-                    message: ReplicaMessage::Digest { block, digest },
+                    message:
+                        ReplicaMessage::Digest { block, digest }
+                        | ReplicaMessage::CopiedDigest { block, digest },
                 } => {
+                    if matches!(
+                        message,
+                        PeerMessage::Replica { message: ReplicaMessage::CopiedDigest { .. }, .. }
+                    ) {
+                        probes.record_hit(Probe::CopiedDigest);
+                    }
                     let (other, expected) =
                         *self.digests.entry((shard, block)).or_insert((from, digest));
                     assert!(
@@ -74,6 +89,14 @@ impl Monitor {
                 (
                     Probe::Substitution,
                     status.routes.substituted_nodes.len() > previous.routes.substituted_nodes.len(),
+                ),
+                (
+                    Probe::Follower,
+                    previous.routes.is_substituted(status.node)
+                        && status.counters.executed_block_count
+                            == previous.counters.executed_block_count
+                        && status.counters.copied_block_count
+                            > previous.counters.copied_block_count,
                 ),
                 (Probe::VoterChange, new.voters != old.voters),
                 (Probe::ReplicaMove, status.replica_count > previous.replica_count),

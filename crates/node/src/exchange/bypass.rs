@@ -201,7 +201,10 @@ fn choose_providers(
 ) -> impl Iterator<Item = NodeId> + use<> {
     let home = find_home(source, context);
     let replicas = &context.feed.config.get_placement(source).replicas;
-    let providers: Vec<_> = replicas.iter().copied().filter(|&node| Some(node) != home).collect();
+    // A follower has messages only after its own timeout.
+    let has_messages = |node| attempt_count > 2 || !context.feed.followers.contains(&node);
+    let providers: Vec<_> =
+        replicas.iter().copied().filter(|&node| Some(node) != home && has_messages(node)).collect();
     let index = (context.node.0 as usize + attempt_count).checked_rem(providers.len());
     let provider = index.map(|index| providers[index]);
     // The source's own row may have lost only a frame or a relay, or be the only one left.

@@ -35,7 +35,7 @@ pub(super) struct Layout {
 
 #[derive(Default)]
 pub(super) struct RowLayout {
-    /// The shards that each node of the row holds.
+    /// The shards that each node of the row executes.
     pub targets: BTreeMap<NodeId, Vec<ShardId>>,
     /// The shards that this node sends to the row, by the row's node whose position it takes.
     pub sent_shards: BTreeMap<NodeId, BTreeSet<ShardId>>,
@@ -100,7 +100,7 @@ impl Layout {
     pub fn is_pushed_directly(&self, source: ShardId, node: NodeId) -> bool {
         self.iter_rows().any(|row| {
             row.grid.is_none()
-                && row.targets.contains_key(&node)
+                && row.targets.get(&node).is_some_and(|shards| !shards.is_empty())
                 && row.sent_shards.values().any(|shards| shards.contains(&source))
         })
     }
@@ -114,7 +114,8 @@ impl RowLayout {
         for (shard, home) in iter_homes(config, row) {
             for holder in config.get_placement(shard).iter_holders() {
                 if find_row(holder, context) == Some(row) {
-                    targets.entry(holder).or_default().push(shard);
+                    let is_executed = !context.feed.followers.contains(&holder);
+                    targets.entry(holder).or_default().extend(is_executed.then_some(shard));
                 }
             }
             if routes.find_sender(config, shard, row) == context.node {

@@ -102,7 +102,7 @@ fn push_to_row(
 ) {
     let byte_count: usize = outboxes.iter().map(|(_, outbox)| outbox.get_byte_count()).sum();
     let grid = row.grid.as_ref().filter(|_| byte_count < row.max_relayed_bytes);
-    for (&target, destinations) in &row.targets {
+    for (&target, destinations) in row.targets.iter().filter(|(_, shards)| !shards.is_empty()) {
         let relay = grid.and_then(|grid| grid.find_relay(home, target));
         for bundle in pack_bundles(round, outboxes, destinations, false) {
             match relay {

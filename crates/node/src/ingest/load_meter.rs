@@ -11,6 +11,8 @@ use crate::feed::Feed;
 
 /// The processing time is a median over this many blocks, so that one stall does not count.
 const PROCESSING_SAMPLE_COUNT: usize = 5;
+/// Executing a block takes about this many times as long as applying its effects.
+const EXECUTION_COST_RATIO: u32 = 3;
 
 #[derive(Default)]
 pub(crate) struct LoadMeter {
@@ -39,6 +41,11 @@ impl LoadMeter {
 
     pub fn record_compute_time(&mut self, duration: Duration) {
         self.compute_time += duration;
+    }
+
+    /// A follower reports the time that executing would take, so that it returns only if it can.
+    pub fn record_apply_time(&mut self, duration: Duration) {
+        self.compute_time += duration * EXECUTION_COST_RATIO;
     }
 
     pub fn record_admission(&mut self, cost: u64) {
@@ -71,10 +78,10 @@ impl LoadMeter {
         let service_time = latency.min(elapsed_time);
         self.last_load = BlockLoad { block, admitted_cost, latency, service_time };
         self.last_finish_time = now;
-        // A copied block says nothing about the time that executing it would have taken.
         if !self.compute_time.is_zero() {
             self.processing_times.truncate(PROCESSING_SAMPLE_COUNT - 1);
-            self.processing_times.push_front(mem::take(&mut self.compute_time));
+            self.processing_times
+                .push_front(mem::take(&mut self.compute_time).div_f64(block_count as f64));
         }
     }
 }

@@ -1,15 +1,22 @@
-//! Fetches from siblings what one replica lacks for its next block: the entries of a cut, or the
-//! effects of blocks at or below the watermark.
+//! Obtains from siblings what one replica lacks: the entries of a cut, or the effects of blocks at
+//! or below the watermark.
+//!
+//! A follower and a replica that is behind do the same: they subscribe to the effects of new blocks,
+//! and fetch those that no push has supplied.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use mergeledger_protocol::peer::{BlockRequest, CopiedBlock, ReplicaMessage};
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
 
 use super::execution::Execution;
+use super::following::EffectsSubscription;
+use super::membership::list_siblings;
 use crate::context::Context;
 use crate::log::ShardLog;
+#[cfg(feature = "planted-bugs")]
+use crate::planted_bugs::{PlantedBug, is_planted};
 
 /// A joining replica that trails the watermark by more copies effects. Within the execution slack it
 /// could keep pace forever without coming close enough for the sequencer to finish its move.
@@ -22,7 +29,11 @@ pub(super) struct CatchUp {
     /// Copying goes on up to the watermark. A replica that stopped as soon as it was within the
     /// execution slack would lose that block's messages with the next cut, and never catch up.
     pub is_copying: bool,
+    pub subscription: EffectsSubscription,
+    /// Of the first block that the log lacks.
     progress: BlockProgress,
+    /// The voters whose effects were logged for each block that has not advanced the ledger yet.
+    effect_sources: BTreeMap<BlockNumber, BTreeSet<NodeId>>,
 }
 
 /// The attempts to obtain one block.
@@ -38,8 +49,6 @@ struct BlockProgress {
     has_slow_answer: bool,
     /// A sibling whose checkpoint covers the block.
     snapshot_source: Option<NodeId>,
-    /// Voters whose effects were logged for this block but did not advance the ledger.
-    effect_sources: BTreeSet<NodeId>,
 }
 
 impl CatchUp {
@@ -48,34 +57,50 @@ impl CatchUp {
             shard,
             sibling_index: shard.to_index(),
             is_copying: false,
+            subscription: EffectsSubscription::new(shard),
             progress: BlockProgress::default(),
+            effect_sources: BTreeMap::new(),
         }
     }
 
-    /// Sends the requests that are due. Returns a sibling if only its snapshot can help.
+    /// Decides whether `execution` follows, and sends the requests that are due. Returns a sibling if
+    /// only its snapshot can help.
     pub fn request_missing_data(
         &mut self,
-        execution: &Execution,
+        execution: &mut Execution,
         log: &mut ShardLog,
         byte_limit: usize,
         context: &mut Context,
     ) -> Option<NodeId> {
-        let block = execution.get_next_block();
-        self.is_copying &= block <= context.feed.watermark;
-        if block > context.feed.last_block || context.log.is_blocked() {
+        let next_block = execution.get_next_block();
+        // No cut may come to end the following, because the cut window closes with the watermark.
+        // A tie between the executors stalls it too, so that this replica's digest decides.
+        let is_stalled = next_block > context.feed.watermark
+            && context.has_elapsed(context.feed.watermark_time, context.limits.max_execution_lag);
+        #[cfg(feature = "planted-bugs")]
+        let is_stalled = is_stalled && !is_planted(PlantedBug::FollowerHasNoTimeout);
+        execution.is_following = context.is_following() && !is_stalled;
+        self.is_copying &= next_block <= context.feed.watermark;
+        self.effect_sources.extract_if(..next_block, |_, _| true).for_each(drop);
+        if next_block > context.feed.last_block || context.log.is_blocked() {
             return None;
         }
+        if (self.is_copying || context.is_following())
+            && context.feed.can_follow()
+            && !context.is_distant(next_block)
+        {
+            self.subscription.renew_subscription(context);
+        }
+        self.log_pushed_blocks(next_block, log, context);
+        let block = self.find_missing_block(next_block, log, context)?;
         if self.progress.block != block {
             if self.progress.has_slow_answer {
                 self.avoid_slow_sibling(context);
             }
             self.progress = BlockProgress { block, ..BlockProgress::default() };
         }
-        if execution.can_apply_next_block(log, context) {
-            return None;
-        }
         let is_far_behind = execution.is_far_behind(context);
-        if execution.is_idle() && !is_far_behind {
+        if block == next_block && execution.is_idle() && !is_far_behind {
             self.request_entries(log, context);
         }
         if block > context.feed.watermark {
@@ -86,11 +111,15 @@ impl CatchUp {
         let is_joining =
             context.feed.config.get_placement(self.shard).joining == Some(context.node);
         self.is_copying |= is_far_behind
+            || execution.is_following
             || (is_joining && block + MAX_JOINING_LAG_BLOCK_COUNT <= context.feed.watermark)
             || context.has_elapsed(overtaken_time, context.limits.max_execution_lag);
-        if !self.is_copying {
+        let is_push_due = self.subscription.is_push_expected(block)
+            && !context.has_elapsed(overtaken_time, context.limits.retransmit_timeout);
+        if !self.is_copying || is_push_due {
             return None;
         }
+        self.subscription.handle_overdue_block(block);
         self.request_blocks(log, byte_limit, context)
     }
 
@@ -105,22 +134,9 @@ impl CatchUp {
     ) {
         let is_slow = |time| context.has_elapsed(time, context.limits.fetch_timeout / 8);
         self.progress.has_slow_answer = self.progress.block_request_time.is_some_and(is_slow);
-        for CopiedBlock { block, ranges, entries, effects } in blocks {
-            let is_needed = (execution.get_next_block()..=context.feed.watermark).contains(&block);
-            if !is_needed || log.has_block(block) || context.log.is_blocked() {
-                continue;
-            }
-            for entry in entries.into_iter().filter(|entry| entry.id.stream.shard == self.shard) {
-                log.append_entry(entry, &mut context.log);
-            }
-            if log.list_missing_entries(&ranges).is_empty() {
-                log.append_block((self.shard, block), ranges, effects, &mut context.log);
-                context.counters.copied_block_count += 1;
-                let voters = &context.feed.config.get_placement(self.shard).replicas;
-                if block == self.progress.block && voters.contains(&from) {
-                    self.progress.effect_sources.insert(from);
-                }
-            }
+        for block in blocks.into_iter().filter(|copied| copied.block >= execution.get_next_block())
+        {
+            self.log_block(from, block, log, context);
         }
     }
 
@@ -137,15 +153,89 @@ impl CatchUp {
         if checkpoint_block >= first_block {
             self.progress.snapshot_source = Some(from);
         }
-        // Shortens the timeout, but leaves a pause in case no sibling has the block yet.
+        self.shorten_timeout(context);
+    }
+
+    /// Asks another sibling for `block`. Returns the voters that have supplied effects for it.
+    pub fn handle_rejected_effects(
+        &mut self,
+        block: BlockNumber,
+        context: &Context,
+    ) -> Vec<NodeId> {
+        self.progress = BlockProgress { block, ..BlockProgress::default() };
+        self.shorten_timeout(context);
+        self.effect_sources.get(&block).into_iter().flatten().copied().collect()
+    }
+
+    /// Leaves a pause in case no sibling has the block yet.
+    fn shorten_timeout(&mut self, context: &Context) {
         let waited_time = context.limits.fetch_timeout * 15 / 16;
         self.progress.block_request_time =
             Some(MonotonicTime(context.now.0.saturating_sub(waited_time)));
     }
 
-    /// Returns how many different voters have supplied effects for `block`.
-    pub fn count_effect_sources(&self, block: BlockNumber) -> usize {
-        if block == self.progress.block { self.progress.effect_sources.len() } else { 0 }
+    /// Looks past the logged blocks, so that fetching overlaps with applying.
+    fn find_missing_block(
+        &self,
+        next_block: BlockNumber,
+        log: &ShardLog,
+        context: &Context,
+    ) -> Option<BlockNumber> {
+        let watermark = context.feed.watermark;
+        if next_block > watermark || !log.has_block(next_block) {
+            return Some(next_block);
+        }
+        let last_block = watermark.min(next_block + context.get_buffer_window());
+        (next_block.max(self.progress.block).0..=last_block.0)
+            .map(BlockNumber)
+            .find(|&block| !log.has_block(block))
+    }
+
+    fn log_pushed_blocks(
+        &mut self,
+        next_block: BlockNumber,
+        log: &mut ShardLog,
+        context: &mut Context,
+    ) {
+        let is_ready = |pushed: &CopiedBlock| {
+            pushed.block < next_block || log.list_missing_entries(&pushed.ranges).is_empty()
+        };
+        for (from, pushed) in self.subscription.take_blocks(context.feed.watermark, is_ready) {
+            if pushed.block >= next_block {
+                self.log_block(from, pushed, log, context);
+            }
+        }
+    }
+
+    /// One source suffices: the other may be down, and the block's messages are gone.
+    fn log_block(
+        &mut self,
+        from: NodeId,
+        CopiedBlock { block, ranges, entries, effects }: CopiedBlock,
+        log: &mut ShardLog,
+        context: &mut Context,
+    ) {
+        #[cfg(feature = "planted-bugs")]
+        if is_planted(PlantedBug::CopyNeedsAllSiblings)
+            && list_siblings(self.shard, context)
+                .iter()
+                .any(|&it| context.is_peer_silent(it, context.limits.fetch_timeout))
+        {
+            return;
+        }
+        if block > context.feed.watermark || log.has_block(block) || context.log.is_blocked() {
+            return;
+        }
+        for entry in entries.into_iter().filter(|entry| entry.id.stream.shard == self.shard) {
+            log.append_entry(entry, &mut context.log);
+        }
+        if log.list_missing_entries(&ranges).is_empty() {
+            log.append_block((self.shard, block), ranges, effects, &mut context.log);
+            context.counters.copied_block_count += 1;
+            if context.feed.config.get_placement(self.shard).replicas.contains(&from) {
+                self.effect_sources.entry(block).or_default().insert(from);
+            }
+        }
     }
 
     /// A sibling serves blocks with its spare CPU, so a slow answer shows that it has none. Call this
@@ -228,9 +318,4 @@ impl CatchUp {
         context.outgoing.send_to_sibling(sibling, self.shard, ReplicaMessage::FetchBlocks(request));
         None
     }
-}
-
-pub(super) fn list_siblings(shard: ShardId, context: &Context) -> Vec<NodeId> {
-    let holders = context.feed.config.get_placement(shard).iter_holders();
-    holders.filter(|&holder| holder != context.node).collect()
 }

@@ -1,73 +1,152 @@
 //! Compares a replica's chained digest with its siblings', to find a replica that has diverged.
+//!
+//! Copied effects repeat their source's faults. So a digest votes against a sibling only if this
+//! replica has itself executed every block since one on which the two agreed.
 
 use std::collections::BTreeMap;
 
 use mergeledger_protocol::peer::ReplicaMessage;
-use mergeledger_types::{BlockNumber, NodeId, ShardId};
+use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
 
-use super::catch_up::list_siblings;
+use super::membership::list_siblings;
 use crate::NodeError;
 use crate::context::Context;
+#[cfg(feature = "planted-bugs")]
+use crate::planted_bugs::{PlantedBug, is_planted};
 
 /// Digests are chained, so comparing every few blocks finds every difference.
 const COMPARISON_INTERVAL_BLOCK_COUNT: u64 = 4;
-const RETAINED_COMPARISON_COUNT: usize = 16;
+
+#[derive(Clone, Copy)]
+pub(super) struct Digest {
+    pub value: u128,
+    pub is_vote: bool,
+}
 
 pub(super) struct Digests {
     shard: ShardId,
     /// This node's own digests are among them.
-    digests: BTreeMap<BlockNumber, BTreeMap<NodeId, u128>>,
+    digests: BTreeMap<BlockNumber, BTreeMap<NodeId, Digest>>,
     unsent: Option<(BlockNumber, u128)>,
+    /// The newest block that this process did not execute.
+    copied_block: BlockNumber,
+    /// For each sibling, the newest block for which it had this replica's digest.
+    agreed_blocks: BTreeMap<NodeId, BlockNumber>,
+    /// The first block on which voters differ without a majority, and when that was found.
+    tie: Option<(BlockNumber, MonotonicTime)>,
 }
 
 impl Digests {
-    pub fn new(shard: ShardId) -> Self {
-        Self { shard, digests: BTreeMap::new(), unsent: None }
+    pub fn new(shard: ShardId, checkpoint_block: BlockNumber) -> Self {
+        let (digests, unsent, agreed_blocks, tie) = Default::default();
+        Self { shard, digests, unsent, copied_block: checkpoint_block, agreed_blocks, tie }
     }
 
-    pub fn record_own_digest(&mut self, block: BlockNumber, digest: u128, context: &mut Context) {
-        if block.0.is_multiple_of(COMPARISON_INTERVAL_BLOCK_COUNT) {
-            self.unsent = Some((block, digest));
-            self.record_digest(context.node, block, digest, context);
+    pub fn mark_copied(&mut self, block: BlockNumber) {
+        self.copied_block = block;
+    }
+
+    /// A block with a follower is always compared, and at once, so that a tie is known before the
+    /// watermark lets the follower apply it.
+    pub fn record_own_digest(
+        &mut self,
+        (block, value): (BlockNumber, u128),
+        has_follower: bool,
+        context: &mut Context,
+    ) {
+        let is_urgent = has_follower || self.tie.is_some();
+        if is_urgent || block.0.is_multiple_of(COMPARISON_INTERVAL_BLOCK_COUNT) {
+            self.unsent = Some((block, value));
+        } else if !self.digests.contains_key(&block) {
+            return;
+        }
+        self.record_digest(context.node, block, Digest { value, is_vote: true }, context);
+        if is_urgent {
+            self.send_digest(context);
         }
     }
 
-    /// Stops the node if a majority of the shard's voters agrees on a digest that is not its own.
+    /// Stops the node if a majority of the shard's voters votes for a digest that is not its own.
     pub fn record_digest(
         &mut self,
         node: NodeId,
         block: BlockNumber,
-        digest: u128,
+        digest: Digest,
         context: &mut Context,
     ) {
         let digests = self.digests.entry(block).or_default();
         digests.insert(node, digest);
-        if let Some(own_digest) = digests.get(&context.node) {
-            // A joining or leaving replica may be a copy of the one voter that has diverged.
-            let voters = &context.feed.config.get_placement(self.shard).replicas;
-            let count_voters =
-                |digest| voters.iter().filter(|voter| digests.get(voter) == Some(digest)).count();
-            let quorum_size = context.feed.config.get_quorum_size();
-            let is_outvoted =
-                |other| other != own_digest && count_voters(other) >= quorum_size.max(2);
-            if digests.values().any(is_outvoted) {
+        let own_value = digests.get(&context.node).map(|own| own.value);
+        for (&sibling, _) in digests.iter().filter(|(_, other)| Some(other.value) == own_value) {
+            let agreed_block = self.agreed_blocks.entry(sibling).or_default();
+            *agreed_block = block.max(*agreed_block);
+        }
+        if self.tie.is_some() || digests.values().any(|other| other.value != digest.value) {
+            if own_value.zip(self.find_majority(block, context)).is_some_and(|(a, b)| a != b) {
                 context.stop_node(NodeError::Diverged { shard: self.shard, block });
             }
+            self.update_tie(context);
         }
-        if self.digests.len() > RETAINED_COMPARISON_COUNT {
+        if self.digests.len() as u64 > 2 * context.get_buffer_window() {
             self.digests.pop_first();
         }
+    }
+
+    /// Returns the block that a follower should execute, and whose messages it therefore needs.
+    /// The third replica may be down, so a tie delays the shard only until a timeout.
+    pub fn find_tied_block(&self, context: &Context) -> Option<BlockNumber> {
+        let (block, time) = self.tie?;
+        (!context.has_elapsed(time, context.feed.timing.tie_timeout)).then_some(block)
+    }
+
+    /// Returns whether the newest digest of `node` was a vote.
+    pub fn is_voting(&self, node: NodeId) -> bool {
+        let mut digests = self.digests.values().rev().filter_map(|digests| digests.get(&node));
+        digests.next().is_some_and(|digest| digest.is_vote)
     }
 
     /// Called at a flush, when frames go to the siblings anyway.
     pub fn send_digest(&mut self, context: &mut Context) {
         let Some((block, digest)) = self.unsent.take() else { return };
         for sibling in list_siblings(self.shard, context) {
-            context.outgoing.send_to_sibling(
-                sibling,
-                self.shard,
-                ReplicaMessage::Digest { block, digest },
-            );
+            let agreed_block = self.agreed_blocks.get(&sibling).copied().unwrap_or_default();
+            let is_vote = agreed_block >= self.copied_block || !context.feed.can_follow();
+            #[cfg(feature = "planted-bugs")]
+            let is_vote = is_vote || is_planted(PlantedBug::CopiedDigestVotes);
+            let message = match is_vote {
+                true => ReplicaMessage::Digest { block, digest },
+                false => ReplicaMessage::CopiedDigest { block, digest },
+            };
+            context.outgoing.send_to_sibling(sibling, self.shard, message);
         }
+    }
+
+    /// A joining or leaving replica may be a copy of the one voter that has diverged.
+    fn list_voter_digests(&self, block: BlockNumber, context: &Context) -> Vec<Digest> {
+        let voters = &context.feed.config.get_placement(self.shard).replicas;
+        voters.iter().filter_map(|voter| self.digests[&block].get(voter).copied()).collect()
+    }
+
+    fn find_majority(&self, block: BlockNumber, context: &Context) -> Option<u128> {
+        let digests = self.list_voter_digests(block, context);
+        let votes = digests.iter().filter(|digest| digest.is_vote).map(|digest| digest.value);
+        let quorum_size = context.feed.config.get_quorum_size().max(2);
+        votes.clone().find(|&vote| votes.clone().filter(|&it| it == vote).count() >= quorum_size)
+    }
+
+    fn update_tie(&mut self, context: &mut Context) {
+        let is_disputed = |&block: &BlockNumber| {
+            let digests = self.list_voter_digests(block, context);
+            digests.iter().any(|digest| digest.value != digests[0].value)
+        };
+        let tied_block = (self.digests.keys().rev().copied())
+            .take_while(|&block| self.find_majority(block, context).is_none())
+            .filter(is_disputed)
+            .last();
+        if let (Some(block), None) = (tied_block, self.tie) {
+            tracing::error!(shard = %self.shard, %block, "replicas have different digests");
+            context.counters.digest_tie_count += 1;
+        }
+        self.tie = tied_block.map(|block| (block, self.tie.map_or(context.now, |tie| tie.1)));
     }
 }

@@ -144,6 +144,7 @@ impl Replica {
             (ReplicaEvent::Applied(blocks, result), Phase::Open(open)) => {
                 open.execution.become_idle();
                 for mut completed in blocks {
+                    open.digests.mark_copied(completed.block);
                     open.record_block(&mut completed, context);
                     self.streams.answer_block(&completed, context);
                 }
@@ -226,7 +227,8 @@ impl Replica {
             (ShardError::RejectedEffects(block), Phase::Open(open)) => {
                 tracing::warn!(%shard, %block, "effects do not continue the digest; fetching others");
                 self.log.forget_block(block);
-                if open.catch_up.count_effect_sources(block)
+                let sources = open.catch_up.handle_rejected_effects(block, context);
+                if sources.into_iter().filter(|&source| open.digests.is_voting(source)).count()
                     >= context.feed.config.get_quorum_size()
                 {
                     context.stop_node(NodeError::Diverged { shard, block });

@@ -39,6 +39,8 @@ pub(super) struct Execution {
     deferred_demand_block: BlockNumber,
     /// No block starts before this time.
     retry_time: MonotonicTime,
+    /// The replica waits for a sibling's effects, and starts no block.
+    pub is_following: bool,
 }
 
 enum Stage {
@@ -71,6 +73,7 @@ impl Execution {
             may_have_deferrals,
             deferred_demand_block: finished_block,
             retry_time: MonotonicTime::default(),
+            is_following: false,
         }
     }
 
@@ -101,7 +104,11 @@ impl Execution {
     pub fn get_waiter(&self, context: &Context) -> Option<Waiter> {
         let Stage::Waiting { step, since, .. } = self.stage else { return None };
         let round = RoundId { block: self.get_next_block(), step };
-        (!self.is_far_behind(context)).then_some(Waiter { shard: self.id, round, since })
+        (!self.is_following && !self.is_far_behind(context)).then_some(Waiter {
+            shard: self.id,
+            round,
+            since,
+        })
     }
 
     /// Returns work that computes the first demands of the next block, or else of the one after it.
@@ -275,6 +282,7 @@ impl Execution {
 
     fn can_execute_next_block(&self, log: &ShardLog, context: &Context) -> bool {
         context.now >= self.retry_time
+            && !self.is_following
             && !self.is_far_behind(context)
             && !self.can_apply_next_block(log, context)
     }

@@ -6,7 +6,7 @@
 //! because the new epoch discarded the rest.
 
 use mergeledger_protocol::config::ShardEpoch;
-use mergeledger_types::{BlockNumber, ShardId};
+use mergeledger_types::{BlockNumber, NodeId, ShardId};
 
 use crate::context::Context;
 
@@ -54,4 +54,9 @@ impl Membership {
     pub fn get_epoch_start(&self) -> (ShardEpoch, BlockNumber) {
         (self.epoch, self.epoch_start_block)
     }
+}
+
+pub(super) fn list_siblings(shard: ShardId, context: &Context) -> Vec<NodeId> {
+    let holders = context.feed.config.get_placement(shard).iter_holders();
+    holders.filter(|&holder| holder != context.node).collect()
 }

@@ -8,6 +8,7 @@ mod cross_check;
 mod digests;
 mod events;
 mod execution;
+mod following;
 mod handover;
 mod log_leases;
 mod maintenance;
@@ -34,6 +35,7 @@ use mergeledger_sequencer::FeedUpdate;
 use mergeledger_storage::{LogLocation, ShardStore};
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
 
+use self::digests::Digest;
 pub(crate) use self::events::{ReplicaEvent, ReplicaOutput};
 use self::log_leases::LogLeases;
 use self::membership::Membership;
@@ -170,7 +172,26 @@ impl Replica {
                 transfer.handle_chunk(from, chunk)
             }
             (ReplicaMessage::Digest { block, digest }, Phase::Open(open)) => {
-                open.digests.record_digest(from, block, digest, context);
+                open.digests.record_digest(
+                    from,
+                    block,
+                    Digest { value: digest, is_vote: true },
+                    context,
+                );
+            }
+            (ReplicaMessage::CopiedDigest { block, digest }, Phase::Open(open)) => {
+                open.digests.record_digest(
+                    from,
+                    block,
+                    Digest { value: digest, is_vote: false },
+                    context,
+                );
+            }
+            (ReplicaMessage::Follow { last_block, source }, Phase::Open(open)) => {
+                open.followers.insert_follower(from, last_block, source);
+            }
+            (ReplicaMessage::Effects(block), Phase::Open(open)) => {
+                open.catch_up.subscription.insert_block(from, block, context);
             }
             // The sender repeats the message or no longer needs an answer.
             _ => {}
@@ -198,8 +219,19 @@ impl Replica {
         }
     }
 
-    pub fn mark_durable(&mut self, header: &RecordHeader, location: LogLocation) {
+    /// A pushed block that is far ahead leaves memory until the replica reaches it.
+    pub fn mark_durable(
+        &mut self,
+        header: &RecordHeader,
+        location: LogLocation,
+        buffer_window: u64,
+    ) {
         self.log.mark_durable(header, location);
+        if let RecordHeader::Effects { block, .. } = *header
+            && block > self.get_finished_block() + 2 * buffer_window
+        {
+            self.log.release_block_memory(block);
+        }
     }
 
     /// Gives the votes that a log write, a new block or a new epoch has made possible.
@@ -257,7 +289,7 @@ impl Replica {
         match &mut self.phase {
             Phase::Open(open) => {
                 let source = open.catch_up.request_missing_data(
-                    &open.execution,
+                    &mut open.execution,
                     &mut self.log,
                     byte_limit,
                     context,
@@ -280,7 +312,7 @@ impl Replica {
 
     /// A replica that is joining reports too, so that the sequencer learns when it has caught up.
     pub fn create_report(&self, context: &Context) -> Option<ReplicaReport> {
-        let durable_block = self.get_open_shard()?.durable_block;
+        let durable_block = self.get_open_shard()?.get_reported_block(context);
         // No move may replace a complete index with an incomplete one.
         let is_joining = context.feed.config.get_placement(self.id).joining == Some(context.node)
             && self.has_complete_index()
@@ -495,10 +527,8 @@ impl Replica {
         self.membership.require_current_block(context);
     }
 
-    /// A distant replica gets entries with the copied blocks; holding them would be unbounded.
     fn can_log_entries(&self, context: &Context) -> bool {
-        self.get_finished_block() + context.get_buffer_window() >= context.feed.last_block
-            && !context.log.is_blocked()
+        !context.is_distant(self.get_finished_block()) && !context.log.is_blocked()
     }
 
     fn handle_entries(&mut self, from: NodeId, entries: Vec<StreamEntry>, context: &mut Context) {

@@ -9,6 +9,7 @@ use super::catch_up::CatchUp;
 use super::cross_check::CrossCheck;
 use super::digests::Digests;
 use super::execution::Execution;
+use super::following::Followers;
 use super::maintenance::Maintenance;
 use super::queries::{PendingQuery, QueryQueue};
 use super::repair::Repair;
@@ -16,11 +17,14 @@ use super::shard::Shard;
 use crate::completed_block::CompletedBlock;
 use crate::context::Context;
 use crate::log::ShardLog;
+#[cfg(feature = "planted-bugs")]
+use crate::planted_bugs::{PlantedBug, is_planted};
 
 pub(super) struct OpenShard {
     pub shard: Arc<Shard>,
     pub execution: Execution,
     pub catch_up: CatchUp,
+    pub followers: Followers,
     pub digests: Digests,
     pub maintenance: Maintenance,
     pub queries: QueryQueue,
@@ -47,7 +51,8 @@ impl OpenShard {
             shard,
             execution: Execution::new(id, checkpoint_block, may_have_deferrals),
             catch_up: CatchUp::new(id),
-            digests: Digests::new(id),
+            followers: Followers::default(),
+            digests: Digests::new(id, checkpoint_block),
             maintenance: Maintenance::default(),
             queries: QueryQueue::default(),
             history_queries: QueryQueue::default(),
@@ -63,13 +68,23 @@ impl OpenShard {
 
     pub fn record_block(&mut self, completed: &mut CompletedBlock, context: &mut Context) {
         self.execution.handle_block_completed(completed.block, completed.may_have_deferrals);
-        self.digests.record_own_digest(completed.block, completed.digest, context);
+        let has_follower = self.followers.push_effects(self.shard.id, completed, context);
+        self.digests.record_own_digest((completed.block, completed.digest), has_follower, context);
         self.cross_check.record_sample(completed.block, std::mem::take(&mut completed.sampled_ids));
         self.account_count = completed.account_count;
         self.account_table_bytes = completed.account_table_bytes;
         self.hottest_accounts = std::mem::take(&mut completed.statistics.hottest_accounts);
         let entry_count = &mut context.counters.max_account_entry_count;
         *entry_count = completed.statistics.max_account_entry_count.max(*entry_count);
+    }
+
+    /// A tie holds the watermark, so that the nodes retain the messages of the tied block.
+    pub fn get_reported_block(&self, context: &Context) -> BlockNumber {
+        let tied_block = self.digests.find_tied_block(context);
+        #[cfg(feature = "planted-bugs")]
+        let tied_block = tied_block.filter(|_| !is_planted(PlantedBug::TieRetainsNoMessages));
+        tied_block
+            .map_or(self.durable_block, |block| block.saturating_sub(1).min(self.durable_block))
     }
 
     pub fn reject_queries(

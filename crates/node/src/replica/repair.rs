@@ -7,7 +7,7 @@ use mergeledger_protocol::peer::ReplicaMessage;
 use mergeledger_storage::ShardStore;
 use mergeledger_types::{MonotonicTime, NodeId, ShardId};
 
-use super::catch_up::list_siblings;
+use super::membership::list_siblings;
 use super::{ReplicaEvent, Work};
 use crate::context::Context;
 

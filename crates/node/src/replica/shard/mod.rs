@@ -27,7 +27,7 @@ use crate::completed_block::{BlockLayout, CompletedBlock, EarlyResults};
 use crate::log::{BlockSource, Frontier};
 
 pub(crate) struct Shard {
-    id: ShardId,
+    pub id: ShardId,
     seed: HashSeed,
     state: Mutex<ShardState>,
     pub store: ShardStore,
