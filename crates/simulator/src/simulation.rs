@@ -95,6 +95,8 @@ pub fn run_modified_seed(seed: u64, modify: impl FnOnce(&mut ClusterParameters))
 fn run_divergence(cluster: &mut Cluster, nemesis: &mut Nemesis, random: &mut Random) {
     cluster.heal_faults();
     cluster.wait_until_healthy();
+    // A replica that has copied blocks votes only after a comparison has confirmed them.
+    cluster.run_for(cluster.get_config().block_interval * 8 + Duration::from_secs(1));
     let placement = random.choose_item(&cluster.get_config().shards);
     let node = random.choose_item(&placement.replicas);
     // A move could take the node's last replica before the next comparison.

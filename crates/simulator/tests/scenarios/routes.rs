@@ -12,7 +12,7 @@ use mergeledger_types::NodeId;
 use crate::ledger::{Ledger, run_custom_scenario};
 
 /// Below the bypass timeout, so that only the routes avoid the node.
-const SLOW_JOB_DELAY: Duration = Duration::from_millis(60);
+pub const SLOW_JOB_DELAY: Duration = Duration::from_millis(60);
 
 /// Rows of four nodes with two shards each. Odd seeds also use relays.
 fn create_parameters(row_count: u8, seed: u64) -> ClusterParameters {
@@ -37,7 +37,7 @@ fn get_routes(cluster: &Cluster) -> Routes {
 }
 
 /// Returns `node` first, and then its siblings.
-fn list_replicas(cluster: &Cluster, node: NodeId) -> Vec<NodeId> {
+pub fn list_replicas(cluster: &Cluster, node: NodeId) -> Vec<NodeId> {
     let config = cluster.get_config();
     let placement = config.shards.iter().find(|shard| shard.replicas.contains(&node)).unwrap();
     let mut replicas = placement.replicas.clone();
@@ -45,17 +45,23 @@ fn list_replicas(cluster: &Cluster, node: NodeId) -> Vec<NodeId> {
     replicas
 }
 
-fn choose_node(ledger: &Ledger) -> NodeId {
+pub fn choose_node(ledger: &Ledger) -> NodeId {
     let nodes = ledger.cluster.list_nodes();
     nodes[nodes.len() - 1 - ledger.seed as usize % nodes.len()]
 }
 
-fn set_job_delay(ledger: &mut Ledger, node: NodeId, delay: Duration) {
-    ledger.cluster.apply_to_node(node, NodeAction::SetLaneDelay(Lane::Compute, delay));
+pub fn set_job_delay(ledger: &mut Ledger, node: NodeId, delay: Duration) {
+    for lane in [Lane::Compute, Lane::Recovery] {
+        ledger.cluster.apply_to_node(node, NodeAction::SetLaneDelay(lane, delay));
+    }
 }
 
 /// Runs load until exactly the `expected` nodes are substituted, and returns how long that took.
-fn wait_for_substitution(ledger: &mut Ledger, expected: &[NodeId], timeout: Duration) -> Duration {
+pub fn wait_for_substitution(
+    ledger: &mut Ledger,
+    expected: &[NodeId],
+    timeout: Duration,
+) -> Duration {
     let (start_time, mut expected) = (ledger.cluster.get_time(), expected.to_vec());
     expected.sort_unstable();
     loop {
@@ -147,30 +153,31 @@ fn slow_node_is_substituted_and_the_nodes_that_waited_are_not() {
 }
 
 #[test]
-fn substitute_of_a_slow_node_fails() {
+fn slow_node_executes_again_when_its_sibling_fails() {
     run_routes_scenario(3, |ledger| {
         let replicas = list_replicas(&ledger.cluster, choose_node(ledger));
         set_job_delay(ledger, replicas[0], SLOW_JOB_DELAY);
         wait_for_substitution(ledger, &replicas[..1], Duration::from_secs(4));
         let first_call = ledger.cluster.get_calls().len();
         ledger.cluster.apply_to_node(replicas[1], NodeAction::CutPower);
-        wait_for_substitution(ledger, &replicas[..2], Duration::from_secs(2));
+        wait_for_substitution(ledger, &replicas[1..2], Duration::from_secs(2));
         ledger.run_load(Duration::from_secs(3));
         assert!(ledger.measure_max_latency(first_call) < MAX_OUTAGE_LATENCY);
     });
 }
 
 #[test]
-fn slow_node_returns_when_the_last_substitute_fails() {
+fn two_slow_siblings_execute_and_survive_the_third() {
     run_routes_scenario(3, |ledger| {
         let replicas = list_replicas(&ledger.cluster, choose_node(ledger));
         replicas[..2].iter().for_each(|&node| set_job_delay(ledger, node, SLOW_JOB_DELAY));
-        wait_for_substitution(ledger, &replicas[..2], Duration::from_secs(5));
+        ledger.run_load(Duration::from_secs(5));
+        assert_eq!(get_routes(&ledger.cluster).substituted_nodes, []);
         let first_call = ledger.cluster.get_calls().len();
         ledger.cluster.apply_to_node(replicas[2], NodeAction::Pause);
         ledger.run_load(Duration::from_secs(2));
         let substituted_nodes = get_routes(&ledger.cluster).substituted_nodes;
-        assert!(substituted_nodes.len() == 2 && substituted_nodes.contains(&replicas[2]));
+        assert_eq!(substituted_nodes, [replicas[2]]);
         assert!(ledger.measure_max_latency(first_call) < MAX_OUTAGE_LATENCY);
     });
 }
