@@ -13,6 +13,7 @@ mod divergence;
 mod duplicates;
 mod failures;
 mod fastest_row;
+mod followers;
 mod id_check;
 mod idle_nodes;
 mod load;

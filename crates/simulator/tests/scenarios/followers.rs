@@ -1,0 +1,165 @@
+//! A slow node applies its siblings' effects. Each scenario has a planted bug that it must catch.
+
+use std::time::Duration;
+
+use mergeledger_node::NodeLimits;
+use mergeledger_node::planted_bugs::{PlantedBug, plant_bug};
+use mergeledger_simulator::{
+    Action, ClusterParameters, NORMAL_LATENCY, NodeAction, check_divergence_detection,
+    list_partition_links,
+};
+use mergeledger_types::{BlockNumber, NodeId};
+
+use crate::ledger::{Ledger, assert_scenario_fails, run_custom_scenario};
+use crate::routes::{
+    SLOW_JOB_DELAY, choose_node, list_replicas, set_job_delay, wait_for_substitution,
+};
+
+/// The default limits retain the log, so no snapshot replaces the copying of blocks.
+fn create_parameters(seed: u64) -> ClusterParameters {
+    ClusterParameters { limits: NodeLimits::default(), ..ClusterParameters::new(12, 3, 8, seed) }
+}
+
+fn assert_bug_is_caught(bug: PlantedBug, expected_message: &str, scenario: fn(&mut Ledger)) {
+    assert_scenario_fails(expected_message, create_parameters, |ledger| {
+        plant_bug(bug);
+        scenario(ledger);
+    });
+}
+
+/// Returns the follower, a sibling that does not lead the sequencer, and the other sibling.
+fn create_follower(ledger: &mut Ledger) -> [NodeId; 3] {
+    let mut replicas = list_replicas(&ledger.cluster, choose_node(ledger));
+    set_job_delay(ledger, replicas[0], SLOW_JOB_DELAY);
+    wait_for_substitution(ledger, &replicas[..1], Duration::from_secs(5));
+    ledger.run_load(Duration::from_secs(1));
+    replicas[1..].sort_by_key(|&node| Some(node) == ledger.cluster.find_leader());
+    replicas.try_into().unwrap()
+}
+
+fn assert_watermark_advances(ledger: &mut Ledger, node: NodeId) {
+    let get_watermark =
+        |ledger: &Ledger| -> BlockNumber { ledger.cluster.get_status(node).unwrap().watermark };
+    let start_block = get_watermark(ledger);
+    ledger.run_load(Duration::from_secs(8));
+    let end_block = get_watermark(ledger);
+    assert!(end_block > start_block + 20, "the watermark stalled: {start_block} to {end_block}");
+}
+
+#[test]
+fn follower_neither_executes_nor_fetches_blocks() {
+    run_custom_scenario(create_parameters, |ledger| {
+        let [follower, ..] = create_follower(ledger);
+        let before = ledger.cluster.get_status(follower).unwrap().counters;
+        let first_call = ledger.cluster.get_calls().len();
+        ledger.cluster.take_frame_counts();
+        ledger.run_load(Duration::from_secs(4));
+        let after = ledger.cluster.get_status(follower).unwrap().counters;
+        assert_eq!(after.executed_block_count, before.executed_block_count);
+        assert!(after.copied_block_count >= before.copied_block_count + 2 * 19);
+        let counts = ledger.cluster.take_frame_counts();
+        assert_eq!(counts.iter().map(|counts| counts.block_request_count).sum::<u64>(), 0);
+        assert!(ledger.measure_max_latency(first_call) < NORMAL_LATENCY);
+    });
+}
+
+/// The executor still reports, so the leader has no reason to end the following.
+fn stall_executor(ledger: &mut Ledger) {
+    let [follower, executor, _] = create_follower(ledger);
+    let mut nodes = ledger.cluster.list_nodes();
+    nodes.retain(|&node| Some(node) != ledger.cluster.find_leader());
+    ledger.cluster.apply_action(Action::BlockLinks(list_partition_links(&[executor], &nodes)));
+    assert_watermark_advances(ledger, follower);
+}
+
+#[test]
+fn follower_executes_on_its_own_timeout() {
+    run_custom_scenario(create_parameters, stall_executor);
+}
+
+#[test]
+fn follower_without_a_timeout_fails_the_watermark_check() {
+    assert_bug_is_caught(PlantedBug::FollowerHasNoTimeout, "the watermark stalled", stall_executor);
+}
+
+fn catch_up_from_one_sibling(ledger: &mut Ledger) {
+    let [follower, executor, survivor] = create_follower(ledger);
+    ledger.cluster.apply_to_node(follower, NodeAction::Pause);
+    ledger.run_load(Duration::from_secs(4));
+    ledger.cluster.apply_to_node(executor, NodeAction::Kill);
+    ledger.cluster.apply_to_node(follower, NodeAction::Kill);
+    ledger.cluster.apply_to_node(follower, NodeAction::Start);
+    assert_watermark_advances(ledger, survivor);
+}
+
+#[test]
+fn one_source_suffices_at_or_below_the_watermark() {
+    run_custom_scenario(create_parameters, catch_up_from_one_sibling);
+}
+
+#[test]
+fn copy_that_needs_all_siblings_fails_the_watermark_check() {
+    let bug = PlantedBug::CopyNeedsAllSiblings;
+    assert_bug_is_caught(bug, "the watermark stalled", catch_up_from_one_sibling);
+}
+
+fn diverge_executor(ledger: &mut Ledger) {
+    let [_, executor, _] = create_follower(ledger);
+    ledger.cluster.apply_to_node(executor, NodeAction::Diverge);
+    ledger.run_load(Duration::from_secs(2));
+    check_divergence_detection(&mut ledger.cluster, executor);
+}
+
+#[test]
+fn follower_breaks_a_tie_by_executing() {
+    run_custom_scenario(create_parameters, diverge_executor);
+}
+
+/// The pause is longer than messages are otherwise retained.
+fn diverge_executor_beside_paused_follower(ledger: &mut Ledger) {
+    let [follower, executor, _] = create_follower(ledger);
+    ledger.cluster.apply_to_node(follower, NodeAction::Pause);
+    ledger.cluster.apply_to_node(executor, NodeAction::Diverge);
+    ledger.run_load(Duration::from_millis(1500));
+    ledger.cluster.apply_to_node(follower, NodeAction::Resume);
+    check_divergence_detection(&mut ledger.cluster, executor);
+}
+
+#[test]
+fn tie_retains_the_messages_for_a_late_follower() {
+    run_custom_scenario(create_parameters, diverge_executor_beside_paused_follower);
+}
+
+#[test]
+fn tie_that_retains_no_messages_fails_the_divergence_check() {
+    let bug = PlantedBug::TieRetainsNoMessages;
+    assert_bug_is_caught(bug, "the diverged node stops", diverge_executor_beside_paused_follower);
+}
+
+/// The follower copies from one sibling only, and so shares its divergence. No majority exists.
+/// The cluster panics if the correct node stops.
+fn copy_from_diverged_executor(ledger: &mut Ledger) {
+    let [follower, executor, correct_node] = create_follower(ledger);
+    let links = list_partition_links(&[follower], &[correct_node]);
+    ledger.cluster.apply_action(Action::BlockLinks(links.clone()));
+    ledger.run_load(Duration::from_secs(3));
+    set_job_delay(ledger, follower, Duration::ZERO);
+    wait_for_substitution(ledger, &[], Duration::from_secs(20));
+    for node in [executor, follower] {
+        ledger.cluster.apply_to_node(node, NodeAction::Diverge);
+    }
+    ledger.cluster.apply_action(Action::UnblockLinks(links));
+    ledger.run_load(Duration::from_secs(8));
+    assert!(ledger.cluster.get_status(correct_node).unwrap().counters.digest_tie_count > 0);
+    assert_watermark_advances(ledger, correct_node);
+}
+
+#[test]
+fn copy_of_a_diverged_executor_never_stops_the_correct_node() {
+    run_custom_scenario(create_parameters, copy_from_diverged_executor);
+}
+
+#[test]
+fn copied_digest_that_votes_fails_the_exit_check() {
+    assert_bug_is_caught(PlantedBug::CopiedDigestVotes, "stopped:", copy_from_diverged_executor);
+}
