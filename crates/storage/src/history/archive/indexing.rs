@@ -84,7 +84,10 @@ impl ShardStore {
                         let (blocks, mut list) =
                             IdList::find(archive, &listing, prefix.first)?.ok_or(error)?;
                         prefix = prefix.intersect_range(blocks);
-                        let entries = list.index_entries.into_iter().map(IndexEntry);
+                        let entries = list
+                            .index_entries
+                            .into_iter()
+                            .map(|it| assign_outlier_block(IndexEntry(it), entry));
                         outliers.extend(entries.filter(|it| prefix.contains_block(it.get_block())));
                         let prefix_blocks = prefix.first..=prefix.last;
                         list.dense_ranges.retain(|it| it.0.intersects_range(&prefix_blocks));
@@ -115,6 +118,16 @@ impl ShardStore {
             self.lock_state().view.catalog = catalog;
             Ok(())
         })
+    }
+}
+
+/// Only the outlier blocks of `entry` are indexed, but an operator's file may name any of its blocks.
+fn assign_outlier_block(listed: IndexEntry, entry: &CatalogEntry) -> IndexEntry {
+    let block = listed.get_block();
+    let is_indexed = entry.outlier_blocks.iter().any(|blocks| blocks.contains_block(block));
+    match entry.blocks.contains_block(block) && !is_indexed {
+        true => IndexEntry(listed.get_key() | u128::from(entry.outlier_blocks[0].first.0)),
+        false => listed,
     }
 }
 
