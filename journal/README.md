@@ -51,6 +51,8 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [interfaces](interfaces.md) | How do HTTP, import and export work, and how fast? |
 | | [file-ids-and-cursors](file-ids-and-cursors.md) | Why are look-alike IDs invalid, and why does a cursor need a file? |
 | | [indexer](indexer.md) | How are an account's entries indexed, exactly once, outside the payment path? |
+| | [index-integrity](index-integrity.md) | How does the index notice lost rows, and which indexer gets the queries? |
+| | [feed-speed](feed-speed.md) | What limits the speed and the memory of the feed's readers? |
 | | [import-order](import-order.md) | How does an import equal a serial ledger, and stay parallel? |
 | | [gateway](gateway.md) | How do tokens share a gateway, and what does it cost? |
 | | [many-clients](many-clients.md) | Why do 500 clients prolong an overload? |

@@ -67,8 +67,18 @@ medians of three runs on an idle 32-core machine, against a node that executes n
 | Calls of 1,000, one ID context per thread | 4.8 | 5.9 | 6.2 | 5.7 |
 | Calls of one payment | 0.48 | 0.48 | 0.43 | 0.45 |
 
-Staging, encoding and results run under one lock, so a client gains nothing beyond two threads. A core per thread was not built: it would
-multiply the frames per node, like separate clients.
+Staging, encoding and results run under one lock, so one driver gains nothing beyond two threads. A driver per thread would multiply the
+frames per node, like separate clients. So the client adds a driver for each 1.5M payments/s that it is offered, where a call counts as 16, and only a
+thread that finds the earlier drivers locked uses it. Medians of three alternating runs on an 8-core VM with steal time, which also ran the node:
+
+| Threads | 1 | 2 | 4 | 8 |
+| --- | --- | --- | --- | --- |
+| Calls of 1,000, one driver | 3.2 | 3.7 | 3.5 | 3.9 |
+| **Calls of 1,000, up to eight drivers** | 4.2 | 7.5 | 12.6 | 13.3 |
+| Calls of one payment, one driver | 0.29 | 0.30 | 0.25 | 0.25 |
+| **Calls of one payment, up to eight drivers** | 0.27 | 0.39 | 0.55 | 0.66 |
+
+Single calls still share the caller's semaphore; that was not profiled. Merging small calls before the lock was not built, because it does nothing for batches.
 
 ## CPU per payment
 

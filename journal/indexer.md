@@ -63,13 +63,7 @@ SQLite slows as the file grows: 100,000 payments/s between 2M and 6M payments, a
 lag reached 15 s at 25,000 payments/s, and was still growing at 28 s at 50,000. The probable cause is that each entry of a wallet
 then dirties a page of its own; this was not profiled.
 
-## On separate machines
-
-With 16 one-core nodes at 2M/s, 4M accounts, and one 8-core VM each for the indexer and ClickHouse, the lag grew by 4.2 of every 5 blocks: about
-300,000 payments/s were indexed. ClickHouse used 2.6 cores and the indexer 0.7, so neither was saturated. I suspect the feed, whose pages
-wait for the slowest of 60 shards, each read in a low-priority lane of a half-busy core. This was not profiled.
-
 ## Not measured
 
-ClickHouse beyond 60M payments of a real ledger, cold reads, and following for longer than 40 s. The SQL without samples was also run on the engine of ClickHouse 26.12,
-but only 18.16 was tested as a server.
+Cold reads. The SQL without samples and audits was also run on the engine of ClickHouse 26.12, but only 18.16 was tested as a server.
+[Feed speed](feed-speed.md) has the runs on separate machines, and [index integrity](index-integrity.md) the detection of lost rows.
