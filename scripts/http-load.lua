@@ -5,7 +5,8 @@
 --   wrk -t 8 -c 64 -d 20s --timeout 30s --latency -H "Authorization: Bearer $TOKEN" \
 --       -s scripts/http-load.lua $URL -- MODE ACCOUNT_COUNT [BATCH_SIZE]
 --
--- MODE is batch, single, read (the current block) or cached-read (with min_block).
+-- MODE is batch, single, read (the current block), cached-read (with min_block) or refund. The last
+-- needs the payments order-THREAD-N, with both numbers from 1, and refunds each once.
 
 local HOT_ACCOUNT_COUNT = 300
 local threads = {}
@@ -39,6 +40,10 @@ function request()
   local milliseconds = os.time() * 1000
   if mode == "single" then
     return wrk.format("POST", "/v1/payments", nil, format_transfer(milliseconds))
+  elseif mode == "refund" then
+    sequence = sequence + 1
+    wrk.headers["Idempotency-Key"] = "refund"
+    return wrk.format("POST", string.format("/v1/payments/order-%d-%d/refunds", thread_index, sequence), nil, "{}")
   elseif mode == "batch" then
     local transfers = {}
     for index = 1, batch_size do
