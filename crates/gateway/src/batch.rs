@@ -5,7 +5,7 @@ use std::{fmt, marker::PhantomData};
 use axum::Json;
 use axum::extract::Extension;
 use axum::response::{IntoResponse, Response};
-use mergeledger_client::BatchResult;
+use mergeledger_client::SubmitResult;
 use mergeledger_schema::FieldError;
 use mergeledger_schema::request::{Envelope, ValidTransfer};
 use mergeledger_schema::response::ResultResponse;
@@ -70,9 +70,9 @@ pub(crate) async fn submit_operations(
         parse_operations(&request, caller.role).map(|batch| (batch, memory_permit))
     };
     let ((operations, entries), _permit) = run_conversion(is_large, convert_text).await?;
-    let results = caller.client.submit_batch(operations).await;
+    let results = caller.pacer.submit_batch(&caller.client, operations).await;
     let is_large = is_large || entries.len() > MAX_INLINE_BODY_BYTES / 100;
-    Ok(run_conversion(is_large, move || format_results(entries, &results)).await)
+    Ok(run_conversion(is_large, move || format_results(entries, results)).await)
 }
 
 async fn run_conversion<T: Send + 'static>(
@@ -180,8 +180,8 @@ fn parse_operation(json: &str) -> (Option<String>, Result<Operation, FieldError>
     }
 }
 
-fn format_results(entries: Vec<Entry>, results: &BatchResult) -> Response {
-    let mut submitted = results.iter_results();
+fn format_results(entries: Vec<Entry>, results: Vec<SubmitResult>) -> Response {
+    let mut submitted = results.into_iter();
     let convert_entry = |Entry { id, error }| match error {
         Some(error) => ResultResponse::from_error(id, *error),
         None => ResultResponse::new(id, &submitted.next().expect("each operation has a result")),

@@ -1,6 +1,6 @@
 //! A gateway that can start before its cluster, and opens no connection while it is unused.
 
-use std::{sync::Arc, time::Duration};
+use std::{num::NonZeroUsize, sync::Arc, time::Duration};
 
 use axum::Router;
 use axum::extract::{Request, State};
@@ -22,14 +22,20 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct LazyGateway {
     profile: Profile,
     options: ClientOptions,
+    node_core_count: Option<NonZeroUsize>,
     metrics: GatewayMetrics,
     connected: OnceCell<(SharedGateway, Router)>,
 }
 
 impl LazyGateway {
-    pub fn new(profile: Profile, options: ClientOptions) -> Arc<Self> {
+    /// `node_core_count` is `None` in a process without a node.
+    pub fn new(
+        profile: Profile,
+        options: ClientOptions,
+        node_core_count: Option<NonZeroUsize>,
+    ) -> Arc<Self> {
         let metrics = GatewayMetrics::new();
-        Arc::new(Self { profile, options, metrics, connected: OnceCell::new() })
+        Arc::new(Self { profile, options, node_core_count, metrics, connected: OnceCell::new() })
     }
 
     /// Creates all `/v1` routes, `/openapi.json`, and the fallback for unknown paths.
@@ -50,7 +56,8 @@ impl LazyGateway {
     async fn connect_gateway(&self) -> Result<&(SharedGateway, Router), ClientError> {
         let connect_client = async || {
             let client = Client::connect(&self.profile, self.options.clone()).await?;
-            let gateway = Arc::new(Gateway::new(client, self.metrics.clone()));
+            let gateway =
+                Arc::new(Gateway::new(client, self.metrics.clone(), self.node_core_count));
             Ok((Arc::clone(&gateway), create_connected_router(gateway)))
         };
         self.connected.get_or_try_init(connect_client).await

@@ -13,6 +13,7 @@ mod lazy_gateway;
 pub mod limits;
 mod metrics;
 mod openapi;
+mod pacer;
 mod page_budget;
 mod paging;
 mod payments;
@@ -25,7 +26,7 @@ mod submission;
 mod token;
 mod token_cache;
 
-use std::sync::Arc;
+use std::{num::NonZeroUsize, sync::Arc};
 
 use axum::http::{StatusCode, header};
 use axum::{Router, middleware, routing::get};
@@ -55,9 +56,9 @@ struct Gateway {
 }
 
 impl Gateway {
-    fn new(client: Client, metrics: GatewayMetrics) -> Self {
+    fn new(client: Client, metrics: GatewayMetrics, node_core_count: Option<NonZeroUsize>) -> Self {
         let index = IndexClient::new(client.clone(), limits::INDEX_WAIT_TIME);
-        let tokens = TokenCache::new(client.clone());
+        let tokens = TokenCache::new(client.clone(), node_core_count);
         Self {
             client,
             tokens,

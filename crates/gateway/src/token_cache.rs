@@ -5,6 +5,7 @@
 //! It fetches on demand, so an idle gateway sends nothing.
 
 use std::collections::HashMap;
+use std::num::NonZeroUsize;
 use std::sync::{Arc, RwLock, RwLockReadGuard};
 use std::time::{Duration, Instant};
 
@@ -12,7 +13,7 @@ use mergeledger_client::{Client, ClientError};
 use mergeledger_types::Role;
 use tokio::{sync::Mutex, time::timeout};
 
-use crate::limits::TOKEN_LEASE;
+use crate::{limits::TOKEN_LEASE, pacer::BatchPacer};
 
 /// Bounds the load that requests with unknown tokens can put on the cluster.
 const MIN_FETCH_INTERVAL: Duration = Duration::from_millis(50);
@@ -26,11 +27,13 @@ pub(crate) struct Caller {
     pub secret_hash: [u8; 32],
     /// Has its own queue, and a fair share of the gateway's credit.
     pub client: Client,
+    pub pacer: Arc<BatchPacer>,
 }
 
 #[derive(Clone)]
 pub(crate) struct TokenCache {
     client: Client,
+    node_core_count: Option<NonZeroUsize>,
     snapshot: Arc<RwLock<TokenSnapshot>>,
     /// Held during a fetch, so that concurrent requests share it.
     fetch_lock: Arc<Mutex<()>>,
@@ -44,8 +47,8 @@ struct TokenSnapshot {
 }
 
 impl TokenCache {
-    pub fn new(client: Client) -> Self {
-        Self { client, snapshot: Arc::default(), fetch_lock: Arc::default() }
+    pub fn new(client: Client, node_core_count: Option<NonZeroUsize>) -> Self {
+        Self { client, node_core_count, snapshot: Arc::default(), fetch_lock: Arc::default() }
     }
 
     pub async fn find_caller(&self, secret_hash: &[u8; 32]) -> Result<Option<Caller>, ClientError> {
@@ -114,11 +117,13 @@ impl TokenCache {
         let mut snapshot = self.snapshot.write().expect("no holder of the lock panics");
         let callers = config.tokens.iter().map(|token| {
             let (role, secret_hash) = (token.role, token.secret_hash);
-            let client = match snapshot.callers.remove(&secret_hash) {
-                Some(caller) => caller.client,
-                None => self.client.create_caller(),
+            let (client, pacer) = match snapshot.callers.remove(&secret_hash) {
+                Some(caller) => (caller.client, caller.pacer),
+                None => {
+                    (self.client.create_caller(), Arc::new(BatchPacer::new(self.node_core_count)))
+                }
             };
-            (secret_hash, Caller { role, secret_hash, client })
+            (secret_hash, Caller { role, secret_hash, client, pacer })
         });
         *snapshot = TokenSnapshot { fetch_time, callers: callers.collect() };
         Ok(())

@@ -1,5 +1,6 @@
 //! Opens the node, and creates its threads, listeners and signal handlers.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::{io, sync::Arc, time::Instant};
 
 use mergeledger_archive::{Archive, ArchiveError, ArchiveUrl};
@@ -120,8 +121,21 @@ fn create_node_options(file: &NodeFile, archive: Option<Archive>) -> NodeOptions
     }
 }
 
+/// The pool's blocking threads, which convert large HTTP batches, yield to the execution of blocks.
 fn create_thread_pool(name: &str, thread_count: usize) -> io::Result<Runtime> {
-    Builder::new_multi_thread().thread_name(name).worker_threads(thread_count).enable_all().build()
+    let started_count = AtomicUsize::new(0);
+    let set_priority = move || {
+        // `build` starts the workers, so every later thread is a blocking one.
+        if started_count.fetch_add(1, Ordering::Relaxed) >= thread_count {
+            lower_thread_priority(10);
+        }
+    };
+    Builder::new_multi_thread()
+        .thread_name(name)
+        .worker_threads(thread_count)
+        .on_thread_start(set_priority)
+        .enable_all()
+        .build()
 }
 
 fn start_http(

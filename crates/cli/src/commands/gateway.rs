@@ -36,7 +36,7 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
     let client_options = options.create_client_options();
     // The block interval is unknown until the gateway connects.
     let max_request_timeout = client_options.resolve_timeout(MAX_BLOCK_INTERVAL);
-    let gateway = LazyGateway::new(profile, client_options);
+    let gateway = LazyGateway::new(profile, client_options, None);
     let server = GatewayServer {
         listen_address: arguments.listen,
         tls,

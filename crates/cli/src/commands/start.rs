@@ -28,18 +28,18 @@ pub fn run_command(arguments: Arguments) -> CommandResult {
     file.data_directory = arguments.data_directory.unwrap_or(file.data_directory);
     file.worker_count = arguments.worker_count.or(file.worker_count);
     abort_on_panic();
+    let core_count = file.worker_count.unwrap_or_else(count_available_cores);
     // A node on a loopback address shares its machine with the rest of its cluster.
     if let Some(memory_bytes) =
         find_memory_bytes().filter(|_| !file.listen_address.ip().is_loopback())
     {
-        let core_count = file.worker_count.unwrap_or_else(count_available_cores).get();
-        if let Err(error) = start_heap_population(memory_bytes as usize, core_count) {
+        if let Err(error) = start_heap_population(memory_bytes as usize, core_count.get()) {
             tracing::warn!(%error, "cannot reserve the heap in advance");
         }
     }
     let preferred_row = file.genesis.find_node(file.id).map(|node| node.row);
     let options = ClientOptions { preferred_row, ..ClientOptions::default() };
-    let gateway = LazyGateway::new(create_gateway_profile(&file), options);
+    let gateway = LazyGateway::new(create_gateway_profile(&file), options, Some(core_count));
     let api = HttpApi { router: gateway.create_router(), registry: gateway.create_registry() };
     run_node(&file, api)?;
     Ok(ExitStatus::Success)

@@ -262,3 +262,22 @@ fn gateway_without_a_majority_answers_503() {
     wait_until("the payment commits", || send_payment().body["status"] == "committed");
     assert_eq!(http.get_balance(1), 95);
 }
+
+#[test]
+fn batch_with_many_legs_is_spread_over_blocks() {
+    let cluster = TestCluster::start("--nodes 1 --workers 1 --shards 6");
+    cluster.import_accounts([(1, 10_000_000), (2, 0), (3, 0)]);
+    let http = HttpClient::new(&cluster, 0);
+    let create_transfer = |index: u32| {
+        let leg = json!({"from": if index.is_multiple_of(7) { 3 } else { 1 }, "to": 2, "amount": 1, "asset": 1});
+        json!({"id": index.to_string(), "type": "transfer", "legs": vec![leg; 16]})
+    };
+    // The rate limit takes 1.8 s for these, which is 9 blocks.
+    let results = http.submit_operations(&Vec::from_iter((0..30_000).map(create_transfer)));
+    let mut block_sizes = std::collections::BTreeMap::new();
+    for (index, result) in results.iter().enumerate() {
+        assert_eq!(result["status"], if index % 7 == 0 { "refused" } else { "committed" });
+        *block_sizes.entry(result["block"].as_u64()).or_insert(0) += 1;
+    }
+    assert!(block_sizes.len() >= 5, "{block_sizes:?}");
+}
