@@ -54,6 +54,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [index-integrity](index-integrity.md) | How does the index notice lost rows, and which indexer gets the queries? |
 | | [feed-speed](feed-speed.md) | What limits the speed and the memory of the feed's readers? |
 | | [import-order](import-order.md) | How does an import equal a serial ledger, and stay parallel? |
+| | [settlements](settlements.md) | How are refunds and captures bounded without state in the nodes? |
 | | [gateway](gateway.md) | How do tokens share a gateway, and what does it cost? |
 | | [many-clients](many-clients.md) | Why do 500 clients prolong an overload? |
 | Backup | [backup](backup.md) | How is a lost cluster restored without pausing a running one? |
