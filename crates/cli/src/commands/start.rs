@@ -32,10 +32,9 @@ pub fn run_command(arguments: Arguments) -> CommandResult {
     // A node on a loopback address shares its machine with the rest of its cluster.
     if let Some(memory_bytes) =
         find_memory_bytes().filter(|_| !file.listen_address.ip().is_loopback())
+        && let Err(error) = start_heap_population(memory_bytes as usize, core_count.get())
     {
-        if let Err(error) = start_heap_population(memory_bytes as usize, core_count.get()) {
-            tracing::warn!(%error, "cannot reserve the heap in advance");
-        }
+        tracing::warn!(%error, "cannot reserve the heap in advance");
     }
     let preferred_row = file.genesis.find_node(file.id).map(|node| node.row);
     let options = ClientOptions { preferred_row, ..ClientOptions::default() };
