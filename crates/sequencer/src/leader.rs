@@ -137,7 +137,11 @@ impl Leader {
                     self.handle_report(context, report, proxy.is_some());
                 }
             }
-            Message::Probe(_) | Message::RequestProxy => self.announce_leader(context, from),
+            Message::Probe(_) => self.announce_leader(context, from),
+            Message::RequestProxy => {
+                self.distributor.relays.record_proxy_request(context.now, from);
+                self.announce_leader(context, from);
+            }
             Message::Register { boot_nonce, previous_count } => {
                 self.handle_registration(from, boot_nonce, previous_count);
             }

@@ -15,7 +15,7 @@ pub(crate) const RELAY_COUNT_PER_GROUP: usize = 2;
 pub(crate) struct RelaySelector {
     /// For each current relay, when it was selected or last forwarded reports without a proxy.
     activity_times: BTreeMap<NodeId, MonotonicTime>,
-    /// When each node was last a silent relay, or needed another node as its proxy.
+    /// When each node last failed as a relay, or needed another node as its proxy.
     failure_times: BTreeMap<NodeId, MonotonicTime>,
 }
 
@@ -25,6 +25,13 @@ impl RelaySelector {
             self.failure_times.insert(from, context.now);
         } else if let Some(time) = self.activity_times.get_mut(&from) {
             *time = context.now;
+        }
+    }
+
+    /// A relay that gets no pushes still forwards reports.
+    pub fn record_proxy_request(&mut self, now: MonotonicTime, from: NodeId) {
+        if self.activity_times.contains_key(&from) {
+            self.failure_times.insert(from, now);
         }
     }
 

@@ -153,6 +153,12 @@ impl Router {
                 .is_none_or(|time| context.poll_deadline(time + timeout))
     }
 
+    /// A node whose own proxy is the `leader` has failed relays, but a working link.
+    pub fn can_be_proxy(&self, context: &mut Context, leader: NodeId) -> bool {
+        let route = context.proxy_routes.find_route(context.now, leader);
+        !self.poll_link_failure(context) || route.is_some_and(|route| route.proxy == leader)
+    }
+
     fn iter_relays(&self) -> impl Iterator<Item = NodeId> {
         let leader = self.leadership.map(|leadership| leadership.node);
         self.push_sources.keys().copied().filter(move |&source| Some(source) != leader)

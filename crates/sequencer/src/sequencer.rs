@@ -341,7 +341,7 @@ impl Sequencer {
             Message::Promise(promise) => self.recovery.handle_promise(from, *promise),
             Message::RequestProxy if proxy.is_none() => {
                 if let Some(leadership) = self.router.get_leadership()
-                    && !self.router.poll_link_failure(context)
+                    && self.router.can_be_proxy(context, leadership.node)
                 {
                     let payload = encode(&message).into();
                     context.send_message(

@@ -1,6 +1,7 @@
 //! Partial partitions, in which the leader keeps its quorum but has no link to some nodes.
 
 use mergeledger_protocol::config::AdminCommand;
+use mergeledger_sequencer::SequencerLimits;
 use mergeledger_types::NodeId;
 
 use crate::cluster::{Cluster, create_genesis, create_record, from_millis, from_secs};
@@ -165,6 +166,22 @@ fn relays_that_cannot_send_to_the_leader_are_replaced_without_a_stall() {
     let (mut cluster, _, relays) = launch_row_with_relays();
     for relay in relays {
         cluster.conditions.blocked_links.insert((relay, cluster.get_leader()));
+        check_steady_progress(&mut cluster);
+    }
+}
+
+#[test]
+fn cuts_continue_although_the_leader_cannot_send_to_any_relay() {
+    let limits = SequencerLimits { max_direct_node_count: 3, ..Default::default() };
+    for reachable_index in 0..3 {
+        let mut cluster = Cluster::new(0, &create_genesis(4, 3, 3), limits.clone());
+        cluster.start_all_processes();
+        cluster.wait_for_progress(from_secs(5));
+        let (leader, mut nodes) = (cluster.get_leader(), cluster.list_nodes());
+        nodes.retain(|&node| node != leader);
+        nodes.remove(reachable_index);
+        cluster.conditions.blocked_links.extend(nodes.iter().map(|&node| (leader, node)));
+        cluster.wait_for_progress(from_millis(1500));
         check_steady_progress(&mut cluster);
     }
 }
