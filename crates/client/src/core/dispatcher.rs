@@ -350,8 +350,19 @@ impl Dispatcher {
         let alternative = self.router.find_alternative(shard, attempt.node);
         let alternative_condition = alternative.map(|node| self.router.get_condition(node));
         let has_better_replica = alternative_condition.is_some_and(|other| other < condition);
-        let is_lost =
-            is_timed_out || has_better_replica && (is_skipped || condition >= HealthState::Failing);
+        // A slow node answers batches from its siblings' decisions, but must run each read itself.
+        let is_slow_read = tracked.task.get_kind() == TaskKind::Read
+            && tracked.attempt_count == 1
+            && (has_better_replica
+                || alternative.is_some_and(|other| {
+                    let mut is_behind = |node| self.router.get_link(node).health.is_behind();
+                    is_behind(attempt.node)
+                        && !is_behind(other)
+                        && alternative_condition == Some(HealthState::Healthy)
+                }));
+        let is_lost = is_timed_out
+            || is_slow_read
+            || has_better_replica && (is_skipped || condition >= HealthState::Failing);
         // A failed node needs seconds to become healthy again, which bounds these without a budget.
         let is_failover = condition >= HealthState::Failing
             && alternative_condition == Some(HealthState::Healthy);

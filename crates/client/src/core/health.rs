@@ -194,6 +194,10 @@ impl Health {
         self.condition == HealthState::Healthy && self.probe.as_ref().is_some_and(is_late)
     }
 
+    pub fn is_behind(&self) -> bool {
+        self.is_behind
+    }
+
     pub fn is_responsive(&self) -> bool {
         self.condition == HealthState::Healthy && self.probe.is_none()
     }
