@@ -99,6 +99,7 @@ pub(crate) struct Registration {
     pub last_command_result: Result<(), String>,
 }
 
+/// Raft snapshots encode it by position. Adding or removing a field needs a new peer protocol.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct State {
     /// `None` until the first generation starts.
