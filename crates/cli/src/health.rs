@@ -1,6 +1,6 @@
 //! The health of a cluster, derived from its configuration and from every node's own status.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fmt;
 
 use indicatif::HumanBytes;
@@ -29,8 +29,6 @@ pub struct ClusterHealth {
     pub waiting_for: BTreeSet<String>,
     pub lagging_nodes: Vec<NodeId>,
     pub substituted_nodes: Vec<NodeId>,
-    /// The nodes that have fewer shards because they are slow.
-    pub slowdown_percents: BTreeMap<NodeId, u16>,
     /// Without the sequencer's leader, the pending moves are unknown and count as none.
     pub has_leader_answered: bool,
     pub pending_move_count: usize,
@@ -132,9 +130,6 @@ impl ClusterHealth {
         let moves = (statuses().filter(|status| status.sequencer.pending_moves.is_some()))
             .max_by_key(|status| status.last_cut_block)
             .and_then(|status| status.sequencer.pending_moves.clone());
-        let find_slowdown =
-            |status: &NodeStatus| Some((status.node, status.sequencer.slowdown_percent?));
-        let slowdown_percents = statuses().filter_map(find_slowdown).collect();
 
         let block = newest.last_cut_block;
         let nodes: Vec<_> =
@@ -158,7 +153,6 @@ impl ClusterHealth {
             waiting_for,
             lagging_nodes: nodes.iter().filter(is_lagging).map(|node| node.id).collect(),
             substituted_nodes: newest.routes.substituted_nodes,
-            slowdown_percents,
             has_leader_answered: moves.is_some(),
             pending_move_count: moves.as_ref().map_or(0, |moves| moves.move_count),
             unreachable_destinations: moves.unwrap_or_default().unreachable_destinations,
@@ -266,10 +260,6 @@ impl fmt::Display for ClusterHealth {
         }
         if !self.substituted_nodes.is_empty() {
             writeln!(output, "Substituted nodes {}", join_items(&self.substituted_nodes))?;
-        }
-        for (node, &percent) in &self.slowdown_percents {
-            let ratio = f64::from(percent) / 100.0;
-            writeln!(output, "Slow        node {node} takes {ratio:.1} times as long as its row")?;
         }
         if self.pending_move_count > 0 {
             writeln!(output, "Moving      {} replicas remain", self.pending_move_count)?;

@@ -41,7 +41,6 @@ pub use job::{Job, JobResult, Task, TaskResult};
 pub use lane::Lane;
 pub use limits::{ArchiveLimits, NodeLimits};
 pub use mergeledger_executor::HashSeed;
-pub use mergeledger_sequencer::SpeedLimits;
 pub use node::{Node, NodeOptions, Outputs};
 pub use outgoing::ConnectionId;
 pub use replica::RarePaths;

@@ -78,8 +78,6 @@ pub struct Node {
     trace: TraceRing,
     /// The start time of each lane's job in flight.
     busy_lanes: BTreeMap<Lane, MonotonicTime>,
-    /// The total wall time of the tasks that executed blocks, divided by the worker count.
-    compute_time: Duration,
     next_tick: MonotonicTime,
     /// The newest block in the data directory at the start.
     stored_block: BlockNumber,
@@ -130,7 +128,6 @@ impl Node {
             backup_status: None,
             trace: TraceRing::default(),
             busy_lanes: BTreeMap::new(),
-            compute_time: Duration::ZERO,
             next_tick: now,
             stored_block,
             context: Context {
@@ -206,7 +203,7 @@ impl Node {
         let start_time = self.busy_lanes.remove(&result.lane);
         let duration = start_time.map(|start_time| now - start_time);
         if let (Lane::Compute | Lane::Demand, Some(duration)) = (result.lane, duration) {
-            self.record_compute_job(duration, result.results.len());
+            self.record_compute_job(duration);
         } else if result.lane == Lane::Recovery && self.context.is_following() {
             self.requests.load_meter.record_apply_time(duration.unwrap_or_default());
         }
@@ -392,12 +389,9 @@ impl Node {
         }
     }
 
-    fn record_compute_job(&mut self, duration: Duration, task_count: usize) {
+    fn record_compute_job(&mut self, duration: Duration) {
         self.exchange.record_compute_time(duration);
         self.requests.load_meter.record_compute_time(duration);
-        // Without the idle workers' part, or a node would look slower for having few shards.
-        let slot_count = task_count.next_multiple_of(self.context.limits.worker_count.get());
-        self.compute_time += duration.mul_f64(task_count as f64 / slot_count as f64);
     }
 
     fn measure_load(&mut self) {
@@ -496,11 +490,7 @@ impl Node {
                 lag: self.replicas.get_progress(context).lag,
                 last_block: self.requests.load_meter.get_last_load(),
                 processing_time: self.requests.load_meter.find_processing_time(),
-                execution: ExecutionTotals {
-                    compute_time: self.compute_time,
-                    executed_block_count: context.counters.executed_block_count,
-                    max_replica_bytes: self.replicas.find_max_replica_bytes(),
-                },
+                execution: ExecutionTotals::default(),
                 demand: self.requests.credits.sum_demands(),
                 active_credentials,
                 limited_credentials,

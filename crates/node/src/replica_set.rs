@@ -103,10 +103,6 @@ impl ReplicaSet {
         self.iter().map(Replica::get_intake)
     }
 
-    pub fn find_max_replica_bytes(&self) -> u64 {
-        self.iter().map(Replica::get_stored_bytes).max().unwrap_or(0)
-    }
-
     pub fn get_uncut_cost(&self) -> u64 {
         self.iter().map(Replica::get_uncut_cost).sum()
     }

@@ -72,14 +72,11 @@ pub struct LoadReport {
     pub limited_credentials: CredentialFilter,
 }
 
-/// What the leader needs to place shards by speed. Totals survive the loss of a report.
+/// Always zero. A leader of protocol version 2 requires these fields, and then moves no shard by speed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ExecutionTotals {
-    /// The wall time of the tasks that executed blocks, divided by the node's worker count.
     pub compute_time: Duration,
-    /// Per replica and block.
     pub executed_block_count: u64,
-    /// The size of the largest replica's accounts and local history.
     pub max_replica_bytes: u64,
 }
 

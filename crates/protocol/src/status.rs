@@ -66,8 +66,6 @@ pub struct SequencerStatus {
     pub waiting_for: Option<String>,
     /// `None` unless this node leads.
     pub pending_moves: Option<PendingMoves>,
-    /// If this node has fewer shards because it is slow, its time for a shard against its row's median.
-    pub slowdown_percent: Option<u16>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

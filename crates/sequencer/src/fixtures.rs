@@ -15,7 +15,6 @@ use crate::attestation::Attestation;
 use crate::marker::Marker;
 use crate::membership::MemberId;
 use crate::message::*;
-use crate::rebalancing::Slowdown;
 use crate::state::{Ballot, Entry, LogPosition, MoveStep, State};
 use crate::voter_log::VoterLog;
 
@@ -52,7 +51,7 @@ fn create_entries() -> [Entry; 11] {
         Entry::RaiseBallotFloor(LATER_BALLOT),
         Entry::Move(ShardId(0), MoveStep::Start { destination: NodeId(2) }),
         Entry::DropNode(NodeId(3)),
-        Entry::SetSlowdowns(vec![(NODE, Slowdown(250))]),
+        Entry::SetSlowdowns(vec![(NODE, 250)]),
         Entry::RaiseRulesVersion(RulesVersion(9)),
         Entry::ArchiveVotes(vec![create_archive_vote()]),
     ]

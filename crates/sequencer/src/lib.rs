@@ -6,7 +6,7 @@
 //! | --- | --- | --- |
 //! | Follower of the feed | Always | `follower`, `requests`, `router`, `relay`, `proxy` |
 //! | Member of the Raft group | When the leader selects it | `voter`, `consensus`, `persistence` |
-//! | Leader | When elected | `leader`, `cuts`, `admission`, `routes`, `distribution`, `relay_selection`, `reconfiguration`, `placement`, `rebalancing`, `speed` |
+//! | Leader | When elected | `leader`, `cuts`, `admission`, `routes`, `distribution`, `relay_selection`, `reconfiguration`, `placement`, `rebalancing` |
 //! | Participant in recovery | While it knows no leader | `recovery`, `revocations` |
 //!
 //! The *feed* is the committed Raft log. Every node applies it to the same state machine (`state`).
@@ -51,7 +51,6 @@ mod revocations;
 mod router;
 mod routes;
 mod sequencer;
-mod speed;
 mod state;
 mod voter;
 mod voter_log;
@@ -64,7 +63,7 @@ use mergeledger_protocol::{config::ClusterConfig, cut::Cut, routes::Routes};
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
 
 pub use backup::{FoundingPermit, StoredLedger, StoredLogEnd, read_stored_ledger};
-pub use limits::{SequencerLimits, SpeedLimits};
+pub use limits::SequencerLimits;
 pub use persistence::{WriteJob, WriteResult};
 pub use sequencer::Sequencer;
 

@@ -45,8 +45,6 @@ pub struct SequencerLimits {
     pub max_move_count_per_node: usize,
     /// The most of a row that is substituted, rounded up. Each substitution loads the siblings.
     pub max_substituted_percent: usize,
-    /// `None` gives the nodes of a row equal shares whatever their speeds.
-    pub speed: Option<SpeedLimits>,
     /// Larger clusters relay the feed and the reports.
     pub max_direct_node_count: usize,
     /// Where every node may address the same one, as in an outage, the requests are spread over this
@@ -83,7 +81,6 @@ impl Default for SequencerLimits {
             cut_window_duration: Duration::from_millis(1600),
             max_move_count_per_node: 2,
             max_substituted_percent: 25,
-            speed: Some(SpeedLimits::default()),
             max_direct_node_count: DIRECT_NODE_COUNT_PER_CORE,
             request_spread_per_node: Duration::from_millis(2),
             max_fan_out_count: 64,
@@ -112,36 +109,5 @@ impl SequencerLimits {
     /// Returns the time without a report after which the leader considers a node unreachable.
     pub(crate) fn get_report_timeout(&self) -> Duration {
         self.keepalive_interval * 3
-    }
-}
-
-/// When a node's measured speed changes its share of the shards.
-#[derive(Clone, Debug)]
-pub struct SpeedLimits {
-    /// Each measurement covers this much time.
-    pub window_duration: Duration,
-    /// A deviation must last at least this long, and as long as copying a replica would take.
-    pub min_deviation_duration: Duration,
-    pub copy_bytes_per_second: u64,
-    /// A node is judged only while an equal share would keep it computing for this part of the time.
-    pub min_utilization_percent: u8,
-}
-
-impl Default for SpeedLimits {
-    fn default() -> Self {
-        Self {
-            window_duration: Duration::from_secs(5),
-            min_deviation_duration: Duration::from_secs(30),
-            copy_bytes_per_second: 32 << 20,
-            min_utilization_percent: 20,
-        }
-    }
-}
-
-impl SpeedLimits {
-    pub(crate) fn get_required_window_count(&self, replica_bytes: u64) -> u32 {
-        let copy_duration = Duration::from_secs(replica_bytes / self.copy_bytes_per_second.max(1));
-        let duration = self.min_deviation_duration.max(copy_duration);
-        duration.div_duration_f64(self.window_duration).ceil() as u32
     }
 }

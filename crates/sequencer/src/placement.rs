@@ -5,14 +5,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use mergeledger_protocol::config::{ClusterConfig, NodeRecord};
+use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_protocol::status::PendingMoves;
 use mergeledger_types::{MonotonicTime, NodeId, ShardId};
 
 use crate::context::Context;
-use crate::rebalancing::{MovePlanner, PlannedMove, Slowdown, find_joining_node, is_replaced};
+use crate::rebalancing::{MovePlanner, PlannedMove, find_joining_node, is_replaced};
 use crate::reports::ReportTable;
-use crate::speed::{SpeedMonitor, SpeedSample};
 use crate::state::{Entry, MoveStep, State};
 
 /// A joining replica copies blocks after the watermark has passed them, so even one that keeps up
@@ -21,7 +20,6 @@ const MIN_SWITCH_LAG_BLOCK_COUNT: u64 = 3;
 
 #[derive(Default)]
 pub(crate) struct Placement {
-    speeds: SpeedMonitor,
     /// No move starts before this time.
     rebalancing_time: MonotonicTime,
 }
@@ -32,19 +30,14 @@ impl Placement {
     }
 
     pub fn plan_entries(
-        &mut self,
+        &self,
         context: &Context,
         state: &State,
         reports: &ReportTable,
     ) -> Vec<Entry> {
         let mut entries = advance_moves(context, state, reports);
         if context.now >= self.rebalancing_time {
-            entries.extend(start_moves(context, state, reports, &self.create_planner(state)));
-        }
-        let changes = self.update_slowdowns(context, state, reports);
-        if !changes.is_empty() {
-            tracing::info!(?changes, "changing the slowdowns of nodes, in percent");
-            entries.push(Entry::SetSlowdowns(changes));
+            entries.extend(start_moves(context, state, reports));
         }
         let is_unused = |&&node: &&NodeId| {
             !state.membership.iter_members().any(|member| member.node == node)
@@ -61,38 +54,7 @@ impl Placement {
         reports: &ReportTable,
     ) -> PendingMoves {
         let is_unreachable = |node| reports.find_recent_report(context, node).is_none();
-        self.create_planner(state).count_pending_moves(is_unreachable)
-    }
-
-    fn create_planner<'a>(&'a self, state: &'a State) -> MovePlanner<'a> {
-        let (config, slowdowns) = (&*state.config, &state.slowdowns);
-        MovePlanner { config, slowdowns, estimates: self.speeds.get_estimates() }
-    }
-
-    fn update_slowdowns(
-        &mut self,
-        context: &Context,
-        state: &State,
-        reports: &ReportTable,
-    ) -> Vec<(NodeId, Slowdown)> {
-        let Some(limits) = &context.limits.speed else {
-            return state.slowdowns.0.keys().map(|&node| (node, Slowdown::NONE)).collect();
-        };
-        let loads = reports.iter_reports().map(|report| report.load.last_block);
-        let mut latencies: Vec<_> = loads.map(|load| load.latency).collect();
-        latencies.sort_unstable();
-        self.speeds
-            .record_block_latency(latencies.get(latencies.len() / 2).copied().unwrap_or_default());
-        if !self.speeds.is_window_over(context.now, limits, &state.config) {
-            return Vec::new();
-        }
-        let create_sample = |record: &NodeRecord| {
-            let report = reports.find_recent_report(context, record.id)?;
-            let (boot_nonce, totals) = (report.id.boot_nonce, report.load.execution);
-            Some((record.id, SpeedSample { boot_nonce, totals }))
-        };
-        let samples = state.config.nodes.iter().filter_map(create_sample).collect();
-        self.speeds.finish_window(context.now, limits, state, samples)
+        MovePlanner { config: &state.config }.count_pending_moves(is_unreachable)
     }
 }
 
@@ -125,13 +87,9 @@ fn advance_moves(context: &Context, state: &State, reports: &ReportTable) -> Vec
     shards.filter_map(|shard| Some(Entry::Move(shard, find_step(shard)?))).collect()
 }
 
-fn start_moves(
-    context: &Context,
-    state: &State,
-    reports: &ReportTable,
-    planner: &MovePlanner,
-) -> Vec<Entry> {
+fn start_moves(context: &Context, state: &State, reports: &ReportTable) -> Vec<Entry> {
     let config = &state.config;
+    let planner = MovePlanner { config };
     let is_down =
         |node| reports.is_down(context, state, node, context.limits.rereplication_timeout);
     let mut started_shards = BTreeSet::new();

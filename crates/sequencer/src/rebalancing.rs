@@ -1,4 +1,4 @@
-//! The moves that give the nodes of a row shares of the shards in proportion to their speeds.
+//! The moves that give the nodes of a row equal shares of the shards.
 //!
 //! The shares are a function of the replicated state and of the nodes that are down, so a new
 //! leader resumes the plan without stored intent.
@@ -9,38 +9,6 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use mergeledger_protocol::config::{ClusterConfig, ShardPlacement};
 use mergeledger_protocol::status::PendingMoves;
 use mergeledger_types::{NodeId, ShardId};
-use serde::{Deserialize, Serialize};
-
-/// A node's time for a shard, in percent of the median node's in its row.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Slowdown(pub u16);
-
-impl Slowdown {
-    pub const NONE: Self = Self(100);
-
-    pub fn from_ratio(ratio: f64) -> Self {
-        Self((ratio * 100.0).round() as u16)
-    }
-
-    pub fn get_ratio(self) -> f64 {
-        f64::from(self.0) / 100.0
-    }
-}
-
-/// A node without an entry has [`Slowdown::NONE`].
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Slowdowns(pub BTreeMap<NodeId, Slowdown>);
-
-impl Slowdowns {
-    pub fn get_slowdown(&self, node: NodeId) -> Slowdown {
-        self.0.get(&node).copied().unwrap_or(Slowdown::NONE)
-    }
-
-    pub fn apply_changes(&mut self, changes: &[(NodeId, Slowdown)]) {
-        self.0.extend(changes.iter().copied());
-        self.0.retain(|_, slowdown| *slowdown != Slowdown::NONE);
-    }
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct PlannedMove {
@@ -51,9 +19,6 @@ pub(crate) struct PlannedMove {
 
 pub(crate) struct MovePlanner<'a> {
     pub config: &'a ClusterConfig,
-    pub slowdowns: &'a Slowdowns,
-    /// The leader's recent measurements. They select among equal destinations, and cause no move.
-    pub estimates: &'a Slowdowns,
 }
 
 impl MovePlanner<'_> {
@@ -109,29 +74,20 @@ impl MovePlanner<'_> {
         PendingMoves { move_count, unreachable_destinations: destinations.into_iter().collect() }
     }
 
-    /// Gives each shard in turn to the node that would finish first with it.
-    ///
-    /// With enough shards every node keeps one, so that its speed stays measurable. No node gets
-    /// more than 1.5 equal shares, which bounds its memory and disk space.
+    /// Gives each shard in turn to a node with the fewest, and among those to one that needs no move.
     fn compute_quotas(&self, owners: &[NodeId], nodes: &[NodeId]) -> BTreeMap<NodeId, usize> {
         let mut shard_counts = BTreeMap::<NodeId, usize>::new();
         owners.iter().for_each(|&owner| *shard_counts.entry(owner).or_default() += 1);
-        let min_quota = usize::from(owners.len() >= nodes.len());
-        let max_quota = (owners.len() * 3).div_ceil(nodes.len().max(1) * 2);
-        // Rows without a slow node ignore the estimates, and so stay aligned with each other.
-        let has_slow_node = nodes.iter().any(|node| self.slowdowns.0.contains_key(node));
         let rank_slot = |node: NodeId, quota: usize| {
-            let finish_time = quota * usize::from(self.slowdowns.get_slowdown(node).0);
             let needs_move = shard_counts.get(&node).is_none_or(|&count| count < quota);
-            let estimate = has_slow_node.then(|| self.estimates.get_slowdown(node));
-            Reverse((quota > min_quota, finish_time, needs_move, estimate, node, quota))
+            Reverse((quota, needs_move, node))
         };
         let mut slots: BinaryHeap<_> = nodes.iter().map(|&node| rank_slot(node, 1)).collect();
         let mut quotas = BTreeMap::new();
         for _ in owners {
-            let Some(Reverse((.., node, quota))) = slots.pop() else { break };
+            let Some(Reverse((quota, _, node))) = slots.pop() else { break };
             quotas.insert(node, quota);
-            slots.extend((quota < max_quota).then(|| rank_slot(node, quota + 1)));
+            slots.push(rank_slot(node, quota + 1));
         }
         quotas
     }
@@ -180,8 +136,7 @@ mod tests {
 
     /// Returns the move count and the unreachable destinations.
     fn plan_moves(config: &ClusterConfig, unreachable_ids: &[u32]) -> (usize, Vec<u32>) {
-        let slowdowns = &Slowdowns::default();
-        let planner = MovePlanner { config, slowdowns, estimates: slowdowns };
+        let planner = MovePlanner { config };
         let moves = planner.count_pending_moves(|node| unreachable_ids.contains(&node.0));
         (moves.move_count, moves.unreachable_destinations.iter().map(|node| node.0).collect())
     }
@@ -218,44 +173,5 @@ mod tests {
     #[test]
     fn single_row_reserves_the_share_of_an_unreachable_node() {
         assert_eq!(plan_moves(&create_config(1, 1, 3), &[3]), (4, vec![3]));
-    }
-
-    /// Performs the moves one by one, and returns their count and each node's shard count.
-    fn rebalance_row(
-        config: &mut ClusterConfig,
-        slowdowns: &[(u32, u16)],
-        estimates: &[(u32, u16)],
-    ) -> (usize, Vec<usize>) {
-        let [slowdowns, estimates] = &[slowdowns, estimates].map(|pairs| {
-            Slowdowns(pairs.iter().map(|&(id, percent)| (NodeId(id), Slowdown(percent))).collect())
-        });
-        let plan_moves = |config: &ClusterConfig| {
-            MovePlanner { config, slowdowns, estimates }.plan_row_moves(0, |_| false)
-        };
-        let moves = plan_moves(config);
-        for (index, planned) in moves.iter().enumerate() {
-            config.shards[planned.shard.to_index()].replicas[0] = planned.destination;
-            assert_eq!(plan_moves(config), moves[index + 1..]);
-        }
-        let count_shards = |node: &NodeRecord| {
-            config.shards.iter().filter(|placement| placement.has_holder(node.id)).count()
-        };
-        (moves.len(), config.nodes.iter().map(count_shards).collect())
-    }
-
-    #[test]
-    fn slow_node_gives_shards_to_the_fastest_and_gets_them_back() {
-        let mut config = create_config(1, 4, 4);
-        let estimates = [(1, 110), (3, 90), (4, 100)];
-        assert_eq!(rebalance_row(&mut config, &[], &estimates), (0, vec![3, 3, 3, 3]));
-        assert_eq!(rebalance_row(&mut config, &[(2, 180)], &estimates), (1, vec![3, 2, 4, 3]));
-        assert_eq!(rebalance_row(&mut config, &[(2, 180)], &[(1, 50)]), (0, vec![3, 2, 4, 3]));
-        assert_eq!(rebalance_row(&mut config, &[(2, 900)], &estimates), (1, vec![3, 1, 4, 4]));
-        assert_eq!(rebalance_row(&mut config, &[], &estimates), (2, vec![3, 3, 3, 3]));
-    }
-
-    #[test]
-    fn no_node_gets_more_than_one_and_a_half_equal_shares() {
-        assert_eq!(rebalance_row(&mut create_config(1, 2, 2), &[(1, 900)], &[]), (3, vec![3, 9]));
     }
 }

@@ -27,8 +27,7 @@ fn select_desired_voters(context: &Context, state: &State, reports: &ReportTable
             reports.find_recent_report(context, record.id).is_some_and(|r| !r.voter.is_disk_stalled)
                 && !context.has_proxy_route(record.id)
         };
-        let is_slow = state.slowdowns.0.contains_key(&record.id);
-        (!is_available, is_available && record.accepts_replicas, !is_voter, is_slow)
+        (!is_available, is_available && record.accepts_replicas, !is_voter)
     };
     let candidates: Vec<_> = (state.config.nodes.iter())
         .filter(|record| !state.removing_nodes.contains(&record.id))

@@ -54,16 +54,9 @@ impl RelaySelector {
             let mut relays = group.to_vec();
             relays.sort_by_cached_key(|&node| {
                 let failure_time = self.failure_times.get(&node).copied();
-                let slowdown = state.slowdowns.get_slowdown(node);
                 // A new relay has untested links, so one that becomes a voter keeps its role.
                 let is_new = !previous_times.contains_key(&node);
-                (
-                    reports.is_overdue(context, node),
-                    failure_time,
-                    slowdown,
-                    is_new,
-                    voters.contains(&node),
-                )
+                (reports.is_overdue(context, node), failure_time, is_new, voters.contains(&node))
             });
             relays.truncate(RELAY_COUNT_PER_GROUP);
             for &relay in &relays {

@@ -209,8 +209,6 @@ impl Sequencer {
             waiting_for: waiting_for.map(String::from),
             pending_moves: (self.leader.as_ref())
                 .map(|leader| leader.count_pending_moves(&self.context)),
-            slowdown_percent: (self.follower.get_state())
-                .and_then(|state| Some(state.slowdowns.0.get(&self.context.node)?.0)),
         }
     }
 

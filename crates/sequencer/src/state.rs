@@ -19,7 +19,6 @@ use crate::archive::apply_votes;
 use crate::commands::execute_command;
 use crate::idle_blocks::IdleBlocks;
 use crate::membership::Membership;
-use crate::rebalancing::{Slowdown, Slowdowns};
 
 /// Identifies and orders recovery attempts. A successful attempt's ballot names the generation that
 /// it starts.
@@ -62,7 +61,8 @@ pub(crate) enum Entry {
     /// Governs the blocks that are cut after it.
     RaiseRulesVersion(RulesVersion),
     ArchiveVotes(Vec<ArchiveVote>),
-    SetSlowdowns(Vec<(NodeId, Slowdown)>),
+    /// Only a leader of protocol version 2 proposes it. It has no effect.
+    SetSlowdowns(Vec<(NodeId, u16)>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -132,9 +132,6 @@ pub(crate) struct State {
     pub archive: Arc<ArchiveState>,
     #[serde(default)]
     pub idle_blocks: IdleBlocks,
-    /// They determine the nodes' shares of the shards.
-    #[serde(default)]
-    pub slowdowns: Slowdowns,
     /// By shard and writer, the last cut position in the current epoch.
     stream_positions: BTreeMap<(ShardId, NodeId), u64>,
 }
@@ -160,7 +157,6 @@ impl State {
             cuts: VecDeque::new(),
             archive: Arc::default(),
             idle_blocks: IdleBlocks::default(),
-            slowdowns: Slowdowns::default(),
             stream_positions: BTreeMap::new(),
         }
     }
@@ -217,7 +213,7 @@ impl State {
             Entry::ChangeMembership(membership) => self.membership = membership.clone(),
             Entry::RaiseBallotFloor(ballot) => self.ballot_floor = self.ballot_floor.max(*ballot),
             Entry::Move(shard, step) => self.apply_move_step(*shard, *step),
-            Entry::SetSlowdowns(changes) => self.slowdowns.apply_changes(changes),
+            Entry::SetSlowdowns(_) => {}
             Entry::DropNode(node) => self.drop_node(*node),
             Entry::ArchiveVotes(votes) => apply_votes(self, votes),
             &Entry::RaiseRulesVersion(version) => {
@@ -316,7 +312,6 @@ impl State {
     fn drop_node(&mut self, node: NodeId) {
         self.edit_config().nodes.retain(|record| record.id != node);
         self.registrations.remove(&node);
-        self.slowdowns.0.remove(&node);
         self.lost_nodes.remove(&node);
         self.removing_nodes.remove(&node);
         self.removed_nodes.insert(node);

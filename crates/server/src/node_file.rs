@@ -28,7 +28,7 @@ pub struct NodeFile {
     pub history_cache_mib: Option<NonZeroU32>,
     /// Applies to the whole cluster while this node leads the sequencer.
     pub rereplication_timeout: Option<RereplicationTimeout>,
-    /// `false` keeps the shares of the shards equal while this node leads the sequencer.
+    /// Has no effect. Files of version 0.2 may set it.
     pub speed_placement: Option<bool>,
     /// Receives history and backups. All nodes must name the same archive.
     pub archive: Option<ArchiveUrl>,

@@ -105,9 +105,7 @@ fn create_node_options(file: &NodeFile, archive: Option<Archive>) -> NodeOptions
     if let Some(history_mib) = file.local_history_mib {
         limits.limit_local_history(u64::from(history_mib.get()) << 20, &file.genesis);
     }
-    if file.speed_placement == Some(false) {
-        limits.sequencer.speed = None;
-    }
+
     if let Some(timeout) = file.rereplication_timeout {
         limits.sequencer.rereplication_timeout = timeout.into();
     }

@@ -129,11 +129,6 @@ impl Machine {
         self.get_node().map(Node::get_status)
     }
 
-    /// Takes effect at the next start.
-    pub fn disable_speed_driven_moves(&mut self) {
-        self.limits.sequencer.speed = None;
-    }
-
     /// Does nothing if a process is running.
     pub fn start_process(&mut self, environment: &mut Environment) -> Result<(), NodeError> {
         if self.process.is_some() {

@@ -100,10 +100,6 @@ impl Monitor {
                 ),
                 (Probe::VoterChange, new.voters != old.voters),
                 (Probe::ReplicaMove, status.replica_count > previous.replica_count),
-                (
-                    Probe::SpeedDrivenMove,
-                    new.slowdown_percent.is_some() && status.replica_count < previous.replica_count,
-                ),
             ] {
                 if is_hit {
                     probes.record_hit(probe);

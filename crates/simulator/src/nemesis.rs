@@ -189,9 +189,9 @@ impl Nemesis {
         self.plan_node_action(duration, node, repair);
     }
 
-    /// A speed-driven move is too brief for the random faults to hit its shard often.
+    /// A move is too brief for the random faults to hit its shard often.
     fn plan_sibling_crash(&mut self, cluster: &Cluster) {
-        let siblings = cluster.list_speed_driven_move_siblings();
+        let siblings = cluster.list_move_siblings();
         if !siblings.is_empty() && self.random.draw_bool(0.15) {
             let sibling = self.random.choose_item(&siblings);
             let downtime = self.random.draw_millis(20..=self.max_fault_millis);

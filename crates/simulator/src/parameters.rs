@@ -3,7 +3,7 @@
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
-use mergeledger_node::{ArchiveLimits, NodeLimits, ScrubLimits, SpeedLimits};
+use mergeledger_node::{ArchiveLimits, NodeLimits, ScrubLimits};
 use mergeledger_protocol::config::{ClusterConfig, NodeRecord};
 use mergeledger_protocol::flow::PLAIN_PAYMENT_COST;
 use mergeledger_protocol::rules::RulesVersion;
@@ -92,7 +92,7 @@ impl ClusterParameters {
             // Drawn from a clone, so that the other parameters of recorded seeds stay the same.
             genesis.rules[0].version = RulesVersion::NETTING;
         }
-        let mut parameters = Self {
+        Self {
             genesis,
             max_latency: random.draw_micros(200..=8000),
             max_job_micros: random.draw_log_uniform(100..=5000),
@@ -101,10 +101,7 @@ impl ClusterParameters {
             has_archive: draw_archive_limits(&mut limits, random),
             archive_loss_rate: 0.05,
             limits,
-        };
-        parameters.limits.sequencer.speed =
-            (may_move_replicas && random.draw_bool(0.6)).then(|| draw_speed_limits(random));
-        parameters
+        }
     }
 }
 
@@ -196,16 +193,6 @@ fn draw_archive_limits(limits: &mut NodeLimits, random: &mut Random) -> bool {
         limits.history.catalog_file_entry_count = random.draw_log_uniform(1..=16) as usize;
     }
     has_archive
-}
-
-/// Makes a brief slowness, or noise, move replicas.
-fn draw_speed_limits(random: &mut Random) -> SpeedLimits {
-    SpeedLimits {
-        window_duration: random.draw_millis(500..=1000),
-        min_deviation_duration: random.draw_millis(0..=1500),
-        min_utilization_percent: 0,
-        ..SpeedLimits::default()
-    }
 }
 
 /// Makes queues overflow and timeouts fire on a healthy cluster. That may cost time, but nothing else.

@@ -23,7 +23,7 @@ define_probes! {
     ColdId, SkippedEntry, PipelinedBlock, PipelinedAccountUpdate, RecoveredDeferredRepeat,
     FetchedEntry, Deferral, Replay, Overloaded, LeaderChange, VoterChange, ReplicaMove,
     Substitution, SubstituteFailure, Follower, PushedEffects, CopiedDigest, DigestTie,
-    SpeedDrivenMove, SiblingFailureDuringSpeedDrivenMove,
+    SiblingFailureDuringMove,
     Commit, Refusal, IdConflict, Cancellation, ContendedRefusal, UnknownOutcome, Read, Lookup,
     Kill, PowerLoss, FailedDiskWrite, EmptiedDisk, SupersededProcess, RolledBackDisk, CorruptedDisk, FullDisk,
     ScrubPass, ScrubbedCorruption, Outage, AddedNode, RemovedNode, DetectedDivergence,

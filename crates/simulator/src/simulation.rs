@@ -47,7 +47,6 @@ pub fn run_modified_seed(seed: u64, modify: impl FnOnce(&mut ClusterParameters))
         && random.draw_bool(0.5)
         && parameters.genesis.block_interval <= DEFAULT_BLOCK_INTERVAL;
     let has_frequent_checkpoints = parameters.limits.max_checkpoint_interval.as_secs() < 2;
-    let has_speed_driven_moves = parameters.limits.sequencer.speed.is_some();
     let archive_loss = ArchiveAction::SetLossRate(parameters.archive_loss_rate);
     let mut cluster = Cluster::new(parameters, random.draw_u64());
     let mut traffic = Traffic::new(random.fork(), &mut cluster);
@@ -75,7 +74,7 @@ pub fn run_modified_seed(seed: u64, modify: impl FnOnce(&mut ClusterParameters))
     cluster.wait_until_healthy();
     cluster.wait_until_archive_is_repaired();
     let checks_reclamation = has_frequent_checkpoints && random.draw_bool(0.5);
-    if checks_reclamation && !has_speed_driven_moves {
+    if checks_reclamation {
         cluster.wait_until_space_is_reclaimed();
     }
     if has_outage {
@@ -84,11 +83,7 @@ pub fn run_modified_seed(seed: u64, modify: impl FnOnce(&mut ClusterParameters))
     if random.draw_bool(0.05) {
         run_divergence(&mut cluster, &mut nemesis, &mut random);
     }
-    let report = cluster.verify_run();
-    if checks_reclamation && has_speed_driven_moves {
-        cluster.wait_until_space_is_reclaimed_after_moves();
-    }
-    report
+    cluster.verify_run()
 }
 
 /// Does nothing if the cluster cannot afford to lose the chosen node's disk.

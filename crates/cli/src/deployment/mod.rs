@@ -118,7 +118,7 @@ impl Deployment {
             worker_count: node.worker_count,
             history_cache_mib: node.history_cache_mib,
             rereplication_timeout: node.rereplication_timeout,
-            speed_placement: node.speed_placement,
+            speed_placement: None,
             archive,
             local_history_mib: node.local_history_mib,
             genesis: genesis.clone(),

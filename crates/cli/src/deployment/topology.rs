@@ -74,8 +74,8 @@ pub struct NodeSpecification {
     /// Downtime after which a node's replicas are re-created; use one value on all nodes [default: 5m]
     #[arg(long, value_name = "DURATION")]
     pub rereplication_timeout: Option<RereplicationTimeout>,
-    /// Whether slow nodes get fewer shards; use one value on all nodes [default: true]
-    #[arg(long, value_name = "BOOL")]
+    /// Has no effect; files and scripts of version 0.2 may set it
+    #[arg(long, hide = true)]
     pub speed_placement: Option<bool>,
 }
 

@@ -352,13 +352,6 @@ impl Replica {
         self.checkpoint.byte_count.min(table_bytes)
     }
 
-    /// Returns about what a move of the replica would copy.
-    pub fn get_stored_bytes(&self) -> u64 {
-        let count_bytes =
-            |open: &OpenShard| open.account_table_bytes + open.shard.store.get_history_bytes();
-        self.get_open_shard().map_or(0, count_bytes)
-    }
-
     pub fn find_oldest_needed_segment(&self) -> Option<u64> {
         self.log.find_oldest_needed_segment(self.checkpoint.block, &self.checkpoint.frontier)
     }

@@ -55,9 +55,9 @@ impl Cluster {
         if matches!(
             action,
             NodeAction::Kill | NodeAction::CutPower | NodeAction::Pause | NodeAction::EmptyDisk
-        ) && self.list_speed_driven_move_siblings().contains(&node)
+        ) && self.list_move_siblings().contains(&node)
         {
-            self.record_probe(Probe::SiblingFailureDuringSpeedDrivenMove);
+            self.record_probe(Probe::SiblingFailureDuringMove);
         }
         let Some(machine) = self.machines.get_mut(&node) else { return };
         tracing::info!(?action);

@@ -79,18 +79,13 @@ impl Cluster {
             .is_some_and(|status| status.is_serving && status.sequencer.waiting_for.is_none())
     }
 
-    /// Returns the other replicas of the shards that are being copied to relieve a slow node.
-    pub fn list_speed_driven_move_siblings(&self) -> Vec<NodeId> {
+    /// Returns the other replicas of the shards that are being copied.
+    pub fn list_move_siblings(&self) -> Vec<NodeId> {
         let mut siblings = Vec::new();
         for placement in &self.config.shards {
             let Some(destination) = placement.joining else { continue };
             let source = placement.replicas[usize::from(self.get_record(destination).row)];
-            if self
-                .get_status(source)
-                .is_some_and(|status| status.sequencer.slowdown_percent.is_some())
-            {
-                siblings.extend(placement.replicas.iter().filter(|&&node| node != source));
-            }
+            siblings.extend(placement.replicas.iter().filter(|&&node| node != source));
         }
         siblings
     }

@@ -6,8 +6,6 @@ use mergeledger_storage::{Disk, HistoryOptions, MemoryDisk, Store};
 use mergeledger_types::NodeId;
 
 use super::Cluster;
-use crate::NodeAction;
-use crate::machine::Machine;
 
 const RECLAMATION_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -16,28 +14,6 @@ impl Cluster {
     pub(crate) fn wait_until_space_is_reclaimed(&mut self) {
         let is_reclaimed = self.create_reclamation_condition();
         self.wait_until("every node has freed its disk", RECLAMATION_TIMEOUT, is_reclaimed);
-    }
-
-    /// Speed limits can let noise move replicas without end, and each move leases a sibling's log.
-    /// Only if replicas did move during the timeout, the nodes restart without speed limits.
-    pub(crate) fn wait_until_space_is_reclaimed_after_moves(&mut self) {
-        let (is_reclaimed, config) = (self.create_reclamation_condition(), self.get_config());
-        if self.run_until(self.scale_duration(RECLAMATION_TIMEOUT), is_reclaimed) {
-            return;
-        }
-        assert!(
-            self.config.shards != config.shards,
-            "no replica moves, but a node has not freed its disk\n{}",
-            self.describe_nodes()
-        );
-        tracing::info!("restarting all nodes without speed limits");
-        self.machines.values_mut().for_each(Machine::disable_speed_driven_moves);
-        for node in self.list_nodes() {
-            self.apply_to_node(node, NodeAction::Kill);
-            self.apply_to_node(node, NodeAction::Start);
-        }
-        self.wait_until_healthy();
-        self.wait_until_space_is_reclaimed();
     }
 
     /// The condition holds once the log segments before the now active ones are recycled.

@@ -20,7 +20,6 @@ mod load;
 mod local_deletion;
 mod log_queue;
 mod malformed;
-mod placement;
 mod relay;
 mod retention;
 mod routes;
