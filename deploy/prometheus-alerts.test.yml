@@ -91,6 +91,17 @@ tests:
         exp_samples:
           - {labels: '{alertname="MergeledgerDuplicateId"}', value: 1}
 
+  - name: replicas with different digests
+    interval: 1m
+    input_series:
+      - {series: 'mergeledger_watermark_block{instance="a"}', values: 0+300x60}
+      - {series: 'mergeledger_digest_ties_total{instance="a"}', values: 0 1x60}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="MergeledgerDivergence"}', value: 1}
+
   - name: an overloaded node
     interval: 1m
     input_series:

@@ -34,6 +34,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found an ID with two outcomes. `mergeledger audit --from-block 1` lists all."
 
+      - alert: MergeledgerDivergence
+        expr: max_over_time(mergeledger_digest_ties_total[1d]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} saw replicas with different results. If no node stopped, `mergeledger audit` names them."
+
       - alert: MergeledgerNoFailureTolerance
         expr: mergeledger:tolerable_row_failures < 1
         for: 5m
