@@ -81,13 +81,18 @@ pub fn run_modified_seed(seed: u64, modify: impl FnOnce(&mut ClusterParameters))
         run_outage(&mut cluster, &mut traffic, nemesis.damage.get_corrupted_nodes(), &mut random);
     }
     if random.draw_bool(0.05) {
-        run_divergence(&mut cluster, &mut nemesis, &mut random);
+        run_divergence(&mut cluster, &mut traffic, &mut nemesis, &mut random);
     }
     cluster.verify_run()
 }
 
 /// Does nothing if the cluster cannot afford to lose the chosen node's disk.
-fn run_divergence(cluster: &mut Cluster, nemesis: &mut Nemesis, random: &mut Random) {
+fn run_divergence(
+    cluster: &mut Cluster,
+    traffic: &mut Traffic,
+    nemesis: &mut Nemesis,
+    random: &mut Random,
+) {
     cluster.heal_faults();
     cluster.wait_until_healthy();
     // A replica that has copied blocks votes only after a comparison has confirmed them.
@@ -98,6 +103,8 @@ fn run_divergence(cluster: &mut Cluster, nemesis: &mut Nemesis, random: &mut Ran
     if !cluster.may_move_replicas()
         && nemesis.damage.admit_action(&Action::Node(node, NodeAction::EmptyDisk), cluster)
     {
+        cluster.apply_to_node(node, NodeAction::Diverge);
+        run_traffic(cluster, traffic, random.draw_millis(100..=600));
         check_divergence_detection(cluster, node);
     }
 }
