@@ -32,6 +32,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [partial-partitions](partial-partitions.md) | How does a node reach a leader to which it has no link? |
 | | [voter-recovery](voter-recovery.md) | How does a voter restart when its disk may be old? |
 | | [catch-up](catch-up.md) | How does a replica catch up without delaying its siblings? |
+| | [followers](followers.md) | How does a slow or returning node shed load without moving data? |
 | | [replica-placement](replica-placement.md) | Which replicas move when nodes change? |
 | | [speed-placement](speed-placement.md) | When does a slow node give shards away? |
 | | [versions](versions.md) | How do nodes of two versions run together? |

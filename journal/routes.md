@@ -80,4 +80,4 @@ are as fair as before. Account operations keep the old order, because a restore 
 Let replicas A and C disagree on a block that B copied from A. If B's digest does not count, nobody is outvoted, both A and C go on
 serving, and the fork lasts. Counting it stops C, which ends the fork, but is the wrong node half of the time
 ([more](executing-replicas.md#digests)). Only halting the shard is safer, and that needs a tool that executes the disputed block again.
-Until one exists, copied digests count.
+So copied digests counted, until [followers](followers.md) replaced this and the rules for slow nodes.

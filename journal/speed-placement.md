@@ -1,5 +1,7 @@
 # Placement by speed
 
+Removed in favour of [followers](followers.md); commit `e72dacc` has the code. On real machines it moved nothing in five minutes beside a VM that was 1.5 times slower.
+
 ## Problem
 
 Every round waits for the slowest node of its row. The slowest VMs of a pool take three times as long as the median, and
