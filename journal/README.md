@@ -7,7 +7,8 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | --- | --- | --- |
 | Execution | [merge-rule](merge-rule.md) | How do shards share an account's allowance? |
 | | [pass-count](pass-count.md) | How many passes does a block need, and in what order do they grant? |
-| | [renewals](renewals.md) | What must a later pass send again, and what does a shard cost? |
+| | [renewals](renewals.md) | What must a later pass send again? |
+| | [shard-cost](shard-cost.md) | What does a larger shard count cost? |
 | | [netting](netting.md) | How does a block spend its own credits, and answer after two rounds? |
 | | [executor-speed](executor-speed.md) | Which data layout and encodings make execution cheap? |
 | | [payment-cost](payment-cost.md) | Which changes lower the CPU time and the bytes per payment? |
