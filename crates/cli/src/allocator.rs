@@ -17,6 +17,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// The populated and unused part of the heap is this fraction of the memory, within the next limit.
 const HEADROOM_DIVISOR: usize = 8;
 const MAX_HEADROOM_BYTES_PER_CORE: usize = 512 << 20;
+/// Recent history and the buffers of a few blocks, which the first load would otherwise fault in.
+const WORKING_SET_BYTES: usize = 1536 << 20;
 /// mimalloc splits a larger reservation, and fills the parts in no particular order.
 const MAX_ARENA_BYTES: usize = 16 << 30;
 /// One huge page. Other threads cannot map memory during a step.
@@ -49,7 +51,10 @@ pub fn start_heap_population(memory_bytes: usize, core_count: usize) -> io::Resu
     thread::Builder::new().name("populate".into()).spawn(move || {
         lower_thread_priority(10);
         for offset in (0..arena_bytes).step_by(POPULATION_STEP_BYTES) {
-            while initial_bytes + offset >= get_committed_bytes() + headroom_bytes {
+            while offset
+                >= get_committed_bytes().saturating_sub(initial_bytes).max(WORKING_SET_BYTES)
+                    + headroom_bytes
+            {
                 thread::sleep(USAGE_POLL_INTERVAL);
             }
             let pointer = ptr::without_provenance_mut(address + offset);
