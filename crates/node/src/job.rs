@@ -11,6 +11,9 @@ use crate::replica::ReplicaEvent;
 pub struct Job {
     pub lane: Lane,
     pub tasks: Vec<Task>,
+    /// The driver should return results before the job ends, once their messages reach this size.
+    /// They then travel while the other tasks run.
+    pub partial_result_bytes: usize,
 }
 
 pub struct Task(Box<dyn FnOnce() -> Completion + Send>);
@@ -21,6 +24,8 @@ pub struct JobResult {
     pub lane: Lane,
     /// In the order of the tasks.
     pub results: Vec<TaskResult>,
+    /// No further result of the job follows.
+    pub is_last: bool,
 }
 
 pub(crate) enum Completion {
@@ -34,7 +39,11 @@ pub(crate) enum Completion {
 impl Job {
     /// Runs the tasks in sequence.
     pub fn run(self) -> JobResult {
-        JobResult { lane: self.lane, results: self.tasks.into_iter().map(Task::run).collect() }
+        JobResult {
+            lane: self.lane,
+            results: self.tasks.into_iter().map(Task::run).collect(),
+            is_last: true,
+        }
     }
 }
 

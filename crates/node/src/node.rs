@@ -200,15 +200,17 @@ impl Node {
 
     pub fn handle_job_result(&mut self, now: MonotonicTime, result: JobResult) {
         self.context.now = now;
-        let start_time = self.busy_lanes.remove(&result.lane);
-        let duration = start_time.map(|start_time| now - start_time);
-        if let (Lane::Compute | Lane::Demand, Some(duration)) = (result.lane, duration) {
-            self.record_compute_job(duration);
-        } else if result.lane == Lane::Recovery && self.context.is_following() {
-            self.requests.load_meter.record_apply_time(duration.unwrap_or_default());
-        }
-        tracing::trace!(lane = ?result.lane, task_count = result.results.len(), ?duration, "finished a job");
         let lane = result.lane;
+        let start_time = self.busy_lanes[&lane];
+        if result.is_last {
+            self.busy_lanes.remove(&lane);
+            tracing::trace!(?lane, duration = ?(now - start_time), "finished a job");
+            if matches!(lane, Lane::Compute | Lane::Demand) {
+                self.record_compute_job(now - start_time);
+            } else if lane == Lane::Recovery && self.context.is_following() {
+                self.requests.load_meter.record_apply_time(now - start_time);
+            }
+        }
         let mut outboxes_by_round = BTreeMap::<_, Vec<_>>::new();
         for task_result in result.results {
             match task_result.0 {
@@ -247,7 +249,7 @@ impl Node {
                 self.replicas.iter_intakes().any(Intake::has_queued_parts);
         }
         for (round, outboxes) in outboxes_by_round {
-            self.trace.record_round(now, round, start_time.unwrap_or(now));
+            self.trace.record_round(now, round, start_time);
             self.exchange.publish_round(round, outboxes, &mut self.context);
         }
         self.measure_load();
@@ -511,7 +513,12 @@ impl Node {
                 }
                 SequencerOutput::Write(write) => {
                     let task = Task::new(move || Completion::Sequencer(write.run()));
-                    jobs.push(Job { lane: Lane::Sequencer, tasks: vec![task] });
+                    self.busy_lanes.insert(Lane::Sequencer, context.now);
+                    jobs.push(Job {
+                        lane: Lane::Sequencer,
+                        tasks: vec![task],
+                        partial_result_bytes: usize::MAX,
+                    });
                 }
                 SequencerOutput::Update(update) => self.handle_feed_update(&update),
                 SequencerOutput::CommandResult { request, result } => {
@@ -601,7 +608,8 @@ impl Node {
             let tasks = self.create_tasks(lane);
             if !tasks.is_empty() {
                 self.busy_lanes.insert(lane, now);
-                jobs.push(Job { lane, tasks });
+                let partial_result_bytes = self.exchange.get_min_partial_round_bytes(&self.context);
+                jobs.push(Job { lane, tasks, partial_result_bytes });
             }
         }
     }

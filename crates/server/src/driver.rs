@@ -93,7 +93,7 @@ impl Driver {
                 self.clients.remove(&id);
             }
             Input::JobResult(result) => {
-                self.running_job_count -= 1;
+                self.running_job_count -= usize::from(result.is_last);
                 self.node.handle_job_result(now, result);
             }
             Input::StatusRequest(reply) => {
@@ -158,7 +158,8 @@ impl Driver {
             while self.running_job_count > 0
                 && let Some(input) = receiver.recv().await
             {
-                self.running_job_count -= usize::from(matches!(input, Input::JobResult(_)));
+                self.running_job_count -=
+                    usize::from(matches!(input, Input::JobResult(result) if result.is_last));
             }
         };
         if tokio::time::timeout(SHUTDOWN_TIMEOUT, receive_results).await.is_err() {

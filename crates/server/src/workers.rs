@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 use std::{io, iter::Enumerate, thread, vec};
 
-use mergeledger_node::{Job, JobResult, Lane, Task, TaskResult};
+use mergeledger_node::{Job, JobResult, Lane, Task, TaskResult, TaskWork};
 
 use crate::input::{Input, InputSender};
 use crate::process::lower_thread_priority;
@@ -15,12 +15,18 @@ pub(crate) struct WorkerPool {
     lanes: BTreeMap<Lane, Vec<mpsc::Sender<Arc<SharedJob>>>>,
 }
 
-/// Workers take tasks one at a time, and the one that finishes last reports the job.
-struct SharedJob(Mutex<JobProgress>);
+/// Workers take tasks one at a time.
+struct SharedJob {
+    lane: Lane,
+    partial_result_bytes: usize,
+    progress: Mutex<JobProgress>,
+}
 
 struct JobProgress {
     unstarted_tasks: Enumerate<vec::IntoIter<Task>>,
-    results: Vec<Option<TaskResult>>,
+    /// By task index.
+    unsent_results: BTreeMap<usize, TaskResult>,
+    unsent_message_bytes: usize,
     unfinished_count: usize,
 }
 
@@ -48,14 +54,16 @@ impl WorkerPool {
         Ok(Self { lanes })
     }
 
-    pub fn submit_job(&self, Job { lane, tasks }: Job) {
+    pub fn submit_job(&self, Job { lane, tasks, partial_result_bytes }: Job) {
         let task_count = tasks.len();
         assert!(task_count > 0, "a job of lane {lane:?} has no task");
-        let job = Arc::new(SharedJob(Mutex::new(JobProgress {
-            results: tasks.iter().map(|_| None).collect(),
+        let progress = Mutex::new(JobProgress {
             unstarted_tasks: tasks.into_iter().enumerate(),
+            unsent_results: BTreeMap::new(),
+            unsent_message_bytes: 0,
             unfinished_count: task_count,
-        })));
+        });
+        let job = Arc::new(SharedJob { lane, partial_result_bytes, progress });
         for worker in self.lanes[&lane].iter().take(task_count) {
             worker.send(Arc::clone(&job)).expect("workers run until the pool is dropped");
         }
@@ -70,29 +78,37 @@ fn spawn_worker(
     let (sender, receiver) = mpsc::channel::<Arc<SharedJob>>();
     thread::Builder::new().name(format!("{lane:?}").to_lowercase()).spawn(move || {
         lower_thread_priority(niceness);
-        for results in receiver.iter().filter_map(|job| job.run_tasks()) {
-            inputs.send_input(Input::JobResult(JobResult { lane, results }));
-        }
+        receiver.iter().for_each(|job| job.run_tasks(&inputs));
     })?;
     Ok(sender)
 }
 
 impl SharedJob {
-    /// Returns all results in task order, if this thread finished the last task.
-    fn run_tasks(&self) -> Option<Vec<TaskResult>> {
+    fn run_tasks(&self, inputs: &InputSender) {
         loop {
-            let (index, task) = self.lock_progress().unstarted_tasks.next()?;
+            let Some((index, task)) = self.lock_progress().unstarted_tasks.next() else { return };
             let result = task.run();
             let mut progress = self.lock_progress();
-            progress.results[index] = Some(result);
+            if let TaskWork::Round { message_bytes, .. } = result.measure_work() {
+                progress.unsent_message_bytes += message_bytes;
+            }
+            progress.unsent_results.insert(index, result);
             progress.unfinished_count -= 1;
-            if progress.unfinished_count == 0 {
-                return progress.results.drain(..).collect();
+            let is_last = progress.unfinished_count == 0;
+            // Sending under the lock keeps the last result last.
+            if is_last || progress.unsent_message_bytes > self.partial_result_bytes {
+                progress.unsent_message_bytes = 0;
+                let results = std::mem::take(&mut progress.unsent_results).into_values().collect();
+                inputs.send_input(Input::JobResult(JobResult {
+                    lane: self.lane,
+                    results,
+                    is_last,
+                }));
             }
         }
     }
 
     fn lock_progress(&self) -> MutexGuard<'_, JobProgress> {
-        self.0.lock().expect("no thread panics while it holds the lock")
+        self.progress.lock().expect("no thread panics while it holds the lock")
     }
 }

@@ -43,6 +43,7 @@ pub(crate) enum ProcessEvent {
 }
 
 pub(crate) struct RunningJob {
+    allows_partial_results: bool,
     lane: Lane,
     /// With their indices, in a random order.
     tasks: Vec<(usize, Task)>,
@@ -354,10 +355,16 @@ impl Machine {
         }
     }
 
-    fn start_job(&mut self, Job { lane, tasks }: Job, environment: &mut Environment) {
+    fn start_job(
+        &mut self,
+        Job { lane, tasks, partial_result_bytes }: Job,
+        environment: &mut Environment,
+    ) {
         let mut tasks: Vec<_> = tasks.into_iter().enumerate().collect();
         self.random.shuffle_items(&mut tasks);
-        let job = RunningJob { lane, tasks, results: Vec::new() };
+        let allows_partial_results =
+            partial_result_bytes < usize::MAX && matches!(lane, Lane::Compute | Lane::Demand);
+        let job = RunningJob { lane, allows_partial_results, tasks, results: Vec::new() };
         let delay = self.draw_job_delay(lane) + environment.get_archive_delay(lane);
         self.schedule_event(delay, ProcessEvent::RunTasks(job), environment);
     }
@@ -372,14 +379,22 @@ impl Machine {
             }
         }
         let delay = self.draw_job_delay(job.lane);
-        let event = if job.tasks.is_empty() {
+        let (lane, is_last) = (job.lane, job.tasks.is_empty());
+        let mut take_result = || {
             job.results.sort_by_key(|(index, _)| *index);
-            let results = job.results.into_iter().map(|(_, result)| result).collect();
-            ProcessEvent::FinishJob(JobResult { lane: job.lane, results })
-        } else {
-            ProcessEvent::RunTasks(job)
+            JobResult {
+                lane,
+                results: job.results.drain(..).map(|(_, result)| result).collect(),
+                is_last,
+            }
         };
-        self.schedule_event(delay, event, environment);
+        if is_last {
+            return self.schedule_event(delay, ProcessEvent::FinishJob(take_result()), environment);
+        }
+        if job.allows_partial_results {
+            self.push_input(Input::JobResult(take_result()), environment);
+        }
+        self.schedule_event(delay, ProcessEvent::RunTasks(job), environment);
     }
 
     fn draw_job_delay(&mut self, lane: Lane) -> Duration {

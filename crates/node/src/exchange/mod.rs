@@ -64,6 +64,15 @@ impl Exchange {
         );
     }
 
+    /// Returns the size from which a part of a round pays for its own frames. One core has nothing
+    /// to overlap them with.
+    pub fn get_min_partial_round_bytes(&self, context: &Context) -> usize {
+        if context.limits.worker_count.get() == 1 {
+            return usize::MAX;
+        }
+        2 * context.limits.frame_cost_bytes * self.layouts.get_newest_layout().own_row.targets.len()
+    }
+
     /// `is_needed` says whether the local replica of a shard can use messages of a block.
     pub fn handle_bundle(
         &mut self,

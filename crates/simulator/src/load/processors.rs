@@ -79,7 +79,8 @@ impl Processors {
         let Processor { cpu, costs } = self.get_processor(node);
         let (thread, cpu_time) = match &event {
             Event::Process {
-                event: ProcessEvent::FinishJob(JobResult { lane, results }), ..
+                event: ProcessEvent::FinishJob(JobResult { lane, results, .. }),
+                ..
             } => {
                 let times = results.iter().map(|task| costs.compute_task_time(task.measure_work()));
                 (Thread::Lane(*lane), times.sum())
