@@ -136,6 +136,10 @@ impl StreamWriter {
             let (position, byte_count) = (first.entry.id.position, first.entry.batches.len());
             self.certified_position = position;
             self.uncut.push_back(UncutEntry { position, hash: first.hash, byte_count });
+            // The link delivers, so the next entry is only queued. A copy would lengthen that queue.
+            if let Some(next) = self.uncertified.front_mut() {
+                next.send_time = context.now;
+            }
         }
     }
 
