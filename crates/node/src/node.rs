@@ -120,6 +120,7 @@ impl Node {
             requests: RequestHandler::new(Credits::new(
                 limits.sequencer.initial_admission_limit,
                 genesis.get_timing(),
+                limits.worker_count.get().div_ceil(2),
             )),
             schedule: FlushSchedule::new(now, genesis.block_interval),
             retention: Retention::new(now),

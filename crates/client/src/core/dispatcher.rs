@@ -256,7 +256,7 @@ impl Dispatcher {
             .frames
             .iter_mut()
             .for_each(|frame| (frame.backlog_cost, frame.lineage) = (backlog_cost, self.lineage));
-        link.pacer.record_flush(now, schedule, has_operations, read_key_count);
+        link.pacer.record_flush(now, schedule, has_operations, read_key_count, builder.byte_count);
         if !builder.frames.is_empty() && self.connect_link(now, node, outputs) {
             self.statistics.frame_count += builder.frames.len() as u64;
             outputs

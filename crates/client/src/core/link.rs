@@ -113,11 +113,13 @@ impl Link {
 #[derive(Default)]
 pub struct FrameBuilder {
     pub frames: Vec<RequestFrame>,
+    pub byte_count: usize,
     last_frame_bytes: usize,
 }
 
 impl FrameBuilder {
     pub fn push_request(&mut self, id: RequestId, request: Request, request_bytes: usize) {
+        self.byte_count += request_bytes;
         match self.frames.last_mut() {
             Some(frame) if self.last_frame_bytes < TARGET_FRAME_BYTES => {
                 frame.requests.push((id, request));

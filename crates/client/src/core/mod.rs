@@ -41,7 +41,7 @@ use self::discovery::Discovery;
 use self::dispatcher::Dispatcher;
 use self::link::PROBE_REQUEST_ID;
 use self::monitor::Monitor;
-use self::pacer::Schedule;
+use self::pacer::{MAX_FLUSHES_PER_BLOCK, Schedule};
 use self::reads::Keys;
 use self::retry::Backoff;
 use self::router::Router;
@@ -455,6 +455,12 @@ impl ClientCore {
         };
         let flushes_per_block = self.options.flushes_per_block.unwrap_or(default_count).max(1);
         let period_offset = self.home_shard.0.into();
-        Schedule { block_interval: config.block_interval, flushes_per_block, period_offset }
+        let max_flushes_per_block = self.options.flushes_per_block.unwrap_or(MAX_FLUSHES_PER_BLOCK);
+        Schedule {
+            block_interval: config.block_interval,
+            flushes_per_block,
+            max_flushes_per_block,
+            period_offset,
+        }
     }
 }

@@ -11,6 +11,11 @@ use mergeledger_types::{MonotonicTime, PhaseEstimator};
 /// Slots are at most this fraction of the block interval apart. The last slot then carries few
 /// operations, which the node certifies in time, and the earlier one follows the block's execution.
 const MAX_SLOT_SPACING_DIVISOR: u32 = 4;
+/// A frame of this size pays for itself. Sending such frames early spreads a block's bytes over the
+/// interval, on the way to the node and on to its siblings.
+const MIN_EARLY_FRAME_BYTES: f64 = 48.0 * 1024.0;
+const AVERAGED_INTERVAL_COUNT: f64 = 4.0;
+pub const MAX_FLUSHES_PER_BLOCK: u32 = 10;
 /// Frames with operations that an idle client may send outside the slots, if the node allows as many slots.
 const BURST_FRAME_COUNT: u32 = 4;
 /// Each key read delays the next read frame by this much, up to the next slot. A sequential caller
@@ -21,6 +26,8 @@ const SPACING_PER_READ_KEY: Duration = Duration::from_millis(1);
 pub struct Schedule {
     pub block_interval: Duration,
     pub flushes_per_block: u32,
+    /// Replaces `flushes_per_block`, and the node's limit, as far as the frames are large.
+    pub max_flushes_per_block: u32,
     /// Varies by client, so that clients use different block intervals of a flush period.
     pub period_offset: u32,
 }
@@ -35,6 +42,9 @@ pub struct Pacer {
     /// Advances by one slot length per frame with operations, as in a leaky bucket.
     drain_time: MonotonicTime,
     next_read_time: MonotonicTime,
+    /// The moving average of the bytes per block interval, as of `flush_time`.
+    interval_bytes: f64,
+    flush_time: MonotonicTime,
     /// The time of the flush that waiting work was promised.
     slot_time: Option<MonotonicTime>,
 }
@@ -71,8 +81,14 @@ impl Pacer {
         schedule: Schedule,
         has_operations: bool,
         read_key_count: usize,
+        byte_count: usize,
     ) {
         self.slot_time = None;
+        let interval_count = (now - self.flush_time).div_duration_f64(schedule.block_interval);
+        self.interval_bytes = self.interval_bytes
+            * (-interval_count / AVERAGED_INTERVAL_COUNT).exp()
+            + byte_count as f64 / AVERAGED_INTERVAL_COUNT;
+        self.flush_time = now;
         if has_operations {
             // The limit is above the burst, so a client that uses every slot stays busy.
             let slot_length = self.get_slot_length(self.limit_schedule(schedule));
@@ -100,7 +116,12 @@ impl Pacer {
 
     fn limit_schedule(&self, schedule: Schedule) -> Schedule {
         let slot_limit = self.slot_limit.map_or(u32::MAX, NonZeroU32::get);
-        Schedule { flushes_per_block: schedule.flushes_per_block.min(slot_limit), ..schedule }
+        let large_frame_count = ((self.interval_bytes / MIN_EARLY_FRAME_BYTES) as u32)
+            .min(schedule.max_flushes_per_block);
+        Schedule {
+            flushes_per_block: schedule.flushes_per_block.min(slot_limit).max(large_frame_count),
+            ..schedule
+        }
     }
 
     fn get_next_slot_time(
@@ -112,7 +133,7 @@ impl Pacer {
         // The estimate is late by one network delay, and the frame needs another. The rest of the
         // lead covers encoding, timer granularity and the node's input queue.
         let lead = round_trip + schedule.block_interval / 25;
-        let Schedule { block_interval, flushes_per_block, period_offset } = schedule;
+        let Schedule { block_interval, flushes_per_block, period_offset, .. } = schedule;
         let last_slot_delay =
             block_interval - self.deadline_phase.get_elapsed_time(now + lead, block_interval);
         let spacing = block_interval / flushes_per_block.max(MAX_SLOT_SPACING_DIVISOR);

@@ -20,7 +20,7 @@ const FREE_WINDOW_DIVISOR: u64 = 2;
 /// Batches are rejected once a credential has exceeded its credits by this many shares, or the node
 /// has exceeded `MAX_OUTSTANDING_SHARE_COUNT` by twice as many.
 const MAX_EXCESS_SHARE_COUNT: u64 = 3;
-/// The frames with operations that a node aims to receive per block interval.
+/// The frames with operations that a node aims to receive per block interval and network thread.
 const TARGET_FRAME_COUNT: usize = 48;
 /// The most such frames per second. With their replies, they take about half of a core.
 const MAX_FRAME_RATE: f64 = 2000.0;
@@ -30,6 +30,7 @@ const MAX_RECEIVE_TIME: Duration = Duration::from_millis(60);
 
 pub(crate) struct Credits {
     timing: Timing,
+    network_thread_count: usize,
     /// The admission limit, per control period.
     share: u64,
     /// The part of `share` that this period may admit.
@@ -69,10 +70,11 @@ impl Caller {
 }
 
 impl Credits {
-    pub fn new(admission_limit: u64, timing: Timing) -> Self {
+    pub fn new(admission_limit: u64, timing: Timing, network_thread_count: usize) -> Self {
         let share = compute_share(admission_limit, &timing);
         Self {
             timing,
+            network_thread_count,
             share,
             available_cost: share,
             outstanding_cost: 0,
@@ -187,7 +189,8 @@ impl Credits {
     }
 
     pub fn get_flush_slot_count(&self) -> u8 {
-        (TARGET_FRAME_COUNT / self.callers.len().max(1)).max(1) as u8
+        (TARGET_FRAME_COUNT * self.network_thread_count / self.callers.len().max(1))
+            .clamp(1, u8::MAX.into()) as u8
     }
 
     /// Returns the block intervals per flush of a caller. A lower credit would not relieve a node
@@ -238,7 +241,7 @@ mod tests {
     const NOW: MonotonicTime = MonotonicTime(Duration::from_secs(1));
 
     fn create_credits() -> Credits {
-        Credits::new(SHARE, Timing::new(Duration::from_secs(1)))
+        Credits::new(SHARE, Timing::new(Duration::from_secs(1)), 1)
     }
 
     fn create_principal(name: &str) -> Principal {
@@ -281,7 +284,7 @@ mod tests {
     fn flush_period_grows_with_the_callers_and_during_congestion() {
         let timing = Timing::new(Duration::from_millis(200));
         let list_periods = |caller_count| {
-            let mut credits = Credits::new(SHARE, timing);
+            let mut credits = Credits::new(SHARE, timing, 1);
             credits.record_block_latency(NOW, timing.control_period * 2);
             [NOW, NOW + timing.credit_lifetime].map(|now| {
                 (0..caller_count)
