@@ -95,7 +95,7 @@ impl Default for NodeLimits {
             early_flush_bytes: 384 << 10,
             max_cut_bytes: 16 << 20,
             max_cold_id_count: 1 << 12,
-            max_cold_queue_bytes: 64 << 20,
+            max_cold_queue_bytes: 128 << 20,
             disk_reserve_bytes: 512 << 20,
             retransmit_timeout: Duration::from_millis(120),
             bypass_timeout: Duration::from_millis(90),
