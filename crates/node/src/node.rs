@@ -464,7 +464,10 @@ impl Node {
                 self.sequencer.get_admission_limit(),
                 cost,
             );
-            context.snapshot_throttle.start_interval(context.feed.config.block_interval);
+            context.snapshot_throttle.start_interval(
+                context.feed.config.block_interval,
+                context.log.get_written_bytes(),
+            );
         }
         if flush.is_some() || self.requests.unflushed_bytes >= context.limits.early_flush_bytes {
             self.requests.unflushed_bytes = 0;

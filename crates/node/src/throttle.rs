@@ -1,6 +1,7 @@
 //! Limits snapshot traffic to what the node can spare, so that payments keep their latency.
 //!
 //! The rate halves after an interval in which execution was slow, and otherwise grows steadily.
+//! It stays above half of the rate of the log: a slower transfer would never catch up with history.
 
 use std::time::Duration;
 
@@ -14,6 +15,8 @@ pub(crate) struct SnapshotThrottle {
     /// Negative after a chunk that exceeded the interval's share.
     available_bytes: i64,
     is_execution_slow: bool,
+    /// The total that the log had written when the interval started.
+    log_bytes: u64,
 }
 
 impl Default for SnapshotThrottle {
@@ -22,6 +25,7 @@ impl Default for SnapshotThrottle {
             bytes_per_second: MIN_BYTES_PER_SECOND,
             available_bytes: 0,
             is_execution_slow: false,
+            log_bytes: 0,
         }
     }
 }
@@ -40,7 +44,7 @@ impl SnapshotThrottle {
         self.is_execution_slow = true;
     }
 
-    pub fn start_interval(&mut self, interval: Duration) {
+    pub fn start_interval(&mut self, interval: Duration, log_bytes: u64) {
         let scale_to_interval =
             |rate: u64| (u128::from(rate) * interval.as_micros() / 1_000_000) as u64;
         if std::mem::take(&mut self.is_execution_slow) {
@@ -51,8 +55,9 @@ impl SnapshotThrottle {
         }
         self.bytes_per_second =
             self.bytes_per_second.clamp(MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND);
-        self.available_bytes =
-            self.available_bytes.min(0) + scale_to_interval(self.bytes_per_second) as i64;
+        let min_bytes = (log_bytes - std::mem::replace(&mut self.log_bytes, log_bytes)) / 2;
+        let interval_bytes = scale_to_interval(self.bytes_per_second).max(min_bytes);
+        self.available_bytes = self.available_bytes.min(0) + interval_bytes as i64;
     }
 }
 
@@ -60,14 +65,21 @@ impl SnapshotThrottle {
 mod tests {
     use super::*;
 
-    /// Returns the MiB that a greedy transfer moves in 10 s.
-    fn transfer_greedily(throttle: &mut SnapshotThrottle, is_execution_slow: bool) -> usize {
+    /// Returns the MiB that a greedy transfer moves in 10 s, in which the log grows by `log_mib`.
+    fn transfer_greedily(
+        throttle: &mut SnapshotThrottle,
+        is_execution_slow: bool,
+        log_mib: u64,
+    ) -> usize {
         let mut chunk_count = 0;
         for _ in 0..50 {
             if is_execution_slow {
                 throttle.record_slow_execution();
             }
-            throttle.start_interval(Duration::from_millis(200));
+            throttle.start_interval(
+                Duration::from_millis(200),
+                throttle.log_bytes + (log_mib << 20) / 50,
+            );
             while throttle.is_open() {
                 throttle.record_chunk(1 << 20);
                 chunk_count += 1;
@@ -79,8 +91,17 @@ mod tests {
     #[test]
     fn rate_grows_while_execution_is_fast_and_falls_to_the_minimum_when_it_is_slow() {
         let mut throttle = SnapshotThrottle::default();
-        assert!((40..=41).contains(&transfer_greedily(&mut throttle, true)));
-        assert!((230..=250).contains(&transfer_greedily(&mut throttle, false)));
-        assert!((40..=50).contains(&transfer_greedily(&mut throttle, true)));
+        assert!((40..=41).contains(&transfer_greedily(&mut throttle, true, 0)));
+        assert!((230..=250).contains(&transfer_greedily(&mut throttle, false, 0)));
+        assert!((40..=50).contains(&transfer_greedily(&mut throttle, true, 0)));
+    }
+
+    #[test]
+    fn slow_node_transfers_half_as_fast_as_its_log_grows() {
+        assert!((99..=101).contains(&transfer_greedily(
+            &mut SnapshotThrottle::default(),
+            true,
+            200
+        )));
     }
 }

@@ -129,8 +129,6 @@ fn choose_archive_use(
     lineage: Lineage,
     context: &Context,
 ) -> Option<SnapshotArchiveUse> {
-    /// A new ID that is delayed falls into the ranges of recent blocks, so they are copied.
-    const COPIED_INTERVAL_COUNT: u32 = 2;
     let (feed, limits) = (&context.feed, &context.limits.archive);
     let chain = feed.get_recorded_chain(lineage, shard);
     // This replica's absence delays the upload and the verification.
@@ -141,7 +139,5 @@ fn choose_archive_use(
     if limits.local_history_bytes.is_none() {
         return Some(SnapshotArchiveUse::CopyBlocks);
     }
-    let copied_count = feed.config.convert_to_block_count(limits.interval * COPIED_INTERVAL_COUNT);
-    let task = feed.create_deletion_task(chain)?;
-    Some(SnapshotArchiveUse::SkipBlocks(task, feed.watermark.saturating_sub(copied_count)))
+    feed.create_deletion_task(chain).map(SnapshotArchiveUse::SkipBlocks)
 }

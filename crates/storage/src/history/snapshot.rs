@@ -171,8 +171,8 @@ pub enum SnapshotProgress {
 #[derive(Clone, Copy, Debug)]
 pub enum SnapshotArchiveUse {
     None,
-    /// Up to the given block, it catalogs the blocks that the task would delete, instead of copying them.
-    SkipBlocks(DeletionTask, BlockNumber),
+    /// It catalogs the blocks that the task would delete, instead of copying them.
+    SkipBlocks(DeletionTask),
     /// If it has local history, it continues that with the blocks that the source has deleted.
     CopyBlocks,
 }
@@ -242,9 +242,9 @@ impl SnapshotReceiver {
         if history.is_none() && chunk.is_none() {
             return Ok(SnapshotProgress::SourceHasNoCheckpoint);
         }
-        if let SnapshotArchiveUse::SkipBlocks(task, max_block) = self.archive_use {
+        if let SnapshotArchiveUse::SkipBlocks(task) = self.archive_use {
             let last_block = checkpoint_block.saturating_sub(task.retained_block_count);
-            let entries = self.shard_store.read_next_entries(&task, last_block.min(max_block))?;
+            let entries = self.shard_store.read_next_entries(&task, last_block)?;
             if let Some(archived_block) = entries.last().map(|entry| entry.blocks.last) {
                 return self.import_catalog(archived_block, entries);
             }

@@ -228,10 +228,7 @@ fn receiver_that_deletes_copies_no_recorded_block_that_the_source_still_has() {
         }
         let mut target = create_sibling(&source, 1, TINY_OPTIONS);
         let mut receiver = SnapshotReceiver::new(&target.store, SHARD).unwrap();
-        receiver.set_archive_use(SnapshotArchiveUse::SkipBlocks(
-            create_deletion(recorded),
-            BlockNumber(40),
-        ));
+        receiver.set_archive_use(SnapshotArchiveUse::SkipBlocks(create_deletion(recorded)));
         let mut progress = SnapshotProgress::Continue;
         while progress == SnapshotProgress::Continue {
             let response = source.history.serve_snapshot_request(&receiver.create_request());
