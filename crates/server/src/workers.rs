@@ -41,7 +41,9 @@ impl WorkerPool {
                 // Its long tasks yield to the short rounds of the previous block.
                 Lane::Demand => (worker_count, 7),
                 Lane::IdCheck => (worker_count, 0),
-                Lane::Compute | Lane::Query | Lane::Recovery => (worker_count, 5),
+                Lane::Compute | Lane::Query => (worker_count, 5),
+                // Snapshot transfers wait for the archive.
+                Lane::Recovery => (worker_count.max(4), 5),
                 // Their threads mostly wait for the network.
                 Lane::Archive | Lane::ArchiveMaintenance => (4, 10),
                 Lane::ArchiveRead => (16, 10),

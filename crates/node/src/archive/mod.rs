@@ -258,7 +258,8 @@ impl Archiver {
             }
         }
         choose_local_step(chain, replica, byte_limit, context).or_else(|| {
-            let has_catalog = replica.get_store()?.get_first_local_block() > BlockNumber(1);
+            let has_catalog =
+                replica.get_current_store(context)?.get_first_local_block() > BlockNumber(1);
             let time_micros = context.feed.find_block_time_micros()?;
             (has_catalog && context.now >= state.id_filter_update_time)
                 .then_some(MaintenanceStep::UpdateIdFilters { time_micros })

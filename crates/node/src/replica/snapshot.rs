@@ -108,7 +108,9 @@ impl SnapshotTransfer {
 
     /// Sends the next request if it is due. Returns whether the transfer goes on.
     pub fn request_chunk(&mut self, context: &mut Context) -> bool {
-        let receiver = self.receiver.as_ref().filter(|_| context.snapshot_throttle.is_open());
+        // A response may wait for the recovery lane, which is no fault of the source.
+        let is_ready = self.chunk.is_none() && context.snapshot_throttle.is_open();
+        let receiver = self.receiver.as_ref().filter(|_| is_ready);
         let Some(receiver) = receiver else { return true };
         if self
             .request_time

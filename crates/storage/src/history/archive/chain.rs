@@ -4,6 +4,8 @@
 //! they become a *replacement*, which needs neither the lost boundaries nor the original encoding.
 //! So once a link is verified, the archive has each of its blocks that is intact on this replica.
 
+use std::cell::Cell;
+
 use mergeledger_protocol::archive::ArchivePosition;
 use mergeledger_types::{BlockNumber, Lineage};
 use serde::{Deserialize, Serialize};
@@ -68,13 +70,20 @@ pub(super) struct ChainReader<'a> {
     store: &'a ShardStore,
     pub archive: &'a dyn ObjectStore,
     chain: RecordedChain,
+    /// The header that confirmed the previous link, and is normally needed next.
+    successor: Cell<Option<(HistoryObjectId, HistoryObjectHeader)>>,
 }
 
 impl<'a> ChainReader<'a> {
     pub fn new(store: &'a ShardStore, chain: RecordedChain) -> Result<Self, StorageError> {
         let (lineage, shard) = (chain.lineage, store.get_files().shard);
         let id = HistoryObjectId { lineage, shard, first_block: BlockNumber(1) };
-        Ok(Self { store, archive: store.get_files().get_archive(id)?, chain })
+        Ok(Self {
+            store,
+            archive: store.get_files().get_archive(id)?,
+            chain,
+            successor: Cell::new(None),
+        })
     }
 
     /// Returns the link that contains `block`, which must be recorded and follow `cursor`.
@@ -184,7 +193,10 @@ impl<'a> ChainReader<'a> {
         depth: ReadDepth,
     ) -> Result<HistoryObjectHeader, StorageError> {
         let name = id.to_name();
-        let (header, _) = HistoryObjectHeader::read(self.archive, &name, id.first_block, depth)?;
+        let header = match self.successor.take() {
+            Some((other_id, header)) if other_id == id && depth == ReadDepth::Directory => header,
+            _ => HistoryObjectHeader::read(self.archive, &name, id.first_block, depth)?.0,
+        };
         if !is_hash_compatible(header.previous_hash, previous_hash) {
             return Err(name.create_corruption_error("it does not continue the previous object"));
         }
@@ -206,10 +218,14 @@ impl<'a> ChainReader<'a> {
             return Ok(self.chain.end.object_hash);
         }
         let cursor = ChainCursor { block: last_block, hash: UNKNOWN_HASH };
-        match HistoryObject::read_header(self.archive, self.find_expected_object(cursor)?.id) {
-            Err(error) if error.is_object_loss() => Ok(UNKNOWN_HASH),
-            result => result.map(|successor| successor.previous_hash),
-        }
+        let id = self.find_expected_object(cursor)?.id;
+        let header = match HistoryObject::read_header(self.archive, id) {
+            Err(error) if error.is_object_loss() => return Ok(UNKNOWN_HASH),
+            result => result?,
+        };
+        let hash = header.previous_hash;
+        self.successor.set(Some((id, header)));
+        Ok(hash)
     }
 
     fn write_blocks(

@@ -18,7 +18,7 @@ use crate::history::export::{BlockSequence, estimate_transfer_bytes};
 use crate::history::files::{BlockRange, FileKind, ShardFiles};
 
 /// Bounds the time of one step of a transfer.
-const MAX_STEP_OBJECT_COUNT: usize = 32;
+const MAX_STEP_OBJECT_COUNT: usize = 16;
 const MAX_STEP_BYTES: u64 = 8 << 20;
 
 /// Returns the entries from `first_block` on, up to the end of one catalog file.

@@ -20,6 +20,8 @@ use crate::history::part::StoredBlock;
 use crate::{ArchiveFailure, FORMAT_VERSION, ObjectStore, StorageError};
 
 const PREAMBLE_BYTES: usize = 24;
+/// Contains the directory of a typical object, which saves a request.
+const HEADER_READ_BYTES: u64 = 128 << 10;
 
 /// Both hashes of a replacement, which is not part of the hash chain.
 pub(super) const UNKNOWN_HASH: u64 = u64::MAX;
@@ -64,7 +66,19 @@ impl HistoryObjectHeader {
         if depth == ReadDepth::Content {
             return Self::parse_content(name, first_block, name.read_object(archive)?);
         }
-        Ok((Self::parse(name, first_block, |range| name.read_range(archive, range))?, Vec::new()))
+        let prefix = match name.read_range(archive, 0..HEADER_READ_BYTES) {
+            // The object is shorter.
+            Err(StorageError::Archive { failure: ArchiveFailure::Corrupt(_), .. }) => {
+                name.read_object(archive)?
+            }
+            result => result?,
+        };
+        let read_range =
+            |range: Range<u64>| match prefix.get(range.start as usize..range.end as usize) {
+                Some(section) => Ok(prefix.slice_ref(section)),
+                None => name.read_range(archive, range),
+            };
+        Ok((Self::parse(name, first_block, read_range)?, Vec::new()))
     }
 
     /// Like [`Self::read`], for the blocks of a replacement from `id` up to at most `max_block`.
