@@ -11,6 +11,7 @@ mod recent_files;
 use std::{io, ops::Range, sync::Arc};
 
 pub(crate) use buffer::{PageBuffer, SequentialWriter};
+use bytes::Bytes;
 pub use file::FileDisk;
 pub use memory::MemoryDisk;
 pub use read_only::ReadOnlyDisk;
@@ -41,6 +42,10 @@ pub trait Disk: Send + Sync {
     /// Like `open_reader`, but reads neither use nor fill any cache.
     fn open_uncached_reader(&self, name: &str) -> io::Result<Arc<dyn FileReader>> {
         self.open_reader(name)
+    }
+    /// Returns `range` of the file if this process has a copy of it in memory. Makes no system call.
+    fn find_cached_bytes(&self, _name: &str, _range: Range<u64>) -> Option<Bytes> {
+        None
     }
     /// Returns the names that start with `prefix`, sorted.
     fn list_files(&self, prefix: &str) -> io::Result<Vec<String>>;

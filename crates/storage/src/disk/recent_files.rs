@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::{io, ops::Range, sync::Arc};
 
-use bytes::Bytes;
+use bytes::{BufMut, Bytes};
 use parking_lot::Mutex;
 
 use super::{Disk, FileReader, FileWriter, WriteMode};
@@ -91,6 +91,12 @@ impl Disk for RecentFileCache {
         self.disk.open_uncached_reader(name)
     }
 
+    fn find_cached_bytes(&self, name: &str, range: Range<u64>) -> Option<Bytes> {
+        let content = self.files.lock().contents.get(name).cloned()?;
+        let slices = content.find_slices(range.start as usize..range.end as usize)?;
+        slices.reduce(|head, tail| [head, tail].concat().into())
+    }
+
     fn list_files(&self, prefix: &str) -> io::Result<Vec<String>> {
         self.disk.list_files(prefix)
     }
@@ -164,6 +170,17 @@ impl RecentFiles {
 }
 
 impl FileContent {
+    /// Returns the consecutive slices of `range`, if it has all of it.
+    fn find_slices(&self, range: Range<usize>) -> Option<impl Iterator<Item = Bytes>> {
+        let Range { start, end } = range;
+        let first_index = self.0.partition_point(|(offset, bytes)| offset + bytes.len() <= start);
+        let writes = self.0[first_index..].iter().take_while(move |(offset, _)| *offset < end);
+        let slices = writes.map(move |(offset, bytes)| {
+            bytes.slice(start.saturating_sub(*offset)..bytes.len().min(end - offset))
+        });
+        (self.get_range().start <= start && end <= self.get_range().end).then_some(slices)
+    }
+
     fn get_range(&self) -> Range<usize> {
         let end = self.0.last().map_or(0, |(offset, bytes)| offset + bytes.len());
         self.0.first().map_or(0, |(offset, _)| *offset)..end
@@ -172,18 +189,12 @@ impl FileContent {
 
 impl FileReader for CachedReader {
     fn read_at(&self, offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
-        let (range, writes) = (self.content.get_range(), &self.content.0);
-        let mut position = offset as usize;
-        if position < range.start || position.saturating_add(buffer.len()) > range.end {
+        let start = offset as usize;
+        let Some(slices) = self.content.find_slices(start..start.saturating_add(buffer.len()))
+        else {
             return self.file.read_at(offset, buffer);
-        }
-        let first_index = writes.partition_point(|(start, bytes)| start + bytes.len() <= position);
-        for (start, bytes) in &writes[first_index..] {
-            position += io::Write::write(&mut buffer, &bytes[position - start..])?;
-            if buffer.is_empty() {
-                break;
-            }
-        }
+        };
+        slices.for_each(|slice| buffer.put_slice(&slice));
         Ok(())
     }
 

@@ -17,7 +17,7 @@ use super::key::KeyRange;
 use super::page::{PAGE_OPERATION_COUNT, Page, RowFormat};
 use super::part::{Part, StoredBlock};
 use super::query::{Candidate, Query, QueryList, probe_filter};
-use super::screening::screen_flushed_blocks;
+use super::screening::Screening;
 use super::segment::SegmentReader;
 use super::state::View;
 use crate::StorageError;
@@ -74,16 +74,18 @@ pub(super) fn find_operations_in_memory(
     ids: &[PaymentId],
     blocks: RangeInclusive<BlockNumber>,
 ) -> MemoryLookup {
+    let mut screening = Screening::new(files, blocks.clone(), CandidateResolver::new(ids));
     let mut search = CandidateSearch::new(files, view, blocks);
-    let mut positions = Vec::new();
     for list in QueryList::split_ids(ids, search.compute_key_range()) {
         if search.search_memory_blocks(&list) {
-            screen_flushed_blocks(files, view, &search.blocks, list, &mut positions);
+            screening.screen_flushed_blocks(view, list);
         }
     }
-    let mut resolver = CandidateResolver::new(ids);
+    let Screening { mut resolver, mut positions, .. } = screening;
     resolver.resolve_in_memory(search.memory_blocks, &search.into_candidates());
-    let stored = resolver.into_hits();
+    let mut stored = resolver.into_hits();
+    // Each list may have searched the same page by row.
+    stored.dedup();
     positions.sort_unstable();
     positions.dedup();
     positions.retain(|position| stored.binary_search_by_key(position, |hit| hit.0).is_err());

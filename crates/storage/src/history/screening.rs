@@ -1,90 +1,133 @@
-//! Which IDs may be in a segment, judged without reading a file.
+//! The search of flushed blocks, as far as it needs no read from a file.
 //!
-//! Only a range or a cached filter rules an ID out. A section that is not cached rules out nothing.
+//! Only a range, a cached filter or a cached page rules an ID out. A section that is not cached rules
+//! out nothing.
 
 use std::ops::RangeInclusive;
 
 use mergeledger_types::BlockNumber;
 
 use super::archive::screen_catalog;
-use super::files::ShardFiles;
-use super::part::Part;
-use super::query::{QueryList, probe_filter};
+use super::files::{FileKind, ShardFiles};
+use super::key::KeyRange;
+use super::lookup::{CandidateResolver, select_pages};
+use super::page::Page;
+use super::part::{Part, StoredBlock};
+use super::query::{Candidate, QueryList, probe_filter};
 use super::segment::Segment;
 use super::state::View;
 
-/// Appends the position of each query that a segment may hold in `blocks`, possibly several times.
-pub(super) fn screen_flushed_blocks(
-    files: &ShardFiles,
-    view: &View,
-    blocks: &RangeInclusive<BlockNumber>,
-    mut list: QueryList,
-    positions: &mut Vec<u32>,
-) {
-    screen_catalog(files, &view.catalog, blocks, &mut list, positions);
-    for (group_range, segments) in view.segments.iter_groups() {
-        if !list.select_range(group_range).is_empty() {
-            for segment in segments.iter().filter(|it| it.blocks.intersects_range(blocks)) {
-                screen_segment(files, segment, blocks, &mut list, positions);
+/// Bounds how long one caller's repeated IDs delay the lookup of all others. A page takes about 1 µs.
+const MAX_CANDIDATE_COUNT: usize = 512;
+
+pub(super) struct Screening<'a> {
+    files: &'a ShardFiles,
+    blocks: RangeInclusive<BlockNumber>,
+    remaining_candidate_count: usize,
+    pub resolver: CandidateResolver<'a>,
+    /// Of each query that an unsearched section may hold, possibly several times.
+    pub positions: Vec<u32>,
+}
+
+impl<'a> Screening<'a> {
+    pub fn new(
+        files: &'a ShardFiles,
+        blocks: RangeInclusive<BlockNumber>,
+        resolver: CandidateResolver<'a>,
+    ) -> Self {
+        let remaining_candidate_count = MAX_CANDIDATE_COUNT;
+        Self { files, blocks, remaining_candidate_count, resolver, positions: Vec::new() }
+    }
+
+    pub fn screen_flushed_blocks(&mut self, view: &View, mut list: QueryList) {
+        screen_catalog(self.files, &view.catalog, &self.blocks, &mut list, &mut self.positions);
+        for (group_range, segments) in view.segments.iter_groups() {
+            if !list.select_range(group_range).is_empty() {
+                segments.iter().for_each(|segment| self.screen_segment(segment, &mut list));
+            }
+        }
+        let index_range = list.get_bounds().to_index_range();
+        let runs = view.runs.iter().filter(|run| {
+            run.blocks.intersects_range(&self.blocks)
+                && run.may_have_key_in_range(self.files, index_range)
+        });
+        let runs: Vec<_> = runs.collect();
+        if !runs.is_empty() {
+            let list = list.into_index_queries();
+            runs.iter().for_each(|run| run.collect_possible_positions(&list, &mut self.positions));
+        }
+    }
+
+    fn screen_segment(&mut self, segment: &Segment, list: &mut QueryList) {
+        if !segment.blocks.intersects_range(&self.blocks)
+            || list.select_range(segment.dense_range).is_empty()
+        {
+            return;
+        }
+        let Some(parts) = segment.find_cached_parts(self.files) else {
+            return self.add_positions(list, segment.dense_range);
+        };
+        let name = self.files.format_name(FileKind::Segment(segment.blocks));
+        parts.iter().for_each(|part| self.screen_part(segment, &name, part, list));
+    }
+
+    fn screen_part(&mut self, segment: &Segment, name: &str, part: &Part, list: &mut QueryList) {
+        if !part.blocks.intersects_range(&self.blocks)
+            || list.select_range(part.dense_range).is_empty()
+        {
+            return;
+        }
+        let Some(directory) = segment.find_cached_directory(self.files, part) else {
+            return self.add_positions(list, part.dense_range);
+        };
+        let mut candidates = Vec::new();
+        for StoredBlock { header, body_offset } in directory.iter() {
+            let queries = list.select_range(header.dense_range);
+            if queries.is_empty() || !self.blocks.contains(&header.block) {
+                continue;
+            }
+            let key = (segment.file_id, header.filter.add_offset(*body_offset).offset);
+            let filter = self.files.cache.get_value::<Vec<u8>>(key);
+            let filter: &[u8] = filter.as_ref().map_or(&[], |bytes| bytes);
+            probe_filter(queries, header.dense_range, filter, |query| {
+                candidates.push(query.create_candidate(header.block))
+            });
+        }
+        if candidates.len() > self.remaining_candidate_count {
+            return self.add_candidate_positions(&candidates);
+        }
+        candidates.sort_unstable();
+        self.search_cached_pages(name, &directory, &candidates);
+    }
+
+    /// A repair may replace the file `name` at any time, so each page is verified.
+    fn search_cached_pages(
+        &mut self,
+        name: &str,
+        directory: &[StoredBlock],
+        candidates: &[Candidate],
+    ) {
+        let (extents, groups) = select_pages(directory, candidates);
+        for (extent, (format, group)) in extents.into_iter().zip(groups) {
+            let bytes = self.files.disk.find_cached_bytes(name, extent.offset..extent.get_end());
+            let bytes = bytes.as_ref().and_then(|bytes| extent.verify_in(bytes, extent.offset));
+            let page = bytes.and_then(|bytes| Page::parse(format, bytes).ok());
+            match page.map(|page| self.resolver.search_page(page, group)) {
+                Some(Ok(())) => self.remaining_candidate_count -= group.len(),
+                _ => self.add_candidate_positions(group),
             }
         }
     }
-    let index_range = list.get_bounds().to_index_range();
-    let runs = view.runs.iter().filter(|run| {
-        run.blocks.intersects_range(blocks) && run.may_have_key_in_range(files, index_range)
-    });
-    let runs: Vec<_> = runs.collect();
-    if !runs.is_empty() {
-        let list = list.into_index_queries();
-        runs.iter().for_each(|run| run.collect_possible_positions(&list, positions));
-    }
-}
 
-fn screen_segment(
-    files: &ShardFiles,
-    segment: &Segment,
-    blocks: &RangeInclusive<BlockNumber>,
-    list: &mut QueryList,
-    positions: &mut Vec<u32>,
-) {
-    let queries = list.select_range(segment.dense_range);
-    if queries.is_empty() {
-        return;
-    }
-    let Some(parts) = segment.find_cached_parts(files) else {
-        return probe_filter(queries, segment.dense_range, &[], |query| {
-            positions.push(query.position)
+    fn add_positions(&mut self, list: &mut QueryList, range: KeyRange) {
+        probe_filter(list.select_range(range), range, &[], |query| {
+            self.positions.push(query.position)
         });
-    };
-    for part in parts.iter().filter(|part| part.blocks.intersects_range(blocks)) {
-        screen_part(files, segment, part, list, positions);
     }
-}
 
-fn screen_part(
-    files: &ShardFiles,
-    segment: &Segment,
-    part: &Part,
-    list: &mut QueryList,
-    positions: &mut Vec<u32>,
-) {
-    let queries = list.select_range(part.dense_range);
-    if queries.is_empty() {
-        return;
-    }
-    let Some(directory) = segment.find_cached_directory(files, part) else {
-        return probe_filter(queries, part.dense_range, &[], |query| {
-            positions.push(query.position)
-        });
-    };
-    for block in directory.iter() {
-        let range = block.header.dense_range;
-        let queries = list.select_range(range);
-        if !queries.is_empty() {
-            let key = (segment.file_id, block.header.filter.add_offset(block.body_offset).offset);
-            let filter = files.cache.get_value::<Vec<u8>>(key);
-            let filter: &[u8] = filter.as_ref().map_or(&[], |bytes| bytes);
-            probe_filter(queries, range, filter, |query| positions.push(query.position));
-        }
+    fn add_candidate_positions(&mut self, candidates: &[Candidate]) {
+        let get_position =
+            |it: &Candidate| it.position.expect("the candidate of a query has its position");
+        self.positions.extend(candidates.iter().map(get_position));
     }
 }

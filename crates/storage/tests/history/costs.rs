@@ -220,3 +220,30 @@ fn late_ids_are_ruled_out_in_memory_after_their_blocks_are_flushed() {
     }
     assert!(unresolved_count <= 30, "{unresolved_count} of 30,000 IDs need a read");
 }
+
+#[test]
+fn limited_number_of_repeats_is_found_in_recent_files_without_a_read() {
+    let options = HistoryOptions {
+        flush_operation_count: 8_000,
+        recent_file_bytes: 4 << 20,
+        ..HistoryOptions::default()
+    };
+    let (mut chain, mut replica) = (Chain::new(1), Replica::new(1, options));
+    (0..200).for_each(|_| _ = chain.push_block(1_000, &[IdKind::TimeOrdered]));
+    replica.apply_through(&chain, chain.get_last_block()).unwrap();
+    let count_found_ids = |blocks: std::ops::Range<usize>, step, last_block| {
+        let ids = Vec::from_iter(chain.blocks[blocks].iter().flat_map(list_ids).step_by(step));
+        let (operation_count, last_block) =
+            (replica.disk.get_operation_count(), BlockNumber(last_block));
+        let lookup = replica.history.find_operations_in_memory(&ids, BlockNumber(1)..=last_block);
+        assert_eq!(replica.disk.get_operation_count(), operation_count);
+        let mut expected = replica.history.find_operations(&ids, last_block).unwrap();
+        expected.retain(|hit| !lookup.unresolved_positions.contains(&hit.0));
+        assert_eq!(lookup.stored, expected);
+        lookup.stored.len()
+    };
+    assert_eq!(count_found_ids(140..180, 100, 200), 400);
+    assert_eq!(count_found_ids(140..180, 100, 163), 230);
+    assert_eq!(count_found_ids(0..40, 100, 200), 0);
+    assert!((400..=512).contains(&count_found_ids(140..180, 50, 200)));
+}
