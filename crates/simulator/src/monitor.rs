@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use mergeledger_protocol::encode;
 use mergeledger_protocol::peer::{PeerFrame, PeerMessage, ReplicaMessage};
 use mergeledger_protocol::status::NodeStatus;
 use mergeledger_types::{BlockNumber, NodeId, ShardId};
@@ -14,6 +15,8 @@ pub struct FrameCounts {
     pub total_count: u64,
     /// Frames with a bundle or a subscription.
     pub exchange_count: u64,
+    /// The bytes of those messages, both sent and received, so a forwarded bundle counts twice.
+    pub exchange_bytes: u64,
     pub subscription_count: u64,
     pub block_request_count: u64,
     /// Stream entries in all frames, including retransmissions.
@@ -29,12 +32,25 @@ pub(crate) struct Monitor {
 }
 
 impl Monitor {
-    pub fn inspect_frame(&mut self, from: NodeId, frame: &PeerFrame, probes: &mut ProbeCounts) {
+    pub fn inspect_frame(
+        &mut self,
+        from: NodeId,
+        to: NodeId,
+        frame: &PeerFrame,
+        probes: &mut ProbeCounts,
+    ) {
+        let exchange_messages = frame.messages.iter().filter(|message| {
+            !matches!(message, PeerMessage::Sequencer(_) | PeerMessage::Replica { .. })
+        });
+        let exchange_bytes: u64 =
+            exchange_messages.map(|message| encode(message).len() as u64).sum();
+        if exchange_bytes > 0 {
+            self.frame_counts.entry(to).or_default().exchange_bytes += exchange_bytes;
+        }
         let counts = self.frame_counts.entry(from).or_default();
         counts.total_count += 1;
-        counts.exchange_count += u64::from(frame.messages.iter().any(|message| {
-            !matches!(message, PeerMessage::Sequencer(_) | PeerMessage::Replica { .. })
-        }));
+        counts.exchange_count += u64::from(exchange_bytes > 0);
+        counts.exchange_bytes += exchange_bytes;
         for message in &frame.messages {
             match *message {
                 PeerMessage::Relay { .. } => probes.record_hit(Probe::RelayedBundle),

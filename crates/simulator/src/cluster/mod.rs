@@ -226,7 +226,7 @@ impl Cluster {
         }
         for (to, mut frame) in outputs.peer_frames {
             assert_ne!(from, to, "a node sends no frame to itself");
-            self.monitor.inspect_frame(from, &frame, &mut environment.probes);
+            self.monitor.inspect_frame(from, to, &frame, &mut environment.probes);
             if machine.is_diverged {
                 alter_digests(&mut frame);
             }

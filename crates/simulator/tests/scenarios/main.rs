@@ -11,6 +11,7 @@ mod clients;
 mod contention;
 mod divergence;
 mod duplicates;
+mod exchange_bytes;
 mod failures;
 mod fastest_row;
 mod followers;
