@@ -13,6 +13,7 @@ const LOG_NAME: &str = "log-000000000001-0000000000000000.log";
 const CHECKPOINT_NAME: &str = "shard-00003-checkpoint";
 const INDEX_NAME: &str = "shard-00003-000000000001-000000000001.index";
 const SEGMENT_NAME: &str = "shard-00003-000000000001-000000000001.segment";
+const OBJECT_NAME: &str = "0000000000000005/history/00003/000000000001";
 
 fn create_block(block: u64) -> DecidedBlock {
     let millis = 1_800_000_000_000 + block * 200;
@@ -86,13 +87,11 @@ fn files_have_fixed_bytes() {
     assert_eq!(digests, BTreeMap::from(expected));
 }
 
-/// The archive outlives every release that writes to it.
-#[test]
-fn archive_object_and_catalog_have_fixed_bytes_and_a_newer_object_is_refused() {
-    let directory = tempfile::tempdir().unwrap();
-    write_sample_files(directory.path());
+/// Writes the sample files to `path`, and archives their blocks as one object.
+fn archive_sample_files(path: &Path) -> (ShardStore, MemoryObjectStore, RecordedChain) {
+    write_sample_files(path);
     let (archive, lineage) = (MemoryObjectStore::default(), Lineage(5));
-    let store = create_store(Arc::new(FileDisk::open(directory.path()).unwrap()));
+    let store = create_store(Arc::new(FileDisk::open(path).unwrap()));
     let store = store.with_archive(Some(Arc::new(archive.clone())));
     let (history, _) = store.open_shard(ShardId(3)).unwrap();
     let (base, watermark) = (Default::default(), BlockNumber(2));
@@ -105,14 +104,17 @@ fn archive_object_and_catalog_have_fixed_bytes_and_a_newer_object_is_refused() {
         object_bytes: u64::MAX,
     };
     let end = history.advance_archive(&archive, task).unwrap().unwrap().position;
-    let task = DeletionTask {
-        chain: RecordedChain { lineage, end },
-        retained_block_count: 0,
-        time_micros: 1 << 55,
-    };
+    (history, archive, RecordedChain { lineage, end })
+}
+
+/// The archive outlives every release that writes to it.
+#[test]
+fn archive_object_and_catalog_have_fixed_bytes_and_a_newer_object_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let (history, archive, chain) = archive_sample_files(directory.path());
+    let task = DeletionTask { chain, retained_block_count: 0, time_micros: 1 << 55 };
     history.delete_oldest_segment(&task).unwrap();
-    let mut bytes =
-        archive.read_object("0000000000000005/history/00003/000000000001").unwrap().to_vec();
+    let mut bytes = archive.read_object(OBJECT_NAME).unwrap().to_vec();
     let catalog = fs::read(directory.path().join(SEGMENT_NAME).with_extension("catalog")).unwrap();
     assert_eq!(
         [xxh3_64(&bytes), xxh3_64(&catalog)],
@@ -122,9 +124,43 @@ fn archive_object_and_catalog_have_fixed_bytes_and_a_newer_object_is_refused() {
     let (checksum, fields) = bytes[..24].split_at_mut(8);
     fields[..4].copy_from_slice(&(FORMAT_VERSION + 1).to_le_bytes());
     checksum.copy_from_slice(&xxh3_64(fields).to_le_bytes());
-    let id = HistoryObjectId { lineage, shard: ShardId(3), first_block: BlockNumber(1) };
+    let id = OBJECT_NAME.parse().unwrap();
     let message = HistoryObject::parse(id, bytes.into()).err().unwrap().to_string();
     assert!(message.contains("has format version 3,"), "{message}");
+}
+
+#[test]
+fn repair_objects_and_id_filter_have_fixed_names_and_bytes() {
+    let directory = tempfile::tempdir().unwrap();
+    let (history, archive, chain) = archive_sample_files(directory.path());
+    let time_micros = create_block(2).timestamp_micros;
+    let task = DeletionTask { chain, retained_block_count: 0, time_micros };
+    history.delete_oldest_segment(&task).unwrap();
+    create_archive_marker(&archive, chain.lineage).unwrap();
+    archive.replace_object(OBJECT_NAME, None);
+    // Block 1 is lost, and the checkpoint still has block 2.
+    let check = history.check_archive_link(chain, BlockNumber(1).into()).unwrap();
+    history.check_archive_link(chain, check.next_cursor.into()).unwrap();
+    declare_blocks_lost(&archive, OBJECT_NAME.parse().unwrap(), BlockNumber(1), None).unwrap();
+
+    let read_repair =
+        |name| archive.read_object(&format!("0000000000000005/repairs/00003/{name}")).unwrap();
+    let filter = fs::read(directory.path().join(SEGMENT_NAME).with_extension("filter")).unwrap();
+    let samples = [
+        read_repair("000000000001-000000000001.ids"),
+        read_repair("000000000001-000000000001.lost"),
+        read_repair("000000000002-000000000002.blocks"),
+        filter.into(),
+    ];
+    assert_eq!(
+        samples.map(|bytes| xxh3_64(&bytes)),
+        [
+            0x2ec1_0167_1be0_be6f,
+            0x4fa8_aaba_75f8_7bb9,
+            0x4dab_1b83_0fcd_1707,
+            0xaecb_6814_c489_e6e1
+        ]
+    );
 }
 
 #[test]
