@@ -26,6 +26,14 @@ pub struct Cluster {
     pub response_frames: Vec<ResponseFrame>,
     /// Every message that node 1 has received, with its sender.
     pub received_messages: Vec<(NodeId, PeerMessage)>,
+    injection: Option<Injection>,
+}
+
+/// A frame that node 1 receives just before the entry of `received_messages` at `message_index`.
+pub struct Injection {
+    pub message_index: usize,
+    pub from: NodeId,
+    pub frame: PeerFrame,
 }
 
 pub fn create_genesis(node_count: u8) -> ClusterConfig {
@@ -74,6 +82,7 @@ impl Cluster {
             now: MonotonicTime::default(),
             response_frames: Vec::new(),
             received_messages: Vec::new(),
+            injection: None,
         };
         cluster.wait_until(|cluster| cluster.nodes.iter().all(|node| node.get_status().is_serving));
         cluster.execute_requests(vec![create_asset_request()]);
@@ -86,8 +95,12 @@ impl Cluster {
         self.nodes[0].handle_request_frame(self.now, 0, &principal, frame);
     }
 
-    pub fn send_peer_frame(&mut self, from: NodeId, frame: PeerFrame) {
-        self.nodes[0].handle_peer_frame(self.now, from, frame);
+    fn inject_due_frame(&mut self) {
+        let is_due =
+            |injection: &mut Injection| injection.message_index < self.received_messages.len();
+        if let Some(Injection { from, frame, .. }) = self.injection.take_if(is_due) {
+            self.nodes[0].handle_peer_frame(self.now, from, frame);
+        }
     }
 
     /// Leaves a block with operations in flight at node 1.
@@ -158,6 +171,7 @@ impl Cluster {
             if to == NodeId(1) {
                 let messages = frame.messages.iter().map(|message| (from, message.clone()));
                 self.received_messages.extend(messages);
+                self.inject_due_frame();
             }
             if let Some(node) = self.nodes.get_mut((to.0 as usize).wrapping_sub(1)) {
                 node.handle_peer_frame(now, from, frame);
@@ -168,12 +182,13 @@ impl Cluster {
     }
 }
 
-/// Delivers `frame` to node 1 of a three-node cluster while a block is in flight. The node may stop
+/// Delivers a frame to node 1 of a three-node cluster while a block is in flight. The node may stop
 /// with a typed error, because a peer can report a divergence or a removal.
-pub fn handle_peer_frame(from: NodeId, frame: PeerFrame) {
+pub fn handle_peer_frame(injection: Injection) {
     let mut cluster = Cluster::start_nodes(3);
     cluster.submit_operations();
-    cluster.send_peer_frame(from, frame);
+    cluster.injection = Some(injection);
+    cluster.inject_due_frame();
     let _ = cluster.run_for(BLOCK_INTERVAL * 3);
 }
 

@@ -59,11 +59,15 @@ pub fn write_history(disk: &MemoryDisk) -> ShardStore {
     history
 }
 
+/// Returns stored and new IDs.
+pub fn list_lookup_ids() -> Vec<PaymentId> {
+    (0..128).flat_map(|index| [index, 1 << index]).map(PaymentId).collect()
+}
+
 /// Opens the history on `disk`, and runs lookups, an export and maintenance on it.
 pub fn read_history(disk: &MemoryDisk) -> Result<(), StorageError> {
     let (history, _) = create_store(disk).open_shard(SHARD)?;
-    let ids: Vec<_> = (0..128).flat_map(|index| [index, 1 << index]).map(PaymentId).collect();
-    history.find_operations(&ids, history.get_last_block())?;
+    history.find_operations(&list_lookup_ids(), history.get_last_block())?;
     history.read_blocks(BlockNumber(1), history.get_last_block(), usize::MAX)?;
     history.run_maintenance(history.get_last_block())
 }

@@ -2,9 +2,9 @@
 
 #![no_main]
 
-use mergeledger_fuzz::cluster::{handle_peer_frame, record_peer_messages};
+use mergeledger_fuzz::cluster::{Injection, handle_peer_frame, record_peer_messages};
 use mergeledger_fuzz::define_target;
-use mergeledger_protocol::{decode_prefix, encode, peer::*};
+use mergeledger_protocol::{archive::ArchiveMessage, decode_prefix, encode, peer::*};
 use mergeledger_types::{BlockNumber, NodeId, ShardId};
 
 define_target!(create_seeds, run_input);
@@ -35,7 +35,13 @@ fn create_recovery_messages() -> Vec<PeerMessage> {
             first_block_with_entries: block,
             byte_limit: 1000,
         }),
-        ReplicaMessage::Blocks(vec![copy]),
+        ReplicaMessage::Blocks(vec![copy.clone()]),
+        ReplicaMessage::Effects(copy),
+        ReplicaMessage::Follow { last_block: block + 20, source: NodeId(1) },
+        ReplicaMessage::CopiedDigest { block, digest: 0 },
+        ReplicaMessage::Archive(ArchiveMessage::CheckBlock(block)),
+        ReplicaMessage::Archive(ArchiveMessage::VerifyThrough(block)),
+        ReplicaMessage::Archive(ArchiveMessage::VerifiedThrough(block)),
         ReplicaMessage::BlocksUnavailable { first_block: block, checkpoint_block: block },
         ReplicaMessage::FetchSnapshot(vec![0].into()),
         ReplicaMessage::SnapshotChunk(vec![0].into()),
@@ -55,14 +61,21 @@ fn create_recovery_messages() -> Vec<PeerMessage> {
     messages
 }
 
+/// An input is the index of the message that it precedes, and its own messages.
 fn create_seeds() -> Vec<Vec<u8>> {
     let recorded_messages = record_peer_messages().into_iter().map(|(_, message)| message);
-    let messages = recorded_messages.filter(is_in_scope).chain(create_recovery_messages());
-    messages.map(|message| encode(&PeerFrame { lineage: None, messages: vec![message] })).collect()
+    let recovery_messages = create_recovery_messages().into_iter().map(|message| (0, message));
+    let messages = recorded_messages.enumerate().filter(|(_, message)| is_in_scope(message));
+    messages
+        .chain(recovery_messages)
+        .map(|(index, message)| encode(&(index, vec![message])))
+        .collect()
 }
 
 fn run_input(mut input: &[u8]) -> Option<()> {
-    let mut frame: PeerFrame = decode_prefix(&mut input).ok()?;
-    frame.messages.retain(is_in_scope);
-    (!frame.messages.is_empty()).then(|| handle_peer_frame(NodeId(2), frame))
+    let (message_index, mut messages): (_, Vec<_>) = decode_prefix(&mut input).ok()?;
+    messages.retain(is_in_scope);
+    let frame = (!messages.is_empty()).then_some(PeerFrame { lineage: None, messages })?;
+    handle_peer_frame(Injection { message_index, from: NodeId(2), frame });
+    Some(())
 }

@@ -4,7 +4,7 @@
 
 use std::{panic, sync::Once};
 
-use mergeledger_fuzz::cluster::{handle_peer_frame, record_peer_messages};
+use mergeledger_fuzz::cluster::{Injection, handle_peer_frame, record_peer_messages};
 use mergeledger_fuzz::{define_target, prepend_selector, split_selector};
 use mergeledger_protocol::peer::{PeerFrame, PeerMessage};
 use mergeledger_types::NodeId;
@@ -36,5 +36,6 @@ fn run_input(input: &[u8]) -> Option<()> {
     let (sender_index, bytes) = split_selector(input, 2)?;
     let frame =
         PeerFrame { lineage: None, messages: vec![PeerMessage::Sequencer(bytes.to_vec().into())] };
-    panic::catch_unwind(|| handle_peer_frame(NodeId(sender_index as u32 + 2), frame)).ok()
+    let from = NodeId(sender_index as u32 + 2);
+    panic::catch_unwind(|| handle_peer_frame(Injection { message_index: 0, from, frame })).ok()
 }
