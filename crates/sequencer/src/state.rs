@@ -61,7 +61,7 @@ pub(crate) enum Entry {
     /// Governs the blocks that are cut after it.
     RaiseRulesVersion(RulesVersion),
     ArchiveVotes(Vec<ArchiveVote>),
-    /// Only a leader of protocol version 2 proposes it. It has no effect.
+    /// Only a leader of protocol version 2 proposes it.
     SetSlowdowns(Vec<(NodeId, u16)>),
 }
 
@@ -132,6 +132,9 @@ pub(crate) struct State {
     pub archive: Arc<ArchiveState>,
     #[serde(default)]
     pub idle_blocks: IdleBlocks,
+    /// Percentages other than 100. Only a leader of protocol version 2 reads them.
+    #[serde(default)]
+    slowdowns: BTreeMap<NodeId, u16>,
     /// By shard and writer, the last cut position in the current epoch.
     stream_positions: BTreeMap<(ShardId, NodeId), u64>,
 }
@@ -157,6 +160,7 @@ impl State {
             cuts: VecDeque::new(),
             archive: Arc::default(),
             idle_blocks: IdleBlocks::default(),
+            slowdowns: BTreeMap::new(),
             stream_positions: BTreeMap::new(),
         }
     }
@@ -213,7 +217,10 @@ impl State {
             Entry::ChangeMembership(membership) => self.membership = membership.clone(),
             Entry::RaiseBallotFloor(ballot) => self.ballot_floor = self.ballot_floor.max(*ballot),
             Entry::Move(shard, step) => self.apply_move_step(*shard, *step),
-            Entry::SetSlowdowns(_) => {}
+            Entry::SetSlowdowns(changes) => {
+                self.slowdowns.extend(changes.iter().copied());
+                self.slowdowns.retain(|_, percent| *percent != 100);
+            }
             Entry::DropNode(node) => self.drop_node(*node),
             Entry::ArchiveVotes(votes) => apply_votes(self, votes),
             &Entry::RaiseRulesVersion(version) => {
@@ -312,6 +319,7 @@ impl State {
     fn drop_node(&mut self, node: NodeId) {
         self.edit_config().nodes.retain(|record| record.id != node);
         self.registrations.remove(&node);
+        self.slowdowns.remove(&node);
         self.lost_nodes.remove(&node);
         self.removing_nodes.remove(&node);
         self.removed_nodes.insert(node);
