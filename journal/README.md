@@ -26,6 +26,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [id-check](id-check.md) | How do old IDs stay off the critical path? |
 | | [idle-blocks](idle-blocks.md) | Which blocks need no rounds? |
 | | [performance-runs](performance-runs.md) | What did earlier commits measure on separate machines? |
+| | [single-machine-runs](single-machine-runs.md) | What did earlier commits measure on one machine? |
 | | [scaling](scaling.md) | How does capacity grow with machines, and what limits it? |
 | | [block-trace](block-trace.md) | How does an operator find the node that a block waited for? |
 | | [multi-core-nodes](multi-core-nodes.md) | What limits nodes with 8 cores? |
@@ -39,6 +40,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [versions](versions.md) | How do nodes of two versions run together? |
 | Storage | [write-ahead-log](write-ahead-log.md) | How are records synced, recovered and removed? |
 | | [history-store](history-store.md) | How does the duplicate check stay cheap as history grows? |
+| | [history-runs](history-runs.md) | What did earlier commits measure as history grew? |
 | | [random-ids](random-ids.md) | What does the duplicate check of random IDs wait for? |
 | | [late-ids](late-ids.md) | What does the duplicate check cost for IDs that arrive late? |
 | | [scrub](scrub.md) | How is corruption found before a second replica has it too? |

@@ -1,7 +1,7 @@
 # The baseline
 
 The tag `baseline` is commit `9972fa1`, the first at which `demo` does the whole job. Later versions
-are measured against it. [Performance on one machine](../docs/performance-single-machine.md) has the
+are measured against it. [The performance page](../docs/performance.md#one-machine) has the
 current figures.
 
 All runs are on an otherwise idle 32-core AMD EPYC VM with one ext4 disk, over loopback, with product

@@ -331,6 +331,38 @@ disabled in turn, with the new limits.
 
 This round measured no resends under overload. The fix of the sibling selection was only read, and has no test.
 
+### Totals, and other runs on separate machines
+
+| Commit `0f00f77`, 16 separate machines, 40,000 payments/s | Count |
+| --- | --- |
+| Injected faults | 41 |
+| Payments of `bench` under `peak` and `contended`, all replayed by `check` | 29,600,000 |
+| Account reads and lookups compared by `check` | 1,541,740 and 3,991 |
+| Operation IDs over HTTP | 595,506 |
+| Reads of 67 accounts, and lookups, over HTTP | 53,858 and 30,659 |
+| Corrupted segments, all found by the scrub and repaired | 12 |
+| Operations without an outcome at the end | 0 |
+| Violations of P1 to P6, F1 and F3 | 0 |
+| Health deadlines between faults that the cluster missed | 0 of 14 |
+
+The faults were pauses of nodes and rows; SIGKILL of single nodes and of all; power loss of single machines, of
+a row and of all; partitions, also one-way; packet loss; emptied and rolled-back rows; corrupted history; and adding
+and removing nodes. Every second had commits, except from each of the six faults that took a majority away, or cut
+the client off from it, until its recovery. An emptied row served again after 7 s, and a rolled-back row after 6 s.
+Clients cannot observe F2, so only [tests](../docs/testing.md#promises-and-their-tests) check it. The load is about 1% of capacity, so the check does not
+cover overload.
+
+That check destroyed no machine and filled no disk. These runs did, on 16 separate machines at
+20,000 payments/s, with the whole history replayed by `check`:
+
+| Faults | Commit | Operations | Violations |
+| --- | --- | --- | --- |
+| A row emptied; a machine destroyed and replaced; power loss of all machines, also with one disk emptied or rolled back | `8a7e8fa` | 4.1M | 0 |
+| Over 9 minutes of random pauses, power losses, partitions, packet loss, and emptied and full disks | `8a7e8fa` | 12.2M | 0 |
+
+An unsynced write in each data directory was gone after the power loss. The simulator passes seeds 0 to
+199,999 at `29803fc`, except 187643, in which calls stay slow for over 3 s of a minority's outage. It alone covers clock jumps.
+
 ## Seventh round: rules version 2
 
 A model that wrote none of the code ran `contended` and `pools` at 6,000 payments/s on six local nodes: eight runs, 211

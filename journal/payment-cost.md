@@ -8,7 +8,7 @@ shows nothing.
 
 ## Result: fewer bytes, and the CPU target is missed
 
-[The figures](../docs/performance-single-machine.md#cpu-time-per-payment) are 106% for `peak` and 118% for `contended`. They include rules
+[The figures](single-machine-runs.md#cpu-time-per-payment) are 106% for `peak` and 118% for `contended`. They include rules
 version 2 and the pipeline, which add work: a fourth pass, an ID check at the writer, and a set of each block's IDs. Before the
 changes below, and before the pipeline, both workloads were at about 116% (one concurrent pair each, on a busy machine).
 

@@ -1,6 +1,6 @@
-# Runs on separate machines before the ID check and the hubs
+# Runs on separate machines
 
-The figures of the first release (`0f00f77`, `b4c8f74`, `bbc4db1`) and of the first flow controller (`5c136c2`). The method and the current
+The figures of the first release (`0f00f77`, `b4c8f74`, `bbc4db1`) and of the first flow controller (`5c136c2`), and then those of [release 0.2.0](#release-020). The method and the current
 figures are on [the performance page](../docs/performance.md).
 
 ## 16 one-core machines
@@ -126,3 +126,64 @@ One run each. The moves continued without load after the run's 260 s.
 | From 24 back to 12 | 1.25M/s | 348 s, about 245 s of it under load | 528 ms | 313 ms |
 | One of 16 is destroyed. After its replicas are restored, so is one of their siblings. | 1M/s | Restored within 65 s of the 5-minute timeout | 803 ms | 314 ms |
 | Three of 96, one per row, are paused for 12 s | 7M/s | | **3,768 ms**, until they resumed | 557 ms |
+
+## Release 0.2.0
+
+### Method
+
+- **Capacity** is the highest open-loop rate that is held for 60 s with a p99 of at most 500 ms from a
+  payment's scheduled send time to its outcome. The runs below are shorter, and mostly single, so they only bracket it.
+- Every run uses the defaults: 3 rows, fsync, mutual TLS, history, checkpoints, 200 ms blocks and no archive.
+  [`bench`](benchmark-verification.md) verified each with no violation. A workload's rates are successive steps of one call.
+- The [workloads](../docs/benchmark.md) have 40M accounts. Rates are offered payments per second, from 12 to 36 clients on their own machines.
+- Each node is a VM with one AMD EPYC core and 4 GiB. The MTU is 60,000 and the round trip about 2 ms. Traffic is tunnelled on the
+  nodes' own cores, so it is slower than on a real network. The VMs share their hosts, and differ in speed by up to a factor of 3.
+- The commit is `fdcd194`. Release 0.1.0 ran on the same VMs, minutes earlier or later. The clusters of 16, 48 and 96 ran at the same time.
+
+```sh
+mergeledger init topology.toml --output-directory deployment    # then `start` on each node, and `bootstrap`
+mergeledger bench --profile deployment/admin.toml --workload peak --accounts 40M --rate 8M,11M,14M \
+    --warmup 3s --duration 30s --threads 3 --generator-count 5 --generator-index 0   # and 1 to 4
+```
+
+### Machines
+
+A bold p99 misses 500 ms. A rate in brackets is what a saturated cluster committed.
+
+| Machines | `peak`, 30 s | p99, ms | 0.1.0 | `contended`, 15 s | p99, ms | 0.1.0 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 16 | 2M | 479 | 479 | 0.7M | 401 | 473 |
+| | 3.5M | (2.7M) | (2.7M) | 1M | **590** | (0.9M) |
+| 48 | 6M | 481 | 451 | 1M | 389 | 434 |
+| | 8M | (6.6M) | **569** | 2M | **799** | (1.7M) |
+| 96 | 8M | 385 | **522** | 1M | 350 | **623** |
+| | 11M | 457 | **610** | 2M | 465 | **684** |
+| | 14M | **614** | (12.3M) | 3M | 440 | (2.4M) |
+| 192 | 12M | 473, 500 | **831** | 1M | **684** | **528** |
+| | 16M | **602** | **2,163** | 2M | 492 | **1,237** |
+| | 20M | (17.2M) | not run | 3M | (1.7M) | not run |
+
+On 192 machines, `peak` ran for 40 s, and 0.1.0 for 14 s and 8 s. An idle cluster of that size used 7% of the median core.
+
+The set of 16 above was a slow one: another had a p99 of 299 to 340 ms at 2M/s. A third, a few commits earlier, had 334 and 444 ms at 3.5M/s.
+At 4M/s it had 557 ms, and 432 ms under 0.1.0. So on up to 48 machines `peak` saturates somewhat earlier than under 0.1.0, and on more machines later.
+Beyond 96 machines capacity hardly grows: a block waits for the slowest VM or the most delayed frame of its row.
+[`mergeledger trace`](../docs/operations.md#slow-blocks) names that node, and [scaling](scaling.md) has the analysis.
+
+### Workloads on 16 machines
+
+Steps of 12 s, on a further set of VMs.
+
+| Workload | p99 at 2M/s, ms | Committed at 2.5M/s offered |
+| --- | --- | --- |
+| `pools` | 399 | 1.9M |
+| `bursts` | 465 | 2.0M |
+| `checkout` | 473 | 2.0M |
+| `random-ids` | 496 (0.1.0: 498) | 1.9M (0.1.0: 2.1M) |
+
+A saturated cluster commits less than its capacity, because clients move to the fastest row and their queued IDs cost more to check.
+
+### Many callers
+
+500 Rust clients had a p99 of 510 ms at 1M/s on 16 machines. At 2M/s they committed 1.95M/s, with a p99 of 1,253 ms (20 s each, at `246b2ab`).
+Use [gateways](../docs/api.md) for more than about 300 callers.

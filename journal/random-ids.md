@@ -66,7 +66,7 @@ filter, and the page search gained nothing.
 ## Through a real node
 
 One node with one core and 24 shards, on the same shared machine; the method is in
-[the figures](../docs/performance-history.md). The older version ran once, so this is only indicative.
+[the figures](history-runs.md). The older version ran once, so this is only indicative.
 
 | Measure | Before | After |
 | --- | --- | --- |

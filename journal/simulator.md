@@ -193,3 +193,23 @@ Eight further mutations were tried, on up to 3,000 seeds each:
 | A checkpoint closes older epochs too early | 1,260 |
 | A restarted replica acknowledges before it has caught up | Not caught by random seeds. Acknowledgements are per entry and reports name the true durable block, so no loss is known to follow. A scenario in `votes.rs` checks the rule itself. |
 | An acknowledgement of an older epoch counts | Not caught by random seeds: it needs a frame that is delayed across an epoch change, names the same position, and precedes a crash. A scenario in `votes.rs` injects such a frame. |
+
+## The load model's accuracy
+
+The model ran with `--rules-version 1 --payment-scale 4`: for 16 nodes with `--steps 3,8` and seeds 0 and 1, and for 192 with
+`--shard-count 128 --client-count 18 --steps 3,3`. The [measurements](performance-runs.md) are runs of 60 s or more under rules
+version 1, with an earlier flow controller.
+
+| Figure | Measured | Model | Error |
+| --- | --- | --- | --- |
+| 16 nodes, `peak`, p99 at 2M/s | 297 to 311 ms | 328 and 326 ms | +8% |
+| The same at 4M/s | 385 to 606 ms; up to 3,031 ms on one set of VMs | 418 and 403 ms | At the low end |
+| Utilization at 4M/s | 65%, on one node | 57% and 58%, median | -12% |
+| Capacity of 16 nodes | 4M/s; not 4.5M/s | 4.5M/s; not 5M/s | About +13% |
+| 16 nodes, `contended`, p99 at 1M/s | 422 to 438 ms | 458 and 1,149 ms | +6% and +167% |
+| 192 nodes, p99 at 12M/s | 455 and 457 ms | 341 ms | -25% |
+| Median utilization of 192 nodes | About 30% | 25% | -17% |
+| Capacity of 192 nodes | 12M/s; not 13M/s | 18M/s; not 20M/s | About +50% |
+
+The unit costs come from the same kind of VM, so the utilization is no independent check. Use the model to compare designs,
+not to size a large cluster.

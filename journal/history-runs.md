@@ -1,4 +1,6 @@
-# Performance as history grows
+# Runs with a growing history
+
+The runs of releases 0.1.0 and 0.2.0. [The performance page](../docs/performance.md#history) has the current figures.
 
 ## Method
 
@@ -53,7 +55,7 @@ core, and CPU time is the more reliable column.
 | 55 to 67 | 5 | 78,000 to 132,000 | 7.6 to 8.3 |
 | 88 to 106 | 6 | 100,000 to 164,000 | 5.8 to 9.1 |
 
-Resident memory stayed at 1.25 GiB. See the [sizing rule](operations.md#random-ids), and [the journal](../journal/index-memory.md)
+Resident memory stayed at 1.25 GiB. See the [sizing rule](../docs/operations.md#random-ids), and [index-memory](index-memory.md)
 for the reads per ID.
 
 ## Files and restart time

@@ -1,4 +1,6 @@
-# Performance on one machine
+# Runs on one machine
+
+The runs of releases 0.1.0 and 0.2.0. [The performance page](../docs/performance.md#one-machine) has the current figures.
 
 Unless a section says otherwise, figures are from an otherwise idle 32-core AMD EPYC VM with one ext4
 disk. The nodes and the load generator share it, over loopback, with product defaults: 3 rows, fsync,
@@ -33,7 +35,7 @@ are what the nodes and the clients send per committed payment.
 | `checkout` | 1.5M/s | 2.03 | | | 109 | |
 | `pools` | 1.5M/s | 1.92 | | | 86 | |
 
-The default for nine nodes is 60 shards. Fewer shards save CPU time when limits bind, and at low rates. [The journal](../journal/payment-cost.md) has each change's gain.
+The default for nine nodes is 60 shards. Fewer shards save CPU time when limits bind, and at low rates. [payment-cost](payment-cost.md) has each change's gain.
 
 ## 16 nodes, 40M accounts, 2M payments/s
 
@@ -49,7 +51,7 @@ Each run is on a new cluster, directly after the creation of the accounts, at co
 | 2 | 1,979,453 | 153 | 251 | 203 | 1.72 | 1,140 to 1,301 | 18.5 | 59.0 |
 | 3 | 1,979,415 | 159 | 257 | 203 | 1.97 | 1,141 to 1,304 | 18.5 | 57.4 |
 
-All three were sustained. [The journal](../journal/baseline.md) has runs on a VM with a busier host, which were not.
+All three were sustained. [baseline](baseline.md) has runs on a VM with a busier host, which were not.
 
 Nodes keep freed memory, so RSS is a high-water mark. The last column,
 `account_table_bytes / account_count` from `status --json`, counts a shard's sparse array of limits up to
@@ -71,7 +73,7 @@ Each run is on a new cluster, at commit `faca6a3`:
 | 3 | 1,979,402 | 272 | 424 | 287 | 1.16 | 2,182 to 2,206 |
 
 Two runs of three were sustained. The nodes kept 2.3 to 2.4 of their 3 cores busy, and together wrote
-about 410 MB/s. [The journal](../journal/baseline.md) compares these runs with the tag `baseline`.
+about 410 MB/s. [baseline](baseline.md) compares these runs with the tag `baseline`.
 
 ## Three nodes with 1 and 8 cores each, 10M accounts
 
@@ -94,7 +96,7 @@ Without the disk, 8 cores sustain more than three times the rate of one, with 12
 With it, they reach the limit of the one disk that all three nodes share. A payment writes 204 bytes
 over its three replicas, so that run wrote 777 MB/s. Three threads that only write and sync 4 MiB
 blocks got 1.0 GB/s on average over 40 s, but under 600 MB/s for 22 successive seconds. With a disk
-for each node, 8M/s would need 545 MB/s from each. [The journal](../journal/multi-core-nodes.md) has the profile.
+for each node, 8M/s would need 545 MB/s from each. [multi-core-nodes](multi-core-nodes.md) has the profile.
 
 ## Beside TigerBeetle
 
