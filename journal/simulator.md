@@ -121,7 +121,7 @@ Frame and sync costs are the VMs' measured unit costs. Execution is fitted to 35
 demands, and to 1,190 ns per `contended` payment, whose legs add 1.5 bytes each in later rounds. Its split among the rounds is a
 guess, and it was not refitted for rules version 2. Disk bytes are fitted to 89 ns per payment. Nothing was fitted to a latency or a capacity.
 
-[The error](../docs/simulator.md#accuracy) in capacity is about +13% for 16 nodes and +50% for 192. The model lacks the VMs'
+[The error](#the-load-models-accuracy) in capacity is about +13% for 16 nodes and +50% for 192. The model lacks the VMs'
 variation from block to block and the large pool's stall every 2 s ([scaling](scaling.md)), which probably explains the second.
 
 A scaled run misleads about fairness. Beside a greedy credential on six nodes, steady traffic had a p99 of 383 ms at a scale of 1
