@@ -24,6 +24,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [block-interval](block-interval.md) | What do shorter blocks cost, and how much latency do they save? |
 | | [pipelining](pipelining.md) | What can a replica do for the next block while it waits? |
 | | [id-check](id-check.md) | How do old IDs stay off the critical path? |
+| | [id-window](id-window.md) | What do the ID window and an append to history cost, at each lag and ID age? |
 | | [idle-blocks](idle-blocks.md) | Which blocks need no rounds? |
 | | [performance-runs](performance-runs.md) | What did earlier commits measure on separate machines? |
 | | [single-machine-runs](single-machine-runs.md) | What did earlier commits measure on one machine? |
