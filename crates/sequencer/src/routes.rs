@@ -136,7 +136,12 @@ impl RoutePlanner {
                 || self.backoffs.get(node).is_some_and(|backoff| now < backoff.end_time)
         };
         let mut candidates: Vec<_> = members.iter().filter(is_candidate).collect();
-        candidates.sort_by_key(|(_, member)| member.delay.map(Reverse));
+        // Following lowers a node's delay, so slow nodes that compete for a slot would take turns.
+        // A follower yields only to a node that is silent, or whole seconds further behind.
+        candidates.sort_by_key(|&(&node, member)| {
+            let is_new = !self.routes.is_substituted(node);
+            member.delay.map(|delay| (Reverse(delay.as_secs()), is_new, Reverse(delay)))
+        });
         let count_slots = |row| {
             let row_size = members.values().filter(|member| member.row == row).count();
             (row_size * context.limits.max_substituted_percent).div_ceil(100)

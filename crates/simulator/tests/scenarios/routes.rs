@@ -196,6 +196,22 @@ fn substitutions_are_limited_per_row_and_need_faster_nodes() {
 }
 
 #[test]
+fn slow_nodes_do_not_take_turns_in_the_only_slot_of_their_row() {
+    run_routes_scenario(3, |ledger| {
+        set_job_delay(ledger, NodeId(4), SLOW_JOB_DELAY);
+        wait_for_substitution(ledger, &[NodeId(4)], Duration::from_secs(4));
+        ledger
+            .cluster
+            .apply_to_node(NodeId(4), NodeAction::SetLaneDelay(Lane::Recovery, SLOW_JOB_DELAY / 3));
+        set_job_delay(ledger, NodeId(7), SLOW_JOB_DELAY);
+        for _ in 0..30 {
+            ledger.run_load(Duration::from_millis(200));
+            assert_eq!(get_routes(&ledger.cluster).substituted_nodes, [NodeId(4)]);
+        }
+    });
+}
+
+#[test]
 fn backoff_doubles_for_a_node_that_fails_again() {
     run_routes_scenario(3, |ledger| {
         let node = choose_node(ledger);
