@@ -41,8 +41,8 @@ The window's cost now depends little on the lag. **An ID's total cost still depe
 | Filling all pages in one scan of the rows, instead of reading the rows in page order | Append of 16,000 rows, two runs | 32, 29 | 22, 23 |
 | The same | 100,000 rows; 1,000 rows | 82; 29 | 39; 26 |
 | The same in one loop with the hash, appending to each page's `Vec`. Not kept: about 175 instructions per row | 16,000 rows, two runs | 32, 29 | 32, 40 |
-| The check in memory searches up to 512 candidates in the copies of recent files | Both ID check lanes of three local nodes, `bursts` at 500,000/s | 268 | 236, while the other lanes took 15% longer |
-| Those copies are in the heap, instead of a new mapping per MiB | Background lane, `peak` at 1M/s. The builds also differ in other changes | 50 | 62 |
+| The check in memory searches up to 512 candidates in the copies of recent files | Both ID check lanes of three local nodes, `bursts` at 500,000/s | 154 + 114 cold | 234 + 1, while the other lanes took 15% longer |
+| Those copies are in the heap, instead of a new mapping per MiB. Its CPU gain was within the noise | Page faults, and peak resident MiB, for 80 million payments in the benchmark | 568,486; 741 | 42,984; 871 |
 
 ## Wrong guesses
 
