@@ -25,8 +25,13 @@ const MAX_ARENA_BYTES: usize = 16 << 30;
 const POPULATION_STEP_BYTES: usize = 2 << 20;
 const USAGE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
+/// The runtime allocates before `main`.
+#[used]
+#[unsafe(link_section = ".init_array")]
+static INITIALIZER: extern "C" fn() = configure_allocator;
+
 /// Must precede every allocation and thread.
-pub fn configure_allocator() {
+extern "C" fn configure_allocator() {
     const NEVER: std::ffi::c_long = -1;
     // SAFETY: the calls read and store integer options, and no other thread exists.
     unsafe {

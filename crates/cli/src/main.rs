@@ -55,7 +55,6 @@ fn deny_other_users_access() {
 
 fn main() -> ExitCode {
     deny_other_users_access();
-    allocator::configure_allocator();
     let CommandLine { options, command } = CommandLine::parse();
     output::initialize_logging(command.get_default_log_filter(), options.json);
     exit::report_result(command.execute_command(&options))
