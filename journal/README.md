@@ -16,11 +16,15 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | Network | [exchange-layout](exchange-layout.md) | How do a block's rounds travel between nodes? |
 | | [exchange-relay](exchange-relay.md) | How do large rows keep their frame count low? |
 | | [routes](routes.md) | How do slow machines stay off the critical path? |
+| | [fastest-row](fastest-row.md) | How does a late row cost its callers nothing? |
+| | [bulk-connections](bulk-connections.md) | Why did eight-core machines collapse with idle cores? |
 | | [connections-and-threads](connections-and-threads.md) | How does a node use its sockets and cores? |
 | | [resource-limits](resource-limits.md) | What stops one caller from exhausting a node? |
 | Load | [flush-timing](flush-timing.md) | When must a node flush so that no batch misses its cut? |
 | | [overload](overload.md) | How much does a node admit during a backlog? |
 | | [flow-control](flow-control.md) | How does one controller replace the budgets and windows? |
+| | [admission-window](admission-window.md) | How is an overload regulated without swings? |
+| | [populated-heap](populated-heap.md) | How does a large block avoid page faults? |
 | | [block-interval](block-interval.md) | What do shorter blocks cost, and how much latency do they save? |
 | | [pipelining](pipelining.md) | What can a replica do for the next block while it waits? |
 | | [id-check](id-check.md) | How do old IDs stay off the critical path? |
