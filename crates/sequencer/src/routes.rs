@@ -33,8 +33,10 @@ const MAX_BACKOFF: Duration = Duration::from_secs(64);
 
 pub(crate) struct RoutePlanner {
     routes: Arc<Routes>,
-    /// Since when each slow node has been slow.
-    slow_times: BTreeMap<NodeId, MonotonicTime>,
+    slow_nodes: BTreeSet<NodeId>,
+    /// The time that each node was slow, less the time that it was not, up to `MIN_SLOW_DURATION`.
+    slow_durations: BTreeMap<NodeId, Duration>,
+    update_time: MonotonicTime,
     backoffs: BTreeMap<NodeId, Backoff>,
 }
 
@@ -59,7 +61,13 @@ impl RoutePlanner {
     pub fn new(now: MonotonicTime, routes: Arc<Routes>) -> Self {
         let backoff = Backoff { duration: MIN_BACKOFF, end_time: now + MIN_BACKOFF };
         let backoffs = routes.substituted_nodes.iter().map(|&node| (node, backoff)).collect();
-        Self { routes, slow_times: BTreeMap::new(), backoffs }
+        Self {
+            routes,
+            slow_nodes: BTreeSet::new(),
+            slow_durations: BTreeMap::new(),
+            update_time: now,
+            backoffs,
+        }
     }
 
     pub fn get_routes(&self) -> &Arc<Routes> {
@@ -71,10 +79,7 @@ impl RoutePlanner {
         let members: Members =
             rows.flat_map(|row| self.collect_row(row, context, state, reports)).collect();
         tracing::debug!(delays = ?Vec::from_iter(members.values().map(|member| member.delay)));
-        self.slow_times = (members.keys())
-            .filter(|&&node| is_slow(node, &members, &state.config))
-            .map(|&node| (node, self.slow_times.get(&node).copied().unwrap_or(context.now)))
-            .collect();
+        self.update_slow_durations(context.now, &members, &state.config);
         let substituted_nodes = self.select_substituted_nodes(&members, context, &state.config);
         let routes = Routes { substituted_nodes, ..Routes::default() };
         if routes != *self.routes {
@@ -83,6 +88,27 @@ impl RoutePlanner {
             tracing::info!(block = %state.last_block, ?delays, "changing the substituted nodes");
             self.routes = Arc::new(routes);
         }
+    }
+
+    /// A node that keeps up only by copying blocks looks normal now and then.
+    fn update_slow_durations(
+        &mut self,
+        now: MonotonicTime,
+        members: &Members,
+        config: &ClusterConfig,
+    ) {
+        let elapsed = now - std::mem::replace(&mut self.update_time, now);
+        let compute_duration = |node| {
+            let duration = self.slow_durations.get(node).copied().unwrap_or_default();
+            if self.slow_nodes.contains(node) {
+                (duration + elapsed).min(MIN_SLOW_DURATION)
+            } else {
+                duration.saturating_sub(elapsed)
+            }
+        };
+        self.slow_durations = members.keys().map(|node| (*node, compute_duration(node))).collect();
+        self.slow_nodes =
+            members.keys().copied().filter(|&node| is_slow(node, members, config)).collect();
     }
 
     /// A row's nodes wait for each other, so report ages and lags count from the row's median.
@@ -132,7 +158,8 @@ impl RoutePlanner {
         self.backoffs.retain(|_, backoff| now < backoff.end_time + MAX_BACKOFF);
         let is_candidate = |(node, member): &(&NodeId, &Member)| {
             member.delay.is_none()
-                || self.slow_times.get(node).is_some_and(|&time| now - time >= MIN_SLOW_DURATION)
+                || (self.slow_nodes.contains(node)
+                    && self.slow_durations[node] >= MIN_SLOW_DURATION)
                 || self.backoffs.get(node).is_some_and(|backoff| now < backoff.end_time)
         };
         let mut candidates: Vec<_> = members.iter().filter(is_candidate).collect();
@@ -162,7 +189,7 @@ impl RoutePlanner {
             if *free_count > 0 && member.shards.iter().all(has_executors) {
                 *free_count -= 1;
                 selected.insert(node);
-                if self.slow_times.contains_key(&node) {
+                if self.slow_nodes.contains(&node) {
                     self.restart_backoff(node, now);
                 }
             }
