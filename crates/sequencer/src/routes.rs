@@ -238,3 +238,45 @@ fn find_lower_median(values: impl Iterator<Item = Duration>) -> Duration {
     let index = (values.len() - 1) / 2;
     *values.select_nth_unstable(index).1
 }
+
+#[cfg(test)]
+mod tests {
+    use mergeledger_protocol::config::NodeRecord;
+    use mergeledger_types::{ClusterId, ShardCount};
+
+    use super::*;
+    use crate::fixtures::create_node;
+
+    #[test]
+    fn slow_duration_accumulates_only_if_a_node_is_slow_in_most_blocks() {
+        let (nodes, interval) = ((0..3).map(create_node), Duration::from_millis(200));
+        let nodes = nodes
+            .zip(0..)
+            .map(|(record, row)| NodeRecord { row, accepts_replicas: true, ..record })
+            .collect();
+        let config = ClusterConfig::new(ClusterId(1), nodes, 3, ShardCount(1), interval);
+        for (slow_blocks_of_three, expected) in [(1, false), (2, true)] {
+            let mut planner = RoutePlanner::new(MonotonicTime::default(), Arc::default());
+            let reaches_limit = (0..15).any(|block| {
+                let create_member = |row| {
+                    let is_slow = row == 0 && block % 3 < slow_blocks_of_three;
+                    (
+                        NodeId(u32::from(row)),
+                        Member {
+                            row,
+                            shards: vec![ShardId(0)],
+                            delay: Some(interval * u32::from(is_slow)),
+                        },
+                    )
+                };
+                planner.update_slow_durations(
+                    MonotonicTime(interval * block),
+                    &(0..3).map(create_member).collect(),
+                    &config,
+                );
+                planner.slow_durations[&NodeId(0)] == MIN_SLOW_DURATION
+            });
+            assert_eq!(reaches_limit, expected);
+        }
+    }
+}

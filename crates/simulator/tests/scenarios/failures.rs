@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use mergeledger_client::core::Reply;
 use mergeledger_client::{ClientError, Consistency, SubmitResult};
+use mergeledger_node::Lane;
 use mergeledger_protocol::config::AdminCommand;
 use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_simulator::{
@@ -176,6 +177,26 @@ fn successor_that_cannot_commit_its_first_entry_transfers_the_leadership() {
         ledger.cluster.apply_action(Action::BlockLinks(links));
         ledger.cluster.apply_to_node(leader, NodeAction::SetDiskDelay(Duration::from_secs(8)));
         check_load_latency(ledger, Duration::from_secs(5), MAX_OUTAGE_LATENCY);
+    });
+}
+
+#[test]
+fn read_that_a_stalled_node_has_started_is_resent_before_its_timeout() {
+    run_scenario(3, |ledger| {
+        let node = find_leader_and_followers(ledger).1[0];
+        ledger.client =
+            ledger.add_client(ledger.cluster.get_record(node).row, Duration::from_secs(10));
+        for lane in [Lane::Query, Lane::Demand, Lane::Compute] {
+            ledger
+                .cluster
+                .apply_to_node(node, NodeAction::SetLaneDelay(lane, Duration::from_secs(8)));
+        }
+        let read = ledger
+            .cluster
+            .start_call(ledger.client, Call::ReadAccounts(ACCOUNTS.to_vec(), Consistency::Session));
+        ledger.run_load(Duration::from_secs(1));
+        let latency = ledger.measure_max_latency(read);
+        assert!(latency <= NORMAL_LATENCY * 2, "latency is {latency:?}");
     });
 }
 
