@@ -37,6 +37,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [multi-core-nodes](multi-core-nodes.md) | What limits nodes with 8 cores? |
 | Sequencer | [sequencer-messages](sequencer-messages.md) | Which messages and timers give a fast failover at a low cost? |
 | | [partial-partitions](partial-partitions.md) | How does a node reach a leader to which it has no link? |
+| | [timing-rules](timing-rules.md) | Which scenario fails without each timer? |
 | | [voter-recovery](voter-recovery.md) | How does a voter restart when its disk may be old? |
 | | [catch-up](catch-up.md) | How does a replica catch up without delaying its siblings? |
 | | [followers](followers.md) | How does a slow or returning node shed load without moving data? |
