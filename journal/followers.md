@@ -25,6 +25,27 @@ machines such replicas stayed 5 to 16 s behind, and a node that was paused for 1
 | A tie holds the watermark, for at most 3.2 s | `tie_retains_the_messages_for_a_late_follower` | `TieRetainsNoMessages` |
 | Copied digests never vote | `copy_of_a_diverged_executor_never_stops_the_correct_node` | `CopiedDigestVotes` |
 
+## Measurements
+
+16 one-core VMs, one eight-core generator, 40M accounts, `peak` at 3M/s, on new processes. Each cell is one verified run. The builds are
+`62e4963` and the commit before followers; the 76 s run with followers also has the fix of `088fda8`. The fault is on node 11.
+
+| Run | Before | With followers |
+| --- | --- | --- |
+| 40 s, with 60% steal from partway through | p99 387 ms, reads 213 ms. The node lags by 1 to 6 blocks. | p99 463 ms, reads 487 ms. The node lags by up to 20 blocks for 19 s, and then by 1 to 3. |
+| 40 s, with a pause of 10 s | The run did not start | Serves 5 s after it resumes. p99 586 ms, worst second 803 ms. |
+| 76 s: a pause of 10 s | Serves after 6 s | Serves after 5 s. One second has 692 ms; the first three overlap an earlier backlog. |
+| The same run: then 60% steal for about 30 s | The node lags by 4 to 15 blocks, and serves in half of the samples. | Worst second 483 ms, the others at most 362 ms. From 5 s on, the node serves and lags by 1 to 3 blocks. |
+| The same run, whole | 2.65M/s, p99 9,896 ms | 2.97M/s, p99 1,237 ms |
+
+A gain in latency is not established. The first pair favours the old build, and the second the new one. In the second, the old build was
+overloaded before any fault, and never recovered; the hosts' other load was not controlled. Most runs of both builds had a backlog between about their
+4th and 18th second, also without a fault. What repeats is that a follower with 40% of a core settles 1 to 3 blocks behind the cut.
+Not measured: eight-core machines, 95% of capacity, an overload, and moves by speed beside followers.
+
+In the first run, four slow nodes of one row took turns in its two slots several times per second, and node 11 was substituted only after 4 s.
+A follower now keeps its slot. In the 76 s run the routes changed 12 times under load, and four other nodes also followed for a while.
+
 ## What failed
 
 - **A rule in the follower to execute a disputed block.** Its planted bug went undetected: the held watermark already triggers the follower's timeout. The rule was deleted.
