@@ -341,8 +341,10 @@ impl<'a> ReceivedDemands<'a> {
             let later_length = input.len() - length;
             let mut entry_count = 0;
             while input.len() > later_length && input[0] != SUFFIX_MARKER {
-                let rank = (received.ranks.get_mut(usize::from(input[0])))
-                    .ok_or(DecodeError::Malformed("demand group's rank is out of range"))?;
+                let rank_count = received.ranks.len();
+                let rank = (received.ranks.get_mut(usize::from(input[0]))).ok_or_else(|| {
+                    DecodeError::from_value("rank of a demand group", input[0], 0..rank_count)
+                })?;
                 input = decode_group(
                     rank,
                     source,
@@ -394,9 +396,9 @@ fn decode_group<'a>(
     mut input: &'a [u8],
 ) -> Result<&'a [u8], DecodeError> {
     let header = decode_varint(&mut input)?;
-    let asset = u32::try_from(header >> 3)
-        .map(AssetId)
-        .map_err(|_| DecodeError::Malformed("demand group's asset is out of range"))?;
+    let asset = u32::try_from(header >> 3).map(AssetId).map_err(|_| {
+        DecodeError::from_value("asset of a demand group", header >> 3, 0..=u32::MAX)
+    })?;
     let width = (header & 7) as usize + 1;
     let account_mask = u64::MAX >> (64 - 8 * width);
     loop {
@@ -429,8 +431,12 @@ pub fn decode_amounts(
         });
     }
     let amounts: WideAmounts = decode_prefix(input)?;
-    if amounts.iter().any(|demand| demand.total >= WIDE_TOTAL_LIMIT) {
-        return Err(DecodeError::Malformed("demand's total is 2^100 or more"));
+    if let Some(demand) = amounts.iter().find(|demand| demand.total >= WIDE_TOTAL_LIMIT) {
+        return Err(DecodeError::from_value(
+            "total of a demand",
+            demand.total,
+            0..WIDE_TOTAL_LIMIT,
+        ));
     }
     Ok(DemandAmounts::push_wide(amounts, wide_amounts))
 }

@@ -195,7 +195,13 @@ impl<'a> Division<'a> {
             let amounts =
                 Limit::ALL.map(|limit| self.received.get_limit_demand(demand, limit).total);
             used_amounts[side] = (used_amounts[side].checked_sub(amounts[Limit::Cap as usize]))
-                .ok_or(DecodeError::Malformed("renewal exceeds the reserved amount"))?;
+                .ok_or_else(|| {
+                    DecodeError::from_value(
+                        "renewed amount",
+                        amounts[Limit::Cap as usize],
+                        0..=used_amounts[side],
+                    )
+                })?;
             if [account.limits.debits_frozen, account.limits.credits_frozen][side] {
                 push_grant(self.records, demand, Grant::Refused(RefusalReason::AccountFrozen));
                 continue;

@@ -34,9 +34,11 @@ pub fn encode_format(may_have_deferrals: bool) -> u8 {
     if may_have_deferrals { 1 } else { 2 }
 }
 
-/// Returns `may_have_deferrals`, or `None` for an unknown format.
-pub fn decode_format(format: u8) -> Option<bool> {
-    [true, false].into_iter().find(|&value| encode_format(value) == format)
+/// Returns `may_have_deferrals`.
+pub fn decode_format(format: u8) -> Result<bool, DecodeError> {
+    let values = [true, false];
+    (values.into_iter().find(|&value| encode_format(value) == format))
+        .ok_or_else(|| DecodeError::from_value("format version", format, values.map(encode_format)))
 }
 
 /// The requester's share of the effects.
@@ -187,7 +189,7 @@ pub struct AppliedEffects {
 }
 
 /// Where a block attaches to a shard's chain.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChainLink {
     pub block: BlockNumber,
     #[serde(with = "postcard::fixint::le")]
@@ -246,12 +248,13 @@ impl<'a> ReceivedEffects<'a> {
     pub fn decode(bytes: &'a Bytes) -> Result<Self, DecodeError> {
         let (mut input, digest) = bytes.split_last_chunk().ok_or(DecodeError::Truncated)?;
         let (content, digest) = (input, u128::from_le_bytes(*digest));
-        let may_have_deferrals =
-            decode_format(decode_prefix(&mut input)?).ok_or(DecodeError::Malformed(
-                "effects have a format version that this build does not support",
-            ))?;
+        let may_have_deferrals = decode_format(decode_prefix(&mut input)?)?;
         if xxh3_128(content) != digest {
-            return Err(DecodeError::Malformed("effects do not match their digest"));
+            return Err(DecodeError::from_value(
+                "digest of the effects",
+                xxh3_128(content),
+                digest,
+            ));
         }
         let (link, decisions) = decode_prefix(&mut input)?;
         let decisions = Decisions { may_have_deferrals, ..decisions };

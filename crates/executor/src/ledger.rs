@@ -184,7 +184,11 @@ impl ShardLedger {
     ) -> Result<FinishedBlock, DecodeError> {
         let received = ReceivedEffects::decode(&effects)?;
         if received.link != self.get_next_link() {
-            return Err(DecodeError::Malformed("effects do not chain from this block and digest"));
+            return Err(DecodeError::from_value(
+                "link of the effects",
+                received.link,
+                self.get_next_link(),
+            ));
         }
         if received.decisions.input_checksum != compute_input_checksum(&operations) {
             return Err(DecodeError::Malformed("effects belong to other operations"));

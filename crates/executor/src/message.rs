@@ -221,6 +221,8 @@ impl EntryOffsets {
     /// Returns the number of an entry that a received record names.
     pub fn get_entry_number(&self, shard: ShardId, entry_index: u32) -> Result<usize, DecodeError> {
         let number = self.get_range(shard).nth(entry_index as usize);
-        number.ok_or(DecodeError::Malformed("entry index is out of range"))
+        number.ok_or_else(|| {
+            DecodeError::from_value("entry index", entry_index, 0..self.get_range(shard).len())
+        })
     }
 }

@@ -250,8 +250,9 @@ impl Owner {
             let target = self.targets[entry_number];
             if let Some(usage) = self.usages.get_mut(target.get_usage_index()) {
                 let used_amount = usage.get_amount(target.get_side(), &self.large_amounts);
-                let used_amount = (used_amount.checked_sub(amount))
-                    .ok_or(DecodeError::Malformed("release exceeds the reserved amount"))?;
+                let used_amount = (used_amount.checked_sub(amount)).ok_or_else(|| {
+                    DecodeError::from_value("released amount", amount, 0..=used_amount)
+                })?;
                 usage.set_amount(target.get_side(), used_amount, &mut self.large_amounts);
             }
             self.count_exceptions(target, 1);

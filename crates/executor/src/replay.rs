@@ -105,9 +105,11 @@ impl Replay {
             ShardState::decode_checkpoint(source, self.get_source_count(), self.seed, bytes)
                 .and_then(|state| match state.block == self.checkpoint_blocks[source.to_index()] {
                     true => Ok(state),
-                    false => {
-                        Err(DecodeError::Malformed("checkpoint has another block than its name"))
-                    }
+                    false => Err(DecodeError::from_value(
+                        "block of the checkpoint",
+                        state.block.0,
+                        self.checkpoint_blocks[source.to_index()].0,
+                    )),
                 })
                 .map_err(|error| ReplayError::Checkpoint(source, error))?;
         if let Some(target) = self.find_supply_target(source) {

@@ -150,7 +150,15 @@ impl Requester {
         let first_index = self.account_requests.partition_point(|request| request.owner < owner);
         match self.account_requests.get(first_index + operation_index as usize) {
             Some(request) if request.owner == owner => Ok((request.position, request.account)),
-            _ => Err(DecodeError::Malformed("account operation index is out of range")),
+            _ => {
+                let end_index =
+                    self.account_requests.partition_point(|request| request.owner <= owner);
+                Err(DecodeError::from_value(
+                    "account operation index",
+                    operation_index,
+                    0..end_index - first_index,
+                ))
+            }
         }
     }
 

@@ -81,13 +81,14 @@ impl ShardState {
         seed: HashSeed,
         mut input: &[u8],
     ) -> Result<Self, DecodeError> {
-        let may_have_deferrals =
-            decode_format(decode_prefix(&mut input)?).ok_or(DecodeError::Malformed(
-                "checkpoint has a format version that this build does not support",
-            ))?;
+        let may_have_deferrals = decode_format(decode_prefix(&mut input)?)?;
         let header: Header = decode_prefix(&mut input)?;
         if (header.shard, header.shard_count) != (shard, shard_count) {
-            return Err(DecodeError::Malformed("checkpoint has another shard or shard count"));
+            return Err(DecodeError::from_value(
+                "shard of the checkpoint",
+                (header.shard, header.shard_count),
+                (shard, shard_count),
+            ));
         }
         let Header { block, digest, supply, deferred_ages: ages, deferred_operations, .. } = header;
         let is_queue_valid = ages.len() == deferred_operations.len()
@@ -107,7 +108,7 @@ impl ShardState {
         let mut table = AccountTable::new(seed);
         table.decode_accounts(&mut input)?;
         if !input.is_empty() {
-            return Err(DecodeError::Malformed("trailing bytes"));
+            return Err(DecodeError::from_value("trailing byte count", input.len(), 0));
         }
         let account_count = table.get_account_count();
         Ok(Self {

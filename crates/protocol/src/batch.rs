@@ -110,7 +110,11 @@ pub fn decode_batch(input: &mut &[u8], operations: &mut OperationTable) -> Resul
         .ok_or(DecodeError::Malformed("batch does not start with the format marker 0"))?;
     let operation_count = decode_varint(input)? as usize;
     if operation_count > MAX_BATCH_OPERATION_COUNT {
-        return Err(DecodeError::Malformed("batch operation count is out of range"));
+        return Err(DecodeError::from_value(
+            "batch operation count",
+            operation_count,
+            0..=MAX_BATCH_OPERATION_COUNT,
+        ));
     }
     let [id_high, id_middle, id_low, shapes] = decode_columns(input, operation_count)?;
     let counts = ShapeCounts::new(&shapes, operation_count)?;
@@ -176,7 +180,11 @@ impl ShapeCounts {
         for value in shapes.iter_values() {
             let shape = Shape(value as u8);
             if value > Shape::MAX.0.into() || shape == Shape::new(0, true) {
-                return Err(DecodeError::Malformed("leg count is out of range"));
+                return Err(DecodeError::from_value(
+                    "operation shape",
+                    value,
+                    format!("0..={}, except {}", Shape::MAX.0, Shape::new(0, true).0),
+                ));
             }
             counts.plain_count += usize::from(shape == Shape::PLAIN);
             counts.leg_count += shape.get_leg_count();

@@ -15,7 +15,11 @@ use crate::{DecodeError, decode_prefix};
 pub fn decode_batch(input: &mut &[u8], operations: &mut OperationTable) -> Result<(), DecodeError> {
     let (operation_count, plain_count): (usize, usize) = decode_prefix(input)?;
     if operation_count > MAX_BATCH_OPERATION_COUNT || plain_count > operation_count {
-        return Err(DecodeError::Malformed("batch operation count is out of range"));
+        return Err(DecodeError::from_value(
+            "(operation count, plain count)",
+            (operation_count, plain_count),
+            (0..=MAX_BATCH_OPERATION_COUNT, 0..=operation_count),
+        ));
     }
     let id_high = Column::decode(input, operation_count)?;
     let id_low = Column::decode(input, operation_count)?;
@@ -41,7 +45,11 @@ pub fn decode_batch(input: &mut &[u8], operations: &mut OperationTable) -> Resul
     for extended_count in 0..body_count {
         let index = indices.get_value(extended_count) as usize;
         if !(next_index..=plain_count + extended_count).contains(&index) {
-            return Err(DecodeError::Malformed("batch body index is out of order"));
+            return Err(DecodeError::from_value(
+                "batch body index",
+                index,
+                next_index..=plain_count + extended_count,
+            ));
         }
         for index in next_index..index {
             operations.push_plain_transfer(get_id(index), get_leg(index - extended_count));

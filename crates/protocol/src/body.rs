@@ -119,14 +119,16 @@ pub fn skip_body(input: &mut &[u8]) -> Result<(), DecodeError> {
 fn decode_leg_count(input: &mut &[u8]) -> Result<Option<usize>, DecodeError> {
     let &tag = input.split_off_first().ok_or(DecodeError::Truncated)?;
     if usize::from(tag) > MAX_LEG_COUNT {
-        return Err(DecodeError::Malformed("leg count is out of range"));
+        return Err(DecodeError::from_value("leg count", tag, 0..=MAX_LEG_COUNT));
     }
     Ok((tag != POSTCARD_TAG).then_some(tag.into()))
 }
 
 #[inline(always)]
 fn narrow_field<T: TryFrom<u64>>(value: u64) -> Result<T, DecodeError> {
-    value.try_into().map_err(|_| DecodeError::Malformed("code or asset is out of range"))
+    value.try_into().map_err(|_| {
+        DecodeError::from_value("code or asset", value, 0..1_u128 << (8 * size_of::<T>()))
+    })
 }
 
 #[inline(always)]
@@ -163,8 +165,9 @@ fn decode_group(input: &mut &[u8]) -> Result<[u64; FIELD_COUNT], DecodeError> {
     };
     let (mut fields, mut offset) = ([0; FIELD_COUNT], WIDTHS_BYTES);
     for (field, width) in fields.iter_mut().zip(split_widths([group[0], group[1]])) {
-        let mask =
-            FIELD_MASKS.get(width).ok_or(DecodeError::Malformed("field width exceeds 8 bytes"))?;
+        let mask = FIELD_MASKS
+            .get(width)
+            .ok_or_else(|| DecodeError::from_value("field width in bytes", width, 0..=8))?;
         let word = group[offset..].first_chunk().expect("a group has a word for each field");
         *field = u64::from_le_bytes(*word) & mask;
         offset += width;

@@ -44,7 +44,7 @@ impl<'a> Column<'a> {
     pub fn decode(input: &mut &'a [u8], value_count: usize) -> Result<Self, DecodeError> {
         let (minimum, width): (u64, u8) = decode_prefix(input)?;
         if width > 8 {
-            return Err(DecodeError::Malformed("column width exceeds 8 bytes"));
+            return Err(DecodeError::from_value("column width in bytes", width, 0..=8));
         }
         let mask = u64::MAX.checked_shr(64 - 8 * u32::from(width)).unwrap_or(0);
         let (bytes, width) = (*input, usize::from(width));

@@ -87,7 +87,11 @@ impl AccountList {
 pub(crate) fn decode_legs(input: &mut &[u8], leg_count: usize) -> Result<Vec<Leg>, DecodeError> {
     let listed_count = decode_varint(input)? as usize;
     if listed_count > 2 * leg_count || leg_count > input.len() {
-        return Err(DecodeError::Malformed("batch account or leg count is out of range"));
+        return Err(DecodeError::from_value(
+            "(account count, leg count)",
+            (listed_count, leg_count),
+            (0..=2 * leg_count, 0..=input.len()),
+        ));
     }
     let assets = PackedColumn::decode(input, leg_count)?;
     let flags = PackedColumn::decode(input, leg_count)?;
@@ -108,7 +112,11 @@ pub(crate) fn decode_legs(input: &mut &[u8], leg_count: usize) -> Result<Vec<Leg
     };
     let mut legs: Vec<Leg> = flags.iter_values().map(read_leg).collect();
     if listed_index != listed_count {
-        return Err(DecodeError::Malformed("batch accounts do not match their flags"));
+        return Err(DecodeError::from_value(
+            "account count of the leg flags",
+            listed_index,
+            listed_count,
+        ));
     }
     if assets.get_constant().is_none() {
         for (leg, asset) in legs.iter_mut().zip(assets.iter_values()) {
@@ -134,8 +142,9 @@ fn decode_accounts(
     accounts.extend(PackedColumn::decode(input, account_count - listed_count)?.iter_values());
     let (listed, references) = accounts.split_at_mut(listed_count);
     for reference in references {
-        *reference = *(listed.get(*reference as usize))
-            .ok_or(DecodeError::Malformed("batch account reference is out of range"))?;
+        *reference = *(listed.get(*reference as usize)).ok_or_else(|| {
+            DecodeError::from_value("account reference", *reference, 0..listed_count)
+        })?;
     }
     Ok(accounts)
 }

@@ -15,6 +15,7 @@ pub mod config;
 pub mod cut;
 pub mod decisions;
 pub mod entry;
+mod error;
 pub mod extensible;
 pub mod flow;
 pub mod index;
@@ -31,23 +32,13 @@ pub mod varint;
 use mergeledger_types::ProtocolVersions;
 use serde::{Serialize, de::DeserializeOwned};
 
+pub use error::DecodeError;
+
 /// A release also accepts the versions of its predecessor, so that rows can be upgraded in turn.
 pub const PROTOCOL_VERSIONS: ProtocolVersions = ProtocolVersions { client: 2..=3, peer: 2..=3 };
 
 /// A node closes the connection on a longer request frame. It sends longer frames in fragments.
 pub const MAX_FRAME_BYTES: usize = 64 << 20;
-
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum DecodeError {
-    #[error("input ends inside a value")]
-    Truncated,
-    #[error("malformed input: {0}")]
-    Malformed(&'static str),
-    #[error("malformed input: {0}")]
-    Postcard(#[from] postcard::Error),
-    #[error("malformed input: {0}")]
-    MessagePack(Box<str>),
-}
 
 /// Appends the postcard encoding of `value` to `output`.
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, output: &mut Vec<u8>) {
@@ -99,5 +90,9 @@ pub fn decode_prefix<T: DeserializeOwned>(input: &mut &[u8]) -> Result<T, Decode
 /// Decodes a value that fills `input`.
 pub fn decode<T: DeserializeOwned>(mut input: &[u8]) -> Result<T, DecodeError> {
     let value = decode_prefix(&mut input)?;
-    if input.is_empty() { Ok(value) } else { Err(DecodeError::Malformed("trailing bytes")) }
+    if input.is_empty() {
+        Ok(value)
+    } else {
+        Err(DecodeError::from_value("trailing byte count", input.len(), 0))
+    }
 }

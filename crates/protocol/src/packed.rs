@@ -63,7 +63,11 @@ impl<'a> PackedColumn<'a> {
         let minimum = decode_varint(input)?;
         let width = u32::from(*input.split_off_first().ok_or(DecodeError::Truncated)?);
         if width > MAX_UNALIGNED_WIDTH && width != u64::BITS {
-            return Err(DecodeError::Malformed("column width is neither 0 to 56 bits nor 64"));
+            return Err(DecodeError::from_value(
+                "column width in bits",
+                width,
+                (0..=MAX_UNALIGNED_WIDTH, u64::BITS),
+            ));
         }
         let (bytes, mask) = (*input, u64::MAX.unbounded_shr(u64::BITS - width));
         let byte_count = value_count.saturating_mul(width as usize).div_ceil(8);

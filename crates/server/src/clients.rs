@@ -172,7 +172,11 @@ fn decode_request_frame(bytes: &[u8]) -> Result<RequestFrame, DecodeError> {
 fn decode_request_count(mut bytes: &[u8]) -> Result<usize, DecodeError> {
     let request_count = decode_prefix(&mut bytes)?;
     if request_count > MAX_FRAME_REQUEST_COUNT {
-        return Err(DecodeError::Malformed("too many requests in one frame"));
+        return Err(DecodeError::from_value(
+            "request count of a frame",
+            request_count,
+            0..=MAX_FRAME_REQUEST_COUNT,
+        ));
     }
     Ok(request_count)
 }

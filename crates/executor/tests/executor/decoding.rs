@@ -159,7 +159,7 @@ fn checkpoints_of_another_shard_or_version_are_refused() {
     assert!(get_error(1, 2, &checkpoint).is_some() && get_error(0, 3, &checkpoint).is_some());
     let error = get_error(0, 2, &[&[3], &checkpoint[1..]].concat());
     assert!(
-        matches!(error, Some(DecodeError::Malformed(message)) if message.contains("format version"))
+        matches!(error, Some(DecodeError::InvalidValue(message)) if message.contains("format version"))
     );
 }
 

@@ -57,22 +57,28 @@ pub(super) fn validate_bundle(
     bundle: &ExchangeBundle,
     shard_count: ShardCount,
 ) -> Result<(), DecodeError> {
-    let is_shard_list = |shards: &[ShardId]| {
-        shards.len() <= shard_count.to_usize() && shards.iter().all(|shard| shard.0 < shard_count.0)
-    };
-    if (bundle.round.step >= MAX_STEP_COUNT && bundle.round.step != RoundId::DEFERRED_DEMAND_STEP)
-        || !is_shard_list(&bundle.sources)
-        || !is_shard_list(&bundle.destinations)
-    {
-        return Err(DecodeError::Malformed("bundle step or shard is out of range"));
+    let step = bundle.round.step;
+    if step >= MAX_STEP_COUNT && step != RoundId::DEFERRED_DEMAND_STEP {
+        let expected = (0..MAX_STEP_COUNT, RoundId::DEFERRED_DEMAND_STEP);
+        return Err(DecodeError::from_value("bundle step", step, expected));
+    }
+    for shards in [&bundle.sources, &bundle.destinations] {
+        if shards.len() > shard_count.to_usize() {
+            return Err(DecodeError::from_value("shard count", shards.len(), 0..=shard_count.0));
+        }
+        if let Some(shard) = shards.iter().find(|shard| shard.0 >= shard_count.0) {
+            return Err(DecodeError::from_value("shard", shard.0, 0..shard_count.0));
+        }
     }
     let pair_count: u64 =
         bundle.layout.iter().map(|&(empty_count, _)| u64::from(empty_count) + 1).sum();
     let byte_count: u64 = bundle.layout.iter().map(|&(_, length)| u64::from(length)).sum();
-    if pair_count > (bundle.sources.len() * bundle.destinations.len()) as u64
-        || byte_count != bundle.payload.len() as u64
-    {
-        return Err(DecodeError::Malformed("bundle layout does not match its payload"));
+    let max_pair_count = (bundle.sources.len() * bundle.destinations.len()) as u64;
+    if pair_count > max_pair_count {
+        return Err(DecodeError::from_value("message count", pair_count, 0..=max_pair_count));
+    }
+    if byte_count != bundle.payload.len() as u64 {
+        return Err(DecodeError::from_value("payload length", bundle.payload.len(), byte_count));
     }
     Ok(())
 }

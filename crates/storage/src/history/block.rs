@@ -152,7 +152,11 @@ impl MemoryBlock {
     /// Validates a block from a checkpoint or a sibling, so that later reads of it cannot fail.
     pub fn load(encoded: EncodedBlock) -> Result<Self, DecodeError> {
         if encoded.header.block > MAX_BLOCK {
-            return Err(DecodeError::Malformed("block number is out of range"));
+            return Err(DecodeError::from_value(
+                "block number",
+                encoded.header.block.0,
+                0..=MAX_BLOCK.0,
+            ));
         }
         encoded.verify_body()?;
         encoded.decode_operations()?;

@@ -250,8 +250,8 @@ impl<'a> Page<'a> {
         if plain_count.saturating_add(extended_count) > bytes.len() + 1 {
             return Err(DecodeError::Truncated);
         }
-        if format.widths.iter().any(|&width| usize::from(width) > WORD_BYTES) {
-            return Err(DecodeError::Malformed("field width exceeds 8 bytes"));
+        if let Some(&width) = format.widths.iter().find(|&&width| usize::from(width) > WORD_BYTES) {
+            return Err(DecodeError::from_value("field width in bytes", width, 0..=WORD_BYTES));
         }
         let skip_bytes =
             |bytes: &'a [u8], length| bytes.get(length..).ok_or(DecodeError::Truncated);

@@ -24,7 +24,11 @@ impl<'a> IndexPage<'a> {
     pub fn parse(mut bytes: &'a [u8]) -> Result<Self, DecodeError> {
         let entry_count: usize = decode_prefix(&mut bytes)?;
         if entry_count > PAGE_ENTRY_COUNT {
-            return Err(DecodeError::Malformed("index page entry count is out of range"));
+            return Err(DecodeError::from_value(
+                "entry count of an index page",
+                entry_count,
+                0..=PAGE_ENTRY_COUNT,
+            ));
         }
         let mut decode_column = || Column::decode(&mut bytes, entry_count);
         Ok(Self { entry_count, columns: [decode_column()?, decode_column()?, decode_column()?] })
