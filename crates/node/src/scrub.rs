@@ -82,6 +82,11 @@ impl Scrub {
         shard: ShardId,
         store: ShardStore,
     ) -> impl FnOnce() -> Result<ScrubStep, StorageError> + Send + use<> {
+        assert!(
+            shard >= self.cursor.shard,
+            "shard {shard} is below the due shard {}",
+            self.cursor.shard
+        );
         if shard != self.cursor.shard {
             self.cursor = Cursor { shard, position: ScrubPosition::default() };
         }

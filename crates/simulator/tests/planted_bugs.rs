@@ -95,9 +95,7 @@ fn expired_entry_that_executes_fails_the_export_audit() {
 
 #[test]
 fn grant_without_the_deferred_demands_fails_the_message_validation() {
-    assert_bug_is_caught("entry index is ", |_| {
-        plant_bug(PlantedBug::GrantIgnoresDeferredDemands)
-    });
+    assert_bug_is_caught("entry index is ", |_| plant_bug(PlantedBug::GrantIgnoresDeferredDemands));
 }
 
 #[test]

@@ -19,6 +19,7 @@ pub(super) struct Grid {
 impl Grid {
     /// `members` must be sorted.
     pub fn new(members: Vec<NodeId>, routes: &Routes) -> Self {
+        assert!(members.is_sorted(), "members {members:?} are not sorted");
         let group_count = members.len().isqrt();
         let select_relay = |index: usize| {
             let group = members[index % group_count..].iter().step_by(group_count);

@@ -88,6 +88,8 @@ impl BatchPart {
 
     /// Returns a part with the ascending `indices` of `operations`, which must be this part's.
     pub(super) fn select_operations(&self, operations: &OperationTable, indices: &[u32]) -> Self {
+        assert_eq!(operations.len(), self.ids.len(), "operations belong to another part");
+        assert!(indices.is_sorted(), "indices {indices:?} are not ascending");
         let mut selected = OperationTable::default();
         selected.reserve_rows(indices.len());
         indices.iter().for_each(|&index| selected.push_from(operations, index as usize));
@@ -111,6 +113,11 @@ impl BatchPart {
         other_results: &[(u32, OperationResult)],
     ) -> bool {
         let Some(mut response) = self.first_response.take() else { return false };
+        assert_eq!(
+            successor.ids.len() + other_results.len(),
+            self.ids.len(),
+            "successor and other_results must cover the part"
+        );
         let convert_index = |&(index, result)| (self.get_client_index(index), result);
         response.other_results.extend(other_results.iter().map(convert_index));
         #[cfg(feature = "planted-bugs")]

@@ -186,6 +186,14 @@ impl RaftMember {
 
     /// Requires [`Self::get_leading_term`], and [`Self::can_change_membership`] for such an entry.
     pub fn propose_entries(&mut self, entries: &[Entry]) {
+        assert!(self.get_leading_term().is_some(), "only a leader that keeps its role may propose");
+        let change_count =
+            entries.iter().filter(|entry| matches!(entry, Entry::ChangeMembership(_))).count();
+        let max_change_count = usize::from(self.can_change_membership());
+        assert!(
+            change_count <= max_change_count,
+            "entries have {change_count} membership changes, but Raft accepts {max_change_count}"
+        );
         let membership = self.node.store().get_membership();
         let proposal = RaftMessage {
             msg_type: MessageType::MsgPropose,
