@@ -164,6 +164,33 @@ fn repair_objects_and_id_filter_have_fixed_names_and_bytes() {
 }
 
 #[test]
+fn malformed_block_under_correct_checksums_fails_only_its_read() {
+    const NAME: &str = "0000000000000005/repairs/00003/000000000001-000000000002.blocks";
+    let directory = tempfile::tempdir().unwrap();
+    let (history, archive, chain) = archive_sample_files(directory.path());
+    let task = DeletionTask { chain, retained_block_count: 0, time_micros: 1 << 55 };
+    history.delete_oldest_segment(&task).unwrap();
+    drop(history);
+    let object = archive.replace_object(OBJECT_NAME, None).unwrap();
+    let directory_range = 24..24 + u32::from_le_bytes(object[12..16].try_into().unwrap()) as usize;
+    let disk = Arc::new(FileDisk::open(directory.path()).unwrap());
+    let read_with_changed_byte = |offset: usize| {
+        let mut bytes = object.to_vec();
+        bytes[offset] ^= 8;
+        let hash = xxh3_64_with_seed(&bytes[directory_range.clone()], xxh3_64(NAME.as_bytes()));
+        bytes[16..24].copy_from_slice(&hash.to_le_bytes());
+        let checksum = xxh3_64(&bytes[8..24]);
+        bytes[..8].copy_from_slice(&checksum.to_le_bytes());
+        archive.replace_object(NAME, Some(bytes.into()));
+        let store = create_store(disk.clone()).with_archive(Some(Arc::new(archive.clone())));
+        let (history, _) = store.open_shard(ShardId(3)).unwrap();
+        history.read_blocks(BlockNumber(1), BlockNumber(1), usize::MAX).err()
+    };
+    let errors = Vec::from_iter(directory_range.clone().filter_map(read_with_changed_byte));
+    assert!(errors.iter().any(|error| error.to_string().contains("field width")), "{errors:?}");
+}
+
+#[test]
 fn snapshot_messages_match_fixtures() {
     let directory = tempfile::tempdir().unwrap();
     write_sample_files(directory.path());

@@ -2,7 +2,7 @@
 
 #![no_main]
 
-use std::fs;
+use std::io::Write;
 
 use mergeledger_bulk::saved_outcomes::read_saved_outcomes;
 use mergeledger_fuzz::define_target;
@@ -31,7 +31,7 @@ fn create_seeds() -> Vec<Vec<u8>> {
 }
 
 fn run_input(input: &[u8]) -> Result<(), String> {
-    let file = tempfile::NamedTempFile::new().unwrap();
-    fs::write(&file, input).unwrap();
+    let mut file = tempfile::NamedTempFile::new().unwrap();
+    file.write_all(input).unwrap();
     read_saved_outcomes(file.path(), &[]).map(drop).map_err(|error| error.to_string())
 }

@@ -25,6 +25,12 @@ pub(super) struct Span {
     last_modification_time: SystemTime,
 }
 
+impl Span {
+    pub fn is_before(&self, other: &Self) -> bool {
+        self.end.first_block < other.end.first_block
+    }
+}
+
 pub(super) struct ChainBreak {
     pub block: BlockNumber,
     pub cause: String,

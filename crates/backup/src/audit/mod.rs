@@ -162,6 +162,9 @@ impl Auditor {
     fn load_spans(&mut self, shard_count: usize) -> anyhow::Result<()> {
         if self.spans.is_empty() {
             let mut spans: Vec<Vec<Span>> = self.get_objects().read_audit_state()?;
+            if !spans.iter().all(|spans| spans.is_sorted_by(Span::is_before)) {
+                spans.clear();
+            }
             spans.resize(shard_count, Vec::new());
             self.saved_span_count = count_full_spans(&spans);
             self.spans = spans.into_iter().map(Mutex::new).collect();

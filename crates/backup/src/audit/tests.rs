@@ -72,3 +72,17 @@ fn next_leader_reads_only_the_spans_whose_listing_has_changed() {
     fs::rename(directory.path().join("moved"), get_path(300)).unwrap();
     assert_eq!(find_limit(), None);
 }
+
+#[test]
+fn saved_spans_that_are_out_of_order_are_discarded() {
+    let directory = tempfile::tempdir().unwrap();
+    let archive = Archive::open(&directory.path().to_str().unwrap().parse().unwrap()).unwrap();
+    let point = write_chain(&archive, 260);
+    let run_audit = || Auditor::new(archive.clone(), LINEAGE).audit_point(&point, true).unwrap();
+    run_audit();
+    let objects = BackupObjects { archive: &archive, id: LINEAGE };
+    let spans: Vec<Vec<Span>> = objects.read_audit_state().unwrap();
+    objects.write_audit_state(&vec![vec![spans[0][1], spans[0][0]]]).unwrap();
+    let report = run_audit();
+    assert_eq!((report.limit, report.span_count), (None, 1));
+}

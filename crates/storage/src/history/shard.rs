@@ -160,10 +160,17 @@ impl ShardStore {
         };
         let (blocks, covered_block) =
             self.read_any_blocks(range, operation_limit as u64, get_size)?;
-        let decoded = blocks
-            .iter()
-            .map(|block| block.decode_operations().expect("a verified block is well-formed"));
-        Ok((decoded.collect(), covered_block))
+        let decoded = blocks.iter().map(|block| {
+            block.decode_operations().map_err(|error| {
+                let name = format!(
+                    "with block {} of shard {}",
+                    block.header.block,
+                    self.get_files().shard
+                );
+                StorageError::new_corrupt(&name, error)
+            })
+        });
+        Ok((decoded.collect::<Result<_, _>>()?, covered_block))
     }
 
     /// Returns the size of the segments, the index and the unflushed blocks.
