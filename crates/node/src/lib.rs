@@ -12,6 +12,7 @@ mod counters;
 mod error;
 mod exchange;
 mod feed;
+mod flush_cycle;
 mod identity;
 mod ingest;
 mod job;

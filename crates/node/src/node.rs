@@ -9,7 +9,6 @@ use mergeledger_protocol::archive::ArchiveState;
 use mergeledger_protocol::backup::BackupStatus;
 use mergeledger_protocol::client::{Rejection, Request, RequestFrame, Response, ResponseFrame};
 use mergeledger_protocol::config::{ClusterConfig, NodeRecord};
-use mergeledger_protocol::flow::{ExecutionTotals, LoadReport};
 use mergeledger_protocol::peer::{PeerFrame, PeerMessage, ReplicaMessage};
 use mergeledger_protocol::status::{NodeCounters, NodeStatus};
 use mergeledger_sequencer::{FeedUpdate, Sequencer, SequencerOptions, SequencerOutput};
@@ -21,13 +20,14 @@ use crate::backup::{BackupSource, Restore, Restorer};
 use crate::context::Context;
 use crate::exchange::Exchange;
 use crate::feed::Feed;
+use crate::flush_cycle::{append_due_batches, flush_due_batches, send_due_report};
 use crate::identity::Identity;
-use crate::ingest::{Credits, Flush, FlushSchedule, Intake};
+use crate::ingest::{Credits, FlushSchedule, Intake};
 use crate::job::{Completion, Job, JobResult, Task};
 use crate::lane::Lane;
 use crate::log::{LogWriteResult, LogWriter, ShardLog};
 use crate::outgoing::{ConnectionId, Outgoing, ReplyAddress};
-use crate::replica::{Replica, ReplicaOutput};
+use crate::replica::ReplicaOutput;
 use crate::replica_set::ReplicaSet;
 use crate::requests::{RequestHandler, Roles, authenticate_principal};
 use crate::retention::{Retention, request_backup_checkpoint};
@@ -262,7 +262,17 @@ impl Node {
         self.requests.reset_unmetered_request_counts();
         let mut jobs = Vec::new();
         self.deliver_local_messages();
-        self.flush_and_report();
+        let Self { schedule, requests, replicas, sequencer, trace, context, .. } = self;
+        flush_due_batches(
+            schedule,
+            requests,
+            replicas,
+            sequencer.get_admission_limit(),
+            trace,
+            context,
+        );
+        append_due_batches(schedule, replicas, context);
+        send_due_report(schedule, requests, replicas, sequencer, trace, context);
         self.poll_sequencer(unix_micros, &mut jobs);
         if now >= self.next_tick {
             self.handle_tick();
@@ -446,63 +456,6 @@ impl Node {
             self.context.stop_node(error);
         }
         self.replicas.iter_mut().for_each(|replica| replica.update_votes(&mut self.context));
-    }
-
-    fn flush_and_report(&mut self) {
-        let context = &mut self.context;
-        let flush = self.schedule.take_due_flush(context.now, self.requests.has_unreported_batches);
-        if let Some(flush) = flush {
-            tracing::trace!(?flush, unflushed_bytes = self.requests.unflushed_bytes, "flushing");
-            self.trace.record_flush(context.now);
-            self.requests.has_unreported_batches = false;
-        }
-        if flush == Some(Flush::Deadline) {
-            let cost = self.replicas.get_uncut_cost()
-                + self.requests.load_meter.sum_costs_after(context.feed.watermark);
-            self.requests.credits.handle_interval(
-                context.now,
-                self.sequencer.get_admission_limit(),
-                cost,
-            );
-            context.snapshot_throttle.start_interval(
-                context.feed.config.block_interval,
-                context.log.get_written_bytes(),
-            );
-        }
-        if flush.is_some() || self.requests.unflushed_bytes >= context.limits.early_flush_bytes {
-            self.requests.unflushed_bytes = 0;
-            self.replicas.iter_mut().for_each(Replica::request_id_check);
-            if !self.replicas.iter_intakes().any(Intake::is_checking_in_memory) {
-                self.schedule.schedule_append(context.now);
-            }
-        }
-        let has_cold_parts = || self.replicas.iter_intakes().any(Intake::has_cold_parts);
-        if self.schedule.take_due_append(context.now, has_cold_parts) {
-            self.replicas.iter_mut().for_each(|replica| replica.append_batches(context));
-            // The last block's effects have waited for this write.
-            context.log.request_write();
-        }
-        let is_settled = || {
-            self.replicas.iter().all(Replica::is_stream_certified)
-                && !self.replicas.iter_intakes().any(Intake::is_checking_in_memory)
-                && !context.log.is_write_pending()
-        };
-        if self.schedule.take_due_report(context.now, is_settled) && context.feed.is_registered() {
-            self.trace.record_report(context.now);
-            let reports = self.replicas.iter().filter_map(|replica| replica.create_report(context));
-            let [active_credentials, limited_credentials] =
-                self.requests.credits.summarize_credentials();
-            let load = LoadReport {
-                lag: self.replicas.get_progress(context).lag,
-                last_block: self.requests.load_meter.get_last_load(),
-                processing_time: self.requests.load_meter.find_processing_time(),
-                execution: ExecutionTotals::default(),
-                demand: self.requests.credits.sum_demands(),
-                active_credentials,
-                limited_credentials,
-            };
-            self.sequencer.set_reports(reports.collect(), load);
-        }
     }
 
     fn poll_sequencer(&mut self, unix_micros: u64, jobs: &mut Vec<Job>) {

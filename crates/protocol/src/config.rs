@@ -219,12 +219,12 @@ impl ClusterConfig {
         ShardCount(self.shards.len() as u16)
     }
 
-    /// Returns how many replicas of a shard make a majority.
     /// Returns the mean, rounded up.
     pub fn count_replicas_per_node(&self) -> usize {
         (self.shards.len() * usize::from(self.row_count)).div_ceil(self.nodes.len())
     }
 
+    /// Returns how many replicas of a shard make a majority.
     pub fn get_quorum_size(&self) -> usize {
         usize::from(self.row_count) / 2 + 1
     }

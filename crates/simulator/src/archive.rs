@@ -64,15 +64,13 @@ struct StoreState {
     loss_rate: f64,
     /// The permanently damaged objects, with their last block and their intact content.
     lost_objects: BTreeMap<String, (BlockNumber, Bytes)>,
-    request_count: u64,
     /// For each shard, the end of the last object that any node knows to be recorded.
     recorded_blocks: Vec<BlockNumber>,
 }
 
 impl SimulatedArchive {
     pub(crate) fn new(random: Random) -> Self {
-        let (error_rate, delay, corrupts_writes, originals, request_count, recorded_blocks) =
-            Default::default();
+        let (error_rate, delay, corrupts_writes, originals, recorded_blocks) = Default::default();
         let state = StoreState {
             random,
             error_rate,
@@ -81,14 +79,9 @@ impl SimulatedArchive {
             originals,
             loss_rate: 0.0,
             lost_objects: BTreeMap::new(),
-            request_count,
             recorded_blocks,
         };
         Self { objects: MemoryObjectStore::default(), state: Arc::new(Mutex::new(state)) }
-    }
-
-    pub fn get_request_count(&self) -> u64 {
-        self.lock_state().request_count
     }
 
     pub(crate) fn observe_state(&self, archive: &ArchiveState) {
@@ -229,7 +222,6 @@ impl SimulatedArchive {
 
     fn start_request(&self) -> io::Result<()> {
         let mut state = self.lock_state();
-        state.request_count += 1;
         let error_rate = state.error_rate;
         match state.random.draw_bool(error_rate) {
             true => Err(io::Error::other("the simulated archive failed")),

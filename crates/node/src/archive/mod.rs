@@ -157,6 +157,10 @@ impl Archiver {
         replicas: &mut ReplicaSet,
         context: &mut Context,
     ) -> Vec<ArchiveWork> {
+        assert!(
+            matches!(lane, Lane::Archive | Lane::ArchiveMaintenance),
+            "{lane:?} is not an archive lane"
+        );
         let search_time = self.search_times.entry(lane).or_default();
         let Some(lineage) = lineage.filter(|_| context.now >= *search_time) else {
             return Vec::new();

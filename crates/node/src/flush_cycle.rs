@@ -1,0 +1,87 @@
+//! The steps from accepted batches to a report for the next cut: the flush, which starts the ID
+//! check, the append to the streams, and the report. [`FlushSchedule`] says when each is due.
+
+use mergeledger_protocol::flow::{ExecutionTotals, LoadReport};
+use mergeledger_sequencer::Sequencer;
+
+use crate::context::Context;
+use crate::ingest::{Flush, FlushSchedule, Intake};
+use crate::replica::Replica;
+use crate::replica_set::ReplicaSet;
+use crate::requests::RequestHandler;
+use crate::trace::TraceRing;
+
+/// The flush at a deadline also starts the next interval of the credits and the snapshot throttle.
+pub(crate) fn flush_due_batches(
+    schedule: &mut FlushSchedule,
+    requests: &mut RequestHandler,
+    replicas: &mut ReplicaSet,
+    admission_limit: u64,
+    trace: &mut TraceRing,
+    context: &mut Context,
+) {
+    let flush = schedule.take_due_flush(context.now, requests.has_unreported_batches);
+    if let Some(flush) = flush {
+        tracing::trace!(?flush, unflushed_bytes = requests.unflushed_bytes, "flushing");
+        trace.record_flush(context.now);
+        requests.has_unreported_batches = false;
+    }
+    if flush == Some(Flush::Deadline) {
+        let cost =
+            replicas.get_uncut_cost() + requests.load_meter.sum_costs_after(context.feed.watermark);
+        requests.credits.handle_interval(context.now, admission_limit, cost);
+        context
+            .snapshot_throttle
+            .start_interval(context.feed.config.block_interval, context.log.get_written_bytes());
+    }
+    if flush.is_some() || requests.unflushed_bytes >= context.limits.early_flush_bytes {
+        requests.unflushed_bytes = 0;
+        replicas.iter_mut().for_each(Replica::request_id_check);
+        if !replicas.iter_intakes().any(Intake::is_checking_in_memory) {
+            schedule.schedule_append(context.now);
+        }
+    }
+}
+
+pub(crate) fn append_due_batches(
+    schedule: &mut FlushSchedule,
+    replicas: &mut ReplicaSet,
+    context: &mut Context,
+) {
+    let has_cold_parts = || replicas.iter_intakes().any(Intake::has_cold_parts);
+    if schedule.take_due_append(context.now, has_cold_parts) {
+        replicas.iter_mut().for_each(|replica| replica.append_batches(context));
+        // The last block's effects have waited for this write.
+        context.log.request_write();
+    }
+}
+
+pub(crate) fn send_due_report(
+    schedule: &mut FlushSchedule,
+    requests: &RequestHandler,
+    replicas: &ReplicaSet,
+    sequencer: &mut Sequencer,
+    trace: &mut TraceRing,
+    context: &Context,
+) {
+    let is_settled = || {
+        replicas.iter().all(Replica::is_stream_certified)
+            && !replicas.iter_intakes().any(Intake::is_checking_in_memory)
+            && !context.log.is_write_pending()
+    };
+    if schedule.take_due_report(context.now, is_settled) && context.feed.is_registered() {
+        trace.record_report(context.now);
+        let reports = replicas.iter().filter_map(|replica| replica.create_report(context));
+        let [active_credentials, limited_credentials] = requests.credits.summarize_credentials();
+        let load = LoadReport {
+            lag: replicas.get_progress(context).lag,
+            last_block: requests.load_meter.get_last_load(),
+            processing_time: requests.load_meter.find_processing_time(),
+            execution: ExecutionTotals::default(),
+            demand: requests.credits.sum_demands(),
+            active_credentials,
+            limited_credentials,
+        };
+        sequencer.set_reports(reports.collect(), load);
+    }
+}
