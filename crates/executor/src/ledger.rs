@@ -184,11 +184,12 @@ impl ShardLedger {
     ) -> Result<FinishedBlock, DecodeError> {
         let received = ReceivedEffects::decode(&effects)?;
         if received.link != self.get_next_link() {
-            return Err(DecodeError::from_value(
-                "link of the effects",
+            let message = format!(
+                "effects of {:?} do not chain from {:?}",
                 received.link,
-                self.get_next_link(),
-            ));
+                self.get_next_link()
+            );
+            return Err(DecodeError::InvalidValue(message.into()));
         }
         if received.decisions.input_checksum != compute_input_checksum(&operations) {
             return Err(DecodeError::Malformed("effects belong to other operations"));
