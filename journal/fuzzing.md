@@ -28,6 +28,8 @@ inputs than libFuzzer generates, and came from reading the request path while wr
 | 5 | Review | One frame could ask for 262,144 copies of the configuration or the status | 256 per connection and poll; then `Overloaded` |
 | 6 | Review | An invalid 18-byte batch decodes into 16,384 rows, and no budget counted it | The same limit |
 | 7 | Review | An export's account filter had no limit, and was queued at a fixed cost | It counts towards the key limit |
+| 8 | `archive_object` | A malformed block under correct checksums panicked an export | The read fails |
+| 9 | Review | Unordered spans under a correct checksum could panic the backup audit | They are discarded |
 
 ## Runs
 
@@ -47,6 +49,19 @@ of one to three shorter runs. None failed.
 | `history_file` | 650,889 | 2,195 |
 | `snapshot` | 2,823,173 | 2,812 |
 
+For 0.3.0, `peer_frame` injects at any point of a block, because a sibling's decisions are ignored before their
+entry exists. These runs started from the seeds, except those of the two new targets. None failed after finding 8.
+
+| Target | Seconds | Inputs | Covered edges |
+| --- | ---: | ---: | ---: |
+| `peer_frame` | 300 | 55,804 | 19,046 |
+| `executor` | 240 | 1,599,840 | 4,351 |
+| `archive_object` | 180 | 175,965 | 4,138 |
+| `saved_outcomes` | 120 | 31,337 | 2,639 |
+| `sequencer_message` | 70 | 2,329 | 18,632 |
+| `snapshot` | 60 | 627,465 | 5,291 |
+| `history_file` | 60 | 105,544 | 2,831 |
+
 ## Limits
 
 - These runs are short, above all for the three targets that start a cluster. Those inject into a
@@ -58,3 +73,5 @@ of one to three shorter runs. None failed.
 - The checksums of log records and of history sections are not recomputed, so the decoders behind
   them see mutated content only in the property tests. No target covers the node's log record
   headers or the sequencer's persisted state.
+- No target covers restore points, the audit's state, ID filters or S3 listings. The node in `peer_frame` is no
+  follower and has no archive, so it decodes those messages but takes few of their paths.
