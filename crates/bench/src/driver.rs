@@ -13,10 +13,10 @@ use crate::caller::Caller;
 use crate::cpu_usage::measure_thread;
 use crate::ids::IdGenerator;
 use crate::measurements::Measurements;
+use crate::outcome_totals::OutcomeTotals;
 use crate::pacing::{MAX_BATCH_PAYMENT_COUNT, Pacer};
 use crate::plan::StepPlan;
 use crate::scenario::Scenario;
-use crate::tally::Tally;
 use crate::tracking::{Tracker, TrackerState};
 use crate::traffic::TrafficGenerator;
 use crate::worker::Worker;
@@ -37,13 +37,13 @@ const SWEEP_INTERVAL_MICROS: u64 = 3_000_000;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct StepResult {
     pub measurements: Measurements,
-    pub tally: Tally,
+    pub totals: OutcomeTotals,
 }
 
 impl StepResult {
     pub fn merge_from(&mut self, other: Self) {
         self.measurements.merge_from(&other.measurements);
-        self.tally.merge_from(other.tally);
+        self.totals.merge_from(other.totals);
     }
 }
 

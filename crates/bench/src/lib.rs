@@ -4,7 +4,7 @@
 //! rate, and compares a final scan with the committed payments (`verification`). Within a step, each
 //! thread's `driver` draws payments (`scenario`, `traffic`) when they are due (`pacing`) and
 //! follows them to their outcomes (`tracking`). Several generator processes coordinate through the
-//! ledger itself (`team`, `mailbox`). See `journal/benchmark-verification.md`.
+//! ledger itself (`generator_group`, `mailbox`). See `journal/benchmark-verification.md`.
 
 mod accounts;
 mod arguments;
@@ -13,11 +13,13 @@ mod caller;
 mod cpu_usage;
 mod driver;
 mod duplicates;
+mod generator_group;
 mod greedy;
 mod http;
 mod ids;
 mod mailbox;
 mod measurements;
+mod outcome_totals;
 mod pacing;
 mod plan;
 mod rate_shape;
@@ -28,8 +30,6 @@ mod scenario;
 mod serial_ledger;
 mod session;
 mod setup;
-mod tally;
-mod team;
 mod tracking;
 mod traffic;
 mod verification;

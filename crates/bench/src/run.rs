@@ -11,14 +11,14 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::accounts::{ASSET, ASSET_CODE, INDEX_COUNT, MAX_WALLET_COUNT};
+use crate::generator_group::GeneratorGroup;
 use crate::ids::get_unix_time;
+use crate::outcome_totals::{OutcomeTotals, ViolationList};
 use crate::plan::{Load, StepPlan};
 use crate::scenario::{PAYROLL_PAYMENT_COUNT, Scenario};
 use crate::serial_ledger::compute_serial_share;
 use crate::session::Session;
 use crate::setup::{create_hot_accounts, find_missing_chunks, register_asset};
-use crate::tally::{Tally, ViolationList};
-use crate::team::Team;
 use crate::verification::{
     LedgerDigest, ScanPurpose, check_audit, check_hot_accounts, check_payroll, check_samples,
     scan_ledger,
@@ -70,13 +70,13 @@ struct Run<'a> {
 /// The state that generator 0 carries from step to step.
 struct Leader<'a> {
     run: &'a Run<'a>,
-    team: Team,
+    group: GeneratorGroup,
     random: SmallRng,
     checksum_seed: u64,
     step_count: usize,
     expected: LedgerDigest,
     /// Of all steps so far, without the flows, which are checked per step.
-    tally: Tally,
+    totals: OutcomeTotals,
 }
 
 impl Run<'_> {
@@ -104,19 +104,21 @@ impl Run<'_> {
 
     async fn lead_steps(&self) -> Result<(Vec<StepReport>, ViolationList), BenchError> {
         let BenchArguments { workload, generator_count, rate, .. } = self.arguments;
-        let team = Team::open_run(self.control.clone(), generator_count.get(), *workload).await?;
+        let group =
+            GeneratorGroup::open_run(self.control.clone(), generator_count.get(), *workload)
+                .await?;
         let mut random = SmallRng::seed_from_u64(self.seed);
         let checksum_seed = random.random();
         self.print_progress(format_args!("scanning the opening balances"));
         let expected = scan_ledger(&self.control, checksum_seed, ScanPurpose::Opening).await?;
         let mut leader = Leader {
             run: self,
-            team,
+            group,
             random,
             checksum_seed,
             step_count: 0,
             expected,
-            tally: Tally::default(),
+            totals: OutcomeTotals::default(),
         };
         self.print_progress(format_args!("running {} with seed {}", workload.name, self.seed));
         let mut steps = Vec::new();
@@ -133,7 +135,7 @@ impl Run<'_> {
     async fn follow_steps(&self) -> Result<(Vec<StepReport>, ViolationList), BenchError> {
         let BenchArguments { workload, generator_index, generator_count, .. } = self.arguments;
         self.print_progress(format_args!("waiting for generator 0"));
-        let team = Team::join_run(
+        let group = GeneratorGroup::join_run(
             self.control.clone(),
             generator_count.get(),
             *generator_index,
@@ -141,11 +143,11 @@ impl Run<'_> {
         )
         .await?;
         let (mut steps, mut violations) = (Vec::new(), ViolationList::default());
-        while let Some(plan) = team.wait_for_step(steps.len()).await? {
+        while let Some(plan) = group.wait_for_step(steps.len()).await? {
             let result = self.workers.run_step(&plan, &Arc::new(Scenario::new(&plan))).await?;
-            team.publish_result(steps.len(), *generator_index, &result).await?;
+            group.publish_result(steps.len(), *generator_index, &result).await?;
             steps.push(StepReport::new(&plan, &result.measurements));
-            violations.merge_from(result.tally.violations);
+            violations.merge_from(result.totals.violations);
         }
         Ok((steps, violations))
     }
@@ -238,25 +240,25 @@ impl Leader<'_> {
         if arguments.generator_count.get() > 1 {
             plan.start_time = get_unix_time() + START_DELAY + plan.block_interval;
         }
-        self.team.publish_step(self.step_count, Some(&plan)).await?;
+        self.group.publish_step(self.step_count, Some(&plan)).await?;
         let mut result = workers.run_step(&plan, &scenario).await?;
-        self.team
+        self.group
             .collect_results(self.step_count)
             .await?
             .into_iter()
             .for_each(|other| result.merge_from(other));
         self.step_count += 1;
 
-        check_hot_accounts(&plan, &scenario, &mut result.tally);
+        check_hot_accounts(&plan, &scenario, &mut result.totals);
         if plan.workload.name == Workload::Payroll {
             check_payroll(
                 plan.workload.payroll_cap,
                 &result.measurements,
-                &mut result.tally.violations,
+                &mut result.totals.violations,
             );
         }
-        result.tally.flows.clear();
-        self.tally.merge_from(result.tally);
+        result.totals.flows.clear();
+        self.totals.merge_from(result.totals);
         let mut report = StepReport::new(&plan, &result.measurements);
         if plan.workload.name == Workload::Pools {
             let payment_count = report.submitted;
@@ -270,13 +272,13 @@ impl Leader<'_> {
 
     async fn verify_ledger(mut self) -> Result<ViolationList, BenchError> {
         let control = &self.run.control;
-        self.team.publish_step(self.step_count, None).await?;
+        self.group.publish_step(self.step_count, None).await?;
         self.run.print_progress(format_args!("verifying"));
         let actual = scan_ledger(control, self.checksum_seed, ScanPurpose::Closing).await?;
-        self.expected.balances.merge_from(self.tally.balance_change);
+        self.expected.balances.merge_from(self.totals.balance_change);
         let mut violations = mem::take(&mut self.expected).compare_with_scan(actual);
-        violations.merge_from(self.tally.violations);
-        check_samples(control, &self.tally.samples, &mut violations).await?;
+        violations.merge_from(self.totals.violations);
+        check_samples(control, &self.totals.samples, &mut violations).await?;
         check_audit(control, &mut violations).await?;
         self.run.print_progress(format_args!("{} violations", violations.count));
         Ok(violations)

@@ -1,4 +1,4 @@
-//! Follows one thread's batches and reads to their results, and measures and tallies them.
+//! Follows one thread's batches and reads to their results, and measures and sums them.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -95,7 +95,7 @@ impl Tracker {
     }
 
     fn add_violation(&self, message: String) {
-        self.lock_state().result.tally.violations.add_violation(message);
+        self.lock_state().result.totals.violations.add_violation(message);
     }
 
     fn get_caller(&self, caller_index: usize) -> &Caller {
@@ -117,7 +117,7 @@ impl Tracker {
         }
         let batch = Batch { caller_index, operations, payment_count, schedule };
         let outcomes = self.collect_outcomes(&batch).await?;
-        self.tally_outcomes(&batch, &outcomes);
+        self.record_outcomes(&batch, &outcomes);
         let operations = &batch.operations;
         for (index, original) in (payment_count..).zip(originals) {
             let expected = match original {
@@ -192,14 +192,14 @@ impl Tracker {
         }
     }
 
-    fn tally_outcomes(&self, batch: &Batch, outcomes: &BatchOutcomes) {
+    fn record_outcomes(&self, batch: &Batch, outcomes: &BatchOutcomes) {
         let Batch { ref operations, payment_count, schedule, .. } = *batch;
         let TrackerState { pacer, result } = &mut *self.lock_state();
         for block in outcomes.find_commit_blocks(payment_count) {
             let is_committed = |index| {
                 index < payment_count && outcomes.get_outcome(index) == Outcome::Committed { block }
             };
-            result.tally.add_commits(
+            result.totals.add_commits(
                 &self.plan,
                 self.scenario.hot_accounts.len(),
                 block,
@@ -209,7 +209,7 @@ impl Tracker {
         }
         result.measurements.operation_count += operations.len() as u64;
         if let Some(schedule) = schedule {
-            result.tally.offer_sample(operations.get_rows()[0].id, outcomes.get_outcome(0));
+            result.totals.offer_sample(operations.get_rows()[0].id, outcomes.get_outcome(0));
             result.measurements.submitted_count +=
                 if schedule.is_measured { schedule.payment_count } else { 0 };
             pacer.complete_batch(schedule, self.get_elapsed_micros());

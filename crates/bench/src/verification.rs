@@ -1,4 +1,4 @@
-//! Compares the ledger with the tallies of a run.
+//! Compares the ledger with the totals of a run.
 
 use mergeledger_checker::HistoryEvent;
 use mergeledger_client::Consistency;
@@ -7,10 +7,10 @@ use mergeledger_types::{Account, BlockNumber, Outcome, PaymentId, RefusalReason}
 use crate::BenchError;
 use crate::accounts::{ASSET, get_account_id};
 use crate::measurements::Measurements;
+use crate::outcome_totals::{BalanceDigest, OutcomeTotals, ViolationList};
 use crate::plan::StepPlan;
 use crate::scenario::{PAYROLL_ALLOWANCE, PAYROLL_PAYMENT_COUNT, Scenario};
 use crate::session::{Session, retry_request};
-use crate::tally::{BalanceDigest, Tally, ViolationList};
 
 /// A summary of the benchmark's accounts at one block.
 #[derive(Clone, Default)]
@@ -101,17 +101,17 @@ async fn scan_ledger_once(
 
 /// Replays the merged flows of all generators against each hot account's limits. Floors and
 /// ceilings hold at the end of each block, and caps apply to a block's gross flows.
-pub fn check_hot_accounts(plan: &StepPlan, scenario: &Scenario, tally: &mut Tally) {
-    if let Some((block, _)) = tally.flows.range(..=plan.opening_block).next() {
+pub fn check_hot_accounts(plan: &StepPlan, scenario: &Scenario, totals: &mut OutcomeTotals) {
+    if let Some((block, _)) = totals.flows.range(..=plan.opening_block).next() {
         let message = format!(
             "payments submitted after block {} committed in block {block}",
             plan.opening_block
         );
-        tally.violations.add_violation(message);
+        totals.violations.add_violation(message);
     }
     for (rank, account) in scenario.hot_accounts.iter().enumerate() {
         let (mut balance, limits) = (i128::from(account.opening_balance), account.limits);
-        for (block, flows) in &tally.flows {
+        for (block, flows) in &totals.flows {
             let (debited, credited) = (flows[rank].debited_amount, flows[rank].credited_amount);
             let next_balance = balance + i128::from(credited) - i128::from(debited);
             if !(i128::from(limits.floor)..=i128::from(limits.ceiling)).contains(&next_balance)
@@ -119,7 +119,7 @@ pub fn check_hot_accounts(plan: &StepPlan, scenario: &Scenario, tally: &mut Tall
                 || limits.credit_cap_per_block.is_some_and(|cap| credited > cap)
             {
                 let id = get_account_id(plan.first_hot_index + rank as u64);
-                tally.violations.add_violation(format!(
+                totals.violations.add_violation(format!(
                     "block {block} debited {debited} and credited {credited} on account {id}, \
                      which had balance {balance} and {limits:?}"
                 ));
@@ -191,16 +191,17 @@ mod tests {
     const HOT_INDEX: u64 = MAX_WALLET_COUNT;
 
     /// Each (block, payer index, payee index, amount) is committed through another generator.
-    fn tally_commits(plan: &StepPlan, commits: &[(u64, u64, u64, u64)]) -> Tally {
-        let mut merged = Tally::default();
+    fn record_commits(plan: &StepPlan, commits: &[(u64, u64, u64, u64)]) -> OutcomeTotals {
+        let mut merged = OutcomeTotals::default();
         for &(block, from, to, amount) in commits {
-            let (mut tally, mut operations) = (Tally::default(), OperationTable::default());
+            let (mut totals, mut operations) =
+                (OutcomeTotals::default(), OperationTable::default());
             let leg =
                 Leg { from: get_account_id(from), to: get_account_id(to), amount, asset: ASSET };
             operations.push_plain_transfer(PaymentId(0), leg);
             let hot_count = Scenario::new(plan).hot_accounts.len();
-            tally.add_commits(plan, hot_count, BlockNumber(block), &operations, |_| true);
-            merged.merge_from(tally);
+            totals.add_commits(plan, hot_count, BlockNumber(block), &operations, |_| true);
+            merged.merge_from(totals);
         }
         merged
     }
@@ -225,7 +226,7 @@ mod tests {
     fn detects_each_wrong_final_state() {
         let plan = StepPlan::create_for_test(Workload::Uniform);
         let mut expected = digest_balances(&plan, &[100, 0, 0]);
-        expected.balances.merge_from(tally_commits(&plan, &[(11, 0, 1, 7)]).balance_change);
+        expected.balances.merge_from(record_commits(&plan, &[(11, 0, 1, 7)]).balance_change);
         let cases: [(&str, &[i64], u64); 7] = [
             ("correct", &[93, 7, 0], 0),
             ("lost payment", &[100, 0, 0], 1),
@@ -250,9 +251,9 @@ mod tests {
         let count_violations = |payroll_cap, commits: &[_]| {
             let mut plan = StepPlan::create_for_test(Workload::Payroll);
             plan.workload.payroll_cap = payroll_cap;
-            let mut tally = tally_commits(&plan, commits);
-            check_hot_accounts(&plan, &Scenario::new(&plan), &mut tally);
-            tally.violations.count
+            let mut totals = record_commits(&plan, commits);
+            check_hot_accounts(&plan, &Scenario::new(&plan), &mut totals);
+            totals.violations.count
         };
         let debit = |block, amount| (block, HOT_INDEX, 1, amount);
         for has_cap in [false, true] {
@@ -278,9 +279,9 @@ mod tests {
         let scenario = Scenario::new(&plan);
         let credit = (11, 1, HOT_INDEX, scenario.hot_accounts[0].opening_balance + 1);
         for (debit_block, violation_count) in [(11, 0), (12, 1)] {
-            let mut tally = tally_commits(&plan, &[credit, (debit_block, HOT_INDEX, 1, 1)]);
-            check_hot_accounts(&plan, &scenario, &mut tally);
-            assert_eq!(tally.violations.count, violation_count);
+            let mut totals = record_commits(&plan, &[credit, (debit_block, HOT_INDEX, 1, 1)]);
+            check_hot_accounts(&plan, &scenario, &mut totals);
+            assert_eq!(totals.violations.count, violation_count);
         }
     }
 

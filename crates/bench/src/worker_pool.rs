@@ -11,12 +11,12 @@ use crate::assignment::assign_clients;
 use crate::driver::{StepResult, drive_step};
 use crate::greedy::GreedyCaller;
 use crate::ids::get_unix_time;
+use crate::outcome_totals::MAX_SAMPLE_COUNT;
 use crate::plan::StepPlan;
 use crate::runtime::BackgroundRuntime;
 use crate::scenario::Scenario;
 use crate::session::Session;
 use crate::setup::{CONCURRENT_CHUNK_COUNT, create_wallets};
-use crate::tally::MAX_SAMPLE_COUNT;
 use crate::worker::Worker;
 use crate::{BenchArguments, BenchError};
 
@@ -89,7 +89,7 @@ impl WorkerPool {
         let mut merged = StepResult::default();
         results?.into_iter().for_each(|result| merged.merge_from(result));
         merged.measurements.greedy = greedy.transpose()?;
-        merged.tally.limit_samples(MAX_SAMPLE_COUNT.div_ceil(self.generator_count));
+        merged.totals.limit_samples(MAX_SAMPLE_COUNT.div_ceil(self.generator_count));
         Ok(merged)
     }
 }

@@ -5,7 +5,7 @@ use mergeledger_types::{
     Account, AssetId, Body, OperationTable, Refusal, RefusalReason, ShardCount, StoredOperation,
 };
 
-use crate::admission::{Admission, resolve_repeats};
+use crate::deduplication::{Deduplication, resolve_repeats};
 use crate::effects::{Decisions, Supply, SupplyByAsset, compute_input_checksum};
 use crate::inbox::Inbox;
 use crate::message::Outbox;
@@ -36,14 +36,14 @@ impl StagedBlock {
     /// Returns the block and its messages of step 0, both without a deferred queue.
     pub fn new(
         input: BlockInput,
-        admission: &mut Admission,
+        deduplication: &mut Deduplication,
         options: LedgerOptions,
     ) -> (Self, Outbox) {
         let options = options.select_rules(input.rules_version);
         let worklist = Worklist { queue: &DeferredQueue::default(), input: &input.operations };
         let input_checksum = compute_input_checksum(&input.operations);
         let (mut requests, supply_positions) =
-            classify_operations(worklist, admission, &input.assets, options.shard_count);
+            classify_operations(worklist, deduplication, &input.assets, options.shard_count);
         if options.has_netting() {
             // History keeps no order within a block, and a restore must apply updates as they were.
             requests.sort_by_key(|request| {
@@ -53,11 +53,11 @@ impl StagedBlock {
             });
         }
         let (requester, outbox) =
-            Requester::start_first_pass(worklist, &admission.admitted, requests, options);
+            Requester::start_first_pass(worklist, &deduplication.admitted, requests, options);
         let decisions = Decisions {
             timestamp_micros: input.timestamp_micros,
             input_checksum,
-            dispositions: std::mem::take(&mut admission.dispositions),
+            dispositions: std::mem::take(&mut deduplication.dispositions),
             may_have_deferrals: false,
             supply_changes: SupplyByAsset::new(),
         };
@@ -187,7 +187,7 @@ impl StagedBlock {
 /// creations in an unregistered asset; no account has one, so payments need no such check.
 fn classify_operations(
     worklist: Worklist,
-    admission: &mut Admission,
+    deduplication: &mut Deduplication,
     assets: &[AssetId],
     shard_count: ShardCount,
 ) -> (Vec<AccountRequest>, Vec<Position>) {
@@ -195,7 +195,7 @@ fn classify_operations(
     let has_other_bodies = [worklist.input, &worklist.queue.operations]
         .iter()
         .any(|table| table.may_have_other_bodies());
-    for &position in if has_other_bodies { &admission.admitted[..] } else { &[] } {
+    for &position in if has_other_bodies { &deduplication.admitted[..] } else { &[] } {
         let item = worklist.get_item(position);
         let account = match item.get_other_body() {
             None | Some(Body::Transfer { .. } | Body::Cancel) => continue,
@@ -209,7 +209,7 @@ fn classify_operations(
             ) if assets.binary_search(&asset).is_err() => {
                 let refusal =
                     Refusal { reason: RefusalReason::AssetNotFound, account: Some(account) };
-                admission.dispositions.push((position, Disposition::Refused(refusal)));
+                deduplication.dispositions.push((position, Disposition::Refused(refusal)));
                 continue;
             }
             Some(&(Body::CreateAccount { account, .. } | Body::UpdateAccount { account, .. })) => {

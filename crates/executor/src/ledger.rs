@@ -18,7 +18,7 @@ use crate::options::LedgerOptions;
 use crate::pipeline::{BlockStarter, StartedBlock};
 use crate::requester::combine_queue;
 use crate::settlement::{Settlement, collect_results, settle_block, validate_dispositions};
-use crate::state::ShardState;
+use crate::state::LedgerState;
 use crate::versions::{BeforeImage, Snapshot};
 use crate::worklist::Worklist;
 use crate::{
@@ -32,7 +32,7 @@ use crate::{
 /// copy one, call [`Self::apply_effects`]. Reads see only committed state, also
 /// while a block is staged; those that take a block return `None` if it is not readable.
 pub struct ShardLedger {
-    state: ShardState,
+    state: LedgerState,
     staged_block: Option<StagedBlock>,
     /// Consecutive, and ending with that of the newest block.
     before_images: VecDeque<BeforeImage>,
@@ -42,7 +42,7 @@ pub struct ShardLedger {
 impl ShardLedger {
     /// Creates an empty ledger at block 0.
     pub fn new(shard: ShardId, shard_count: ShardCount, seed: HashSeed) -> Self {
-        Self::from_state(ShardState::new(shard, shard_count, seed))
+        Self::from_state(LedgerState::new(shard, shard_count, seed))
     }
 
     /// Loads a checkpoint. No block before it is readable.
@@ -52,10 +52,10 @@ impl ShardLedger {
         seed: HashSeed,
         bytes: &[u8],
     ) -> Result<Self, DecodeError> {
-        ShardState::decode_checkpoint(shard, shard_count, seed, bytes).map(Self::from_state)
+        LedgerState::decode_checkpoint(shard, shard_count, seed, bytes).map(Self::from_state)
     }
 
-    fn from_state(state: ShardState) -> Self {
+    fn from_state(state: LedgerState) -> Self {
         Self {
             state,
             staged_block: None,
@@ -176,7 +176,7 @@ impl ShardLedger {
 
     /// Commits the next block from another replica's effects, with the same result as executing
     /// `operations`. Drops a staged block. An error leaves the committed state unchanged; effects
-    /// that are damaged or belong to another block or input also leave the staged block.
+    /// that are corrupt or belong to another block or input also leave the staged block.
     pub fn apply_effects(
         &mut self,
         operations: OperationTable,
@@ -214,7 +214,7 @@ impl ShardLedger {
         let staged_block = self.staged_block.take().expect("the finished block is staged");
         let (operations, decisions, owner) = staged_block.finish_block(&self.state.queue);
         let link = self.get_next_link();
-        let ShardState { table, account_count, .. } = &mut self.state;
+        let LedgerState { table, account_count, .. } = &mut self.state;
         let (changes, statistics) = owner.apply_usages(table, *account_count);
         let applied = encode_effects(link, decisions, changes);
         self.commit_effects(operations, applied, statistics)

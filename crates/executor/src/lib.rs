@@ -14,8 +14,8 @@
 //! The crate is pure. Messages and effects are functions of the committed state and the block's
 //! input, so they are byte-identical on all replicas of a shard.
 
-mod admission;
 mod combiner;
+mod deduplication;
 mod delta;
 mod demand;
 mod division;
@@ -55,7 +55,7 @@ use mergeledger_types::{
     AssetId, BlockNumber, DecidedBlock, OperationTable, Outcome, PaymentId, StoredOperation,
 };
 
-pub use admission::compute_repeat_result;
+pub use deduplication::compute_repeat_result;
 pub use hash::HashSeed;
 pub use id_set::IdSet;
 pub use inbox::Inbox;

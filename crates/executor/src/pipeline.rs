@@ -37,10 +37,11 @@ impl BlockStarter {
         earlier_ids: &[Arc<IdSet>],
     ) -> (StartedBlock, Outbox) {
         let block = input.block;
-        let mut admission = crate::admission::admit_operations(&input, earlier_ids, self.0.seed);
-        let (staged_block, outbox) = StagedBlock::new(input, &mut admission, self.0);
+        let mut deduplication =
+            crate::deduplication::deduplicate_operations(&input, earlier_ids, self.0.seed);
+        let (staged_block, outbox) = StagedBlock::new(input, &mut deduplication, self.0);
         let (unresolved_indices, first_ids) =
-            (admission.unresolved_indices, Arc::new(admission.first_ids));
+            (deduplication.unresolved_indices, Arc::new(deduplication.first_ids));
         (StartedBlock { block, staged_block, unresolved_indices, first_ids }, outbox)
     }
 }

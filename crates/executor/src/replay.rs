@@ -17,7 +17,7 @@ use mergeledger_types::{
 use crate::effects::Supply;
 use crate::hash::HashSeed;
 use crate::priority::compute_first_shard;
-use crate::state::ShardState;
+use crate::state::LedgerState;
 use crate::table::AccountTable;
 
 #[derive(Debug, PartialEq, thiserror::Error)]
@@ -43,7 +43,7 @@ pub struct Replay {
 }
 
 struct Target {
-    state: ShardState,
+    state: LedgerState,
     /// Of the current block. They are applied together, so that their cache misses overlap.
     changed_accounts: Vec<AccountId>,
     differences: Vec<i64>,
@@ -78,7 +78,7 @@ impl Replay {
     ) -> Self {
         let create_target = |shard| {
             target_shards.contains(&shard).then(|| Target {
-                state: ShardState::new(shard, target_count, seed),
+                state: LedgerState::new(shard, target_count, seed),
                 changed_accounts: Vec::new(),
                 differences: Vec::new(),
                 pending_differences: BTreeMap::new(),
@@ -102,7 +102,7 @@ impl Replay {
     /// Must precede all outcomes. Drops the deferred queue, whose payments have no outcome.
     pub fn load_checkpoint(&mut self, source: ShardId, bytes: &[u8]) -> Result<(), ReplayError> {
         let state =
-            ShardState::decode_checkpoint(source, self.get_source_count(), self.seed, bytes)
+            LedgerState::decode_checkpoint(source, self.get_source_count(), self.seed, bytes)
                 .and_then(|state| match state.block == self.checkpoint_blocks[source.to_index()] {
                     true => Ok(state),
                     false => Err(DecodeError::from_value(
@@ -263,7 +263,7 @@ impl Target {
             return Err(ReplayError::Inconsistent(account, "has payments, but is never created"));
         }
         let account_count = self.state.table.get_account_count();
-        let state = ShardState { block, account_count, ..self.state };
+        let state = LedgerState { block, account_count, ..self.state };
         for account in (0..account_count).map(|index| state.table.get_account(index)) {
             if !(account.limits.floor..=account.limits.ceiling).contains(&account.balance) {
                 return Err(ReplayError::Inconsistent(account.id, "is outside its limits"));

@@ -5,7 +5,7 @@
 use mergeledger_protocol::{DecodeError, client::OperationResult};
 use mergeledger_types::{BlockNumber, DecidedBlock, OperationTable, Outcome};
 
-use crate::admission::ID_CONFLICT;
+use crate::deduplication::ID_CONFLICT;
 use crate::effects::Decisions;
 use crate::worklist::{DeferredQueue, Disposition, Position, Worklist, find_disposition};
 use crate::{BlockResults, MAX_AGE};

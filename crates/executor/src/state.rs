@@ -13,7 +13,7 @@ use crate::hash::HashSeed;
 use crate::table::{AccountIndex, AccountTable};
 use crate::worklist::DeferredQueue;
 
-pub struct ShardState {
+pub struct LedgerState {
     pub shard: ShardId,
     pub shard_count: ShardCount,
     pub block: BlockNumber,
@@ -38,7 +38,7 @@ struct Header {
     deferred_operations: Vec<Operation>,
 }
 
-impl ShardState {
+impl LedgerState {
     pub fn new(shard: ShardId, shard_count: ShardCount, seed: HashSeed) -> Self {
         assert!(
             shard.0 < shard_count.0,

@@ -8,9 +8,9 @@ use mergeledger_protocol::status::NodeCounters;
 use mergeledger_storage::Store;
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId};
 
-use crate::feed::Feed;
 use crate::log::LogWriter;
 use crate::outgoing::Outgoing;
+use crate::sequencer_view::SequencerView;
 use crate::throttle::SnapshotThrottle;
 use crate::{NodeError, NodeLimits};
 
@@ -19,7 +19,7 @@ pub(crate) struct Context {
     pub now: MonotonicTime,
     pub hash_seed: HashSeed,
     pub limits: NodeLimits,
-    pub feed: Feed,
+    pub feed: SequencerView,
     pub log: LogWriter,
     pub store: Store,
     pub outgoing: Outgoing,

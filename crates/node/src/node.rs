@@ -19,7 +19,6 @@ use crate::archive::{Archiver, request_checks};
 use crate::backup::{BackupSource, Restore, Restorer};
 use crate::context::Context;
 use crate::exchange::Exchange;
-use crate::feed::Feed;
 use crate::flush_cycle::{append_due_batches, flush_due_batches, send_due_report};
 use crate::identity::Identity;
 use crate::ingest::{Credits, FlushSchedule, Intake};
@@ -32,6 +31,7 @@ use crate::replica_set::ReplicaSet;
 use crate::requests::{RequestHandler, Roles, authenticate_principal};
 use crate::retention::{Retention, request_backup_checkpoint};
 use crate::scrub::Scrub;
+use crate::sequencer_view::SequencerView;
 use crate::status::collect_status;
 use crate::throttle::SnapshotThrottle;
 use crate::trace::TraceRing;
@@ -136,7 +136,7 @@ impl Node {
                 now,
                 hash_seed,
                 limits,
-                feed: Feed::new(genesis),
+                feed: SequencerView::new(genesis),
                 log,
                 store,
                 outgoing: Outgoing::new(node),
@@ -488,7 +488,7 @@ impl Node {
                 }
                 SequencerOutput::CurrentBlock { request, block } => {
                     #[cfg(feature = "planted-bugs")]
-                    let block = crate::planted_bugs::forge_current_block(block, context);
+                    let block = crate::planted_bugs::inject_current_block(block, context);
                     control.answer_request(request, Response::CurrentBlock(block), context);
                 }
                 SequencerOutput::Stop(reason) => {
@@ -543,7 +543,7 @@ impl Node {
         let waiters: Vec<_> =
             self.replicas.iter().filter_map(|replica| replica.get_waiter(context)).collect();
         #[cfg(feature = "planted-bugs")]
-        crate::planted_bugs::forge_late_grants(&waiters, &mut self.exchange, context);
+        crate::planted_bugs::inject_late_grants(&waiters, &mut self.exchange, context);
         self.exchange.bypass_late_sources(waiters.into_iter(), context);
         // Before that, the replicas that need the log do not exist yet.
         if context.feed.is_registered() {

@@ -78,12 +78,12 @@ pub(crate) fn is_planted(bug: PlantedBug) -> bool {
 }
 
 /// Implements [`PlantedBug::CurrentBlockIsWatermark`].
-pub(crate) fn forge_current_block(block: BlockNumber, context: &Context) -> BlockNumber {
+pub(crate) fn inject_current_block(block: BlockNumber, context: &Context) -> BlockNumber {
     if is_planted(PlantedBug::CurrentBlockIsWatermark) { context.feed.watermark } else { block }
 }
 
 /// Implements [`PlantedBug::EarlyReplyOmitsUndecided`].
-pub(crate) fn forge_early_results(mut results: BlockResults) -> BlockResults {
+pub(crate) fn inject_early_results(mut results: BlockResults) -> BlockResults {
     if is_planted(PlantedBug::EarlyReplyOmitsUndecided) {
         results.exceptions.retain(|entry| entry.1 != OperationResult::Deferred);
     }
@@ -91,7 +91,7 @@ pub(crate) fn forge_early_results(mut results: BlockResults) -> BlockResults {
 }
 
 /// Implements [`PlantedBug::ReplyOmitsSkippedOperations`].
-pub(crate) fn forge_skipped_results(
+pub(crate) fn inject_skipped_results(
     mut exceptions: Vec<(u32, OperationResult)>,
     skipped_indices: &[u32],
 ) -> Vec<(u32, OperationResult)> {
@@ -102,7 +102,7 @@ pub(crate) fn forge_skipped_results(
 }
 
 /// Implements [`PlantedBug::IdWindowHasGap`] and [`PlantedBug::ExpiredEntryExecutes`].
-pub(crate) fn forge_checked_block(block: BlockNumber, oldest_block: BlockNumber) -> BlockNumber {
+pub(crate) fn inject_checked_block(block: BlockNumber, oldest_block: BlockNumber) -> BlockNumber {
     match PLANTED_BUG.get() {
         Some(PlantedBug::IdWindowHasGap) if block >= oldest_block => block + 1,
         Some(PlantedBug::ExpiredEntryExecutes) => block.max(oldest_block),
@@ -111,7 +111,7 @@ pub(crate) fn forge_checked_block(block: BlockNumber, oldest_block: BlockNumber)
 }
 
 /// Implements [`PlantedBug::MissingGrantIsFull`].
-pub(crate) fn forge_late_grants(waiters: &[Waiter], exchange: &mut Exchange, context: &Context) {
+pub(crate) fn inject_late_grants(waiters: &[Waiter], exchange: &mut Exchange, context: &Context) {
     let is_late_grant = |waiter: &&Waiter| {
         is_planted(PlantedBug::MissingGrantIsFull)
             && waiter.round.step == 1

@@ -87,7 +87,7 @@ impl ReplicaSet {
             LagState::Current
         };
         let mut progress = NodeProgress { lag, last_cut_block, finished_block: last_cut_block };
-        for replica in self.iter().filter(|replica| replica.is_voter()) {
+        for replica in self.iter().filter(|replica| replica.is_active()) {
             progress.lag = progress.lag.max(replica.get_lag_state(context));
             progress.finished_block = progress.finished_block.min(replica.get_finished_block());
         }
@@ -96,7 +96,7 @@ impl ReplicaSet {
 
     /// Returns the newest block that all voting replicas have finished, if there are any.
     pub fn find_finished_block(&self) -> Option<BlockNumber> {
-        self.iter().filter(|replica| replica.is_voter()).map(Replica::get_finished_block).min()
+        self.iter().filter(|replica| replica.is_active()).map(Replica::get_finished_block).min()
     }
 
     pub fn iter_intakes(&self) -> impl Iterator<Item = &Intake> {

@@ -142,7 +142,7 @@ impl RequestHandler {
             Request::Query { shard, block, query } => {
                 let query =
                     PendingQuery { address, selector: block, query, arrival_time: context.now };
-                find_voter(roles.replicas, shard)?.queue_query(query, context)?;
+                find_active_replica(roles.replicas, shard)?.queue_query(query, context)?;
             }
             Request::Submit { shard, batch } => {
                 self.accept_batch(
@@ -167,7 +167,7 @@ impl RequestHandler {
         replicas: &mut ReplicaSet,
         context: &mut Context,
     ) -> Result<(), Rejection> {
-        let replica = find_voter(replicas, shard)?;
+        let replica = find_active_replica(replicas, shard)?;
         if !replica.is_serving(context) {
             return Err(Rejection::Unavailable);
         }
@@ -230,6 +230,9 @@ fn authorize_command(
     if is_available { Ok(()) } else { Err(Rejection::Unavailable) }
 }
 
-fn find_voter(replicas: &mut ReplicaSet, shard: ShardId) -> Result<&mut Replica, Rejection> {
-    replicas.find_replica(shard).filter(|replica| replica.is_voter()).ok_or(Rejection::WrongNode)
+fn find_active_replica(
+    replicas: &mut ReplicaSet,
+    shard: ShardId,
+) -> Result<&mut Replica, Rejection> {
+    replicas.find_replica(shard).filter(|replica| replica.is_active()).ok_or(Rejection::WrongNode)
 }

@@ -82,7 +82,7 @@ impl Retention {
         let needed_segments = replicas.iter().filter_map(Replica::find_oldest_needed_segment);
         let segment = needed_segments.fold(first_kept_segment, u64::min);
         if segment > oldest_segment {
-            replicas.iter_mut().for_each(|replica| replica.forget_segments_before(segment));
+            replicas.iter_mut().for_each(|replica| replica.remove_segments_before(segment));
             context.log.remove_segments_before(segment);
         }
         // A failed writer's last entries are neither cut nor closed until its shard's epoch changes.

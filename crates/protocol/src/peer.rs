@@ -113,7 +113,7 @@ pub enum ReplicaMessage {
         block: BlockNumber,
         digest: u128,
     },
-    /// An idle writer's probe. A voter answers with `Pong` after its next log write, or under peer
+    /// An idle writer's probe. An active replica answers with `Pong` after its next log write, or under peer
     /// protocol 2 if it has made `watermark` durable.
     Ping {
         watermark: BlockNumber,

@@ -38,14 +38,15 @@ impl Routes {
     /// *substitute*. The siblings of a substituted node take its shards in turn.
     pub fn find_sender(&self, config: &ClusterConfig, shard: ShardId, row: u8) -> NodeId {
         let replicas = &config.get_placement(shard).replicas;
-        let home = replicas[usize::from(row)];
+        let row_replica = replicas[usize::from(row)];
         // The only node of a row sends to nobody, so its substitution only moves its clients.
-        let is_home = |placement: &ShardPlacement| placement.replicas[usize::from(row)] == home;
-        if !self.is_substituted(home) || config.shards.iter().all(is_home) {
-            return home;
+        let is_row_replica =
+            |placement: &ShardPlacement| placement.replicas[usize::from(row)] == row_replica;
+        if !self.is_substituted(row_replica) || config.shards.iter().all(is_row_replica) {
+            return row_replica;
         }
         let siblings = replicas.iter().copied().filter(|&node| !self.is_substituted(node));
         let index = shard.to_index().checked_rem(siblings.clone().count());
-        index.and_then(|index| siblings.clone().nth(index)).unwrap_or(home)
+        index.and_then(|index| siblings.clone().nth(index)).unwrap_or(row_replica)
     }
 }

@@ -150,7 +150,7 @@ proptest! {
     }
 
     #[test]
-    fn damaged_batch_decodes_consistently_or_fails(
+    fn corrupt_batch_decodes_consistently_or_fails(
         operations in generate_operations(), index: prop::sample::Index, byte: u8,
     ) {
         let mut bytes = encode_table(&operations);

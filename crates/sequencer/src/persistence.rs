@@ -77,7 +77,7 @@ impl StoredState {
             self.last_record_id = id;
         }
         for append in record.appends {
-            log.is_damaged = log.is_damaged || !is_continuous || !log.replay_append(append);
+            log.is_corrupt = log.is_corrupt || !is_continuous || !log.replay_append(append);
         }
     }
 }
@@ -325,13 +325,13 @@ mod tests {
         Record { sequence, appends: vec![append], ..Record::default() }
     }
 
-    /// Returns the terms of the entries, and whether the log is damaged.
+    /// Returns the terms of the entries, and whether the log is corrupt.
     fn replay_after_snapshot(records: impl IntoIterator<Item = Record>) -> (Vec<u64>, bool) {
         let mut stored = StoredState::default();
         stored.replay_record(create_snapshot_record());
         records.into_iter().for_each(|record| stored.replay_record(record));
         let log = stored.log.unwrap();
-        (log.tail.iter().map(|entry| entry.term).collect(), log.is_damaged)
+        (log.tail.iter().map(|entry| entry.term).collect(), log.is_corrupt)
     }
 
     #[test]

@@ -31,7 +31,8 @@ pub(crate) struct VoterLog {
     /// The following entries, which are not known to be committed.
     pub tail: Vec<LogEntry>,
     /// Later records on disk were corrupt, so the log may lack acknowledged entries.
-    pub is_damaged: bool,
+    #[serde(rename = "is_damaged")]
+    pub is_corrupt: bool,
 }
 
 /// Replaces the entries from `first_index` on.
@@ -48,7 +49,8 @@ pub(crate) struct LogSummary {
     pub last_position: LogPosition,
     pub last_term: u64,
     pub last_block: BlockNumber,
-    pub is_damaged: bool,
+    #[serde(rename = "is_damaged")]
+    pub is_corrupt: bool,
     /// As of the last entry.
     pub ballot_floor: Ballot,
     /// Every set of voters that may have been in force since the last known commit.
@@ -75,7 +77,7 @@ impl LogSummary {
 
 impl VoterLog {
     pub fn new(state: State) -> Self {
-        Self { state, state_term: 1, tail: Vec::new(), is_damaged: false }
+        Self { state, state_term: 1, tail: Vec::new(), is_corrupt: false }
     }
 
     /// Returns false, and changes nothing, if `append` does not continue this log.
@@ -118,7 +120,7 @@ impl VoterLog {
             lineage: final_state.lineage,
             last_position: final_state.position,
             last_term: self.tail.last().map_or(self.state_term, |entry| entry.term),
-            is_damaged: self.is_damaged,
+            is_corrupt: self.is_corrupt,
             ballot_floor: final_state.ballot_floor,
             final_voters: final_state.membership.list_voter_nodes(),
             voter_records: final_state.config.nodes.iter().filter(is_voter).cloned().collect(),

@@ -28,7 +28,7 @@ pub enum ArchiveAction {
     /// The probability per observation that up to four consecutive recorded objects are corrupted or
     /// removed. `Heal` does not restore those.
     SetLossRate(f64),
-    /// Ends the faults, and restores the damaged objects, as an operator would from their versions.
+    /// Ends the faults, and restores the lost objects, as an operator would from their versions.
     Heal,
 }
 
@@ -59,10 +59,10 @@ struct StoreState {
     error_rate: f64,
     delay: Duration,
     corrupts_writes: bool,
-    /// The intact content of each damaged object.
+    /// The intact content of each lost object.
     originals: BTreeMap<String, Bytes>,
     loss_rate: f64,
-    /// The permanently damaged objects, with their last block and their intact content.
+    /// The permanently lost objects, with their last block and their intact content.
     lost_objects: BTreeMap<String, (BlockNumber, Bytes)>,
     /// For each shard, the end of the last object that any node knows to be recorded.
     recorded_blocks: Vec<BlockNumber>,
@@ -115,7 +115,7 @@ impl SimulatedArchive {
                 }
                 if !names.is_empty() {
                     let name = &names[state.random.draw_count(0..=names.len() - 1)];
-                    self.damage_object(&mut state, name, is_removal);
+                    self.lose_object_until_healed(&mut state, name, is_removal);
                 }
             }
             ArchiveAction::Heal => {
@@ -128,7 +128,7 @@ impl SimulatedArchive {
         }
     }
 
-    /// Returns whether it has damaged an object.
+    /// Returns whether it has lost an object.
     pub(crate) fn inject_loss(&self) -> bool {
         let state = &mut *self.lock_state();
         if state.loss_rate == 0.0 || !state.random.draw_bool(state.loss_rate) {
@@ -147,22 +147,22 @@ impl SimulatedArchive {
         let object_count = state.random.choose_item(&[1, 1, 2, 4]);
         for (name, last_block) in objects.into_iter().skip(first_index).take(object_count) {
             let is_removal = state.random.draw_bool(0.5);
-            tracing::info!(name, %last_block, is_removal, "damaged an object permanently");
+            tracing::info!(name, %last_block, is_removal, "lost an object permanently");
             let original = self.corrupt_or_remove_object(&mut state.random, &name, is_removal);
             state.lost_objects.entry(name).or_insert((last_block, original));
         }
         true
     }
 
-    /// Returns the blocks that no intact object has, by the name of their permanently damaged object.
+    /// Returns the blocks that no intact object has, by the name of their permanently lost object.
     pub(crate) fn list_lost_blocks(&self) -> BTreeMap<String, (ShardId, Vec<BlockNumber>)> {
         let (state, mut lost_blocks) = (self.lock_state(), BTreeMap::new());
-        // Damage that `Heal` will undo must not hide a repair.
+        // A fault that `Heal` will undo must not hide a repair.
         let swap_object = |(name, bytes): (&String, Option<Bytes>)| {
             (name.clone(), self.objects.replace_object(name, bytes))
         };
         let originals = state.originals.iter().map(|(name, bytes)| (name, Some(bytes.clone())));
-        let damaged_objects = Vec::from_iter(originals.map(swap_object));
+        let lost_objects = Vec::from_iter(originals.map(swap_object));
         for (name, &(last_block, _)) in &state.lost_objects {
             let mut id: HistoryObjectId = name.parse().expect("it is a history object");
             while id.first_block <= last_block {
@@ -177,7 +177,7 @@ impl SimulatedArchive {
                 }
             }
         }
-        damaged_objects.into_iter().for_each(|(name, bytes)| drop(swap_object((&name, bytes))));
+        lost_objects.into_iter().for_each(|(name, bytes)| drop(swap_object((&name, bytes))));
         lost_blocks
     }
 
@@ -187,7 +187,7 @@ impl SimulatedArchive {
         self.objects.replace_object(name, Some(bytes));
     }
 
-    fn damage_object(&self, state: &mut StoreState, name: &str, is_removal: bool) {
+    fn lose_object_until_healed(&self, state: &mut StoreState, name: &str, is_removal: bool) {
         let original = self.corrupt_or_remove_object(&mut state.random, name, is_removal);
         state.originals.entry(name.to_owned()).or_insert(original);
     }
@@ -215,7 +215,7 @@ impl SimulatedArchive {
         }
         write(&mut state)?;
         if state.corrupts_writes {
-            self.damage_object(&mut state, name, false);
+            self.lose_object_until_healed(&mut state, name, false);
         }
         result
     }

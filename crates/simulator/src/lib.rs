@@ -10,7 +10,7 @@ mod audit;
 mod client;
 mod cluster;
 mod connections;
-mod damage;
+mod data_loss;
 mod divergence;
 mod environment;
 mod fault;

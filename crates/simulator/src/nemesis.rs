@@ -5,7 +5,7 @@ use std::time::Duration;
 use mergeledger_node::Lane;
 use mergeledger_types::NodeId;
 
-use crate::damage::DamageBudget;
+use crate::data_loss::DataLossBudget;
 use crate::fault::{Action, NodeAction, list_partition_links};
 use crate::operator::Operator;
 use crate::random::Random;
@@ -67,7 +67,7 @@ pub(crate) struct Nemesis {
     mean_gap: Duration,
     max_fault_millis: u64,
     steps: Scheduler<Step>,
-    pub damage: DamageBudget,
+    pub data_loss_budget: DataLossBudget,
     pub operator: Operator,
 }
 
@@ -90,7 +90,7 @@ impl Nemesis {
             mean_gap: random.draw_millis(150..=1500),
             max_fault_millis: random.choose_item(&[300, 1500, 6000]),
             steps: Scheduler::new(),
-            damage: DamageBudget::default(),
+            data_loss_budget: DataLossBudget::default(),
             operator: Operator::default(),
             random,
         };
@@ -120,7 +120,7 @@ impl Nemesis {
                     let gap = self.random.draw_millis(100..=3000);
                     self.steps.schedule_after(gap, Step::DrawArchiveFault);
                 }
-                Step::Apply(action) if self.damage.admit_action(&action, cluster) => {
+                Step::Apply(action) if self.data_loss_budget.admit_action(&action, cluster) => {
                     if let Action::Node(node, NodeAction::Destroy) = action {
                         self.operator.replace_node(node, cluster);
                     }
@@ -270,9 +270,9 @@ impl Nemesis {
                 self.plan_process_end(lead_time, node, NodeAction::CutPower)
             };
             if self.random.draw_bool(0.15) {
-                let damage =
+                let disk_fault =
                     self.random.choose_item(&[NodeAction::EmptyDisk, NodeAction::RestoreBackup]);
-                self.plan_node_action(delay, node, damage);
+                self.plan_node_action(delay, node, disk_fault);
             }
             let delay = delay + self.random.draw_duration(downtime);
             self.plan_node_action(delay, node, NodeAction::Start);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use mergeledger_client::SubmitResult;
 use mergeledger_types::NodeId;
 
-use crate::damage::is_minority;
+use crate::data_loss::is_minority;
 use crate::nemesis::choose_target;
 use crate::random::Random;
 use crate::{Action, CallRecord, Cluster, NodeAction, Probe, list_partition_links};
@@ -21,14 +21,14 @@ const CLIENT_FAILOVER_TIME: Duration = Duration::from_secs(1);
 
 /// Takes out one node, a whole row, or one node per row. Returns false if no node can be spared.
 ///
-/// The `corrupted` nodes may find their damage at any time, so they count as out too.
+/// The `corrupted` nodes may find their corruption at any time, so they count as out too.
 pub(crate) fn begin_outage(
     cluster: &mut Cluster,
     corrupted: &BTreeSet<NodeId>,
     random: &mut Random,
 ) -> bool {
-    let victims = choose_victims(cluster, corrupted, random);
-    for &node in &victims {
+    let target_nodes = choose_target_nodes(cluster, corrupted, random);
+    for &node in &target_nodes {
         match random.draw_integer(0..=7) {
             0 => cluster.apply_to_node(node, NodeAction::Pause),
             1 => cluster.apply_to_node(node, NodeAction::Kill),
@@ -52,10 +52,10 @@ pub(crate) fn begin_outage(
         }
         cluster.record_probe(Probe::Outage);
     }
-    !victims.is_empty()
+    !target_nodes.is_empty()
 }
 
-fn choose_victims(
+fn choose_target_nodes(
     cluster: &Cluster,
     corrupted: &BTreeSet<NodeId>,
     random: &mut Random,
@@ -68,14 +68,15 @@ fn choose_victims(
         1 => others.retain(|&node| cluster.get_record(node).row == cluster.get_record(first).row),
         _ => {}
     }
-    let mut victims = BTreeSet::new();
+    let mut target_nodes = BTreeSet::new();
     for node in [first].into_iter().chain(others) {
-        if victims.insert(node) && !is_minority(&(&victims | corrupted), &BTreeSet::new(), cluster)
+        if target_nodes.insert(node)
+            && !is_minority(&(&target_nodes | corrupted), &BTreeSet::new(), cluster)
         {
-            victims.remove(&node);
+            target_nodes.remove(&node);
         }
     }
-    victims
+    target_nodes
 }
 
 /// Panics unless every call from `first_call` on succeeds within [`MAX_OUTAGE_LATENCY`], plus the

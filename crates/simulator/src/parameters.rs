@@ -30,9 +30,9 @@ pub struct ClusterParameters {
 }
 
 impl ClusterParameters {
-    /// Deals the nodes, numbered from 1, to the rows in turn. The size limits are drawn from `seed`.
+    /// Assigns the nodes, numbered from 1, to the rows in turn. The size limits are drawn from `seed`.
     pub fn new(node_count: u32, row_count: u8, shard_count: u16, seed: u64) -> Self {
-        let nodes = deal_nodes(node_count, row_count);
+        let nodes = assign_nodes_to_rows(node_count, row_count);
         let block_interval = Duration::from_millis(200);
         Self {
             genesis: ClusterConfig::new(
@@ -67,7 +67,7 @@ impl ClusterParameters {
         let max_node_count = random.choose_weighted(&[(0, 8), (6, 8), (9, 3), (16, 1)]);
         let node_count =
             random.draw_integer(row_count.into()..=max_node_count.max(row_count.into()));
-        let mut nodes = deal_nodes(node_count as u32, row_count);
+        let mut nodes = assign_nodes_to_rows(node_count as u32, row_count);
         for node in nodes.iter_mut().skip(row_count.into()) {
             node.accepts_replicas = random.draw_bool(0.93);
         }
@@ -127,7 +127,7 @@ pub(crate) fn create_node_record(id: NodeId, row: u8) -> NodeRecord {
     NodeRecord { id, row, address: format!("node-{id}.invalid:1"), accepts_replicas: true }
 }
 
-fn deal_nodes(node_count: u32, row_count: u8) -> Vec<NodeRecord> {
+fn assign_nodes_to_rows(node_count: u32, row_count: u8) -> Vec<NodeRecord> {
     let rows = (0..row_count).cycle();
     (1..=node_count).zip(rows).map(|(id, row)| create_node_record(NodeId(id), row)).collect()
 }

@@ -60,7 +60,7 @@ pub fn run_modified_seed(seed: u64, modify: impl FnOnce(&mut ClusterParameters))
         let mut founding_nemesis = Nemesis::new(random.fork(), false);
         run_faults(&mut cluster, None, &mut founding_nemesis, random.draw_millis(100..=2000));
         // Corruption stays latent, so it counts against the minority of the later faults.
-        nemesis.damage = founding_nemesis.damage;
+        nemesis.data_loss_budget = founding_nemesis.data_loss_budget;
     }
     cluster.wait_until_healthy();
     traffic.create_accounts(&mut cluster);
@@ -78,7 +78,12 @@ pub fn run_modified_seed(seed: u64, modify: impl FnOnce(&mut ClusterParameters))
         cluster.wait_until_space_is_reclaimed();
     }
     if has_outage {
-        run_outage(&mut cluster, &mut traffic, nemesis.damage.get_corrupted_nodes(), &mut random);
+        run_outage(
+            &mut cluster,
+            &mut traffic,
+            nemesis.data_loss_budget.get_corrupted_nodes(),
+            &mut random,
+        );
     }
     if random.draw_bool(0.05) {
         run_divergence(&mut cluster, &mut traffic, &mut nemesis, &mut random);
@@ -101,7 +106,9 @@ fn run_divergence(
     let node = random.choose_item(&placement.replicas);
     // A move could take the node's last replica before the next comparison.
     if !cluster.may_move_replicas()
-        && nemesis.damage.admit_action(&Action::Node(node, NodeAction::EmptyDisk), cluster)
+        && nemesis
+            .data_loss_budget
+            .admit_action(&Action::Node(node, NodeAction::EmptyDisk), cluster)
     {
         cluster.apply_to_node(node, NodeAction::Diverge);
         run_traffic(cluster, traffic, random.draw_millis(100..=600));

@@ -147,7 +147,7 @@ proptest! {
     }
 
     #[test]
-    fn corruption_drops_only_the_damaged_appends(seed: u64) {
+    fn corruption_drops_only_the_corrupt_appends(seed: u64) {
         let disk = MemoryDisk::new(seed);
         let written = fill_log(&mut open_log(Arc::new(disk.clone())).0, 7);
         disk.corrupt_random_range("log").unwrap();
@@ -208,7 +208,7 @@ fn recycled_file_never_yields_its_old_records() {
 }
 
 #[test]
-fn reader_rejects_damaged_records_and_invalid_locations() {
+fn reader_rejects_corrupt_records_and_invalid_locations() {
     let disk = MemoryDisk::new(1);
     let (mut log, ..) = open_log(Arc::new(disk.clone()));
     let location = fill_log(&mut log, 1)[0].0;

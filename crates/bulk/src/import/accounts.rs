@@ -16,7 +16,7 @@ use mergeledger_types::{
 
 use super::planner::{Planner, Prediction};
 use super::{Record, Stage, Totals};
-use crate::rows::Row;
+use crate::rows::InputRow;
 
 const ASSET: usize = 1;
 const OPENING_BALANCE: usize = 2;
@@ -116,7 +116,7 @@ impl Record for AccountRecord {
         parse_account_id(text)
     }
 
-    fn parse_row(account: AccountId, row: &Row, assets: &[Asset]) -> Result<Self, FieldError> {
+    fn parse_row(account: AccountId, row: &InputRow, assets: &[Asset]) -> Result<Self, FieldError> {
         let asset = row.parse_required(ASSET, |text| find_asset(assets, text))?.id;
         let opening_balance = row.parse_integer(OPENING_BALANCE)?.unwrap_or(0);
         let defaults = Limits::default();

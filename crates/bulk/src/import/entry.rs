@@ -7,7 +7,7 @@ use smallvec::{SmallVec, smallvec};
 
 use super::planner::Prediction;
 use super::{Record, RowError, RowResult};
-use crate::rows::Row;
+use crate::rows::InputRow;
 
 const ID_COLUMN: usize = 0;
 
@@ -22,7 +22,7 @@ pub(super) struct Entry<R: Record> {
 }
 
 impl<R: Record> Entry<R> {
-    pub fn parse_row(row: &Row, assets: &[Asset]) -> Self {
+    pub fn parse_row(row: &InputRow, assets: &[Asset]) -> Self {
         let key = row.parse_required(ID_COLUMN, R::parse_key);
         let record = match (&row.error, &key) {
             (Some(error), _) | (None, Err(error)) => Err(error.clone()),

@@ -27,7 +27,7 @@ use self::input_file::InputFile;
 use self::planner::{Planner, Prediction};
 use self::results::{ResultsFile, RowResult};
 use self::stage::Stage;
-use crate::rows::Row;
+use crate::rows::InputRow;
 use crate::{BulkError, join_task};
 
 pub use report::{AssetTotal, ImportReport, RowError, Totals};
@@ -75,7 +75,7 @@ trait Record: Sized + Send + Sync + 'static {
     const CONCURRENT_WINDOW_COUNT: usize;
 
     fn parse_key(text: &str) -> Result<Self::Key, String>;
-    fn parse_row(key: Self::Key, row: &Row, assets: &[Asset]) -> Result<Self, FieldError>;
+    fn parse_row(key: Self::Key, row: &InputRow, assets: &[Asset]) -> Result<Self, FieldError>;
     /// Merges the next row, which has the same key.
     fn append_row(&mut self, next: Self) -> Result<(), FieldError>;
     fn can_have_several_rows(&self) -> bool;

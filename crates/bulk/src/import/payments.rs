@@ -11,7 +11,7 @@ use smallvec::smallvec;
 
 use super::planner::{self, Planner, Prediction};
 use super::{Record, Stage, Totals};
-use crate::rows::{Row, parse_payment_id};
+use crate::rows::{InputRow, parse_payment_id};
 
 const KIND: usize = 1;
 const FROM: usize = 2;
@@ -37,7 +37,7 @@ impl Record for PaymentRecord {
         parse_payment_id(text)
     }
 
-    fn parse_row(id: PaymentId, row: &Row, assets: &[Asset]) -> Result<Self, FieldError> {
+    fn parse_row(id: PaymentId, row: &InputRow, assets: &[Asset]) -> Result<Self, FieldError> {
         let parse_account = |column| row.parse_required(column, parse_account_id);
         let amount = row.parse_required(AMOUNT, parse_amount)?;
         let asset = row.parse_required(ASSET, |text| find_asset(assets, text))?.id;

@@ -6,7 +6,7 @@ use csv_core::ReadRecordResult;
 use mergeledger_schema::quote_text;
 use regex::Regex;
 
-use super::{Columns, MAX_ROW_BYTES, Row, is_same_name};
+use super::{Columns, InputRow, MAX_ROW_BYTES, is_same_name};
 use crate::BulkError;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -137,7 +137,7 @@ impl CsvDecoder {
     pub fn decode_row(
         &mut self,
         input: &mut impl BufRead,
-        row: &mut Row,
+        row: &mut InputRow,
     ) -> Result<bool, BulkError> {
         while self.records.read_record(input)? {
             let bytes = self.records.get_bytes();
@@ -187,7 +187,7 @@ impl CsvDecoder {
         })
     }
 
-    fn copy_fields(&self, row: &mut Row) {
+    fn copy_fields(&self, row: &mut InputRow) {
         row.reset_fields(self.records.record_line);
         let (actual_count, expected_count) = (self.count_fields(), self.targets.len());
         let advice = match actual_count.cmp(&expected_count) {

@@ -7,7 +7,7 @@ use serde::Deserialize;
 use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
-use super::{Columns, MAX_ROW_BYTES, Row};
+use super::{Columns, InputRow, MAX_ROW_BYTES};
 use crate::BulkError;
 
 pub(super) struct JsonDecoder {
@@ -24,7 +24,7 @@ impl JsonDecoder {
     pub fn decode_row(
         &mut self,
         input: &mut impl BufRead,
-        row: &mut Row,
+        row: &mut InputRow,
     ) -> Result<bool, BulkError> {
         loop {
             self.line += 1;
@@ -58,7 +58,7 @@ struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
 
 struct RowVisitor<'a> {
     columns: &'a Columns,
-    row: &'a mut Row,
+    row: &'a mut InputRow,
 }
 
 impl<'de> Visitor<'de> for RowVisitor<'_> {
@@ -82,7 +82,7 @@ impl<'de> Visitor<'de> for RowVisitor<'_> {
 }
 
 /// Keeps a number's text, so that it never passes through floating point.
-fn set_value(row: &mut Row, column: usize, json: &str) {
+fn set_value(row: &mut InputRow, column: usize, json: &str) {
     let name = row.names[column];
     match json.as_bytes() {
         _ if row.get_text(column).is_some() => row.set_error(name, "occurs twice"),

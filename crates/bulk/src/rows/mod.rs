@@ -79,7 +79,7 @@ fn is_same_name(left: &str, right: &str) -> bool {
 }
 
 /// One row, reused from read to read.
-pub(crate) struct Row {
+pub(crate) struct InputRow {
     /// The line on which the row starts, from 1.
     pub line: u64,
     /// The first defect of the row's structure. The fields may be incomplete or shifted then.
@@ -89,7 +89,7 @@ pub(crate) struct Row {
     ranges: [Range<usize>; MAX_COLUMN_COUNT],
 }
 
-impl Row {
+impl InputRow {
     /// Returns `None` for an empty field, and for a column that the file lacks.
     pub fn get_text(&self, column: usize) -> Option<&str> {
         Some(&self.text[self.ranges[column].clone()]).filter(|text| !text.is_empty())
@@ -145,7 +145,7 @@ enum Decoder {
 pub(crate) struct RowReader {
     input: Input,
     decoder: Decoder,
-    row: Row,
+    row: InputRow,
 }
 
 impl RowReader {
@@ -155,7 +155,7 @@ impl RowReader {
         let mut prefix = Vec::new();
         (&mut text).take(MAX_ROW_BYTES as u64).read_to_end(&mut prefix)?;
         let (line, error, names) = (0, None, columns.names);
-        let row = Row { line, error, names, text: String::new(), ranges: Default::default() };
+        let row = InputRow { line, error, names, text: String::new(), ranges: Default::default() };
         let delimiter = match prefix.trim_ascii_start() {
             [b'{', ..] => None,
             _ => Some(
@@ -175,7 +175,7 @@ impl RowReader {
         Ok(Self { input, decoder, row })
     }
 
-    pub fn read_row(&mut self) -> Result<Option<&Row>, BulkError> {
+    pub fn read_row(&mut self) -> Result<Option<&InputRow>, BulkError> {
         let has_row = match &mut self.decoder {
             Decoder::Csv(decoder) => decoder.decode_row(&mut self.input, &mut self.row)?,
             Decoder::JsonLines(decoder) => decoder.decode_row(&mut self.input, &mut self.row)?,

@@ -18,9 +18,13 @@ fn get_next_node(node: NodeId) -> NodeId {
     NodeId(node.0 % 3 + 1)
 }
 
-fn restart_with_damage(cluster: &TestCluster, node: NodeId, damage_directory: impl FnOnce(&Path)) {
+fn restart_with_disk_change(
+    cluster: &TestCluster,
+    node: NodeId,
+    change_directory: impl FnOnce(&Path),
+) {
     cluster.kill_node(node);
-    damage_directory(&cluster.get_data_directory(node));
+    change_directory(&cluster.get_data_directory(node));
     cluster.restart_nodes();
     cluster.wait_until_healthy();
 }
@@ -96,7 +100,7 @@ fn emptied_data_directory_is_restored() {
     let cluster = TestCluster::start("");
     let load = RecordedLoad::start(&cluster, "peak", 8);
     let node = cluster.find_leader();
-    restart_with_damage(&cluster, node, |directory| fs::remove_dir_all(directory).unwrap());
+    restart_with_disk_change(&cluster, node, |directory| fs::remove_dir_all(directory).unwrap());
     load.assert_promises_hold();
     assert_node_completes_majority(&cluster, node);
 }
@@ -106,12 +110,12 @@ fn rolled_back_data_directory_catches_up() {
     let cluster = TestCluster::start("");
     let load = RecordedLoad::start(&cluster, "peak", 6);
     let (node, backup) = (cluster.find_leader(), cluster.get_directory().join("backup"));
-    restart_with_damage(&cluster, node, |directory| copy_files(directory, &backup));
+    restart_with_disk_change(&cluster, node, |directory| copy_files(directory, &backup));
     load.assert_promises_hold();
     let mut outcomes = cluster.read_recorded_outcomes();
     // A restart can outlast any load on a slow machine, so a new one's commits outdate the backup.
     let load = RecordedLoad::start(&cluster, "peak", 12);
-    restart_with_damage(&cluster, node, |directory| {
+    restart_with_disk_change(&cluster, node, |directory| {
         fs::remove_dir_all(directory).unwrap();
         fs::rename(&backup, directory).unwrap();
     });
@@ -127,7 +131,7 @@ fn corrupted_data_directory_is_repaired() {
     let cluster = TestCluster::start("");
     let load = RecordedLoad::start(&cluster, "peak", 8);
     let node = cluster.find_leader();
-    restart_with_damage(&cluster, node, |directory| {
+    restart_with_disk_change(&cluster, node, |directory| {
         for path in fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()) {
             let mut bytes = fs::read(&path).unwrap();
             let first_offset = (bytes.len() / 2).min(5000);

@@ -135,7 +135,7 @@ impl Dispatcher {
                 TaskKind::Batch => link.health.degrade_condition(now, HealthState::Failing),
                 _ => link.request_probe(now, &self.progress),
             }
-            if link.health.get_condition() == HealthState::Failing {
+            if link.health.get_health_state() == HealthState::Failing {
                 link.get_queue(kind).record_rejection(now, delay);
             }
         }
@@ -198,7 +198,7 @@ impl Dispatcher {
         else {
             return ClientError::Timeout;
         };
-        match self.router.get_condition(node) {
+        match self.router.get_health_state(node) {
             HealthState::Unreachable => ClientError::NodeUnreachable(node),
             HealthState::Failing => Rejection::Unavailable.into(),
             _ => Rejection::Overloaded.into(),
@@ -346,9 +346,9 @@ impl Dispatcher {
         if is_skipped {
             self.router.get_link(attempt.node).health.record_skipped_batch(now);
         }
-        let condition = self.router.get_condition(attempt.node);
+        let condition = self.router.get_health_state(attempt.node);
         let alternative = self.router.find_alternative(shard, attempt.node);
-        let alternative_condition = alternative.map(|node| self.router.get_condition(node));
+        let alternative_condition = alternative.map(|node| self.router.get_health_state(node));
         let has_better_replica = alternative_condition.is_some_and(|other| other < condition);
         // A slow node answers batches from its siblings' decisions, but must run each read itself.
         let is_slow_read = tracked.task.get_kind() == TaskKind::Read

@@ -152,7 +152,7 @@ impl Default for Health {
 }
 
 impl Health {
-    pub fn get_condition(&self) -> HealthState {
+    pub fn get_health_state(&self) -> HealthState {
         self.condition
     }
 

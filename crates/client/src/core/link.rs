@@ -58,7 +58,7 @@ impl Link {
         if queue.is_empty() {
             return None;
         }
-        let is_reachable = self.health.get_condition() != HealthState::Unreachable;
+        let is_reachable = self.health.get_health_state() != HealthState::Unreachable;
         let is_open = is_reachable && !queue.is_backing_off(now);
         match kind {
             TaskKind::Batch | TaskKind::Read if !is_open => None,
@@ -97,9 +97,9 @@ impl Link {
         config: &ClusterConfig,
         progress: &mut ClusterProgress,
     ) {
-        let was_failing = self.health.get_condition() >= HealthState::Failing;
+        let was_failing = self.health.get_health_state() >= HealthState::Failing;
         self.health.record_probe_answer(now, row, node, config, progress);
-        if was_failing && self.health.get_condition() < HealthState::Failing {
+        if was_failing && self.health.get_health_state() < HealthState::Failing {
             self.queues.iter_mut().for_each(Queue::clear_rejections);
         }
     }

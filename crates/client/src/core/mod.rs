@@ -129,7 +129,7 @@ pub struct ClientCore {
     /// The highest `config_version` of any frame.
     announced_config_version: u64,
     /// Its route also serves the requests that any node can answer.
-    home_shard: ShardId,
+    default_shard: ShardId,
     last_call: CallId,
     next_deadline: Option<MonotonicTime>,
     is_closed: bool,
@@ -145,16 +145,16 @@ impl ClientCore {
         let shard_count = config.get_shard_count();
         let preferred_row =
             options.preferred_row.unwrap_or_else(|| random.random_range(0..config.row_count));
-        let home_shard = ShardId(random.random_range(0..shard_count.0));
+        let default_shard = ShardId(random.random_range(0..shard_count.0));
         Self {
             session: Session::new(role, shard_count),
-            home_shard,
+            default_shard,
             dispatcher: Dispatcher::new(
                 Router::new(config, preferred_row),
                 options.timeout,
                 Backoff(random),
             ),
-            monitor: Monitor::new(home_shard),
+            monitor: Monitor::new(default_shard),
             discovery: Discovery::new(seed),
             announced_config_version: 0,
             options,
@@ -232,7 +232,7 @@ impl ClientCore {
     /// After `GetConfig`, the client's configuration is as new as any frame before it announced.
     pub fn send_request(&mut self, now: MonotonicTime, request: Request) -> CallId {
         let shard =
-            if let Request::Query { shard, .. } = request { shard } else { self.home_shard };
+            if let Request::Query { shard, .. } = request { shard } else { self.default_shard };
         let freshness = match request {
             Request::GetConfig => Freshness::ConfigVersion(self.announced_config_version),
             _ => Freshness::Any,
@@ -242,7 +242,7 @@ impl ClientCore {
 
     /// Returns the status of any node that has received the cut of `block`.
     pub fn wait_for_cut(&mut self, now: MonotonicTime, block: BlockNumber) -> CallId {
-        let (target, freshness) = (Target::Shard(self.home_shard), Freshness::Cut(block));
+        let (target, freshness) = (Target::Shard(self.default_shard), Freshness::Cut(block));
         self.begin_request(now, target, Request::GetStatus, freshness, self.options.timeout)
     }
 
@@ -324,7 +324,7 @@ impl ClientCore {
         self.session.start_internal_requests(
             now,
             now + self.options.timeout,
-            self.home_shard,
+            self.default_shard,
             &mut self.dispatcher,
         );
         self.dispatcher.refresh_routes();
@@ -454,7 +454,7 @@ impl ClientCore {
             _ => 1,
         };
         let flushes_per_block = self.options.flushes_per_block.unwrap_or(default_count).max(1);
-        let period_offset = self.home_shard.0.into();
+        let period_offset = self.default_shard.0.into();
         let max_flushes_per_block = self.options.flushes_per_block.unwrap_or(MAX_FLUSHES_PER_BLOCK);
         Schedule {
             block_interval: config.block_interval,

@@ -83,8 +83,9 @@ impl Monitor {
         let router = &mut dispatcher.router;
         let nodes = router.get_config().nodes.iter().map(|record| record.id);
         if !is_throttled {
-            probed_nodes
-                .extend(nodes.filter(|&node| router.get_condition(node) != HealthState::Healthy));
+            probed_nodes.extend(
+                nodes.filter(|&node| router.get_health_state(node) != HealthState::Healthy),
+            );
         }
         for node in probed_nodes {
             let link = router.get_link(node);

@@ -56,7 +56,7 @@ impl Router {
         self.links.iter_mut().map(|(&node, link)| (node, link))
     }
 
-    pub fn get_condition(&self, node: NodeId) -> HealthState {
+    pub fn get_health_state(&self, node: NodeId) -> HealthState {
         self.get_routing_rank(node).0
     }
 
@@ -92,7 +92,7 @@ impl Router {
         let earlier = replicas.clone().take_while(|&node| node != failed_node);
         let later = replicas.skip_while(|&node| node != failed_node).skip(1);
         let best = later.chain(earlier).min_by_key(|&node| self.get_routing_rank(node));
-        best.filter(|&node| self.get_condition(node) != HealthState::Unreachable)
+        best.filter(|&node| self.get_health_state(node) != HealthState::Unreachable)
     }
 
     /// Yields the preferred row's replica, then the others in an order that varies by shard.

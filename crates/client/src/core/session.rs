@@ -61,11 +61,11 @@ impl Session {
         &mut self,
         now: MonotonicTime,
         deadline: MonotonicTime,
-        home_shard: ShardId,
+        default_shard: ShardId,
         dispatcher: &mut Dispatcher,
     ) {
         if let Some(slots) = self.reads.start_barrier() {
-            let (target, owner) = (Target::Shard(home_shard), Owner::Barrier(slots));
+            let (target, owner) = (Target::Shard(default_shard), Owner::Barrier(slots));
             dispatcher.add_task(Task {
                 target,
                 request: Request::GetCurrentBlock,

@@ -31,10 +31,10 @@ pub(crate) use self::repair::request_checks;
 use self::schedule::UploadSchedule;
 use self::scrub::ArchiveScrub;
 use crate::context::Context;
-use crate::feed::Feed;
 use crate::lane::{Lane, ShardWork};
 use crate::replica::Replica;
 use crate::replica_set::ReplicaSet;
+use crate::sequencer_view::SequencerView;
 
 /// Votes and errors appear only when a job ends, and siblings take over a step without a vote.
 const MAX_UPLOAD_JOB_TASK_COUNT: usize = 4;
@@ -97,7 +97,7 @@ impl Archiver {
         std::mem::take(&mut self.votes)
     }
 
-    pub fn get_status(&self, feed: &Feed) -> Option<ArchiveStatus> {
+    pub fn get_status(&self, feed: &SequencerView) -> Option<ArchiveStatus> {
         let archived_block = feed.archive.find_complete_block();
         let lag_block_count = feed.last_block.0.saturating_sub(archived_block.0);
         let error = self.errors.find_message();

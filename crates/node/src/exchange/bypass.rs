@@ -11,7 +11,7 @@ use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
 
 use super::inboxes::Inboxes;
 use super::layout::Layouts;
-use super::{Waiter, find_home, find_row, get_first_round};
+use super::{Waiter, find_row, find_row_replica, get_first_round};
 use crate::context::Context;
 
 /// A subscription reaches this many blocks past the block that caused it.
@@ -155,12 +155,13 @@ impl Bypass {
     }
 
     pub fn list_bypassed_nodes(&self, context: &Context) -> Vec<NodeId> {
-        let homes = self.redirects.keys().filter_map(|&source| find_home(source, context));
+        let row_replicas =
+            self.redirects.keys().filter_map(|&source| find_row_replica(source, context));
         let is_in_own_row =
             |&node: &NodeId| find_row(node, context) == find_row(context.node, context);
         let substituted =
             context.feed.routes.substituted_nodes.iter().copied().filter(is_in_own_row);
-        homes.chain(substituted).collect::<BTreeSet<_>>().into_iter().collect()
+        row_replicas.chain(substituted).collect::<BTreeSet<_>>().into_iter().collect()
     }
 
     /// Moves `source` to its next provider, and returns the number of attempts so far.
@@ -199,16 +200,19 @@ fn choose_providers(
     attempt_count: usize,
     context: &Context,
 ) -> impl Iterator<Item = NodeId> + use<> {
-    let home = find_home(source, context);
+    let row_replica = find_row_replica(source, context);
     let replicas = &context.feed.config.get_placement(source).replicas;
     // A follower has messages only after its own timeout.
     let has_messages = |node| attempt_count > 2 || !context.feed.followers.contains(&node);
-    let providers: Vec<_> =
-        replicas.iter().copied().filter(|&node| Some(node) != home && has_messages(node)).collect();
+    let providers: Vec<_> = replicas
+        .iter()
+        .copied()
+        .filter(|&node| Some(node) != row_replica && has_messages(node))
+        .collect();
     let index = (context.node.0 as usize + attempt_count).checked_rem(providers.len());
     let provider = index.map(|index| providers[index]);
     // The source's own row may have lost only a frame or a relay, or be the only one left.
-    provider.into_iter().chain(home.filter(|_| attempt_count > 1 || provider.is_none()))
+    provider.into_iter().chain(row_replica.filter(|_| attempt_count > 1 || provider.is_none()))
 }
 
 fn send_subscriptions(

@@ -78,14 +78,14 @@ impl Layout {
         let Some(row) = find_row(context.node, context) else { return Self::default() };
         let own_row = RowLayout::new(row, context);
         let other_rows = (0..config.row_count).filter(|&other| other != row);
-        let find_relay = |home| own_row.grid.as_ref()?.find_relay(home, context.node);
+        let find_relay = |row_replica| own_row.grid.as_ref()?.find_relay(row_replica, context.node);
         Self {
             other_rows: other_rows
                 .map(|row| RowLayout::new(row, context))
                 .filter(|layout| !layout.sent_shards.is_empty())
                 .collect(),
-            relayed_sources: iter_homes(config, row)
-                .filter(|&(_, home)| find_relay(home) == Some(context.node))
+            relayed_sources: iter_row_replicas(config, row)
+                .filter(|&(_, row_replica)| find_relay(row_replica) == Some(context.node))
                 .map(|(shard, _)| shard)
                 .collect(),
             own_row,
@@ -111,7 +111,7 @@ impl RowLayout {
         let (config, routes) = (&context.feed.config, &context.feed.routes);
         let (mut targets, mut sent_shards) =
             (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, BTreeSet<_>>::new());
-        for (shard, home) in iter_homes(config, row) {
+        for (shard, row_replica) in iter_row_replicas(config, row) {
             for holder in config.get_placement(shard).iter_holders() {
                 if find_row(holder, context) == Some(row) {
                     let is_executed = !context.feed.followers.contains(&holder);
@@ -119,7 +119,7 @@ impl RowLayout {
                 }
             }
             if routes.find_sender(config, shard, row) == context.node {
-                sent_shards.entry(home).or_default().insert(shard);
+                sent_shards.entry(row_replica).or_default().insert(shard);
             }
         }
         let limits = &context.limits;
@@ -136,7 +136,7 @@ impl RowLayout {
 }
 
 /// Yields each shard with its voting replica in `row`.
-fn iter_homes(config: &ClusterConfig, row: u8) -> impl Iterator<Item = (ShardId, NodeId)> {
+fn iter_row_replicas(config: &ClusterConfig, row: u8) -> impl Iterator<Item = (ShardId, NodeId)> {
     let shards = config.get_shard_count().iter_shards();
     shards.map(move |shard| (shard, config.get_placement(shard).replicas[usize::from(row)]))
 }

@@ -170,7 +170,7 @@ fn get_first_round(block: BlockNumber) -> RoundId {
 }
 
 /// Returns the voting replica of `source` in this node's row.
-fn find_home(source: ShardId, context: &Context) -> Option<NodeId> {
+fn find_row_replica(source: ShardId, context: &Context) -> Option<NodeId> {
     let row = find_row(context.node, context)?;
     context.feed.config.get_placement(source).replicas.get(usize::from(row)).copied()
 }

@@ -34,10 +34,10 @@ impl Publisher {
         context: &mut Context,
     ) {
         for row in layout.iter_rows() {
-            for (&home, shards) in &row.sent_shards {
+            for (&row_replica, shards) in &row.sent_shards {
                 let sent: Vec<_> =
                     outboxes.iter().filter(|(source, _)| shards.contains(source)).collect();
-                push_to_row(round, &sent, home, row, context);
+                push_to_row(round, &sent, row_replica, row, context);
             }
         }
         for (&node, subscriber) in &self.subscribers {
@@ -92,18 +92,18 @@ impl Publisher {
     }
 }
 
-/// Sends `outboxes` to `row` on the paths of its node `home`.
+/// Sends `outboxes` to `row` on the paths of its node `row_replica`.
 fn push_to_row(
     round: RoundId,
     outboxes: &[&(ShardId, Outbox)],
-    home: NodeId,
+    row_replica: NodeId,
     row: &RowLayout,
     context: &mut Context,
 ) {
     let byte_count: usize = outboxes.iter().map(|(_, outbox)| outbox.get_byte_count()).sum();
     let grid = row.grid.as_ref().filter(|_| byte_count < row.max_relayed_bytes);
     for (&target, destinations) in row.targets.iter().filter(|(_, shards)| !shards.is_empty()) {
-        let relay = grid.and_then(|grid| grid.find_relay(home, target));
+        let relay = grid.and_then(|grid| grid.find_relay(row_replica, target));
         for bundle in pack_bundles(round, outboxes, destinations, false) {
             match relay {
                 Some(relay) => {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use mergeledger_protocol::flow::BlockLoad;
 use mergeledger_types::{BlockNumber, MonotonicTime};
 
-use crate::feed::Feed;
+use crate::sequencer_view::SequencerView;
 
 /// The processing time is a median over this many blocks, so that one stall does not count.
 const PROCESSING_SAMPLE_COUNT: usize = 5;
@@ -53,7 +53,7 @@ impl LoadMeter {
     }
 
     /// `uncut_cost` is what remains after the newest cut.
-    pub fn record_cut(&mut self, feed: &Feed, uncut_cost: u64) {
+    pub fn record_cut(&mut self, feed: &SequencerView, uncut_cost: u64) {
         let cost = mem::replace(&mut self.uncut_cost, uncut_cost).saturating_sub(uncut_cost);
         *self.block_costs.entry(feed.last_block).or_default() += cost;
         self.block_costs.retain(|&block, _| feed.find_cut(block).is_some());

@@ -30,7 +30,7 @@ struct UncutEntry {
 struct UncertifiedEntry {
     entry: StreamEntry,
     hash: u64,
-    voters: Vec<NodeId>,
+    acknowledgers: Vec<NodeId>,
     /// The last cut when the entry was appended.
     append_block: BlockNumber,
     send_time: MonotonicTime,
@@ -99,7 +99,7 @@ impl StreamWriter {
         let mut uncertified = UncertifiedEntry {
             entry,
             hash,
-            voters: Vec::new(),
+            acknowledgers: Vec::new(),
             append_block: context.feed.last_block,
             send_time: context.now,
             send_count: 0,
@@ -109,29 +109,29 @@ impl StreamWriter {
         id
     }
 
-    /// Counts that `voter`, which may be this node, has fsynced an entry.
+    /// Counts that `acknowledger`, which may be this node, has fsynced an entry.
     pub fn record_vote(
         &mut self,
-        voter: NodeId,
+        acknowledger: NodeId,
         epoch: ShardEpoch,
         position: u64,
         context: &Context,
     ) {
         let config = &context.feed.config;
         if epoch != self.stream.epoch
-            || !config.get_placement(self.stream.shard).replicas.contains(&voter)
+            || !config.get_placement(self.stream.shard).replicas.contains(&acknowledger)
         {
             return;
         }
         let index = position.checked_sub(self.certified_position + 1);
         if let Some(uncertified) = index.and_then(|index| self.uncertified.get_mut(index as usize))
-            && !uncertified.voters.contains(&voter)
+            && !uncertified.acknowledgers.contains(&acknowledger)
         {
-            uncertified.voters.push(voter);
+            uncertified.acknowledgers.push(acknowledger);
         }
         let quorum_size = config.get_quorum_size();
         while let Some(first) =
-            self.uncertified.pop_front_if(|first| first.voters.len() >= quorum_size)
+            self.uncertified.pop_front_if(|first| first.acknowledgers.len() >= quorum_size)
         {
             let (position, byte_count) = (first.entry.id.position, first.entry.batches.len());
             self.certified_position = position;
@@ -161,7 +161,7 @@ impl UncertifiedEntry {
         self.send_count += 1;
         let shard = self.entry.id.stream.shard;
         for holder in context.feed.config.get_placement(shard).iter_holders() {
-            if holder != context.node && !self.voters.contains(&holder) {
+            if holder != context.node && !self.acknowledgers.contains(&holder) {
                 let message = ReplicaMessage::Entries(vec![self.entry.clone()]);
                 context.outgoing.send_to_sibling(holder, shard, message);
             }

@@ -33,7 +33,7 @@ pub(crate) struct Payload {
 }
 
 pub(crate) enum PayloadError {
-    /// The record is damaged or recycled.
+    /// The record is corrupt or recycled.
     Lost(LogLocation),
     Storage(StorageError),
 }

@@ -215,12 +215,12 @@ impl ShardLog {
         })
     }
 
-    pub fn forget_block(&mut self, block: BlockNumber) {
+    pub fn remove_block(&mut self, block: BlockNumber) {
         self.blocks.remove(&block);
     }
 
     /// Drops the durable records for whose location `is_gone` holds. Returns whether it found any.
-    pub fn forget_records(&mut self, is_gone: impl Fn(LogLocation) -> bool) -> bool {
+    pub fn remove_records(&mut self, is_gone: impl Fn(LogLocation) -> bool) -> bool {
         let record_count = self.entries.len() + self.blocks.len();
         let is_kept = |payload: &Payload| !payload.get_location().is_some_and(&is_gone);
         self.entries.retain(|_, entry| is_kept(&entry.batches));

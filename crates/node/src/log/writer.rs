@@ -68,7 +68,7 @@ impl LogWriter {
                 shard_log.recover_record(header, location, payload);
                 Ok(())
             })?;
-        // Damage needs no special repair: a starting replica fetches whatever its log lacks.
+        // Corruption needs no special repair: a starting replica fetches whatever its log lacks.
         if recovery.has_corruption {
             tracing::warn!(
                 ?recovery,

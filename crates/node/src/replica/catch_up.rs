@@ -32,7 +32,7 @@ pub(super) struct CatchUp {
     pub subscription: EffectsSubscription,
     /// Of the first block that the log lacks.
     progress: BlockProgress,
-    /// The voters whose effects were logged for each block that has not advanced the ledger yet.
+    /// The active replicas whose effects were logged for each block that has not advanced the ledger yet.
     effect_sources: BTreeMap<BlockNumber, BTreeSet<NodeId>>,
 }
 
@@ -156,7 +156,7 @@ impl CatchUp {
         self.shorten_timeout(context);
     }
 
-    /// Asks another sibling for `block`. Returns the voters that have supplied effects for it.
+    /// Asks another sibling for `block`. Returns the active replicas that have supplied effects for it.
     pub fn handle_rejected_effects(
         &mut self,
         block: BlockNumber,

@@ -32,7 +32,7 @@ pub(super) struct Digests {
     copied_block: BlockNumber,
     /// For each sibling, the newest block for which it had this replica's digest.
     agreed_blocks: BTreeMap<NodeId, BlockNumber>,
-    /// The first block on which voters differ without a majority, and when that was found.
+    /// The first block on which active replicas differ without a majority, and when that was found.
     tie: Option<(BlockNumber, MonotonicTime)>,
 }
 
@@ -66,7 +66,7 @@ impl Digests {
         }
     }
 
-    /// Stops the node if a majority of the shard's voters votes for a digest that is not its own.
+    /// Stops the node if a majority of the shard's active replicas votes for a digest that is not its own.
     pub fn record_digest(
         &mut self,
         node: NodeId,
@@ -121,14 +121,14 @@ impl Digests {
         }
     }
 
-    /// A joining or leaving replica may be a copy of the one voter that has diverged.
-    fn list_voter_digests(&self, block: BlockNumber, context: &Context) -> Vec<Digest> {
-        let voters = &context.feed.config.get_placement(self.shard).replicas;
-        voters.iter().filter_map(|voter| self.digests[&block].get(voter).copied()).collect()
+    /// A joining or leaving replica may be a copy of the one active replica that has diverged.
+    fn list_active_digests(&self, block: BlockNumber, context: &Context) -> Vec<Digest> {
+        let replicas = &context.feed.config.get_placement(self.shard).replicas;
+        replicas.iter().filter_map(|replica| self.digests[&block].get(replica).copied()).collect()
     }
 
     fn find_majority(&self, block: BlockNumber, context: &Context) -> Option<u128> {
-        let digests = self.list_voter_digests(block, context);
+        let digests = self.list_active_digests(block, context);
         let votes = digests.iter().filter(|digest| digest.is_vote).map(|digest| digest.value);
         let quorum_size = context.feed.config.get_quorum_size().max(2);
         votes.clone().find(|&vote| votes.clone().filter(|&it| it == vote).count() >= quorum_size)
@@ -136,7 +136,7 @@ impl Digests {
 
     fn update_tie(&mut self, context: &mut Context) {
         let is_disputed = |&block: &BlockNumber| {
-            let digests = self.list_voter_digests(block, context);
+            let digests = self.list_active_digests(block, context);
             digests.iter().any(|digest| digest.value != digests[0].value)
         };
         let tied_block = (self.digests.keys().rev().copied())

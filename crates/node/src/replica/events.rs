@@ -218,15 +218,15 @@ impl Replica {
         let shard = self.id;
         match (error, &mut self.phase) {
             (ShardError::LostRecord(location), _) => {
-                if self.log.forget_records(|other| other == location) {
-                    tracing::warn!(%shard, ?location, "a log record is damaged; siblings supply it");
+                if self.log.remove_records(|other| other == location) {
+                    tracing::warn!(%shard, ?location, "a log record is corrupt; siblings supply it");
                     // The record may be this replica's only copy of a block that it has voted for.
                     self.request_checkpoint();
                 }
             }
             (ShardError::RejectedEffects(block), Phase::Open(open)) => {
                 tracing::warn!(%shard, %block, "effects do not continue the digest; fetching others");
-                self.log.forget_block(block);
+                self.log.remove_block(block);
                 let sources = open.catch_up.handle_rejected_effects(block, context);
                 if sources.into_iter().filter(|&source| open.digests.is_voting(source)).count()
                     >= context.feed.config.get_quorum_size()

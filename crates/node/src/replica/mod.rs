@@ -250,11 +250,12 @@ impl Replica {
     }
 
     pub fn append_batches(&mut self, context: &mut Context) {
-        if !self.membership.is_voter() || context.log.is_blocked() || !self.can_check_ids(context) {
+        if !self.membership.is_active() || context.log.is_blocked() || !self.can_check_ids(context)
+        {
             self.streams.reject_all(context);
         }
         self.streams.append_batches(self.get_finished_block(), &mut self.log, context);
-        if self.membership.is_voter() {
+        if self.membership.is_active() {
             self.pings.send_due_ping(self.id, self.service.was_recently_late(context), context);
         }
         if let Phase::Open(open) = &mut self.phase {
@@ -364,8 +365,8 @@ impl Replica {
         self.log.relog_pending_entries(segment, &self.checkpoint.frontier, &mut context.log);
     }
 
-    pub fn forget_segments_before(&mut self, segment: u64) {
-        self.log.forget_records(|location| location.segment < segment);
+    pub fn remove_segments_before(&mut self, segment: u64) {
+        self.log.remove_records(|location| location.segment < segment);
     }
 
     /// Returns whether the replica takes new operations.
@@ -441,8 +442,8 @@ impl Replica {
         self.service.get_lag_state(self.find_oldest_request_block(), context)
     }
 
-    pub fn is_voter(&self) -> bool {
-        self.membership.is_voter()
+    pub fn is_active(&self) -> bool {
+        self.membership.is_active()
     }
 
     pub fn is_stream_certified(&self) -> bool {
@@ -469,7 +470,7 @@ impl Replica {
     }
 
     pub fn add_to_status(&self, status: &mut NodeStatus, context: &Context) {
-        if self.is_voter() {
+        if self.is_active() {
             status.replica_count += 1;
             status.serving_replica_count += u32::from(self.is_serving(context));
         }
@@ -526,7 +527,7 @@ impl Replica {
 
     fn handle_entries(&mut self, from: NodeId, entries: Vec<StreamEntry>, context: &mut Context) {
         for entry in entries.into_iter().filter(|entry| entry.id.stream.shard == self.id) {
-            if entry.id.stream.writer == from && self.membership.is_voter() {
+            if entry.id.stream.writer == from && self.membership.is_active() {
                 self.streams.expect_acknowledgement(entry.id);
             }
             self.log.append_entry(entry, &mut context.log);

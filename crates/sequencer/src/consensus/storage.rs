@@ -65,7 +65,7 @@ impl MemoryStorage {
         let state = self.state.clone()?;
         let applied_count = (state.position.index - self.base_index) as usize;
         let tail = self.entries.range(applied_count..).map(convert_to_log_entry).collect();
-        Some(VoterLog { state, state_term: self.get_applied_term(), tail, is_damaged: false })
+        Some(VoterLog { state, state_term: self.get_applied_term(), tail, is_corrupt: false })
     }
 
     pub fn get_applied_term(&self) -> u64 {

@@ -64,7 +64,7 @@ pub(crate) fn has_all_revocations(statuses: &Statuses, known_voters: &[NodeId]) 
     let logs = statuses.values().filter_map(|status| status.log.as_ref());
     let newest_log = logs.filter(|log| log.lineage.is_some()).max_by_key(|log| log.get_recency());
     let is_informative = |status: &&RecoveryStatus| match newest_log {
-        Some(_) => status.log.as_ref().is_some_and(|log| !log.is_damaged),
+        Some(_) => status.log.as_ref().is_some_and(|log| !log.is_corrupt),
         // An active node omits its log.
         None => !status.is_active,
     };
@@ -96,10 +96,10 @@ pub(super) fn plan_recovery(
     if let Some(awaited) = format_nodes(voters.iter().copied().filter(is_awaited))
         && !has_attested_handover(statuses, view, &voters)
     {
-        let is_damaged = |node: &NodeId| statuses.get(node).is_some_and(|s| !has_intact_log(s));
-        let advice = match format_nodes(voters.iter().copied().filter(is_damaged)) {
-            Some(damaged) => format!(
-                "lost voters must stay a minority, and the log is already empty or corrupt on {damaged}"
+        let is_corrupt = |node: &NodeId| statuses.get(node).is_some_and(|s| !has_intact_log(s));
+        let advice = match format_nodes(voters.iter().copied().filter(is_corrupt)) {
+            Some(corrupt) => format!(
+                "lost voters must stay a minority, and the log is already empty or corrupt on {corrupt}"
             ),
             None => "start each one, or declare it lost if its data is gone".into(),
         };
@@ -217,7 +217,7 @@ fn check_intact_majority(
 }
 
 fn has_intact_log(status: &RecoveryStatus) -> bool {
-    status.log.as_ref().is_some_and(|log| !log.is_damaged)
+    status.log.as_ref().is_some_and(|log| !log.is_corrupt)
 }
 
 /// Returns text such as "node 4" or "nodes 1, 2", or `None` for no nodes.

@@ -169,7 +169,7 @@ impl Scenario {
             }
             21 => self.declare_node_lost(node),
             20 if self.can_resize => self.resize_cluster(node),
-            _ => self.damage_disk(),
+            _ => self.inject_disk_fault(),
         }
     }
 
@@ -199,7 +199,7 @@ impl Scenario {
         }
     }
 
-    fn damage_disk(&mut self) {
+    fn inject_disk_fault(&mut self) {
         let cluster = &mut self.cluster;
         let Some(&node) = self.unreliable_nodes.iter().choose(&mut cluster.random) else { return };
         let disk = match (cluster.random.random_range(0..4), self.disk_copies.get(&node)) {

@@ -40,18 +40,19 @@ fn node_with_an_old_disk_and_a_stale_node_form_no_majority() {
     run_scenario(3, |ledger| {
         let mut nodes = ledger.cluster.list_nodes();
         nodes.rotate_left(ledger.seed as usize % 3);
-        let [intact, damaged, stale] = nodes[..] else { unreachable!() };
-        ledger.cluster.apply_to_node(damaged, NodeAction::SaveBackup);
+        let [intact, faulty, stale] = nodes[..] else { unreachable!() };
+        ledger.cluster.apply_to_node(faulty, NodeAction::SaveBackup);
         ledger.isolate_node(stale);
         let payment = ledger.create_payment();
         let expected = ledger.commit_operation(&payment);
 
-        let damage = [NodeAction::EmptyDisk, NodeAction::RestoreBackup][ledger.seed as usize % 2];
-        ledger.cluster.apply_to_node(damaged, damage);
+        let disk_fault =
+            [NodeAction::EmptyDisk, NodeAction::RestoreBackup][ledger.seed as usize % 2];
+        ledger.cluster.apply_to_node(faulty, disk_fault);
         ledger.cluster.apply_action(Action::UnblockLinks(list_partition_links(&[stale], &nodes)));
         ledger.isolate_node(intact);
         ledger.cluster.apply_to_node(intact, NodeAction::SetReachableByClients(false));
-        ledger.cluster.apply_to_node(damaged, NodeAction::Start);
+        ledger.cluster.apply_to_node(faulty, NodeAction::Start);
 
         let client = ledger.add_client(0, Duration::from_secs(10));
         let submission = Call::Submit(vec![ledger.create_payment()]);
@@ -252,8 +253,9 @@ fn power_loss_of_all_machines_with_one_old_disk_loses_nothing() {
         let payment = ledger.create_payment();
         ledger.commit_operation(&payment);
         ledger.apply_to_all_nodes(NodeAction::CutPower);
-        let damage = [NodeAction::EmptyDisk, NodeAction::RestoreBackup][ledger.seed as usize % 2];
-        ledger.cluster.apply_to_node(failed_node, damage);
+        let disk_fault =
+            [NodeAction::EmptyDisk, NodeAction::RestoreBackup][ledger.seed as usize % 2];
+        ledger.cluster.apply_to_node(failed_node, disk_fault);
         ledger.apply_to_all_nodes(NodeAction::Start);
         assert_eq!(ledger.read_balance(0), OPENING_BALANCE - 1);
     });
@@ -289,8 +291,9 @@ fn recovery_succeeds_although_its_coordinator_knows_only_removed_nodes() {
         ledger.commit_operation(&payment);
 
         ledger.apply_to_all_nodes(NodeAction::CutPower);
-        let damage = [NodeAction::EmptyDisk, NodeAction::RestoreBackup][ledger.seed as usize % 2];
-        ledger.cluster.apply_to_node(successors[0], damage);
+        let disk_fault =
+            [NodeAction::EmptyDisk, NodeAction::RestoreBackup][ledger.seed as usize % 2];
+        ledger.cluster.apply_to_node(successors[0], disk_fault);
         ledger.apply_to_all_nodes(NodeAction::Start);
         ledger.cluster.wait_until_healthy();
         assert_eq!(ledger.read_balance(0), OPENING_BALANCE - 1);

@@ -19,7 +19,7 @@ pub(crate) use recent_files::RecentFileCache;
 
 use crate::StorageError;
 
-/// The alignment of every write. A crash can damage only the pages that were being written.
+/// The alignment of every write. A crash can corrupt only the pages that were being written.
 pub const PAGE_BYTES: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use super::files::{BlockRange, FileKind, ShardFiles};
 use super::index::create_run;
 use super::maintenance::Maintenance;
-use super::state::{ShardState, View};
+use super::state::{HistoryState, View};
 use crate::StorageError;
 
 /// Returns the range of a corrupt run, unless a segment in that range has to be repaired first.
@@ -30,7 +30,7 @@ pub(super) struct IndexRebuild {
     pub range: BlockRange,
     next_block: BlockNumber,
     /// Holds only runs: those of the blocks before `next_block`.
-    output: Mutex<ShardState>,
+    output: Mutex<HistoryState>,
     output_maintenance: Maintenance,
 }
 
@@ -45,7 +45,7 @@ impl IndexRebuild {
     pub fn run_step(
         &mut self,
         files: &ShardFiles,
-        state: &Mutex<ShardState>,
+        state: &Mutex<HistoryState>,
     ) -> Result<bool, StorageError> {
         if self.output_maintenance.run_merge_step(files, &self.output)? {
             return Ok(false);

@@ -18,7 +18,7 @@ use super::key::IndexEntry;
 use super::segment::{Segment, write_parts};
 use super::segment_list::SegmentList;
 use super::segment_merge::choose_segments;
-use super::state::ShardState;
+use super::state::HistoryState;
 use crate::StorageError;
 
 pub(super) enum FlushStep {
@@ -29,7 +29,7 @@ pub(super) enum FlushStep {
 
 pub(super) fn plan_flush(
     files: &ShardFiles,
-    state: &ShardState,
+    state: &HistoryState,
     watermark: BlockNumber,
 ) -> Option<FlushStep> {
     let view = &state.view;
@@ -104,7 +104,7 @@ pub(super) fn index_outliers(
 
 /// Returns the last of the blocks that directly follow the attached segments, if their segment is
 /// missing or is too corrupt to be attached.
-pub(super) fn find_gap_end(files: &ShardFiles, state: &ShardState) -> Option<BlockNumber> {
+pub(super) fn find_gap_end(files: &ShardFiles, state: &HistoryState) -> Option<BlockNumber> {
     let first = state.view.segments.get_last_block() + 1;
     let last = match state.detached_segments.last().map(|segment| segment.blocks) {
         Some(range) if range.first == first && files.is_corrupt(FileKind::Segment(range)) => {
@@ -130,7 +130,7 @@ pub(super) fn remove_superseded_segments(
 
 pub(super) fn remove_retired_segments(
     files: &ShardFiles,
-    state: &Mutex<ShardState>,
+    state: &Mutex<HistoryState>,
 ) -> Result<(), StorageError> {
     let take_ranges = || state.lock().take_unused_segments();
     let mut ranges = std::iter::from_fn(take_ranges).flatten();
@@ -160,7 +160,7 @@ impl Maintenance {
     pub fn run_flush_step(
         &mut self,
         files: &ShardFiles,
-        state: &Mutex<ShardState>,
+        state: &Mutex<HistoryState>,
         watermark: BlockNumber,
     ) -> Result<bool, StorageError> {
         self.remove_obsolete_runs(files)?;
@@ -212,7 +212,7 @@ impl Maintenance {
     pub fn run_rebuild_step(
         &mut self,
         files: &ShardFiles,
-        state: &Mutex<ShardState>,
+        state: &Mutex<HistoryState>,
     ) -> Result<(), StorageError> {
         let start_rebuild = || {
             let range = find_rebuildable_run(files, &state.lock().view)?;
@@ -234,7 +234,7 @@ impl Maintenance {
     pub fn run_merge_step(
         &mut self,
         files: &ShardFiles,
-        state: &Mutex<ShardState>,
+        state: &Mutex<HistoryState>,
     ) -> Result<bool, StorageError> {
         let runs = state.lock().view.get_mergeable_runs().to_vec();
         if let Some(inputs) = choose_merge_inputs(files, &runs, &self.merges) {
@@ -259,7 +259,7 @@ impl Maintenance {
     }
 
     /// Must follow every change of the runs.
-    pub fn update_merge_flag(&self, files: &ShardFiles, state: &mut ShardState) {
+    pub fn update_merge_flag(&self, files: &ShardFiles, state: &mut HistoryState) {
         files.index_memory.allocate_to_runs(&state.view.runs);
         state.is_merge_due = !self.merges.is_empty()
             || choose_merge_inputs(files, state.view.get_mergeable_runs(), &[]).is_some();

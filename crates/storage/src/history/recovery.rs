@@ -20,14 +20,14 @@ use super::index::Run;
 use super::maintenance::{Maintenance, index_outliers, remove_superseded_segments};
 use super::segment::Segment;
 use super::segment_merge::{choose_segments, contains_copy};
-use super::state::{ShardState, UnusableCheckpoint};
+use super::state::{HistoryState, UnusableCheckpoint};
 use crate::{PAGE_BYTES, StorageError, atomic_file::TEMPORARY_SUFFIX};
 
 /// The device reads the trailers of this many files in parallel.
 const PREFETCH_FILE_COUNT: usize = 32;
 
 pub(super) struct RecoveredShard {
-    pub state: ShardState,
+    pub state: HistoryState,
     pub checkpoint: Option<Checkpoint>,
 }
 
@@ -190,7 +190,7 @@ impl FoundFiles {
     fn attach_catalog(
         &mut self,
         files: &ShardFiles,
-        state: &mut ShardState,
+        state: &mut HistoryState,
     ) -> Result<(), StorageError> {
         let (mut catalog, view) = (std::mem::take(&mut self.catalog), &mut state.view);
         view.last_block = catalog.get_last_block();
@@ -207,8 +207,8 @@ impl FoundFiles {
     fn build_state(
         &mut self,
         files: &ShardFiles,
-    ) -> Result<Result<ShardState, BlockRange>, StorageError> {
-        let (mut state, mut maintenance) = <(Mutex<ShardState>, Maintenance)>::default();
+    ) -> Result<Result<HistoryState, BlockRange>, StorageError> {
+        let (mut state, mut maintenance) = <(Mutex<HistoryState>, Maintenance)>::default();
         self.attach_catalog(files, state.get_mut())?;
         let count = self.segments.partition_point(|segment| segment.blocks.last <= self.chain_end);
         for segment in &self.segments[..count] {
@@ -244,7 +244,7 @@ fn attach_runs(
     files: &ShardFiles,
     segment: &Segment,
     runs: &mut VecDeque<Run>,
-    state: &Mutex<ShardState>,
+    state: &Mutex<HistoryState>,
     maintenance: &mut Maintenance,
 ) -> Result<(), StorageError> {
     let push_run = |run| Arc::make_mut(&mut state.lock().view.runs).push(Arc::new(run));
@@ -269,7 +269,7 @@ fn attach_runs(
 /// Without this, a rebuilt index would have a run per segment, and the first lookups would stall.
 fn merge_rebuilt_runs(
     files: &ShardFiles,
-    state: &Mutex<ShardState>,
+    state: &Mutex<HistoryState>,
     maintenance: &mut Maintenance,
 ) -> Result<(), StorageError> {
     const MAX_RUN_COUNT: usize = 32;
@@ -286,7 +286,7 @@ fn merge_rebuilt_runs(
     }
 }
 
-fn apply_checkpoint(mut state: ShardState, loaded: Option<LoadedCheckpoint>) -> RecoveredShard {
+fn apply_checkpoint(mut state: HistoryState, loaded: Option<LoadedCheckpoint>) -> RecoveredShard {
     let checkpoint = loaded.and_then(|LoadedCheckpoint { checkpoint, segment_block, tail }| {
         let block = checkpoint.block;
         if segment_block > state.view.last_block {

@@ -1,6 +1,6 @@
 //! Verifies a shard's files against their checksums, one bounded step at a time.
 //!
-//! A step reads from the device, not from a cache: a cached copy would hide the damage, and old
+//! A step reads from the device, not from a cache: a cached copy would hide the corruption, and old
 //! files would evict the ones that lookups need. See `journal/scrub.md`.
 
 use std::ops::Range;

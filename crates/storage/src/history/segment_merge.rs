@@ -13,7 +13,7 @@ use super::files::{BlockRange, FileKind, ShardFiles};
 use super::part::Part;
 use super::segment::{Segment, read_directory};
 use super::segment_list::SegmentList;
-use super::state::ShardState;
+use super::state::HistoryState;
 use crate::{StorageError, disk::SequentialWriter};
 
 /// Bounds the inputs of one step, and so also the size of a segment that counts as small.
@@ -56,7 +56,7 @@ pub(super) fn choose_segments<'a>(
 
 pub(super) fn run_segment_merge_step(
     files: &ShardFiles,
-    state: &Mutex<ShardState>,
+    state: &Mutex<HistoryState>,
     watermark: BlockNumber,
 ) -> Result<(), StorageError> {
     let segments = Arc::clone(&state.lock().view.segments);

@@ -19,7 +19,7 @@ use super::recovery::{RecoveredShard, recover_shard};
 use super::repair::RepairState;
 use super::segment::Segment;
 use super::segment_merge::run_segment_merge_step;
-use super::state::{ShardState, View};
+use super::state::{HistoryState, View};
 use crate::StorageError;
 
 /// All methods may run concurrently. The methods that write files wait for each other, and a
@@ -33,7 +33,7 @@ pub struct ShardStore(Arc<Shard>);
 
 struct Shard {
     files: ShardFiles,
-    state: Mutex<ShardState>,
+    state: Mutex<HistoryState>,
     /// Held while files are written. Locked before `files.replacement_lock`, and that before `state`.
     maintenance: Mutex<Maintenance>,
     /// Locked before `maintenance`.
@@ -175,7 +175,7 @@ impl ShardStore {
 
     /// Returns the size of the segments, the index and the unflushed blocks.
     pub fn get_history_bytes(&self) -> u64 {
-        let ShardState { view, unflushed_bytes, .. } = &*self.0.state.lock();
+        let HistoryState { view, unflushed_bytes, .. } = &*self.0.state.lock();
         let index_bytes: u64 = view.runs.iter().map(|run| run.file_bytes).sum();
         view.segments.get_file_bytes() + index_bytes + *unflushed_bytes as u64
     }
@@ -312,11 +312,11 @@ impl ShardStore {
         self.0.state.lock().checkpoint_block
     }
 
-    pub(super) fn lock_state(&self) -> MutexGuard<'_, ShardState> {
+    pub(super) fn lock_state(&self) -> MutexGuard<'_, HistoryState> {
         self.0.state.lock()
     }
 
-    pub(super) fn get_state(&self) -> &Mutex<ShardState> {
+    pub(super) fn get_state(&self) -> &Mutex<HistoryState> {
         &self.0.state
     }
 

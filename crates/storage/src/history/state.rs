@@ -55,7 +55,7 @@ pub(super) struct UnusableCheckpoint {
 }
 
 #[derive(Default)]
-pub(super) struct ShardState {
+pub(super) struct HistoryState {
     pub view: View,
     /// The memory of `view.memory_blocks`.
     pub unflushed_bytes: usize,
@@ -78,7 +78,7 @@ pub(super) struct ShardState {
     pub is_closed: bool,
 }
 
-impl ShardState {
+impl HistoryState {
     /// Extends history to `last_block`. `blocks` must hold every non-empty block from the current
     /// end to `last_block`; those that history already has are ignored.
     pub fn extend_history(

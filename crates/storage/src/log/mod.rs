@@ -1,7 +1,7 @@
 //! The write-ahead log: group commit over a sequence of segment files.
 //!
 //! - An append is atomic: recovery returns all of its records or none.
-//! - An append starts on a new page, so a torn write cannot damage an earlier one.
+//! - An append starts on a new page, so a torn write cannot corrupt an earlier one.
 //! - Segments disappear oldest first, so a crash never leaves a gap between them.
 //!
 //! Removed segments are recycled, because overwriting allocated blocks changes no file metadata.
@@ -210,7 +210,7 @@ impl LogReader {
         Self { is_cached: false, ..self }
     }
 
-    /// Returns `None` if the record was removed or is damaged.
+    /// Returns `None` if the record was removed or is corrupt.
     pub fn read_record(&self, location: LogLocation) -> Result<Option<LogRecord>, StorageError> {
         let end = location.offset.saturating_add(location.length.into());
         let segment = self.segments.lock().get(&location.segment).copied();

@@ -11,14 +11,14 @@ use crate::{FileReader, PAGE_BYTES, StorageError};
 
 /// What [`Log::open`](super::Log::open) found.
 ///
-/// Damage to the last appends cannot be distinguished from a crash before they were synced, just
+/// Corruption of the last appends cannot be distinguished from a crash before they were synced, just
 /// as a rolled-back disk looks intact. Replication must cover both.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct LogRecovery {
     pub record_count: u64,
     /// An incomplete append follows the last intact one.
     pub has_torn_tail: bool,
-    /// An append that is followed by an intact one, and so was synced, is damaged or missing.
+    /// An append that is followed by an intact one, and so was synced, is corrupt or missing.
     pub has_corruption: bool,
 }
 
@@ -45,7 +45,7 @@ impl LogScanner {
         let first_segment = *self.first_segment.get_or_insert(segment.number);
         let unreadable_offset = read_segment(reader, file_name, &mut self.buffer)?;
         let (bytes, mut end) = (&self.buffer, 0);
-        // Groups start at page boundaries, so the scan finds the next one after any damage.
+        // Groups start at page boundaries, so the scan finds the next one after any corruption.
         for offset in (0..bytes.len()).step_by(PAGE_BYTES) {
             let group = &bytes[offset..];
             if offset < end {

@@ -1,4 +1,4 @@
-//! The scrub finds all damage that a read or a restart would find.
+//! The scrub finds all corruption that a read or a restart would find.
 
 use mergeledger_storage::*;
 

@@ -22,7 +22,7 @@ pub fn transfer_snapshot(source: &Replica, target: &mut Replica) -> Result<usize
     }
 }
 
-/// Loses, repeats, reorders and damages responses, while the sources advance and alternate.
+/// Loses, repeats, reorders and corrupts responses, while the sources advance and alternate.
 fn transfer_unreliably(
     chain: &Chain,
     sources: &mut [Replica],

@@ -15,7 +15,7 @@ use super::ShardError;
 use crate::completed_block::BlockLayout;
 use crate::log::EntrySource;
 #[cfg(feature = "planted-bugs")]
-use crate::planted_bugs::forge_checked_block;
+use crate::planted_bugs::inject_checked_block;
 
 /// Few encoded operations are shorter, which spares the table most reallocations.
 const OPERATION_BYTES: usize = 18;
@@ -88,7 +88,8 @@ impl DecodedEntries {
             let end = offsets.get(entry_index + 1).copied().unwrap_or(self.operations.len() as u32);
             let indices = offsets[entry_index]..end;
             #[cfg(feature = "planted-bugs")]
-            let checked_block = checked_block.map(|block| forge_checked_block(block, oldest_block));
+            let checked_block =
+                checked_block.map(|block| inject_checked_block(block, oldest_block));
             match checked_block {
                 Some(block) if block < oldest_block => skipped_indices.extend(indices),
                 Some(block) if block >= last_stored_block => {}

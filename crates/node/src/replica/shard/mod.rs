@@ -102,7 +102,7 @@ impl Shard {
             Progress::Send(outbox) => {
                 let results = state.ledger.collect_early_results();
                 #[cfg(feature = "planted-bugs")]
-                let results = results.map(crate::planted_bugs::forge_early_results);
+                let results = results.map(crate::planted_bugs::inject_early_results);
                 let add_layout = |results| {
                     let deferred_demands = state.ledger.compute_early_deferred_demands();
                     Box::new(EarlyResults {
@@ -203,7 +203,7 @@ impl Shard {
             statistics,
         } = finished;
         #[cfg(feature = "planted-bugs")]
-        let exceptions = crate::planted_bugs::forge_skipped_results(exceptions, &skipped_indices);
+        let exceptions = crate::planted_bugs::inject_skipped_results(exceptions, &skipped_indices);
         let sampled_ids = take_id_sample(&decided, self.seed);
         let (block, leg_count) = (decided.block, decided.operations.get_max_leg_count());
         self.store.append_block(decided);

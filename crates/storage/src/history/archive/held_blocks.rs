@@ -13,7 +13,7 @@ use crate::history::export::{
 };
 use crate::history::files::{BlockRange, ShardFiles};
 use crate::history::segment::Segment;
-use crate::history::state::{ShardState, View};
+use crate::history::state::{HistoryState, View};
 
 /// A consistent copy of the state. The view's lease keeps the files of its segments.
 struct HeldBlocks {
@@ -23,7 +23,7 @@ struct HeldBlocks {
 }
 
 impl HeldBlocks {
-    fn new(state: &ShardState) -> Self {
+    fn new(state: &HistoryState) -> Self {
         let other_segments = [&state.retained_segments[..], &state.detached_segments].concat();
         Self { view: state.view.clone(), other_segments }
     }

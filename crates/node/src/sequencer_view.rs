@@ -14,7 +14,7 @@ use mergeledger_sequencer::FeedUpdate;
 use mergeledger_storage::{DeletionTask, RecordedChain};
 use mergeledger_types::{AssetId, BlockNumber, Lineage, MonotonicTime, NodeId, ShardId};
 
-pub(crate) struct Feed {
+pub(crate) struct SequencerView {
     /// The genesis configuration until the node is registered.
     pub config: Arc<ClusterConfig>,
     pub timing: Timing,
@@ -35,7 +35,7 @@ pub(crate) struct Feed {
     last_cut_time: Option<MonotonicTime>,
 }
 
-impl Feed {
+impl SequencerView {
     pub fn new(genesis: ClusterConfig) -> Self {
         Self {
             timing: genesis.get_timing(),

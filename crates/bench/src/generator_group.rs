@@ -18,37 +18,37 @@ use crate::{BenchError, WorkloadOptions};
 const PEER_TIMEOUT: Duration = Duration::from_secs(600);
 const RUN_SEARCH_COUNT: u64 = 64;
 
-pub struct Team {
+pub struct GeneratorGroup {
     session: Session,
     generator_count: usize,
     run_number: u64,
 }
 
-impl Team {
+impl GeneratorGroup {
     /// Returns once all followers have created their share of the wallets and joined.
     pub async fn open_run(
         session: Session,
         generator_count: usize,
         workload: WorkloadOptions,
     ) -> Result<Self, BenchError> {
-        let mut team = Self { session, generator_count, run_number: 0 };
+        let mut group = Self { session, generator_count, run_number: 0 };
         if generator_count == 1 {
-            return Ok(team);
+            return Ok(group);
         }
-        team.find_newest_run().await?;
-        team.run_number += 1;
-        team.publish_once("open", &rand::random::<u64>()).await?;
+        group.find_newest_run().await?;
+        group.run_number += 1;
+        group.publish_once("open", &rand::random::<u64>()).await?;
         for (index, (options, _nonce)) in
-            (1..).zip(team.collect_messages::<(WorkloadOptions, u64)>("join").await?)
+            (1..).zip(group.collect_messages::<(WorkloadOptions, u64)>("join").await?)
         {
             if options != workload {
-                team.publish_step(0, None).await?;
+                group.publish_step(0, None).await?;
                 return Err(BenchError::Usage(format!(
                     "generator {index} has {options:?}; expected {workload:?}"
                 )));
             }
         }
-        Ok(team)
+        Ok(group)
     }
 
     /// Returns once the leader has published the first step.
@@ -58,23 +58,23 @@ impl Team {
         generator_index: usize,
         workload: WorkloadOptions,
     ) -> Result<Self, BenchError> {
-        let mut team = Self { session, generator_count, run_number: 0 };
+        let mut group = Self { session, generator_count, run_number: 0 };
         let (deadline, mut has_joined) = (Instant::now() + PEER_TIMEOUT, false);
         while Instant::now() < deadline {
-            if team.find_newest_run().await? {
+            if group.find_newest_run().await? {
                 // The nonce makes this conflict with an earlier process that joined the same run.
                 let (key, message) = (
-                    team.get_key(&format!("join/{generator_index}")),
+                    group.get_key(&format!("join/{generator_index}")),
                     (workload, rand::random::<u64>()),
                 );
-                has_joined = publish_message(&team.session, &key, &message).await?;
+                has_joined = publish_message(&group.session, &key, &message).await?;
             }
             if has_joined
-                && read_message::<Option<StepPlan>>(&team.session, &team.get_key("step/0"))
+                && read_message::<Option<StepPlan>>(&group.session, &group.get_key("step/0"))
                     .await?
                     .is_some()
             {
-                return Ok(team);
+                return Ok(group);
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }

@@ -17,7 +17,7 @@ pub const ID_CONFLICT: OperationResult =
     OperationResult::Refused(Refusal { reason: RefusalReason::IdConflict, account: None });
 
 /// Its positions are indices of the input, as if the deferred queue were empty.
-pub struct Admission {
+pub struct Deduplication {
     /// The positions to execute, ascending.
     pub admitted: Vec<Position>,
     /// The indices whose ID is in an earlier [`IdSet`], ascending. See [`resolve_repeats`].
@@ -28,11 +28,11 @@ pub struct Admission {
     pub first_ids: IdSet,
 }
 
-pub fn admit_operations(
+pub fn deduplicate_operations(
     input: &BlockInput,
     earlier_ids: &[Arc<IdSet>],
     seed: HashSeed,
-) -> Admission {
+) -> Deduplication {
     let (operations, rows) = (&input.operations, input.operations.get_rows());
     let mut first_ids = IdSet::with_candidates(rows.iter().map(|row| row.id).collect(), seed);
     let mut admitted = Vec::with_capacity(rows.len());
@@ -75,7 +75,7 @@ pub fn admit_operations(
         dispositions
             .push((index, first_ids.find_or_insert(index).map_or(cancelled, Disposition::Repeats)));
     }
-    Admission { admitted, unresolved_indices, dispositions, first_ids }
+    Deduplication { admitted, unresolved_indices, dispositions, first_ids }
 }
 
 /// Returns the dispositions of `unresolved_indices`, once all earlier blocks are finished. Each of

@@ -1,5 +1,5 @@
 //! What the committed operations must have done to the ledger, in a size independent of the
-//! number of accounts and payments. Tallies merge over threads and generators.
+//! number of accounts and payments. Totals merge over threads and generators.
 
 use std::collections::BTreeMap;
 
@@ -13,7 +13,7 @@ const MAX_LISTED_VIOLATION_COUNT: usize = 20;
 pub const MAX_SAMPLE_COUNT: usize = 2000;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Tally {
+pub struct OutcomeTotals {
     pub balance_change: BalanceDigest,
     /// Per block, the gross flows of each hot account, and in a last entry those of all wallets.
     pub flows: BTreeMap<BlockNumber, Vec<Flow>>,
@@ -72,7 +72,7 @@ impl BalanceDigest {
     }
 }
 
-impl Tally {
+impl OutcomeTotals {
     /// Adds the operations that `is_committed` selects by index, all of them committed in `block`.
     pub fn add_commits(
         &mut self,

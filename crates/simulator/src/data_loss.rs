@@ -9,7 +9,7 @@ use crate::Cluster;
 use crate::fault::{Action, NodeAction};
 
 #[derive(Default)]
-pub(crate) struct DamageBudget {
+pub(crate) struct DataLossBudget {
     /// Nodes with an emptied, rolled-back or destroyed disk that have not recovered.
     recovering: BTreeSet<NodeId>,
     /// Corruption stays latent until a read or the scrub finds it, and the scrub does not cover the
@@ -18,7 +18,7 @@ pub(crate) struct DamageBudget {
     corrupted_backups: BTreeSet<NodeId>,
 }
 
-impl DamageBudget {
+impl DataLossBudget {
     pub fn get_corrupted_nodes(&self) -> &BTreeSet<NodeId> {
         &self.corrupted
     }
@@ -40,11 +40,11 @@ impl DamageBudget {
             NodeAction::CorruptDisk => true,
             _ => return true,
         };
-        let mut damaged = &self.recovering | &self.corrupted;
-        damaged.insert(node);
+        let mut faulty = &self.recovering | &self.corrupted;
+        faulty.insert(node);
         let mut latent = self.corrupted.clone();
         set_membership(&mut latent, node, is_corrupted);
-        if !is_minority(&damaged, &latent, cluster) {
+        if !is_minority(&faulty, &latent, cluster) {
             return false;
         }
         self.corrupted = latent;
