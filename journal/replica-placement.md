@@ -45,3 +45,18 @@ moves and again leaves 2 siblings.
 One of 100,000 simulator seeds lost an entry. Two replicas had certified it, and one of their disks was rolled back. That replica's move
 switched before it had caught up, so its node had no voting replica, and reported that it had recovered. The simulator then destroyed
 the other copy. The cluster's `status` was right, because the successor did not serve. The node now also waits for the move's end.
+
+## Spreading the siblings
+
+With aligned ranges a node replicates over two links, and [one link carries a fraction of a machine's bandwidth](bulk-connections.md).
+`init` now gives a node four siblings per row. Single runs of 7 s; cells are the p99 in ms, or in brackets what a saturated cluster committed.
+
+| | 48 x 8 cores, 65M/s | 75M/s | 16 x 1 core, 120 shards, 5M/s | `contended`, 1.75M/s |
+| --- | --- | --- | --- | --- |
+| Aligned | 426 | (58.9M) | (3.12M) | (1.16M) |
+| Spread | 438 | 477 | (3.55M) | (1.00M) |
+| Aligned, one connection per peer | (47.0M) | (42.8M) | | |
+| Spread, one connection per peer | 434 | 465 | | |
+
+The cost is that two failures in different rows share a shard with a probability of 4/n instead of 1/n, in rows of n. Rows of fewer than 8 nodes
+therefore stay aligned, as do existing ledgers, and parallel connections stay for them. Moves still assign contiguous runs, so growth realigns most nodes.

@@ -8,6 +8,7 @@ use mergeledger_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::backup::Origin;
+use crate::placement::order_shards;
 use crate::rules::{RulesActivation, RulesVersion};
 use crate::timing::Timing;
 
@@ -239,6 +240,21 @@ impl ClusterConfig {
     pub fn find_node(&self, id: NodeId) -> Option<&NodeRecord> {
         let index = self.nodes.binary_search_by_key(&id, |node| node.id).ok()?;
         Some(&self.nodes[index])
+    }
+
+    /// Reassigns the contiguous ranges of a new cluster in each row's [order](crate::placement).
+    pub fn spread_siblings(&mut self) {
+        for row in 0..self.row_count {
+            let nodes = Vec::from_iter(
+                self.shards.iter().map(|placement| placement.replicas[usize::from(row)]),
+            );
+            let node_count = nodes.chunk_by(PartialEq::eq).count();
+            for (shard, node) in
+                order_shards(self.get_shard_count(), row, node_count).into_iter().zip(nodes)
+            {
+                self.shards[shard.to_index()].replicas[usize::from(row)] = node;
+            }
+        }
     }
 
     pub fn get_placement(&self, shard: ShardId) -> &ShardPlacement {

@@ -22,6 +22,7 @@ pub mod index;
 mod legs;
 pub mod packed;
 pub mod peer;
+pub mod placement;
 pub mod routes;
 pub mod rules;
 pub mod status;

@@ -22,7 +22,9 @@ const DEFAULT_HTTP_PORT: u16 = 7401;
 /// `journal/payment-cost.md`.
 const DEFAULT_SHARDS_PER_NODE: usize = 12;
 const MIN_DEFAULT_SHARD_COUNT: usize = 60;
-const LARGE_ROW_SHARD_COUNT: usize = 120;
+const LARGE_ROW_SHARD_COUNT: usize = 240;
+/// In a smaller row, any two failures in different rows would then halt a shard.
+const MIN_SPREAD_ROW_SIZE: usize = 8;
 /// From this row size on, nodes for the sequencer alone cost at most a few percent of the capacity.
 const MIN_DEDICATED_VOTER_ROW_SIZE: usize = 48;
 
@@ -162,13 +164,17 @@ impl Topology {
                 .next_multiple_of(min_row_size)
                 .try_into()?,
         };
-        Ok(ClusterConfig::new(
+        let mut config = ClusterConfig::new(
             cluster_id,
             nodes,
             row_count,
             ShardCount(shard_count),
             block_interval,
-        ))
+        );
+        if min_row_size >= MIN_SPREAD_ROW_SIZE {
+            config.spread_siblings();
+        }
+        Ok(config)
     }
 
     fn validate_addresses(&self) -> anyhow::Result<()> {
@@ -246,9 +252,10 @@ mod tests {
             (1, (1, 60, 0)),
             (16, (3, 60, 0)),
             (21, (3, 84, 0)),
-            (36, (3, 120, 0)),
-            (48, (3, 128, 0)),
-            (192, (3, 124, 6)),
+            (36, (3, 144, 0)),
+            (48, (3, 192, 0)),
+            (96, (3, 256, 0)),
+            (192, (3, 248, 6)),
             (1000, (3, 331, 6)),
         ] {
             let format_node = |index| format!("[[nodes]]\nhost = 'host-{index}'\n");
