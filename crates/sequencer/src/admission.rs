@@ -99,14 +99,18 @@ impl AdmissionController {
         samples.sort_by_key(|sample| sample.service_time);
         // A stall or an election lengthens one block, which must lower nothing.
         samples.pop();
-        let costs = samples.iter().map(|sample| sample.admitted_cost);
-        let service_time: Duration = samples.iter().map(|sample| sample.service_time).sum();
-        let rate = costs.clone().sum::<u64>() as f64 / service_time.as_secs_f64().max(f64::EPSILON);
+        // Weighting by cost keeps the fixed time of nearly empty blocks from delaying a ramp.
+        let sum_weighted = |get_value: fn(&BlockLoad) -> f64| -> f64 {
+            samples.iter().map(|sample| sample.admitted_cost as f64 * get_value(sample)).sum()
+        };
+        let rate = sum_weighted(|sample| sample.admitted_cost as f64)
+            / sum_weighted(|sample| sample.service_time.as_secs_f64()).max(f64::EPSILON);
         // A short block is mostly fixed cost, so its rate is only a lower bound.
         if samples.last().is_some_and(|sample| sample.service_time > target_latency) {
             return rate;
         }
-        let load = costs.max().unwrap_or(0) as f64 / timing.block_interval.as_secs_f64();
+        let max_cost = samples.iter().map(|sample| sample.admitted_cost).max().unwrap_or(0);
+        let load = max_cost as f64 / timing.block_interval.as_secs_f64();
         capacity.max(rate.min(load * MAX_LOAD_RATIO))
     }
 }
