@@ -12,7 +12,11 @@ use crate::snapshot::transfer_snapshot;
 pub const LINEAGE: Lineage = Lineage(3);
 pub const MIXED_IDS: [IdKind; 3] = [IdKind::TimeOrdered, IdKind::TimeOrdered, IdKind::Random];
 
-fn create_task(base: ArchivePosition, watermark: BlockNumber, object_bytes: u64) -> ArchiveTask {
+pub fn create_task(
+    base: ArchivePosition,
+    watermark: BlockNumber,
+    object_bytes: u64,
+) -> ArchiveTask {
     ArchiveTask {
         lineage: LINEAGE,
         base,

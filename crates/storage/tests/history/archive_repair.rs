@@ -130,6 +130,21 @@ fn scrub_writes_a_corrupt_or_missing_object_again_where_the_marker_exists() {
 }
 
 #[test]
+fn delayed_upload_in_place_of_a_lost_object_leaves_its_blocks_readable() {
+    let (chain, holder, recorded) = create_archived_replica(&MIXED_IDS);
+    let (other, archive) = (create_new_replica(&holder), &holder.archive);
+    delete_segments(&other, recorded).unwrap();
+    let names = archive.list_objects();
+    names[..2].iter().for_each(|name| _ = archive.replace_object(name, None));
+    let second_id: HistoryObjectId = names[1].parse().unwrap();
+    let task = create_task(ArchivePosition::default(), second_id.first_block, u64::MAX);
+    holder.history.advance_archive(archive, task).unwrap();
+    create_archive_marker(archive, LINEAGE).unwrap();
+    delete_segments(&holder, recorded).unwrap();
+    [holder, other].iter().for_each(|replica| replica.verify_history(&chain).unwrap());
+}
+
+#[test]
 fn loss_that_no_replica_can_list_is_declared_only_with_saved_ids() {
     let (chain, source, recorded) = create_archived_replica(&MIXED_IDS);
     delete_segments(&source, recorded).unwrap();

@@ -201,7 +201,30 @@ impl<'a> ChainReader<'a> {
             return Err(name.create_corruption_error("it does not continue the previous object"));
         }
         let hash = self.find_recorded_hash(hash, header.last_block)?;
+        if hash == UNKNOWN_HASH && depth == ReadDepth::Content {
+            self.duplicate_unconfirmed_object(id, header.last_block)?;
+        }
         is_hash_compatible(header.hash, hash).then_some(header).ok_or(name.create_hash_error())
+    }
+
+    /// A delayed upload may have created the object after the loss of the recorded one. Siblings'
+    /// catalogs then reject it, but accept a replacement.
+    fn duplicate_unconfirmed_object(
+        &self,
+        id: HistoryObjectId,
+        last_block: BlockNumber,
+    ) -> Result<(), StorageError> {
+        let last = last_block.min(self.chain.end.object_block);
+        let range = BlockRange { first: id.first_block, last };
+        let Some(sequence) = self.store.read_held_blocks(range, MAX_REPAIR_BYTES)? else {
+            return Ok(());
+        };
+        let listing = RepairListing::read(self.archive, id)?;
+        if listing.iter_ranges(RepairKind::Replacement).all(|range| range != sequence.range) {
+            check_archive_marker(self.archive, self.chain.lineage)?;
+            self.write_replacement(&listing, sequence)?;
+        }
+        Ok(())
     }
 
     /// Returns the hash of the object that ends with `last_block`, according to the catalog, the
@@ -232,18 +255,25 @@ impl<'a> ChainReader<'a> {
         &self,
         expected: ExpectedObject,
         listing: &RepairListing,
+        sequence: BlockSequence,
+    ) -> Result<(), StorageError> {
+        let (name, BlockSequence { range, blocks }) = (expected.id.to_name(), &sequence);
+        tracing::warn!(object_name = name.0, last_block = %range.last, "repairing the archive");
+        let (bytes, hash) = encode_object(&name, range.last, expected.previous_hash, blocks);
+        if hash == self.find_recorded_hash(expected.hash, range.last)? {
+            return name.overwrite_object(self.archive, bytes);
+        }
+        drop(bytes);
+        self.write_replacement(listing, sequence)
+    }
+
+    fn write_replacement(
+        &self,
+        listing: &RepairListing,
         BlockSequence { range, blocks }: BlockSequence,
     ) -> Result<(), StorageError> {
-        let mut name = expected.id.to_name();
-        let (mut bytes, hash) = encode_object(&name, range.last, expected.previous_hash, &blocks);
-        if hash != self.find_recorded_hash(expected.hash, range.last)? {
-            name = listing.format_name(RepairKind::Replacement, range);
-            drop(bytes);
-            bytes = encode_object(&name, range.last, UNKNOWN_HASH, &blocks).0;
-        }
-        drop(blocks);
-        name.overwrite_object(self.archive, bytes)?;
-        tracing::warn!(object_name = name.0, "repaired the archive with local blocks");
-        Ok(())
+        let name = listing.format_name(RepairKind::Replacement, range);
+        let (bytes, _) = encode_object(&name, range.last, UNKNOWN_HASH, &blocks);
+        name.overwrite_object(self.archive, bytes)
     }
 }
