@@ -115,8 +115,15 @@ fn scrub_writes_a_corrupt_or_missing_object_again_where_the_marker_exists() {
             assert_eq!(replica.archive.read_object(name).unwrap(), original);
         }
     }
+}
+
+#[test]
+fn scrub_reports_each_lost_object_of_deleted_blocks() {
+    let (_, replica, recorded) = create_archived_replica(&MIXED_IDS);
+    let names = replica.archive.list_objects();
+    create_archive_marker(&replica.archive, LINEAGE).unwrap();
     delete_segments(&replica, recorded).unwrap();
-    remove_object(&replica.archive, &names[0]);
+    replica.archive.replace_object(&names[0], None);
     corrupt_last_byte(&replica.archive, &names[2]);
     let losses = run_scrub_pass(&replica, recorded).unwrap();
     assert!(
