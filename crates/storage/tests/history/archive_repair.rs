@@ -138,17 +138,19 @@ fn scrub_reports_each_lost_object_of_deleted_blocks() {
 
 #[test]
 fn delayed_upload_in_place_of_a_lost_object_leaves_its_blocks_readable() {
-    let (chain, holder, recorded) = create_archived_replica(&MIXED_IDS);
-    let (other, archive) = (create_new_replica(&holder), &holder.archive);
-    delete_segments(&other, recorded).unwrap();
-    let names = archive.list_objects();
-    names[..2].iter().for_each(|name| _ = archive.replace_object(name, None));
-    let second_id: HistoryObjectId = names[1].parse().unwrap();
-    let task = create_task(ArchivePosition::default(), second_id.first_block, u64::MAX);
-    holder.history.advance_archive(archive, task).unwrap();
-    create_archive_marker(archive, LINEAGE).unwrap();
-    delete_segments(&holder, recorded).unwrap();
-    [holder, other].iter().for_each(|replica| replica.verify_history(&chain).unwrap());
+    for lost_count in [1, 2] {
+        let (chain, holder, recorded) = create_archived_replica(&MIXED_IDS);
+        let (other, archive) = (create_new_replica(&holder), &holder.archive);
+        delete_segments(&other, recorded).unwrap();
+        let names = archive.list_objects();
+        names[..lost_count].iter().for_each(|name| _ = archive.replace_object(name, None));
+        let second_id: HistoryObjectId = names[1].parse().unwrap();
+        let task = create_task(ArchivePosition::default(), second_id.first_block, u64::MAX);
+        holder.history.advance_archive(archive, task).unwrap();
+        create_archive_marker(archive, LINEAGE).unwrap();
+        delete_segments(&holder, recorded).unwrap();
+        [holder, other].iter().for_each(|replica| replica.verify_history(&chain).unwrap());
+    }
 }
 
 #[test]

@@ -188,10 +188,11 @@ impl RepairListing {
     ) -> Result<Option<T>, StorageError> {
         let kind = RepairKind::Replacement;
         let found = self.read_intact_object(kind, block, |name, it| read_object(name, it.first))?;
-        if found.is_some() || self.iter_ranges(kind).all(|range| range.last + 1 != block) {
+        let precedes_link = |it: BlockRange| (self.id.first_block..=block).contains(&(it.last + 1));
+        if found.is_some() || !self.iter_ranges(kind).any(precedes_link) {
             return Ok(found.map(|(_, value)| value));
         }
-        // A replacement may end within an original object that an operator has restored since.
+        // A replacement may end within an original object that exists, or that an operator has restored.
         let first_blocks = self.id.list_first_blocks(archive)?.into_iter();
         let Some(first_block) = first_blocks.filter(|&it| it < block).max() else {
             return Ok(None);
