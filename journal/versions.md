@@ -28,3 +28,4 @@ These runs used local processes on an overloaded machine, with clients of 0.2.0,
 
 With 27 nodes, latency reached seconds, which we first blamed on the missing hubs. Side by side, though, a cluster of 0.2.0 had a
 p50 of 5.3 s and one of 0.3.0 4.6 s, with CPU times within 3%. So these runs say nothing about latency during an upgrade.
+A later run with 27 nodes and less competing load had a p50 of 268 ms. While the first row restarted, one second had a p99 of 1.8 s.
