@@ -18,12 +18,12 @@ pub enum ArchiveAction {
     SetErrorRate(f64),
     /// Added to each job that uses the archive.
     SetDelay(Duration),
-    /// Inverts a byte of a random object.
+    /// Changes a byte of a random object.
     CorruptObject,
     /// Removes a random object that has a successor, and so is recorded. `Heal` could not tell which
     /// version of another object to restore, because a replica may write it again.
     RemoveObject,
-    /// Each later write stores an inverted byte, and succeeds.
+    /// Each later write stores a changed byte, and succeeds.
     CorruptWrites,
     /// The probability per observation that up to four consecutive recorded objects are corrupted or
     /// removed. `Heal` does not restore those.
@@ -197,7 +197,9 @@ impl SimulatedArchive {
         let original = self.objects.replace_object(name, None).expect("the object exists");
         if !is_removal {
             let mut bytes = original.to_vec();
-            bytes[random.draw_count(0..=original.len() - 1)] ^= 0xff;
+            let byte = &mut bytes[random.draw_count(0..=original.len() - 1)];
+            // A second inversion of the same byte would repair the object.
+            *byte = byte.wrapping_add(1);
             self.objects.replace_object(name, Some(bytes.into()));
         }
         original
@@ -249,9 +251,9 @@ impl ObjectStore for SimulatedArchive {
             // now refer to its version, so the loss of the original is permanent.
             if let Ok(id) = name.parse()
                 && let Some(original) = state.originals.remove(name)
+                // Otherwise it was permanently damaged before its removal.
+                && let Ok(object) = HistoryObject::parse(id, original.clone())
             {
-                let object =
-                    HistoryObject::parse(id, original.clone()).expect("the original is intact");
                 state.lost_objects.insert(name.to_owned(), (object.last_block, original));
             }
             Ok(())
