@@ -63,6 +63,10 @@ impl CatchUp {
         }
     }
 
+    pub fn skip_siblings(&mut self, sibling_count: usize) {
+        self.sibling_index += sibling_count;
+    }
+
     /// Decides whether `execution` follows, and sends the requests that are due. Returns a sibling if
     /// only its snapshot can help.
     pub fn request_missing_data(

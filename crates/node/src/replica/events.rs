@@ -79,8 +79,9 @@ impl Replica {
         match (event, &mut self.phase) {
             (ReplicaEvent::Opened(result), Phase::Opening) => {
                 let (shard, checkpoint) = result?;
-                self.phase =
-                    Phase::Open(Box::new(OpenShard::new(self.id, shard, checkpoint.block)));
+                let mut open = OpenShard::new(self.id, shard, checkpoint.block);
+                open.catch_up.skip_siblings(self.failed_transfer_count);
+                self.phase = Phase::Open(Box::new(open));
                 self.checkpoint = checkpoint;
             }
             (ReplicaEvent::Started(block, result), Phase::Open(open)) => {

@@ -74,6 +74,8 @@ pub(crate) struct Replica {
     log_leases: LogLeases,
     /// While the replica joins, the one that it replaces has verified the archive through this block.
     handover_block: BlockNumber,
+    /// Each snapshot transfer that times out selects the next sibling as the source.
+    failed_transfer_count: usize,
 }
 
 enum Phase {
@@ -104,6 +106,7 @@ impl Replica {
             sibling_requests: SiblingRequests::default(),
             log_leases: LogLeases::default(),
             handover_block: BlockNumber(0),
+            failed_transfer_count: 0,
         }
     }
 
@@ -304,6 +307,7 @@ impl Replica {
             Phase::Receiving(transfer) => {
                 let is_continuing = transfer.request_chunk(context);
                 if !is_continuing {
+                    self.failed_transfer_count += 1;
                     self.enter_phase(Phase::Closed(context.now), context);
                 }
             }

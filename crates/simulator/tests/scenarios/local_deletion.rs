@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use mergeledger_node::Lane;
 use mergeledger_simulator::{
     Action, ArchiveAction, Call, Cluster, ClusterParameters, NORMAL_LATENCY, NodeAction,
 };
@@ -159,6 +160,18 @@ fn new_replica_votes_at_once_and_serves_when_its_index_is_complete() {
         ledger.client = ledger.add_client(0, TIMEOUT);
         assert_eq!(ledger.decide_operations(payments), outcomes);
         assert!(ledger.cluster.get_status(NodeId(1)).unwrap().counters.archive_id_count > 0);
+    });
+}
+
+#[test]
+fn snapshot_that_a_sibling_does_not_serve_is_copied_from_the_other() {
+    run_deletion_scenario(|ledger| {
+        run_payments(ledger, 30);
+        let cluster = &mut ledger.cluster;
+        cluster.apply_to_node(NodeId(2), NodeAction::SetLaneDelay(Lane::Transfer, TIMEOUT * 2));
+        cluster.apply_to_node(NodeId(1), NodeAction::EmptyDisk);
+        cluster.apply_to_node(NodeId(1), NodeAction::Start);
+        cluster.wait_until("node 1 serves", TIMEOUT, |cluster| cluster.has_recovered(NodeId(1)));
     });
 }
 
