@@ -51,3 +51,11 @@ block that a replica has. Only then are the other objects put back, because the 
 
 - A replacement ended within an object that was later restored, and no reader looked for an original that starts earlier.
 - A test of the full disk showed that spare log files kept their space while the node was within its reserve.
+
+80,000 seeds with `--archive-loss` had about 140,000 corruptions and removals, and nine failures:
+
+| Seeds | Cause |
+| --- | --- |
+| 25206, 27377, 31743, 61805, 84262 | Defects in reading a chain that has replacements, such as skipping blocks of an object in which a replacement ends. |
+| 55197 | After a snapshot transfer timed out, the replica chose the same source again. |
+| 16603, 64717, 84202 | Two faults of the simulator cancelled each other. |

@@ -28,7 +28,8 @@ ranges rule a new ID out as before.
 - A summary of about 1,000 ranges has a constant size. But after a month one range spans 250 objects, and a retry would read all their directories.
 - A new replica builds its index from the objects. Copying a sibling's runs moves a third of the bytes, but merges replace runs during
   the copy, and a corrupt run needs the rebuild anyway. With time-ordered IDs there is nothing to build. **With random IDs, the time to replace a node grows with history.**
-- Before a deletion, every replica reads the objects' directories, and one reads them whole. Three whole reads would add 67% to the archive's traffic.
+- Before a deletion, at first only one replica read the objects whole, because three whole reads add 67% to the archive's traffic. That
+  [could lose the last copy](archive-repair.md), so all three now do.
 
 ## What the simulator found
 
@@ -41,7 +42,8 @@ A lost object first had no remedy, even while every replica had its blocks. The 
 ## A lost mount
 
 With the archive's directory moved away for 20 s, nodes created it again, and recorded objects in it. After its return the chain had a
-gap of two objects. The scrub cannot fill that: only the last hash is known, and the boundary between the objects is lost with them.
+gap of two objects. An exact rewrite cannot fill that: only the last hash is known, and the boundary between the objects is lost with them.
+[Replacements](archive-repair.md#repairing-a-gap) now do.
 
 | Guard | Verdict |
 | --- | --- |
@@ -49,7 +51,7 @@ gap of two objects. The scrub cannot fill that: only the last hash is known, and
 | The shard's previous object must exist | Also detects an outdated copy. But it does not guard a shard's first object, the scrub could rewrite a chain of one object into the wrong store, and one lost object would stop the uploads. |
 | A marker per lineage, created only before the first recorded position | Chosen. Uploads, votes, the scrub's rewrites, checkpoints and restore points require it. It depends on no history object, so it cannot block a repair. A step costs two more small reads. |
 
-An outdated copy of the archive is still accepted. The scrub then reports the gap, and local deletion stops at it.
+An outdated copy of the archive is still accepted. The scrub then reports the gap, and replicas repair the blocks that they still have.
 
 ## Measurements
 
@@ -92,3 +94,47 @@ learned that one existed. A job now has four tasks, and a replica looks for the 
 With one path on three different disks, the cluster was healthy and `backup create` succeeded, although no disk could restore it. A verifier
 that missed the proposed object wrote its own copy, and voted for that. Now only the proposer writes a missing object again, for as long as it is a
 replica. The cost is one header read per verification.
+
+## Long runs on 16 machines
+
+16 one-core VMs, 40M accounts, 2 GiB of local history each. The archive was MinIO on five or six two-core VMs, which were saturated. One run each. The
+build still moved replicas away from slow nodes, and its allocator's first arena added 1 GiB of resident memory.
+
+**`peak` at 2M/s for 30 minutes** committed 1.98M/s, with no violation and no unknown outcome, and archived 114 GB.
+
+| | Target | Measured |
+| --- | --- | --- |
+| p99 | 400 ms | **537 ms.** Three runs of 130 s had 373 to 391 ms, and two with a node's replacement 408 and 477 ms. |
+| Disk, files and memory per node, in minutes 5 to 10, 15 to 20 and 25 to 30 | Flat | 3.1 to 3.2 GiB (at most 4.2), 100 to 180 files, 3.0 to 3.1 GiB (at most 3.4) |
+| The archive's cost | 10% of capacity | Its threads took 9 to 10% of the process's CPU time. Capacity was not compared. |
+| An export and a replay of the first minute, afterwards | Exact | **Both timed out after 30 s, without a row.** |
+
+- Nodes started 54 snapshot transfers during the run. Their share of the p99 is unknown.
+- Three exports of 108M rows in total and the replay of 541,481 IDs ran at the same time, beside the benchmark's verification. One node's
+  `ArchiveRead` threads used 0.3% of its core, so they probably waited for MinIO. A query that is queued for 1 s is rejected. The cause is not established.
+  One node with MinIO on loopback did not reproduce it: 8.2M archived rows were exported in 6 s, and identically in 8 s beside a replay of 79,000 IDs.
+- Four nodes logged six segments as corrupt, all with "No such file or directory". In the two cases that were checked, the node later copied that
+  shard again, so a reader probably outlived the removal of a moved replica.
+
+| Serves after | Target | 1 to 3 minutes of history, at 2M/s | 30 minutes of history, **without load** |
+| --- | --- | --- | --- |
+| A restart | 10 s | 4.0 and 8.2 s | 3.6 s |
+| An empty disk | 60 s | 41.9 s | 57.9 s |
+
+Growing from 12 to 24 nodes at 1.5M/s, with 9 minutes of history, took 98 s from the start of four new nodes, and 55 s from that of the other eight.
+That step's p99 was 2.7 s, mostly from its first 20 s, which followed a restart of the cluster.
+
+An empty node first made no progress under load. It read the archive's directories with several requests each on one thread, the wait counted towards
+the transfer's timeout, and the throttle could fall far below the log's rate. The table has the times after those fixes.
+
+**`random-ids`, offered 2M/s for 25 minutes,** committed **1.71M/s** without a violation: 1.97M/s for six minutes, and then 1.5M to 1.7M/s. The p99 was over 500 ms from
+the start. Cores were 20 to 45% idle. The cause is not established.
+
+**Past the filters' memory.** `history_cache_mib = 4` holds about 10M IDs in this cluster. Closed loop, 4M accounts, no archive, the index in the page cache:
+
+| Random IDs, in millions | 24 | 38 | 49 | 57 | 68 | 85 | 101 | 116 | 131 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Millions per second | 2.35 | 1.45 | 1.05 | 0.88 | 1.02 | 0.87 | 0.81 | 0.76 | 0.72 |
+
+So the rate at 10 times the memory is about half of that at 3 times. Beside 0.53M random IDs per second, 300,000 time-ordered ones had a p99 of 283 ms.
+Those two generators shared accounts, so their balances were not verified.
