@@ -46,6 +46,28 @@ Not measured: eight-core machines, 95% of capacity, an overload, and moves by sp
 In the first run, four slow nodes of one row took turns in its two slots several times per second, and node 11 was substituted only after 4 s.
 A follower now keeps its slot. In the 76 s run the routes changed 12 times under load, and four other nodes also followed for a while.
 
+## A follower whose sibling fails
+
+On 16 one-core VMs at 700k/s, a node with 75% steal followed 3 to 5 blocks behind. A sibling was killed for 3 s. The follower finished no block for 3 s, the cut window
+closed, and nothing committed for about 4 s.
+
+The load model shows the same with 16 nodes, 60 shards and `peak` at 700k/s, when one node is 4 times slower than the others and a sibling is killed for 30 s.
+Each row is one seed, and multiplies the costs of all nodes.
+
+| Cost factor | Follower's CPU and lag before | Its CPU from 1 s after the kill | Longest time without a commit | Commits in the last 20 s |
+| --- | --- | --- | --- | --- |
+| 1 | 29%, 1 block | 72% | Under 0.2 s | 700k/s |
+| 2 | 57%, 1 block | 100% | 1.0 s | 727k/s |
+| 3 | 98%, 1 to 4 blocks | 100% | 2.4 s | 302k/s |
+| 3.5, for 27 s | 100%, 17 blocks | 100% | 12.4 s | 289k/s |
+| 4 | 100%, 25 blocks | 100% | 12.2 s | 349k/s |
+
+The follower waits only in the first second: about 600 ms until the routes change or its timeout expires, and then one bypass timeout. The cut window covers that.
+In every later pause its core is never idle, so no timeout was changed. Its CPU use on the VMs was not measured.
+
+Not all of that work is necessary. A returning follower is also a substitute for the failed sibling, and the bypass repeats subscriptions without backoff
+(193 at factor 3.5, and 5 at factors 2 and 3). Their shares of its CPU were not measured.
+
 ## What failed
 
 - **A rule in the follower to execute a disputed block.** Its planted bug went undetected: the held watermark already triggers the follower's timeout. The rule was deleted.
