@@ -1,6 +1,6 @@
 # Runs on one machine
 
-The runs of releases 0.1.0 and 0.2.0. [The performance page](../docs/performance.md#one-machine) has the current figures.
+The runs of releases 0.1.0 and 0.2.0, and [some of 0.3.0](#other-runs-of-release-030). [The performance page](../docs/performance.md#one-machine) has the current figures.
 
 Unless a section says otherwise, figures are from an otherwise idle 32-core AMD EPYC VM with one ext4
 disk. The nodes and the load generator share it, over loopback, with product defaults: 3 rows, fsync,
@@ -148,3 +148,29 @@ whose one-minute load average fell from 12 to 4 during the runs:
 | --- | --- |
 | 32 | 13.2, 12.6, 12.6 |
 | 2 (`taskset -c 0,1`) | 13.0, 13.4, 13.2 |
+
+## Other runs of release 0.3.0
+
+The nine-node comparison of the performance page also ran at `a591a16`, with steps of 6 s, on another idle VM:
+
+| Load | Version | p99, ms | CPU-s/M |
+| --- | --- | --- | --- |
+| `peak`, 3M/s | `a591a16` | 334, 309, 305 | 1.44, 1.33, 1.23 |
+| | `e72dacc` | 319, 299, 305 | 1.48, 1.25, 1.30 |
+| | `9972fa1` | 324, **541**, 436 | 1.35, 1.25, 1.30 |
+| `contended`, 1M/s | `a591a16` | 287, 287, 295 | 3.86, 3.71, 3.81 |
+| | `e72dacc` | 315, 307, 299 | 5.14, 4.75, 4.44 |
+| | `9972fa1` | **541**, **762**, **590** | 6.85, 7.00, 6.37 |
+
+Neither comparison shows a gain for `peak`. The gain for `contended` over `e72dacc` is 20% here, and 29% there.
+
+After these short runs, `account_table_bytes` was 103 to 110 per account under `a591a16` and `e72dacc`. After the longer ones it was 64 to 87.
+It includes the before-images of recent blocks, which here probably still covered the creation of the accounts.
+
+The block intervals were compared at `9a57310`, with 1M accounts and 500,000 payments/s. The load average was 67 to 86, so the
+performance page omits these runs.
+
+| Interval | p50, ms | p99, ms | CPU-s/M |
+| --- | --- | --- | --- |
+| 200 ms | 175, 204, 247 | 293, **553**, **705** | 2.55, 2.70, 2.54 |
+| 50 ms | 74, 81, 201 | 162, 166, **987** | 3.71, 4.14, 3.26 |
