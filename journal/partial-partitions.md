@@ -41,6 +41,9 @@ a ping in every block. A client resends at once if the answer to its first conta
 Rejecting batches during that time was not built. With one sibling down and some packet loss, both remaining replicas would be late now and then,
 and the shard would reject everything. One late request is not reported, so that a single stall under load moves no clients.
 
+A machine that is 2,300 times slower answers probes, and its siblings answer its pings, but each ID check takes 500 ms. The leader could not substitute it,
+because a paused node had the row's only slot (1 of 36,000 seeds). So a late ID check, and a late write for the node's own ping, count as late requests too.
+
 A node without replicas counted as serving even while its reports were lost. A client with an old configuration then waited 3 s for
 the current block there. The node now reports the lag itself, and rejects that request.
 
@@ -61,3 +64,6 @@ the reduced pushes to nodes that are down, the node's own timer for direct repor
 With two paths, a relay's own report no longer shows that it can reach the leader. So the leader replaces a relay that forwards nothing for a
 report timeout, and selects it again only after the rest of its group has failed too. At first a relay also lost its role when it became a voter.
 That moved a node to two relays that it could not reach, 10 s into an outage (599 ms), so a working relay now stays.
+
+A relay that the leader could not reach still forwarded reports, and the nodes behind it refused to be its proxy, because their own pushes were overdue.
+With one group, that stopped all cuts (1 of 96,000 seeds). A relay that asks for a proxy is now replaced, and a node whose proxy is the leader can be one.

@@ -149,7 +149,9 @@ impl ReplicaSet {
             Lane::Demand if !context.log.is_blocked() => {
                 replicas.filter_map(|replica| replica.create_demand_task(context)).collect()
             }
-            Lane::IdCheck => replicas.filter_map(Replica::create_id_check_task).collect(),
+            Lane::IdCheck => {
+                replicas.filter_map(|replica| replica.create_id_check_task(context)).collect()
+            }
             Lane::ColdIdCheck => {
                 let mut usage = ColdJobUsage::new();
                 self.create_tasks_in_turn(lane, |replica| {

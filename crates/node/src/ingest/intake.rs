@@ -31,6 +31,8 @@ pub(crate) struct Intake {
     is_check_due: bool,
     /// While a check in memory runs, the outstanding cost of its parts.
     checking_cost: Option<u64>,
+    /// The last cut when that check started.
+    check_start_block: BlockNumber,
     is_cold_check_running: bool,
 }
 
@@ -60,6 +62,10 @@ impl Intake {
         self.is_check_due || self.checking_cost.is_some()
     }
 
+    pub fn find_running_check_block(&self) -> Option<BlockNumber> {
+        self.checking_cost.map(|_| self.check_start_block)
+    }
+
     pub fn has_cold_parts(&self) -> bool {
         self.is_cold_check_running || !self.cold_queues.is_empty()
     }
@@ -73,7 +79,11 @@ impl Intake {
     }
 
     /// Returns the parts to check in memory through `block`, if a check is due and there are any.
-    pub fn take_unchecked_parts(&mut self, block: BlockNumber) -> Option<Vec<BatchPart>> {
+    pub fn take_unchecked_parts(
+        &mut self,
+        block: BlockNumber,
+        context: &Context,
+    ) -> Option<Vec<BatchPart>> {
         if !mem::take(&mut self.is_check_due) {
             return None;
         }
@@ -81,6 +91,7 @@ impl Intake {
         let parts: Vec<_> = self.queued.extract_if(.., is_unchecked).collect();
         let cost = parts.iter().map(BatchPart::get_outstanding_cost).sum();
         self.checking_cost = (!parts.is_empty()).then_some(cost);
+        self.check_start_block = context.feed.last_block;
         self.checking_cost.map(|_| parts)
     }
 

@@ -42,8 +42,8 @@ use self::membership::Membership;
 use self::open_shard::OpenShard;
 use self::pings::Pings;
 pub(crate) use self::queries::PendingQuery;
-use self::service::ServiceMonitor;
 pub(crate) use self::service::can_report;
+use self::service::{PendingWork, ServiceMonitor};
 use self::shard::CheckpointExtent;
 pub use self::shard::RarePaths;
 pub(crate) use self::shard::{Shard, ShardError, StepResult};
@@ -117,7 +117,15 @@ impl Replica {
         self.streams.update_epoch(context);
         self.streams.writer.mark_cut(update.cut_positions.get(&self.id).copied().unwrap_or(0));
         self.membership.update_placement(self.id, context);
-        self.service.handle_feed_update(self.find_oldest_request_block(), context);
+        let work = PendingWork {
+            request_block: self.find_oldest_request_block(),
+            id_check_block: self.streams.intake.find_running_check_block(),
+            own_ping_block: self
+                .pings
+                .find_unanswered_block(context.node)
+                .filter(|_| self.can_vote()),
+        };
+        self.service.handle_feed_update(work, context);
         self.update_ownership(context);
     }
 
@@ -259,7 +267,9 @@ impl Replica {
         }
         self.streams.append_batches(self.get_finished_block(), &mut self.log, context);
         if self.membership.is_active() {
-            self.pings.send_due_ping(self.id, self.service.was_recently_late(context), context);
+            let is_suspected = self.service.was_recently_late(context)
+                || self.get_finished_block() < context.feed.watermark;
+            self.pings.send_due_ping(self.id, is_suspected, context);
         }
         if let Phase::Open(open) = &mut self.phase {
             open.digests.send_digest(context);

@@ -14,8 +14,9 @@ pub(super) struct Pings {
     /// The nodes that have responded since then, or since `pending` started.
     responders: BTreeSet<NodeId>,
     pending: Option<PendingPing>,
-    /// For each sender of an unanswered ping, the number of the log write that the answer awaits.
-    received: BTreeMap<NodeId, u64>,
+    /// For each sender of an unanswered ping, the number of the log write that the answer awaits,
+    /// and the last cut at its arrival.
+    received: BTreeMap<NodeId, (u64, BlockNumber)>,
 }
 
 struct PendingPing {
@@ -27,6 +28,10 @@ struct PendingPing {
 impl Pings {
     pub fn get_pending_block(&self) -> Option<BlockNumber> {
         self.pending.as_ref().map(|ping| ping.start_block)
+    }
+
+    pub fn find_unanswered_block(&self, sender: NodeId) -> Option<BlockNumber> {
+        self.received.get(&sender).map(|&(_, block)| block)
     }
 
     /// Acknowledgements count as responses, so a writer under load sends no ping.
@@ -71,14 +76,18 @@ impl Pings {
     }
 
     pub fn queue_ping(&mut self, from: NodeId, context: &mut Context) {
-        self.received.entry(from).or_insert(context.log.get_next_write_number());
+        self.received
+            .entry(from)
+            .or_insert((context.log.get_next_write_number(), context.feed.last_block));
         context.log.request_write();
     }
 
     /// The replica must be allowed to vote.
     pub fn answer_pings(&mut self, shard: ShardId, context: &mut Context) {
         let log = &context.log;
-        for (node, _) in self.received.extract_if(.., |_, number| log.is_write_finished(*number)) {
+        for (node, _) in
+            self.received.extract_if(.., |_, (number, _)| log.is_write_finished(*number))
+        {
             context.outgoing.send_to_sibling(node, shard, ReplicaMessage::Pong);
         }
     }

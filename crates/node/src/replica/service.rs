@@ -21,7 +21,16 @@ fn can_write(context: &Context) -> bool {
     !context.log.is_blocked() && !context.is_within_disk_reserve()
 }
 
-/// In each method, `request_block` was the last cut when the replica sent its oldest entry or ping
+/// The last cut at the start of each unfinished step. The node's own steps show a machine so slow
+/// that batches miss their cut before they become entries.
+#[derive(Clone, Copy)]
+pub(super) struct PendingWork {
+    pub request_block: Option<BlockNumber>,
+    pub id_check_block: Option<BlockNumber>,
+    pub own_ping_block: Option<BlockNumber>,
+}
+
+/// `request_block` was the last cut when the replica sent its oldest entry or ping
 /// that no majority has answered.
 #[derive(Default)]
 pub(super) struct ServiceMonitor {
@@ -45,14 +54,16 @@ impl ServiceMonitor {
         }
     }
 
-    pub fn handle_feed_update(&mut self, request_block: Option<BlockNumber>, context: &Context) {
+    pub fn handle_feed_update(&mut self, work: PendingWork, context: &Context) {
+        let is_late = |block| is_overdue(block, context.feed.timing.max_serving_lag, context);
         let has_advanced =
             std::mem::replace(&mut self.watermark, context.feed.watermark) < self.watermark;
-        if is_overdue(request_block, context.feed.timing.certification_timeout, context) {
-            self.late_times = [Some(context.now); 2];
-        } else if has_advanced
-            && is_overdue(request_block, context.feed.timing.max_serving_lag, context)
+        // An idle writer has no clients that a false report could move.
+        if is_late(work.own_ping_block)
+            || is_overdue(work.request_block, context.feed.timing.certification_timeout, context)
         {
+            self.late_times = [Some(context.now); 2];
+        } else if has_advanced && (is_late(work.request_block) || is_late(work.id_check_block)) {
             self.late_times = [self.late_times[1], Some(context.now)];
         }
     }

@@ -53,8 +53,10 @@ impl Replica {
         Some(self.create_task(work))
     }
 
-    pub fn create_id_check_task(&mut self) -> Option<ReplicaTask> {
-        self.create_check_task(LookupScope::Memory, Intake::take_unchecked_parts)
+    pub fn create_id_check_task(&mut self, context: &Context) -> Option<ReplicaTask> {
+        self.create_check_task(LookupScope::Memory, |intake, block| {
+            intake.take_unchecked_parts(block, context)
+        })
     }
 
     pub fn create_cold_id_check_task(&mut self, usage: &mut ColdJobUsage) -> Option<ReplicaTask> {

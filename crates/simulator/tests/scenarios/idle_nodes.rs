@@ -82,16 +82,35 @@ fn new_clients_avoid_a_writer_whose_majority_needs_a_slow_disk() {
         run_custom_scenario(create_parameters, |ledger| {
             let (node, sibling) = block_links_to_two_siblings(ledger);
             ledger.cluster.apply_to_node(sibling, NodeAction::SetDiskDelay(disk_delay));
-            ledger.run_load(Duration::from_secs(3));
-            let row = ledger.cluster.get_record(node).row;
-            for _ in 0..20 {
-                ledger.client = ledger.add_client(row, Duration::from_secs(10));
-                let first_call = ledger.cluster.get_calls().len();
-                ledger.run_load(Duration::from_millis(150));
-                let latency = ledger.measure_max_latency(first_call);
-                assert!(latency <= NORMAL_LATENCY, "latency {latency:?} with {disk_delay:?}");
-            }
+            check_new_clients(ledger, ledger.cluster.get_record(node).row);
         });
+    }
+}
+
+/// The leader substitutes only a quarter of a row.
+#[test]
+fn new_clients_avoid_a_row_of_very_slow_machines() {
+    run_scenario(9, |ledger| {
+        let leader_row = ledger.cluster.get_record(ledger.cluster.find_leader().unwrap()).row;
+        let row = (leader_row + 1) % 3;
+        ledger.client = ledger.add_client(leader_row, Duration::from_secs(10));
+        for node in ledger.cluster.list_nodes() {
+            if ledger.cluster.get_record(node).row == row {
+                ledger.cluster.apply_to_node(node, NodeAction::SetSlowdown(600));
+            }
+        }
+        check_new_clients(ledger, row);
+    });
+}
+
+fn check_new_clients(ledger: &mut Ledger, row: u8) {
+    ledger.run_load(Duration::from_secs(3));
+    for _ in 0..20 {
+        ledger.client = ledger.add_client(row, Duration::from_secs(10));
+        let first_call = ledger.cluster.get_calls().len();
+        ledger.run_load(Duration::from_millis(150));
+        let latency = ledger.measure_max_latency(first_call);
+        assert!(latency <= NORMAL_LATENCY, "latency {latency:?} exceeds {NORMAL_LATENCY:?}");
     }
 }
 
