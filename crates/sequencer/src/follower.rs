@@ -183,7 +183,8 @@ impl Follower {
     }
 
     /// Sends one request per revealed gap. If that has no effect, the next push reveals the gap again,
-    /// and the request goes to the `leader`, because a relay may have the same gap.
+    /// and the request also goes to the `leader`, because a relay may have the same gap. A node with
+    /// an empty disk may not know the leader's address.
     pub fn request_repair(&mut self, context: &mut Context, leader: Option<NodeId>) {
         let position = self.get_position();
         self.repair_source.take_if(|(_, source_position)| Some(*source_position) <= position);
@@ -195,9 +196,10 @@ impl Follower {
             self.repair_timer = context.now + context.limits.retry_interval / 4;
             let (_, first_time) = *self.first_request.get_or_insert((position, context.now));
             let is_repeated = context.now > first_time + context.get_request_offset();
-            context.send_message(
-                leader.filter(|_| is_repeated).unwrap_or(source),
-                Message::FetchFeed(position),
+            let leader = leader.filter(|&leader| is_repeated && leader != source);
+            context.broadcast_message(
+                leader.into_iter().chain([source]),
+                &Message::FetchFeed(position),
             );
         }
     }
