@@ -245,19 +245,7 @@ fn list_objects_with_successor(sorted_names: &[String]) -> Vec<String> {
 
 impl ObjectStore for SimulatedArchive {
     fn create_object(&self, name: &str, bytes: Bytes) -> io::Result<()> {
-        self.write_object(name, |state| {
-            self.objects.create_object(name, bytes)?;
-            // A late writer has replaced a removed object, maybe with fewer blocks. Catalogs may
-            // now refer to its version, so the loss of the original is permanent.
-            if let Ok(id) = name.parse()
-                && let Some(original) = state.originals.remove(name)
-                // Otherwise it was permanently damaged before its removal.
-                && let Ok(object) = HistoryObject::parse(id, original.clone())
-            {
-                state.lost_objects.insert(name.to_owned(), (object.last_block, original));
-            }
-            Ok(())
-        })
+        self.write_object(name, |_| self.objects.create_object(name, bytes))
     }
 
     fn overwrite_object(&self, name: &str, bytes: Bytes) -> io::Result<()> {
