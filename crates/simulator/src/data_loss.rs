@@ -16,6 +16,9 @@ pub(crate) struct DataLossBudget {
     /// logs. So only a new disk is certain to end it.
     corrupted: BTreeSet<NodeId>,
     corrupted_backups: BTreeSet<NodeId>,
+    /// Those since `recovering` was last empty. A status omits the outgoing voters of a change,
+    /// although a recovery needs their majority until the change is known to be committed.
+    voter_sets: BTreeSet<Vec<NodeId>>,
 }
 
 impl DataLossBudget {
@@ -27,6 +30,9 @@ impl DataLossBudget {
     pub fn admit_action(&mut self, action: &Action, cluster: &Cluster) -> bool {
         self.recovering.retain(|&node| !cluster.has_recovered(node) && !cluster.is_removed(node));
         self.corrupted.retain(|&node| !cluster.is_removed(node));
+        if self.recovering.is_empty() {
+            self.voter_sets.clear();
+        }
         let &Action::Node(node, action) = action else { return true };
         let is_corrupted = match action {
             NodeAction::SaveBackup => {
@@ -44,7 +50,9 @@ impl DataLossBudget {
         faulty.insert(node);
         let mut latent = self.corrupted.clone();
         set_membership(&mut latent, node, is_corrupted);
-        if !is_minority(&faulty, &latent, cluster) {
+        self.voter_sets.extend(cluster.list_voter_sets());
+        let keeps_majority = |voters: &Vec<NodeId>| has_voter_majority(voters, &faulty, &latent);
+        if !is_minority(&faulty, &latent, cluster) || !self.voter_sets.iter().all(keeps_majority) {
             return false;
         }
         self.corrupted = latent;
@@ -73,11 +81,18 @@ pub(crate) fn is_minority(
         config.shards.iter().all(|placement| has_row_majority(&mut placement.iter_holders()))
     };
     let voter_sets = cluster.list_voter_sets();
-    let has_voter_majority = |voters: &Vec<NodeId>| {
-        let is_voter = |node: &&NodeId| voters.contains(node) || possible_voters.contains(node);
-        2 * lost.iter().filter(is_voter).count() < voters.len()
-    };
-    has_shard_majorities && !voter_sets.is_empty() && voter_sets.iter().all(has_voter_majority)
+    has_shard_majorities
+        && !voter_sets.is_empty()
+        && voter_sets.iter().all(|voters| has_voter_majority(voters, lost, possible_voters))
+}
+
+fn has_voter_majority(
+    voters: &[NodeId],
+    lost: &BTreeSet<NodeId>,
+    possible_voters: &BTreeSet<NodeId>,
+) -> bool {
+    let is_voter = |node: &&NodeId| voters.contains(node) || possible_voters.contains(node);
+    2 * lost.iter().filter(is_voter).count() < voters.len()
 }
 
 fn set_membership(set: &mut BTreeSet<NodeId>, node: NodeId, is_member: bool) {
