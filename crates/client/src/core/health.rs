@@ -236,7 +236,7 @@ impl Health {
         let is_late = round_trip > progress.get_round_trip() + MAX_RECOVERY_PROBE_DELAY;
         let slack_count = config.convert_to_block_count(config.get_timing().max_serving_lag);
         // The requests that accompanied such a probe are resent at once, also if the node is behind.
-        let is_misrouted = node.lag == LagState::Recovering && probe.is_first_contact;
+        let is_misrouted = node.lag != LagState::Current && probe.is_first_contact;
         self.is_behind = node.finished_block < probe.reference_block && !is_misrouted;
         // A node that only executes late replies from its siblings' decisions. This one gets no cuts.
         if node.lag == LagState::Lagging
