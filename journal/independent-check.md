@@ -412,3 +412,102 @@ The counts include the repetition on `c812903` below. Not covered: partitions, p
 | Nodes that each see another directory from the start report `healthy`, and delete local history. A verifier writes its own copy of a missing object. Only one directory had restore points. | Fixed afterwards: [only the proposer writes a missing object](archive.md#an-archive-that-the-nodes-do-not-share). The check was not repeated. |
 | After an outage of the archive, `status` stays `degraded` with the old error for about a minute, until the scrub tries again. | Remains. |
 | A truncated object is reported as `unavailable`, whose documented repair is to restore the access. | Remains. |
+
+## Ninth round: version 0.3.0 under load
+
+A model that wrote none of the code checked `43e2db3` on one-core VMs, with 4M accounts, MinIO on two-core VMs as the
+archive, and `local_history_mib = 512`. `bench` supplied the load and verified its own balances. Beside it, a new HTTP
+recorder used a separate gateway and every node, on 51 accounts with floors, ceilings, caps and freezes. Its checker
+shares no code with the repository, and rejected 7 of 7 falsified records of a local run.
+
+| Promise | Check |
+| --- | --- |
+| P1, P3 | Duplicates, other content and cancels race, and IDs of every age are resent. Each ID has one content and one outcome. |
+| P2, P6 | A replay of each block tests every limit, and the reason and account of every refusal. |
+| P4, P5 | Each read equals the replay. No read or lookup is older than a reply that preceded it. |
+| Settlements sum to at most their payment, and a key has one outcome | Four keys race on each hold. `exceeds_payment` and the listed remainder must match the commits. |
+| Exports are complete | Sampled blocks equal the record. |
+| A missing or corrupt object is repaired | `backup verify` passes afterwards. |
+| A lost object never makes an ID new | After the load, ten old objects are deleted, and IDs of that time are resent. |
+| F1; replicas agree; IDs are unique | `payroll` and `audit --from-block` on 200 blocks, after the load |
+
+The full plan lasts 270 s. It pauses the leader, a node and a row; kills three nodes, one of them the leader; takes 60 to 75% of
+three nodes' CPU; makes a partial and a one-way partition; rolls a row back; empties two disks; adds and removes a node; deletes six
+objects and corrupts two; stops the archive for 20 s; and cuts the power of a row and of all nodes, in two runs also of one node.
+
+| Nodes | Workload, offered rate | Committed per second | Faults | Payments and reads of `bench` | IDs, reads and holds over HTTP |
+| --- | --- | --- | --- | --- | --- |
+| 16 | `peak`, 700k | 692k | 25 | 189.0M; 9.4M | 435,276; 17,540; 982 |
+| 16 | `peak`, 4M | 957k | 25 | Not verified | 361,478; 14,284; 816 |
+| 16 | `contended`, 500k | 286k | 26 | 92.5M; 4.6M | 372,560; 16,100; 848 |
+| 16 | `pools` through the gateway, 400k | 395k | 25 | 108.0M; 5.4M | 436,963; 19,421; 1,028 |
+| 48 | `peak`, 2.4M | 1,155k | 26 | 317.8M; 15.9M | 316,024; 12,079; 697 |
+| 16 | `pools` through the gateway, 500k, 85 s | 492k | 7 | 42.5M; 2.1M | 128,656; 5,539; 286 |
+| 16 | `bursts`, 700k, 78 s | 692k | 5 | 54.5M; 2.7M | 169,131; 7,786; 396 |
+| 16 | The two latency runs below | 2,425k, 1,386k | 12 | 866.3M; 43.3M | |
+| Total | | | 151 | 1,670.6M; 83.5M | 2,220,088; 92,749; 5,053 |
+
+**No check found a violation of P1 to P6 or of the settlement limit.** No node panicked, and only removed nodes exited.
+Two earlier runs of the full plan had no violation either: `peak` on `f957cf4`, and `bursts` on `f783958`.
+
+### Checks that did not finish
+
+- In the overload at 4M/s, `bench` was still verifying after 165 s, when the machines were released. That run has no audit.
+- `backup verify` passed in four runs. It exceeded its 150 s under `peak` at 700k, and was cut short on 48 nodes, where `backup create`
+  had exceeded its 60 s. Two exports of one block failed, with a limit of 20 s.
+- F1 was exact in five runs, and has no result on 48 nodes. The two short runs deleted no local history.
+- Resends into lost objects of deleted blocks were checked in one run, and on `f783958`.
+- Full disks, clock jumps, five rows, restores and the indexer were not tested.
+- Four later commits change the product. Their result, `36e37c2`, had only a 30 s run of `contended` on six local nodes, with two pauses,
+  a kill and an emptied disk: 6.0M payments, 68,615 IDs over HTTP, and no violation.
+
+### Latency during one fault
+
+The highest p99 of any second, in ms, for payments and for reads, from one run per rate. These runs had no archive, no recorder and
+an ordinary disk. The reads are 400 per second through the gateway. The targets are 500 ms for a node, and 750 ms for the leader.
+
+| Fault | `peak` at 2.45M/s | Serves again after | `peak` at 1.4M/s | Serves again after |
+| --- | --- | --- | --- | --- |
+| A node is paused for 10 s | **643**; 213 | 5.1 s | **709**; 219 | 1.2 s |
+| A node is killed for 5 s | 426; 268 | 12.1 s | 315; 202 | 8.8 s |
+| A node is isolated for 8 s | **668**; 354 | | **643**; 217 | |
+| The leader is paused for 10 s | 635; 403 | 3.8 s | 676; 453 | 1.4 s |
+| The leader is killed for 5 s | 578; 517 | 13.1 s | 522; 541 | 9.6 s |
+| The leader is isolated for 8 s | **958**; 404 | | **852**; 409 | |
+
+### Findings
+
+All of these remain. None gave a wrong answer, and their causes are unconfirmed.
+
+**Retries of deleted IDs stall their client's new payments.** [The manual](../docs/archive.md#what-reads-the-archive) said that such a request waits alone.
+`bursts` repeats 5% old IDs, more than this archive could answer. On `f783958`, its clients fell from 650,000 to between 12,000 and 300,000
+payments/s, and after the power loss to almost none for 50 s, while `status` was `healthy`. Other callers kept committing.
+Batches that wait for the archive probably fill the client's window.
+
+**An overloaded cluster's archive does not catch up after an outage.** After 20 s without the archive, the lag reached 127 s under
+`contended` and 248 s under `peak` at 4M/s, and was still 87 s three minutes later on 48 nodes. The first was back at 10 s within 100 s of the load's end.
+In the second, 100 s after the load, the saturated S3 server sent about 180 MB/s and received 12 MB/s, so reads displace the uploads.
+
+**A very slow node and a dead sibling halt the ledger.** With 75% of one node's CPU taken, killing its sibling stopped commits for 4 s,
+until the sibling was back: on 48 nodes, and on `f783958` on 16. The slow node finished no block meanwhile. Under `peak` at 700k, the
+same fault raised the p99 to 12.7 s.
+
+**Capacity was far below that of the benchmarks.** With the archive, on the loop device that can drop unsynced writes, 16 nodes of
+`f957cf4` committed 2.0M/s without faults, at 36 to 46% system time and 8 to 22% steal time. Beside the recorder they committed 1.3M/s before
+the first fault. The shares of the device, the archive and the recorder's contended payments were not separated.
+
+### Changed tests since `e72dacc`
+
+| Commits | Change | Assessment |
+| --- | --- | --- |
+| `4bfd659`, `7a712a3` | The tests of hubs and of moves by speed are deleted. | The mechanisms are removed. |
+| `fec5a52`, `7139154` | Two tests that a corrupt object stays corrupt are replaced, and one is split. | Justified by the repair. |
+| `fbaa350`, `f222584`, `e66e4a6`, `d152353`, `2b5fe7d`, `7e9b7cb`, `43e2db3`, `289bc42` | More cases or exact errors. The `contended` overload is restored unchanged. | Stricter. |
+| `45f82e0`, `18470b6`, `2f4f688`, `ea0cd25`, `d8681b6`, `fb3a8d0`, `a69d481`, `aaf7591`, `c284486`, `9ac6c2f` | Expected values and inputs follow a new version, default or interface. | As strict. |
+| `e97302c` | One substituted sibling instead of two. A divergence starts only after a comparison. | Justified by followers, with the same latency limits. Random runs no longer diverge right after a catch-up. |
+| `8b58918` | A new client resends exactly its first call, instead of none. | A deliberate change, and as exact. |
+| `f44490b` | The backlog is the maximum of four samples. | The upper bound is stricter. The lower bound, a precondition, is weaker. |
+| `7a3e6ef` | Outgoing voters count in the budget of lost disks. | Fewer faults, justified: the excluded case loses a majority. |
+| `6c2ad1f` | A planted bug must match a shorter message. | Slightly weaker. |
+| `2f8b23f` | A planted bug must skip an entry in any seed, instead of in every seed. | **Weaker**, and the commit message does not say so. |
+| `d3db72b` | A diverged node need not stop if it installs more than ten snapshots. | **Weaker.** The fault models a persistent divergence, such as a faulty CPU, and that node now copies snapshots without ever stopping. |
