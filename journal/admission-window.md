@@ -24,6 +24,9 @@ The load model, six nodes, `contended` at twice its capacity of 550,000/s. Its c
 In the first variant, the nearly empty blocks after a backlog replaced all samples. The estimate doubled, and the next blocks took 700 ms.
 Ratios of 1.1 and 1.25 both passed. The lower one gives the shorter queue.
 
+On 48 eight-core VMs, the first seconds after a start were slow. Nearly empty blocks are mostly fixed cost, so they understate the capacity.
+Each sample is now weighted by its cost.
+
 ## Rejected
 
 - **Keeping blocks short for 2 s after one credential was limited**, against callers that send in bursts. With six equal credentials, one is

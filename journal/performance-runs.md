@@ -187,3 +187,46 @@ A saturated cluster commits less than its capacity, because clients move to the 
 
 500 Rust clients had a p99 of 510 ms at 1M/s on 16 machines. At 2M/s they committed 1.95M/s, with a p99 of 1,253 ms (20 s each, at `246b2ab`).
 Use [gateways](../docs/api.md) for more than about 300 callers.
+
+## Release 0.3.0
+
+[The performance page](../docs/performance.md#separate-machines) has the method and every run of 60 s at `10bdb22`. A target of capacity is met only if each
+of three runs sustains it. Most rates were offered 2 to 10% above their target, and the target itself was not then run.
+(a) marks an earlier build on 24 x 8 with 192 shards. No later commit than `10bdb22` was timed at capacity.
+
+| Target | Figure | Result |
+| --- | --- | --- |
+| 16 x 1, `peak` 5M/s | 3.5M/s in two runs; 4M/s for 12 s; 4.59M/s committed of 5M/s | Missed |
+| 16 x 1, `contended` 1.75M/s | 1.25M/s in one of two runs; 1.5M/s for 12 s | Missed |
+| `contended` under 3x the cost of `peak` | 3.1x | Missed |
+| 16 x 1, `checkout`, `pools`, `bursts`, `random-ids` 2.5M/s | p99 289 to 336 ms | Met in one run of 12 s each |
+| 12 x 8, 20M/s and 7M/s | 12.8 to 15.2M/s committed; 6M/s sustained once | Both missed |
+| 24 x 8, 35M/s and 12M/s | 36M/s in one of three runs; 13M/s in two of three | Both missed |
+| 48 x 8, 60M/s and 22M/s | 66M/s in two of three runs; 22.0M/s committed at 590 ms in one of two | Both missed |
+| 96 x 8, 100M/s and 36M/s | 98.9 to 100.9M/s committed at 502 to 1,909 ms; 27.9M/s at 545 ms for 12 s | Both missed |
+| 48 x 1, 192 x 1, 576 x 1; online growth from 12 to 48 | | Not run |
+| 1.6x per doubling, by the best runs | `peak` 2.3x, 1.8x, 1.5x; `contended` 2.0x, 1.8x, 1.3x | Missed from 48 to 96 |
+| `single-hot` and `pools` from 24 to 48 | On 24, 45M/s and 36M/s for 7 s (a) | Not run on 48 |
+| Busiest node's exchange bytes at most 2x the median's | 1.02x and 1.03x, in the simulator | Met |
+| 95% of capacity at 2x overload, at most 1.05 sends | 16 x 1: 3.62M/s and 1.30M/s, above the sustained rates. 24 x 8 (a): 96% and 94%. At most 1.03 sends | Met in single runs, except the 94% |
+| From idle to 90% of capacity, 500 ms from the third second | | Not run without a warm-up |
+| 16 x 1 hold 3M/s with 60% of one machine stolen | p99 463 ms, on an earlier build | Met |
+| 24 x 8 keep 85% with one such machine per row | 16.7M/s of 35.6M/s (a). Two of the three were siblings | Missed |
+| Pause, kill, isolate a node: 500 ms | 643, 426 and 668 ms, on 16 x 1 with 4M accounts | Two missed |
+| The same for the leader: 750 ms | 635, 578 and 958 ms | One missed |
+| A paused node serves within 10 s | 5.1 s | Met |
+| No replica over 2 s behind at 95% of capacity | | Not run |
+| An HTTP flood at most doubles the p99 | 422, 494 and 434 ms against a limit of 471 ms | Missed in one of three runs |
+| 500 Rust clients at 2M/s, 450 ms | 16 x 1: 8,126 ms. 24 x 8 (a): 383 ms | Missed on 16 x 1 |
+| 2,000 HTTP connections at 2M/s, 450 ms | 24 x 8: 643 ms | Missed |
+| 2M/s for 30 minutes with [the archive](archive.md), 500 ms | 1.98M/s at 537 ms | Missed |
+| `random-ids` with the archive | 1.71M/s | Missed |
+| The indexer keeps up | Lags of 1.4, 11.4, 2.8 and 2.8 s | Missed in one of four runs |
+| 15x TigerBeetle | 10 to 12x by CPU time, on an overloaded machine | Missed |
+
+On 24 x 8 at 25M/s, I paused one node for 10 s, and killed a node of another row 12 s after the first had resumed. Commits stopped for 9.5 s,
+and the backlog then drained below capacity. The timing fits a shard whose majority needed the follower that was still catching up
+([followers](followers.md)). I did not keep the nodes' logs, so that is an inference. [Spread siblings](replica-placement.md) make such a pair four times as likely.
+
+The saturated runs matter more than the good ones: on the same VMs, 24 x 8 committed 35.6M/s and then 27.1M/s. Other clusters were running
+on the hosts, but I have no steal times for those runs, so a slower state of the ledger itself is not excluded.

@@ -122,3 +122,31 @@ its snapshot rate after an interval in which a block took over 150 ms, and other
 each second. With it, the same move at 1.25M/s and with 11 GiB of history per node took 289 s, and the highest
 per-second p99 was 594 ms. An emptied node of 16, at 2M/s, copied
 about 5 GiB with it in 145 s, and the highest per-second p99 meanwhile was 455 ms.
+
+## Eight-core machines
+
+A machine sends 230 to 450 MB/s through the tunnel, but one connection only 30 to 60 MB/s. So bytes limit these clusters before CPU does.
+Hubs concentrated a round's bytes on a few nodes: in a row of 64, the busiest exchanged 4.8 times the median's. I deleted them. A round now goes directly
+or through relays according to its bytes, and that ratio is 1.03.
+
+Each mechanism was switched off alone on 48 eight-core VMs, with 240 shards and `peak`, in single steps of 7 s. A value is a p99 in ms, and a rate in brackets is what a saturated cluster committed.
+
+| Variant | 55M/s | 65M/s | 75M/s |
+| --- | --- | --- | --- |
+| Spread siblings | 1,589 | 438 | 477 |
+| Spread, without bulk connections | 2,343 | 434 | 465 |
+| Aligned siblings | 395 | 426 | (58.9M) |
+| Aligned, without partial rounds | 836 | (54.4M) | (49.9M) |
+| Aligned, without bulk connections | (47.3M) | (47.0M) | (42.8M) |
+| Aligned, without sibling decisions | 475 | 774 | (58.0M) |
+| Aligned, without flushing by bytes | 2,130 | 610 | (53.0M) |
+
+The first step followed the start of the nodes, and includes the population of their heaps and the ramp of the [admission window](admission-window.md).
+Bulk connections and spread siblings remove the same limit, so the former gain nothing in a spread row. Rows under eight nodes are aligned.
+
+On 96 machines, the slowest node of a block takes twice the median's time for round 0. Next:
+
+1. Record steal time beside the trace, and find out why the same VMs saturate in one run and not in the next.
+2. Build history off the execution path. It still runs between blocks.
+3. Let clients spill to a sibling when a node has no credit.
+4. Try more shards and spread siblings on 12 machines, which commit less per core than 24.
