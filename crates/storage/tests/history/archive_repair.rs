@@ -34,6 +34,23 @@ fn list_block_ids(chain: &Chain) -> Vec<(PaymentId, BlockNumber)> {
     blocks.flat_map(|it| list_ids(it).into_iter().map(|id| (id, it.block))).collect()
 }
 
+/// Follows the chain from `id`, as a restore does.
+fn list_archived_ids(
+    archive: &dyn ObjectStore,
+    mut id: HistoryObjectId,
+    last_block: BlockNumber,
+) -> Vec<PaymentId> {
+    let mut ids = Vec::new();
+    while id.first_block <= last_block {
+        let object = HistoryObject::read_or_replacement(archive, id, last_block).unwrap();
+        let next_block = object.last_block + 1;
+        let blocks = object.into_blocks(id, id.first_block..=last_block);
+        ids.extend(blocks.flat_map(|block| list_ids(&block.unwrap())));
+        id.first_block = next_block;
+    }
+    ids
+}
+
 /// Panics if a stored ID is reported as new. Returns the blocks of the unresolved ones.
 fn list_unresolved_blocks(replica: &Replica, chain: &Chain) -> Vec<BlockNumber> {
     let (ids, blocks): (Vec<_>, Vec<_>) = list_block_ids(chain).into_iter().unzip();
@@ -151,6 +168,24 @@ fn delayed_upload_in_place_of_a_lost_object_leaves_its_blocks_readable() {
         delete_segments(&holder, recorded).unwrap();
         [holder, other].iter().for_each(|replica| replica.verify_history(&chain).unwrap());
     }
+}
+
+#[test]
+fn delayed_upload_beyond_a_replacement_leaves_the_chain_complete() {
+    let (chain, holder, recorded) = create_archived_replica(&MIXED_IDS);
+    let (archive, last_block) = (&holder.archive, recorded.object_block);
+    let names = archive.list_objects();
+    let [first_id, third_id] = [0, 2].map(|index| names[index].parse::<HistoryObjectId>().unwrap());
+    let expected_ids = list_archived_ids(archive, first_id, last_block);
+    assert_eq!(expected_ids.len(), list_block_ids(&chain).len());
+    names[..2].iter().for_each(|name| _ = archive.replace_object(name, None));
+    let task = create_task(ArchivePosition::default(), third_id.first_block, u64::MAX);
+    holder.history.advance_archive(archive, task).unwrap();
+    let delayed_object = archive.replace_object(&names[0], None);
+    create_archive_marker(archive, LINEAGE).unwrap();
+    assert_eq!(run_scrub_pass(&holder, recorded).unwrap(), [""; 0]);
+    archive.replace_object(&names[0], delayed_object);
+    assert_eq!(list_archived_ids(archive, first_id, last_block), expected_ids);
 }
 
 #[test]

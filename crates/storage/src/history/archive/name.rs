@@ -188,13 +188,16 @@ impl RepairListing {
     ) -> Result<Option<T>, StorageError> {
         let kind = RepairKind::Replacement;
         let found = self.read_intact_object(kind, block, |name, it| read_object(name, it.first))?;
-        let precedes_link = |it: BlockRange| (self.id.first_block..=block).contains(&(it.last + 1));
-        if found.is_some() || !self.iter_ranges(kind).any(precedes_link) {
+        let links = self.iter_ranges(kind).map(|range| range.last + 1);
+        let (None, Some(link)) = (&found, links.filter(|&link| link <= block).max()) else {
             return Ok(found.map(|(_, value)| value));
-        }
-        // A replacement may end within an original object that exists, or that an operator has restored.
+        };
+        // A reader may enter the original object after a replacement at any block: the replacement may
+        // end within it, and so may a longer version of the lost object that a stale writer has created.
         let first_blocks = self.id.list_first_blocks(archive)?.into_iter();
-        let Some(first_block) = first_blocks.filter(|&it| it < block).max() else {
+        let first_block = first_blocks.filter(|&it| it < block).max();
+        let Some(first_block) = first_block.filter(|&it| it.min(self.id.first_block) <= link)
+        else {
             return Ok(None);
         };
         match read_object(HistoryObjectId { first_block, ..self.id }.to_name(), first_block) {
