@@ -59,3 +59,7 @@ block that a replica has. Only then are the other objects put back, because the 
 | 25206, 27377, 31743, 61805, 84262 | Defects in reading a chain that has replacements, such as skipping blocks of an object in which a replacement ends. |
 | 55197 | After a snapshot transfer timed out, the replica chose the same source again. |
 | 16603, 64717, 84202 | Two faults of the simulator cancelled each other. |
+
+A further 62,500 seeds had one failure, 2311825. A recorded object was lost, and a writer that had missed the record created a longer one under its name.
+A reader of the chain then asked for a block within the next object, and found it missing, although no block was lost. Readers now look into the
+original object that follows a replacement.

@@ -213,3 +213,13 @@ version 1, with an earlier flow controller.
 
 The unit costs come from the same kind of VM, so the utilization is no independent check. Use the model to compare designs,
 not to size a large cluster.
+
+## Open failures
+
+At `36e37c2`, 8 of 277,000 seeds fail. All are limits on latency or recovery, and no safety check fails. None is diagnosed.
+
+| Seeds | Failure |
+| --- | --- |
+| 1208494, 1306961, 1904004, 2207467, 2301742 | During an outage of a minority, one call takes 2.05 to 2.7 s. The limit is about 2.02 s. |
+| 612149, 1600739 | Calls still exceed 500 ms 3 s into such an outage. |
+| 804191 | With 6 ms blocks, one row is 63 blocks behind the watermark 60 s after the faults have ended. The ledger commits throughout. |
