@@ -63,3 +63,11 @@ block that a replica has. Only then are the other objects put back, because the 
 A further 62,500 seeds had one failure, 2311825. A recorded object was lost, and a writer that had missed the record created a longer one under its name.
 A reader of the chain then asked for a block within the next object, and found it missing, although no block was lost. Readers now look into the
 original object that follows a replacement.
+
+## Open: a stale upload under a lost object's name
+
+Of 45,000 seeds after that fix, 17094 exceeds a latency limit, and **37042 is another fault of the same kind**. Objects 1 to 12 and 13 to 19 are removed, and a stale
+writer creates 1 to 19. A replica notices the wrong hash and writes a replacement, so no block is lost. But `read_or_replacement` prefers the readable
+original, whose hash the next object does not continue. By reading, a restore then fails until that object is deleted.
+
+Readers should prefer a replacement to the original, from one listing of `repairs/` per shard. That would cover both seeds.
