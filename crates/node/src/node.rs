@@ -7,30 +7,32 @@ use std::time::Duration;
 use mergeledger_executor::HashSeed;
 use mergeledger_protocol::archive::ArchiveState;
 use mergeledger_protocol::backup::BackupStatus;
-use mergeledger_protocol::client::{Rejection, Request, RequestFrame, Response, ResponseFrame};
+use mergeledger_protocol::client::{Rejection, RequestFrame, Response, ResponseFrame};
 use mergeledger_protocol::config::{ClusterConfig, NodeRecord};
-use mergeledger_protocol::peer::{PeerFrame, PeerMessage, ReplicaMessage};
+use mergeledger_protocol::peer::{PeerFrame, PeerMessage};
 use mergeledger_protocol::status::{NodeCounters, NodeStatus};
 use mergeledger_sequencer::{FeedUpdate, Sequencer, SequencerOptions, SequencerOutput};
-use mergeledger_storage::{Disk, ObjectStore, Store};
+use mergeledger_storage::{Disk, ObjectStore};
 use mergeledger_types::{BlockNumber, Lineage, MonotonicTime, NodeId, Principal, ShardId};
 
 use crate::archive::{Archiver, request_checks};
 use crate::backup::{BackupSource, Restore, Restorer};
 use crate::context::Context;
+use crate::data_directory::{DataDirectory, check_compatibility};
 use crate::exchange::Exchange;
 use crate::flush_cycle::{append_due_batches, flush_due_batches, send_due_report};
 use crate::identity::Identity;
 use crate::ingest::{Credits, FlushSchedule, Intake};
 use crate::job::{Completion, Job, JobResult, Task};
 use crate::lane::Lane;
-use crate::log::{LogWriteResult, LogWriter, ShardLog};
-use crate::outgoing::{ConnectionId, Outgoing, ReplyAddress};
+use crate::log::LogWriteResult;
+use crate::outgoing::{ConnectionId, Outgoing};
+use crate::peer_router::PeerRouter;
 use crate::replica::ReplicaOutput;
 use crate::replica_set::ReplicaSet;
 use crate::requests::{RequestHandler, Roles, authenticate_principal};
+use crate::response_frames::create_response_frames;
 use crate::retention::{Retention, request_backup_checkpoint};
-use crate::scrub::Scrub;
 use crate::sequencer_view::SequencerView;
 use crate::status::collect_status;
 use crate::throttle::SnapshotThrottle;
@@ -79,8 +81,6 @@ pub struct Node {
     /// The start time of each lane's job in flight.
     busy_lanes: BTreeMap<Lane, MonotonicTime>,
     next_tick: MonotonicTime,
-    /// The newest block in the data directory at the start.
-    stored_block: BlockNumber,
 }
 
 impl Node {
@@ -91,31 +91,20 @@ impl Node {
         now: MonotonicTime,
     ) -> Result<Self, NodeError> {
         let NodeOptions { node, boot_nonce, hash_seed, genesis, limits, archive } = options;
-        Identity { cluster_id: genesis.cluster_id, node, divergence: None }
-            .claim_disk(disk.as_ref())?;
-        let (log, mut shard_logs) = LogWriter::open(Arc::clone(&disk), &limits)?;
-        let store = Store::new(Arc::clone(&disk), limits.history).with_archive(archive.clone());
-        let archiver = Archiver::open(archive, Arc::clone(&disk))?;
-        store.check_format_versions()?;
-        for shard in store.list_shards()? {
-            shard_logs.entry(shard).or_default();
-        }
-        let logged_blocks = shard_logs.values().filter_map(ShardLog::find_last_block);
-        let stored_block = logged_blocks.fold(store.find_last_checkpoint_block()?, Ord::max);
-        let restore = Restore::open(Arc::clone(&disk), stored_block)?;
-        let stored_block = restore.get_stored_block();
-        let scrub = Scrub::open(Arc::clone(&disk), limits.scrub, now)?;
+        let identity = Identity { cluster_id: genesis.cluster_id, node, divergence: None };
+        let DataDirectory { log, store, replicas, archiver, restore } =
+            DataDirectory::open(identity, &disk, archive, &limits, now)?;
         let sequencer_options = SequencerOptions {
             node,
             boot_nonce,
             genesis: genesis.clone(),
-            stored_block,
+            stored_block: restore.get_stored_block(),
             limits: limits.sequencer.clone(),
         };
         Ok(Self {
             sequencer: Sequencer::open(sequencer_options, Arc::clone(&disk), now)?,
             disk,
-            replicas: ReplicaSet::new(shard_logs, scrub),
+            replicas,
             exchange: Exchange::default(),
             requests: RequestHandler::new(Credits::new(
                 limits.sequencer.initial_admission_limit,
@@ -130,7 +119,6 @@ impl Node {
             trace: TraceRing::default(),
             busy_lanes: BTreeMap::new(),
             next_tick: now,
-            stored_block,
             context: Context {
                 node,
                 now,
@@ -154,9 +142,8 @@ impl Node {
             return tracing::debug!(%from, lineage = ?frame.lineage, "ignoring a node of another lineage");
         }
         self.context.peer_frame_times.insert(from, now);
-        for message in frame.messages {
-            self.handle_peer_message(from, message);
-        }
+        let mut router = self.create_peer_router();
+        frame.messages.into_iter().for_each(|message| router.deliver_message(from, message));
     }
 
     pub fn handle_request_frame(
@@ -171,11 +158,6 @@ impl Node {
         if self.is_other_lineage(frame.lineage) {
             return self.context.outgoing.send_header(connection);
         }
-        if frame.requests.iter().any(|(_, request)| matches!(request, Request::Submit { .. }))
-            || frame.backlog_cost > 0
-        {
-            self.requests.credits.record_frame(now, connection, principal, frame.backlog_cost);
-        }
         let mut roles = Roles {
             replicas: &mut self.replicas,
             sequencer: &mut self.sequencer,
@@ -185,18 +167,7 @@ impl Node {
             backup_status: self.backup_status.as_ref(),
             trace: &self.trace,
         };
-        for (request_id, request) in frame.requests {
-            let address = ReplyAddress { connection, request: request_id };
-            if let Err(rejection) = self.requests.handle_request(
-                address,
-                principal,
-                request,
-                &mut roles,
-                &mut self.context,
-            ) {
-                self.context.outgoing.send_rejection(address, rejection);
-            }
-        }
+        self.requests.handle_frame(connection, principal, frame, &mut roles, &mut self.context);
     }
 
     pub fn handle_job_result(&mut self, now: MonotonicTime, result: JobResult) {
@@ -261,7 +232,7 @@ impl Node {
         self.context.now = now;
         self.requests.reset_unmetered_request_counts();
         let mut jobs = Vec::new();
-        self.deliver_local_messages();
+        self.create_peer_router().deliver_local_messages();
         let Self { schedule, requests, replicas, sequencer, trace, context, .. } = self;
         flush_due_batches(
             schedule,
@@ -278,15 +249,22 @@ impl Node {
             self.handle_tick();
         }
         self.replicas.request_missing_data(&mut self.context);
-        self.deliver_local_messages();
+        self.create_peer_router().deliver_local_messages();
         self.exchange.forward_bundles(&mut self.context);
-        self.deliver_local_messages();
+        self.create_peer_router().deliver_local_messages();
         self.create_jobs(&mut jobs);
         self.check_failure()?;
 
+        let lineage = self.sequencer.get_lineage();
         Ok(Outputs {
-            peer_frames: self.context.outgoing.take_peer_frames(self.sequencer.get_lineage()),
-            response_frames: self.create_response_frames(),
+            peer_frames: self.context.outgoing.take_peer_frames(lineage),
+            response_frames: create_response_frames(
+                lineage,
+                &mut self.requests.credits,
+                &self.schedule,
+                &self.replicas,
+                &mut self.context,
+            ),
             jobs,
             next_deadline: self
                 .next_tick
@@ -329,12 +307,12 @@ impl Node {
         self.sequencer.get_known_nodes()
     }
 
-    /// Like [`Request::PermitFounding`].
+    /// Like a `PermitFounding` request.
     pub fn permit_founding(&mut self) {
         self.sequencer.set_founding_permit(self.restore.create_founding_permit().ok());
     }
 
-    /// Without one, [`Request::Restore`] fails.
+    /// Without one, a `Restore` request fails.
     pub fn set_restorer(&mut self, restorer: Restorer) {
         self.restore.restorer = Some(restorer);
     }
@@ -358,48 +336,9 @@ impl Node {
         lineage.zip(self.sequencer.get_lineage()).is_some_and(|(other, own)| other != own)
     }
 
-    fn handle_peer_message(&mut self, from: NodeId, message: PeerMessage) {
-        let context = &mut self.context;
-        match message {
-            PeerMessage::Sequencer(bytes) => {
-                self.sequencer.handle_message(context.now, from, bytes)
-            }
-            // The sequencer tells a removed node to stop; nothing else listens to it.
-            _ if context.feed.config.find_node(from).is_none() => {}
-            PeerMessage::Exchange(bundle) => {
-                let is_needed =
-                    |shard, block| self.replicas.is_block_in_window(shard, block, context);
-                self.exchange.handle_bundle(from, &bundle, is_needed, context);
-            }
-            PeerMessage::Relay { target, bundle } => {
-                self.exchange.handle_relayed_bundle(from, target, bundle, context)
-            }
-            PeerMessage::Hub { .. } => {}
-            PeerMessage::Subscribe(subscription) => {
-                self.exchange.handle_subscription(from, subscription, context)
-            }
-            PeerMessage::Replica { shard, message } => {
-                let Some(replica) = self.replicas.find_replica(shard) else { return };
-                match message {
-                    ReplicaMessage::Archive(message) => {
-                        self.archiver.handle_message((from, message), replica, context)
-                    }
-                    message => replica.handle_message(from, message, context),
-                }
-            }
-        }
-    }
-
-    fn deliver_local_messages(&mut self) {
-        loop {
-            let messages = self.context.outgoing.take_local_messages();
-            if messages.is_empty() {
-                return;
-            }
-            for message in messages {
-                self.handle_peer_message(self.context.node, message);
-            }
-        }
+    fn create_peer_router(&mut self) -> PeerRouter<'_> {
+        let Self { sequencer, replicas, exchange, archiver, context, .. } = self;
+        PeerRouter { sequencer, replicas, exchange, archiver, context }
     }
 
     fn record_compute_job(&mut self, duration: Duration) {
@@ -417,31 +356,6 @@ impl Node {
             meter.record_finished_block(now, block, latency);
             self.trace.record_finish(now, meter.get_last_load());
         }
-    }
-
-    fn create_response_frames(&mut self) -> Vec<(ConnectionId, ResponseFrame)> {
-        let (context, credits) = (&mut self.context, &mut self.requests.credits);
-        credits.divide_credits().into_iter().for_each(|id| context.outgoing.send_header(id));
-        let frames: Vec<_> = context.outgoing.take_responses().collect();
-        if frames.is_empty() {
-            return Vec::new();
-        }
-        let progress = self.replicas.get_progress(context);
-        let submit_delay = self.schedule.get_submit_delay(context.now + credits.get_receive_time());
-        let create_frame = |(connection, responses)| {
-            let frame = ResponseFrame {
-                lineage: self.sequencer.get_lineage(),
-                config_version: context.feed.config.version,
-                submit_deadline_micros: submit_delay.as_micros() as u64,
-                flush_slot_count: credits.get_flush_slot_count(),
-                flush_period: credits.get_flush_period(),
-                credit: credits.announce_credit(connection),
-                progress,
-                responses,
-            };
-            (connection, frame)
-        };
-        frames.into_iter().map(create_frame).collect()
     }
 
     fn handle_log_write(&mut self, result: LogWriteResult) {
@@ -500,17 +414,8 @@ impl Node {
 
     fn handle_feed_update(&mut self, update: &FeedUpdate) {
         let context = &mut self.context;
-        let version = update.config.get_rules_version(update.last_block + 1).0;
-        let max_version = context.limits.sequencer.max_rules_version.0;
-        if version > max_version {
-            return context.stop_node(NodeError::NewerRules { version, max_version });
-        }
-        if let Err(error) = self.restore.check_origin(update.config.origin) {
+        if let Err(error) = check_compatibility(update, &self.restore, &context.limits) {
             return context.stop_node(error);
-        }
-        let (stored_block, last_block) = (self.stored_block, update.last_block);
-        if stored_block > last_block {
-            return context.stop_node(NodeError::AheadOfCluster { stored_block, last_block });
         }
         let is_new_config =
             !context.feed.is_registered() || update.config.version != context.feed.config.version;

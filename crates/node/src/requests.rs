@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use mergeledger_protocol::backup::BackupStatus;
-use mergeledger_protocol::client::{Rejection, Request, Response};
+use mergeledger_protocol::client::{Rejection, Request, RequestFrame, Response};
 use mergeledger_protocol::config::AdminCommand;
 use mergeledger_protocol::flow::compute_batch_cost;
 use mergeledger_sequencer::Sequencer;
@@ -69,7 +69,29 @@ impl RequestHandler {
         self.unmetered_request_counts.clear();
     }
 
-    pub fn handle_request(
+    pub fn handle_frame(
+        &mut self,
+        connection: ConnectionId,
+        principal: &Principal,
+        frame: RequestFrame,
+        roles: &mut Roles<'_>,
+        context: &mut Context,
+    ) {
+        if frame.requests.iter().any(|(_, request)| matches!(request, Request::Submit { .. }))
+            || frame.backlog_cost > 0
+        {
+            self.credits.record_frame(context.now, connection, principal, frame.backlog_cost);
+        }
+        for (request_id, request) in frame.requests {
+            let address = ReplyAddress { connection, request: request_id };
+            if let Err(rejection) = self.handle_request(address, principal, request, roles, context)
+            {
+                context.outgoing.send_rejection(address, rejection);
+            }
+        }
+    }
+
+    fn handle_request(
         &mut self,
         address: ReplyAddress,
         principal: &Principal,

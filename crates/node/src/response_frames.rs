@@ -1,0 +1,39 @@
+//! Groups the responses of a poll by connection, and adds the header that paces each client.
+
+use mergeledger_protocol::client::ResponseFrame;
+use mergeledger_types::Lineage;
+
+use crate::context::Context;
+use crate::ingest::{Credits, FlushSchedule};
+use crate::outgoing::ConnectionId;
+use crate::replica_set::ReplicaSet;
+
+pub(crate) fn create_response_frames(
+    lineage: Option<Lineage>,
+    credits: &mut Credits,
+    schedule: &FlushSchedule,
+    replicas: &ReplicaSet,
+    context: &mut Context,
+) -> Vec<(ConnectionId, ResponseFrame)> {
+    credits.divide_credits().into_iter().for_each(|id| context.outgoing.send_header(id));
+    let frames: Vec<_> = context.outgoing.take_responses().collect();
+    if frames.is_empty() {
+        return Vec::new();
+    }
+    let progress = replicas.get_progress(context);
+    let submit_delay = schedule.get_submit_delay(context.now + credits.get_receive_time());
+    let create_frame = |(connection, responses)| {
+        let frame = ResponseFrame {
+            lineage,
+            config_version: context.feed.config.version,
+            submit_deadline_micros: submit_delay.as_micros() as u64,
+            flush_slot_count: credits.get_flush_slot_count(),
+            flush_period: credits.get_flush_period(),
+            credit: credits.announce_credit(connection),
+            progress,
+            responses,
+        };
+        (connection, frame)
+    };
+    frames.into_iter().map(create_frame).collect()
+}
