@@ -1,0 +1,121 @@
+//! The calls that inspect or change the cluster's configuration and its nodes.
+
+use std::sync::Arc;
+
+use futures_util::future::join_all;
+use mergeledger_protocol::backup::{RestoreProgress, RestoreRequest};
+use mergeledger_protocol::client::{Request, Response};
+use mergeledger_types::{BlockNumber, Lineage, NodeId};
+
+use super::NODE_TIMEOUT;
+use crate::core::ClientCore;
+use crate::{AdminCommand, BlockTrace, Client, ClientError, ClusterConfig, NodeRecord, NodeStatus};
+
+const MAX_UNRETRIED_NODE_COUNT: usize = 64;
+
+impl Client {
+    /// Asks a node, and needs no quorum. The result is as new as any earlier response to this client
+    /// announced, but can be that of a node file; see [`Self::get_current_config`].
+    pub async fn get_config(&self) -> Result<Arc<ClusterConfig>, ClientError> {
+        self.send_request(Request::GetConfig).await?;
+        Ok(self.get_cached_config())
+    }
+
+    /// Returns a configuration with every change that precedes the cut of the current block. It has
+    /// the later ones too, unless the sequencer's feed to the answering nodes is late.
+    pub async fn get_current_config(&self) -> Result<Arc<ClusterConfig>, ClientError> {
+        let block = self.get_current_block().await?;
+        // The leader answers a barrier outside its feed, so the barrier's frame can announce a stale
+        // version. The feed orders changes and cuts, so a frame from a node with the cut cannot.
+        self.await_response(|core, now| core.wait_for_cut(now, block)).await?;
+        self.get_config().await
+    }
+
+    /// Returns the configuration in use, which any response from a node keeps up to date.
+    pub fn get_cached_config(&self) -> Arc<ClusterConfig> {
+        self.handle.drivers.get_first_driver().read_core(|core| core.get_config().clone())
+    }
+
+    pub async fn get_node_statuses(&self) -> Vec<(NodeRecord, Result<NodeStatus, ClientError>)> {
+        let extract_status = |response| match response {
+            Response::Status(status) => Ok(*status),
+            _ => Err(ClientError::UnexpectedResponse),
+        };
+        self.send_request_to_all_nodes(Request::GetStatus, extract_status).await
+    }
+
+    /// Returns the traces that each node retains, from `first_block` on.
+    pub async fn get_node_traces(
+        &self,
+        first_block: BlockNumber,
+    ) -> Vec<(NodeRecord, Result<Vec<BlockTrace>, ClientError>)> {
+        let extract_traces = |response| match response {
+            Response::Trace(traces) => Ok(traces),
+            _ => Err(ClientError::UnexpectedResponse),
+        };
+        self.send_request_to_all_nodes(Request::GetTrace(first_block), extract_traces).await
+    }
+
+    /// After success, the cached configuration shows the change.
+    pub async fn administer(&self, command: AdminCommand) -> Result<(), ClientError> {
+        self.send_request(Request::Administer(command)).await?;
+        // The command has taken effect whether or not this refresh succeeds.
+        _ = self.get_config().await;
+        Ok(())
+    }
+
+    /// Lets the current process of `node` take part in founding a ledger.
+    pub async fn permit_founding(&self, node: NodeId) -> Result<(), ClientError> {
+        self.send_request_to_node(node, Request::PermitFounding, NODE_TIMEOUT).await.map(drop)
+    }
+
+    /// Starts the restore of `request` on `node` if necessary, and returns its progress.
+    pub async fn restore_backup(
+        &self,
+        node: NodeId,
+        request: RestoreRequest,
+    ) -> Result<RestoreProgress, ClientError> {
+        let request = Request::Restore(Box::new(request));
+        match self.send_request_to_node(node, request, NODE_TIMEOUT).await? {
+            Response::Restore(progress) => Ok(progress),
+            _ => Err(ClientError::UnexpectedResponse),
+        }
+    }
+
+    /// Returns the lineage of the ledger. A client never follows another one.
+    pub async fn get_lineage(&self) -> Result<Lineage, ClientError> {
+        self.get_current_block().await?;
+        self.handle
+            .drivers
+            .get_first_driver()
+            .read_core(ClientCore::get_lineage)
+            .ok_or(ClientError::UnexpectedResponse)
+    }
+
+    /// Hundreds of new connections can take longer than `NODE_TIMEOUT`. So in a large cluster, the
+    /// nodes without an answer are asked again as long as an attempt brings any new answer.
+    async fn send_request_to_all_nodes<T>(
+        &self,
+        request: Request,
+        extract_value: impl Fn(Response) -> Result<T, ClientError>,
+    ) -> Vec<(NodeRecord, Result<T, ClientError>)> {
+        let nodes = self.get_cached_config().nodes.clone();
+        let mut results: Vec<_> = nodes.iter().map(|_| Err(ClientError::Timeout)).collect();
+        let mut pending_indexes: Vec<_> = (0..nodes.len()).collect();
+        loop {
+            let mut requests = Vec::new();
+            for &index in &pending_indexes {
+                let node = nodes[index].id;
+                requests.push(self.send_request_to_node(node, request.clone(), NODE_TIMEOUT));
+            }
+            for (&index, response) in pending_indexes.iter().zip(join_all(requests).await) {
+                results[index] = response.and_then(&extract_value);
+            }
+            let request_count = pending_indexes.len();
+            pending_indexes.retain(|&index| results[index].is_err());
+            if pending_indexes.len() == request_count || nodes.len() <= MAX_UNRETRIED_NODE_COUNT {
+                return nodes.into_iter().zip(results).collect();
+            }
+        }
+    }
+}

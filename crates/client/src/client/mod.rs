@@ -1,0 +1,182 @@
+//! The asynchronous API: a session, and the path of a call to its driver.
+
+mod administration;
+mod capacity;
+mod reads;
+mod submissions;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use mergeledger_protocol::client::{Answer, BlockSelector, Query, Request, Response};
+use mergeledger_protocol::{MAX_FRAME_BYTES, PROTOCOL_VERSIONS};
+use mergeledger_transport::{Endpoint, TransportError};
+use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, Principal, Role, ShardId};
+use tokio::sync::oneshot;
+
+use self::capacity::CallerCapacity;
+pub use self::submissions::ResultStream;
+use crate::connection::{SeedAnswer, query_seeds};
+use crate::core::{CallId, CallerId, ClientCore, Reply};
+use crate::driver::Waiter;
+use crate::driver_pool::DriverPool;
+use crate::feed_cache::FeedCache;
+use crate::{ClientError, ClientOptions, ClientStatistics, Profile};
+
+/// For requests that a working node answers at once.
+pub(crate) const NODE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A session with one cluster. Dropping the last clone closes it.
+///
+/// Dropping a call's future does not withdraw the call: its operations may still commit.
+#[derive(Clone)]
+pub struct Client {
+    handle: Arc<Handle>,
+    caller: CallerId,
+    capacity: CallerCapacity,
+}
+
+struct Handle {
+    drivers: DriverPool,
+    endpoint: Endpoint,
+    timeout: Duration,
+    next_caller: AtomicU64,
+    max_pending_count: usize,
+    feed_cache: FeedCache,
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        self.drivers.close();
+    }
+}
+
+impl Client {
+    /// Fails at once if a seed belongs to another cluster or uses another protocol version.
+    pub async fn connect(profile: &Profile, options: ClientOptions) -> Result<Self, ClientError> {
+        let convert_error = |error: TransportError| ClientError::Credentials(error.to_string());
+        let endpoint = Endpoint::new(&profile.credentials, PROTOCOL_VERSIONS, MAX_FRAME_BYTES)
+            .map_err(convert_error)?;
+        let role = match profile.credentials.get_principal().map_err(convert_error)? {
+            Principal::Node(_) => Role::Admin,
+            Principal::Client { role, .. } => role,
+        };
+        let max_pending_count = options.max_pending_count;
+        let SeedAnswer { config, status } =
+            query_seeds(&endpoint, profile, options.timeout).await?;
+        let timeout = options.resolve_timeout(config.block_interval);
+        let mut core = ClientCore::new(Arc::new(config), role, options.clone(), rand::random());
+        core.record_finished_block(status.finished_block);
+        core.expect_lineage(profile.lineage.or(status.sequencer.lineage));
+        let drivers = DriverPool::spawn(endpoint.clone(), core, role, options);
+        let handle = Handle {
+            drivers,
+            endpoint,
+            timeout,
+            next_caller: AtomicU64::new(0),
+            max_pending_count,
+            feed_cache: FeedCache::new(),
+        };
+        Ok(Self::from_handle(Arc::new(handle)))
+    }
+
+    /// Returns a clone with its own queue of operations, and its own
+    /// [`ClientOptions::max_pending_count`]. Under overload, such callers share the client's
+    /// throughput max-min fairly, so one's backlog does not delay another.
+    pub fn create_caller(&self) -> Self {
+        Self::from_handle(Arc::clone(&self.handle))
+    }
+
+    fn from_handle(handle: Arc<Handle>) -> Self {
+        let caller = CallerId(handle.next_caller.fetch_add(1, Ordering::Relaxed));
+        Self { caller, capacity: CallerCapacity::new(handle.max_pending_count), handle }
+    }
+
+    /// Returns the newest block in any outcome or answer so far.
+    pub fn get_newest_block(&self) -> Option<BlockNumber> {
+        self.handle.drivers.get_newest_block()
+    }
+
+    pub fn get_statistics(&self) -> ClientStatistics {
+        self.handle.drivers.get_statistics()
+    }
+
+    /// Ends the pending and future calls of all clones with `Unknown` or [`ClientError::Closed`].
+    pub async fn close(&self) {
+        self.capacity.close();
+        self.handle.drivers.close();
+    }
+
+    pub(crate) fn get_feed_cache(&self) -> &FeedCache {
+        &self.handle.feed_cache
+    }
+
+    pub(crate) fn get_endpoint(&self) -> &Endpoint {
+        &self.handle.endpoint
+    }
+
+    /// Returns [`ClientOptions::timeout`], resolved for the cluster's block interval.
+    pub fn get_timeout(&self) -> Duration {
+        self.handle.timeout
+    }
+
+    /// Sends a query to `node` once or, without one, to any replica with failover.
+    pub(crate) async fn send_query(
+        &self,
+        node: Option<(NodeId, Duration)>,
+        shard: ShardId,
+        block: BlockSelector,
+        query: Query,
+    ) -> Result<Answer, ClientError> {
+        let request = Request::Query { shard, block, query };
+        let response = match node {
+            Some((node, timeout)) => self.send_request_to_node(node, request, timeout).await?,
+            None => self.send_request(request).await?,
+        };
+        match response {
+            Response::Answer { answer, .. } => Ok(answer),
+            _ => Err(ClientError::UnexpectedResponse),
+        }
+    }
+
+    async fn send_request(&self, request: Request) -> Result<Response, ClientError> {
+        self.await_response(|core, now| core.send_request(now, request)).await
+    }
+
+    async fn send_request_to_node(
+        &self,
+        node: NodeId,
+        request: Request,
+        timeout: Duration,
+    ) -> Result<Response, ClientError> {
+        let timeout = timeout.min(self.handle.timeout);
+        self.await_response(|core, now| core.send_request_to_node(now, node, request, timeout))
+            .await
+    }
+
+    async fn await_response(
+        &self,
+        start: impl FnOnce(&mut ClientCore, MonotonicTime) -> CallId,
+    ) -> Result<Response, ClientError> {
+        match self.run_call(0, start).await? {
+            Reply::Response(response) => Ok(response),
+            _ => Err(ClientError::UnexpectedResponse),
+        }
+    }
+
+    async fn run_call(
+        &self,
+        key_count: usize,
+        start: impl FnOnce(&mut ClientCore, MonotonicTime) -> CallId,
+    ) -> Result<Reply, ClientError> {
+        let permit = self.capacity.acquire_permit(key_count, self.handle.timeout).await?;
+        let (sender, receiver) = oneshot::channel();
+        self.handle.drivers.get_first_driver().start_call(
+            Waiter::Reply(sender),
+            Some(permit),
+            start,
+        );
+        receiver.await.unwrap_or(Err(ClientError::Closed))
+    }
+}

@@ -1,0 +1,119 @@
+//! The calls that read accounts and payments.
+
+use mergeledger_protocol::client::{
+    Answer, BlockSelector, MAX_READ_KEY_COUNT, Query, Request, Response,
+};
+use mergeledger_types::{AccountId, BlockNumber, PaymentId, StoredOperation};
+
+use crate::core::Reply;
+use crate::pin::PinnedBlock;
+use crate::{
+    AccountAtBlock, AccountScan, AccountsAtBlock, AuditReport, Client, ClientError, Consistency,
+    PaymentFeed,
+};
+
+impl Client {
+    /// Reads all accounts at one block.
+    pub async fn read_accounts(
+        &self,
+        ids: &[AccountId],
+        consistency: Consistency,
+    ) -> Result<AccountsAtBlock, ClientError> {
+        let consistency = self.include_further_drivers(consistency);
+        // Several round trips can outlast the readable blocks. A pin also keeps all later blocks.
+        let pin = match ids.len() > MAX_READ_KEY_COUNT {
+            true => Some(PinnedBlock::acquire(self, consistency).await?),
+            false => None,
+        };
+        let consistency = pin.as_ref().map_or(consistency, |pin| Consistency::AtLeast(pin.block));
+        match self
+            .run_call(ids.len(), |core, now| core.read_accounts(now, ids, consistency))
+            .await?
+        {
+            Reply::Snapshot(snapshot) => Ok(snapshot),
+            _ => Err(ClientError::UnexpectedResponse),
+        }
+    }
+
+    /// Has the result of one `read_accounts` call per account, at the cost of a single call.
+    pub async fn read_accounts_independently(
+        &self,
+        ids: &[AccountId],
+        consistency: Consistency,
+    ) -> Result<Vec<AccountAtBlock>, ClientError> {
+        let consistency = self.include_further_drivers(consistency);
+        match self
+            .run_call(ids.len(), |core, now| {
+                core.read_accounts_independently(now, ids, consistency)
+            })
+            .await?
+        {
+            Reply::Accounts(accounts) => Ok(accounts),
+            _ => Err(ClientError::UnexpectedResponse),
+        }
+    }
+
+    /// `None` is not a refusal: the operation may still be in flight. Only `Cancel` rules that out.
+    pub async fn find_payments(
+        &self,
+        ids: &[PaymentId],
+        consistency: Consistency,
+    ) -> Result<Vec<Option<StoredOperation>>, ClientError> {
+        let consistency = self.include_further_drivers(consistency);
+        match self
+            .run_call(ids.len(), |core, now| core.find_payments(now, ids, consistency))
+            .await?
+        {
+            Reply::Payments(payments) => Ok(payments),
+            _ => Err(ClientError::UnexpectedResponse),
+        }
+    }
+
+    /// Returns the time of the block that decided `stored`, in microseconds since the Unix epoch.
+    pub async fn get_outcome_time(&self, stored: &StoredOperation) -> Result<u64, ClientError> {
+        let shard_count = self.get_cached_config().get_shard_count();
+        let shard = shard_count.get_payment_shard(stored.operation.id);
+        let block = stored.outcome.get_block();
+        let (selector, query) = (BlockSelector::AtLeast(block), Query::GetBlockTime(block));
+        match self.send_query(None, shard, selector, query).await? {
+            Answer::BlockTime(Some(timestamp_micros)) => Ok(timestamp_micros),
+            _ => Err(ClientError::UnexpectedResponse),
+        }
+    }
+
+    /// Starts reading every account at one block.
+    pub async fn scan_accounts(
+        &self,
+        consistency: Consistency,
+    ) -> Result<AccountScan, ClientError> {
+        AccountScan::start(self, consistency).await
+    }
+
+    /// Reads the outcomes of a block range, both ends included. Without `last_block` it never ends.
+    pub fn export_payments(
+        &self,
+        first_block: BlockNumber,
+        last_block: Option<BlockNumber>,
+    ) -> PaymentFeed {
+        PaymentFeed::new(self.clone(), first_block, last_block)
+    }
+
+    /// Checks limits, supply and replica agreement at the current block.
+    pub async fn audit(&self) -> Result<AuditReport, ClientError> {
+        crate::audit::run_audit(self).await
+    }
+
+    /// Returns a block that includes every commit that any client saw before the call.
+    pub async fn get_current_block(&self) -> Result<BlockNumber, ClientError> {
+        match self.send_request(Request::GetCurrentBlock).await? {
+            Response::CurrentBlock(block) => Ok(block),
+            _ => Err(ClientError::UnexpectedResponse),
+        }
+    }
+
+    /// A read reflects the outcomes that any driver has reported.
+    fn include_further_drivers(&self, consistency: Consistency) -> Consistency {
+        let block = self.handle.drivers.get_newest_block_of_further_drivers();
+        consistency.get_minimum_block(block).map_or(consistency, Consistency::AtLeast)
+    }
+}
