@@ -4,6 +4,7 @@
 //! applies effects up to the watermark, and executes from there.
 
 mod catch_up;
+mod checkpoints;
 mod cross_check;
 mod digests;
 mod events;
@@ -13,6 +14,7 @@ mod handover;
 mod log_leases;
 mod maintenance;
 mod membership;
+mod messages;
 mod open_shard;
 mod pings;
 mod queries;
@@ -29,13 +31,11 @@ use std::time::Duration;
 use mergeledger_protocol::client::Rejection;
 use mergeledger_protocol::cut::ReplicaReport;
 use mergeledger_protocol::flow::LagState;
-use mergeledger_protocol::peer::{BlockRequest, ReplicaMessage, StreamEntry};
 use mergeledger_protocol::status::NodeStatus;
 use mergeledger_sequencer::FeedUpdate;
 use mergeledger_storage::{LogLocation, ShardStore};
-use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
+use mergeledger_types::{BlockNumber, MonotonicTime, ShardId};
 
-use self::digests::Digest;
 pub(crate) use self::events::{ReplicaEvent, ReplicaOutput};
 use self::log_leases::LogLeases;
 use self::membership::Membership;
@@ -127,86 +127,6 @@ impl Replica {
         };
         self.service.handle_feed_update(work, context);
         self.update_ownership(context);
-    }
-
-    pub fn handle_message(&mut self, from: NodeId, message: ReplicaMessage, context: &mut Context) {
-        let can_log_entries = self.can_log_entries(context);
-        match (message, &mut self.phase) {
-            (_, Phase::Releasing(_) | Phase::Removing | Phase::Removed) => {}
-            (ReplicaMessage::Entries(entries), _) if can_log_entries => {
-                self.handle_entries(from, entries, context)
-            }
-            (ReplicaMessage::Acknowledge { epoch, position }, _) => {
-                self.streams.writer.record_vote(from, epoch, position, context);
-                self.pings.record_response(from, self.id, context);
-            }
-            (ReplicaMessage::Ping { .. }, _) if can_log_entries => {
-                self.pings.queue_ping(from, context)
-            }
-            (ReplicaMessage::Pong, _) => self.pings.record_response(from, self.id, context),
-            (ReplicaMessage::Decisions(decisions), _) => {
-                self.streams.handle_decisions(from, decisions, context)
-            }
-            (ReplicaMessage::FetchEntries(ids), _) => {
-                self.sibling_requests.queue_entry_request(from, &ids, &self.log);
-            }
-            (ReplicaMessage::FetchBlocks(request), _) => {
-                self.handle_block_request(from, request, context)
-            }
-            (ReplicaMessage::Blocks(blocks), Phase::Open(open)) => {
-                open.catch_up.handle_blocks(from, blocks, &open.execution, &mut self.log, context);
-            }
-            (
-                ReplicaMessage::BlocksUnavailable { first_block, checkpoint_block },
-                Phase::Open(open),
-            ) => {
-                open.catch_up.handle_blocks_unavailable(
-                    from,
-                    first_block,
-                    checkpoint_block,
-                    context,
-                );
-            }
-            (ReplicaMessage::FetchSnapshot(request), Phase::Open(open)) => {
-                self.log_leases.renew_lease(context.now, from, self.checkpoint.block + 1);
-                self.sibling_requests.queue_snapshot_request(from, request, &open.shard.store);
-            }
-            (ReplicaMessage::FetchSnapshot(request), Phase::Receiving(transfer)) => {
-                self.sibling_requests.queue_snapshot_request(from, request, transfer.get_store());
-            }
-            (ReplicaMessage::SnapshotChunk(chunk), Phase::Open(open)) => {
-                context.snapshot_throttle.record_chunk(chunk.len());
-                open.repair.queue_response(from, chunk);
-            }
-            (ReplicaMessage::SnapshotChunk(chunk), Phase::Receiving(transfer)) => {
-                context.snapshot_throttle.record_chunk(chunk.len());
-                transfer.handle_chunk(from, chunk)
-            }
-            (ReplicaMessage::Digest { block, digest }, Phase::Open(open)) => {
-                open.digests.record_digest(
-                    from,
-                    block,
-                    Digest { value: digest, is_vote: true },
-                    context,
-                );
-            }
-            (ReplicaMessage::CopiedDigest { block, digest }, Phase::Open(open)) => {
-                open.digests.record_digest(
-                    from,
-                    block,
-                    Digest { value: digest, is_vote: false },
-                    context,
-                );
-            }
-            (ReplicaMessage::Follow { last_block, source }, Phase::Open(open)) => {
-                open.followers.insert_follower(from, last_block, source);
-            }
-            (ReplicaMessage::Effects(block), Phase::Open(open)) => {
-                open.catch_up.subscription.insert_block(from, block, context);
-            }
-            // The sender repeats the message or no longer needs an answer.
-            _ => {}
-        }
     }
 
     pub fn queue_batch(&mut self, batch: BatchPart) {
@@ -344,45 +264,6 @@ impl Replica {
         })
     }
 
-    pub fn request_checkpoint(&mut self) {
-        if let Phase::Open(open) = &mut self.phase {
-            open.maintenance.request_checkpoint();
-        }
-    }
-
-    /// Returns the block of the current checkpoint, if a newer one could start now.
-    pub fn get_replaceable_checkpoint_block(&self) -> Option<BlockNumber> {
-        let open = self.get_open_shard()?;
-        let has_changed = open.execution.get_finished_block() > self.checkpoint.block;
-        (has_changed && !open.maintenance.is_checkpoint_pending()).then_some(self.checkpoint.block)
-    }
-
-    pub fn get_checkpoint_bytes(&self) -> u64 {
-        self.checkpoint.byte_count
-    }
-
-    /// Excludes the unflushed history, which the checkpoint also holds.
-    pub fn estimate_checkpoint_state_bytes(&self) -> u64 {
-        let table_bytes = self.get_open_shard().map_or(0, |open| open.account_table_bytes);
-        self.checkpoint.byte_count.min(table_bytes)
-    }
-
-    pub fn find_oldest_needed_segment(&self) -> Option<u64> {
-        self.log.find_oldest_needed_segment(self.checkpoint.block, &self.checkpoint.frontier)
-    }
-
-    pub fn find_oldest_leased_segment(&self, now: MonotonicTime) -> Option<u64> {
-        self.log.find_oldest_segment_from(self.log_leases.find_first_block(now)?)
-    }
-
-    pub fn relog_pending_entries(&self, segment: u64, context: &mut Context) {
-        self.log.relog_pending_entries(segment, &self.checkpoint.frontier, &mut context.log);
-    }
-
-    pub fn remove_segments_before(&mut self, segment: u64) {
-        self.log.remove_records(|location| location.segment < segment);
-    }
-
     /// Returns whether the replica takes new operations.
     pub fn is_serving(&self, context: &Context) -> bool {
         self.get_lag_state(context) != LagState::Lagging
@@ -514,17 +395,6 @@ impl Replica {
         if let Phase::Open(open) = &self.phase { Some(open) } else { None }
     }
 
-    /// Loads a checkpoint that a repair has made usable, or replaces a corrupt one from memory.
-    fn repair_checkpoint(&mut self, context: &mut Context) {
-        let Some(open) = self.get_open_shard() else { return };
-        let (store, finished_block) = (&open.shard.store, self.get_finished_block());
-        if store.is_closed() || store.find_restored_checkpoint_block() > Some(finished_block) {
-            self.enter_phase(Phase::Closed(context.now), context);
-        } else if store.has_corrupt_checkpoint() && finished_block > BlockNumber(0) {
-            self.request_checkpoint();
-        }
-    }
-
     /// Leaves the current phase for one without a ledger, and ends all requests.
     fn enter_phase(&mut self, phase: Phase, context: &mut Context) {
         if let Phase::Open(mut open) = std::mem::replace(&mut self.phase, phase) {
@@ -533,33 +403,5 @@ impl Replica {
         self.streams.reject_all(context);
         self.sibling_requests = SiblingRequests::default();
         self.membership.require_current_block(context);
-    }
-
-    fn can_log_entries(&self, context: &Context) -> bool {
-        !context.is_distant(self.get_finished_block()) && !context.log.is_blocked()
-    }
-
-    fn handle_entries(&mut self, from: NodeId, entries: Vec<StreamEntry>, context: &mut Context) {
-        for entry in entries.into_iter().filter(|entry| entry.id.stream.shard == self.id) {
-            if entry.id.stream.writer == from && self.membership.is_active() {
-                self.streams.expect_acknowledgement(entry.id);
-            }
-            self.log.append_entry(entry, &mut context.log);
-            context.log.request_write();
-        }
-    }
-
-    fn handle_block_request(&mut self, from: NodeId, request: BlockRequest, context: &mut Context) {
-        if self.sibling_requests.queue_block_request(from, request, &self.log) {
-            self.log_leases.renew_lease(context.now, from, request.first_block);
-            return;
-        }
-        let checkpoint_block =
-            self.get_open_shard().map_or(BlockNumber(0), |_| self.checkpoint.block);
-        let message = ReplicaMessage::BlocksUnavailable {
-            first_block: request.first_block,
-            checkpoint_block,
-        };
-        context.outgoing.send_to_sibling(from, self.id, message);
     }
 }

@@ -1,26 +1,29 @@
 //! The facade: dispatches inputs to the roles, and polls them in dependency order.
 
+mod messages;
+mod outage;
+
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use mergeledger_protocol::archive::ArchiveVote;
 use mergeledger_protocol::config::{AdminCommand, ClusterConfig, NodeRecord};
 use mergeledger_protocol::flow::LoadReport;
-use mergeledger_protocol::{cut::ReplicaReport, decode, encode, status::SequencerStatus};
+use mergeledger_protocol::{cut::ReplicaReport, status::SequencerStatus};
 use mergeledger_storage::{Disk, StorageError};
-use mergeledger_types::{BlockNumber, Lineage, MonotonicTime, NodeId, Principal};
+use mergeledger_types::{BlockNumber, Lineage, MonotonicTime, NodeId};
 
-use crate::commands::{describe_unknown_node, validate_command};
+use crate::commands::validate_command;
 use crate::consensus::RaftMember;
 use crate::context::{Context, NEVER};
 use crate::directory::Directory;
-use crate::follower::{Follower, stop_removed_node};
+use crate::follower::Follower;
 use crate::leader::Leader;
 use crate::marker::Marker;
-use crate::message::{Feed, Leadership, Message, Promise, RecoveryStatus};
+use crate::message::{Leadership, Message};
 use crate::persistence::{WriteQueue, WriteResult};
 use crate::proxy::ProxySelector;
-use crate::recovery::{RecoveredState, Recovery, has_all_revocations};
+use crate::recovery::Recovery;
 use crate::relay::REPORT_DELAY_DIVISOR;
 use crate::requests::{CommandQueue, CurrentBlockQueue, Reporter};
 use crate::router::Router;
@@ -232,21 +235,6 @@ impl Sequencer {
         self.directory.get_nodes()
     }
 
-    /// Returns whether this node's files, or a log that it has probed during the current outage,
-    /// revoke the certificate of `principal`.
-    pub fn is_revoked(&self, principal: &Principal) -> bool {
-        let statuses = self.recovery.collect_statuses();
-        let mut logs = statuses.values().filter_map(|status| status.log.as_ref());
-        self.directory.get_revocations().contains_principal(principal)
-            || logs.any(|log| log.revocations.contains_principal(principal))
-    }
-
-    /// Returns whether the last update and the probed logs together have every committed revocation.
-    pub fn knows_all_revocations(&self) -> bool {
-        (self.has_feed() && self.follower.has_delivered_update())
-            || has_all_revocations(&self.recovery.collect_statuses(), self.directory.get_voters())
-    }
-
     /// Returns whether this node is a voter in a former process, or one whose disk has no log yet.
     fn is_rejoining(&self) -> bool {
         let Context { node, boot_nonce, .. } = self.context;
@@ -278,114 +266,6 @@ impl Sequencer {
 
     fn is_active(&self) -> bool {
         self.is_recent(self.get_last_activity_time())
-    }
-
-    fn dispatch_encoded_message(&mut self, from: NodeId, proxy: Option<NodeId>, message: &[u8]) {
-        match decode(message) {
-            Ok(message) if !self.has_stopped => self.dispatch_message(from, proxy, message),
-            Ok(_) => {}
-            Err(error) => tracing::warn!(%from, %error, "ignoring a malformed sequencer message"),
-        }
-    }
-
-    fn dispatch_message(&mut self, from: NodeId, proxy: Option<NodeId>, message: Message) {
-        let is_active = self.is_active();
-        let context = &mut self.context;
-        if self.directory.get_revocations().removed_nodes.contains(&from) {
-            if message != Message::Removed {
-                context.send_message(from, Message::Removed);
-            }
-            return;
-        }
-        match message {
-            Message::Raft(envelope) => self.voter.handle_envelope(context, &envelope),
-            Message::Feed(Feed { content, push }) => {
-                if let Some(push) = push {
-                    self.router.handle_push(context, from, proxy, push, &content);
-                }
-                self.follower.handle_content(context, from, content);
-            }
-            Message::FetchFeed(position) => {
-                if position < self.follower.get_position()
-                    && let Some(content) = self.follower.create_content(position)
-                {
-                    context.send_message(from, Message::Feed(Feed { content, push: None }));
-                }
-            }
-            Message::RelayReport(report) => self.router.relay.collect_report(report),
-            Message::CurrentBlock { id, block } => {
-                self.current_blocks.handle_response(context, id, block)
-            }
-            Message::Removed => stop_removed_node(context),
-            Message::Probe(id) => {
-                if let Some(leader) = &mut self.leader {
-                    leader.handle_request(context, from, proxy, message);
-                } else if !is_active && from != context.node {
-                    let has_log = self.voter.summarize_log().is_some();
-                    self.recovery.handle_probe(context, &self.directory, from, has_log);
-                }
-                let status = Box::new(self.create_recovery_status());
-                self.context.send_message(from, Message::ProbeResponse(id, status));
-            }
-            Message::ProbeResponse(id, status) => {
-                self.recovery.handle_status(context, from, id, *status)
-            }
-            Message::Fence { ballot, boot_nonce, is_founding } => {
-                if boot_nonce == context.boot_nonce && !is_active {
-                    self.voter.handle_fence(from, ballot, is_founding.then_some(&self.genesis));
-                }
-            }
-            Message::HandOver(attestation) => self.voter.accept_handover(attestation),
-            Message::Promise(promise) => self.recovery.handle_promise(from, *promise),
-            Message::RequestProxy if proxy.is_none() => {
-                if let Some(leadership) = self.router.get_leadership()
-                    && self.router.can_be_proxy(context, leadership.node)
-                {
-                    let payload = encode(&message).into();
-                    context.send_message(
-                        leadership.node,
-                        Message::Forwarded { source: from, payload },
-                    );
-                }
-            }
-            // A route has one proxy.
-            Message::Forward { .. } | Message::Forwarded { .. } if proxy.is_some() => {}
-            Message::Forward { destination, payload } => {
-                context.send_message(destination, Message::Forwarded { source: from, payload })
-            }
-            Message::Forwarded { source, payload } => {
-                self.dispatch_encoded_message(source, Some(from), &payload)
-            }
-            Message::RequestProxy
-            | Message::Reports(_)
-            | Message::ArchiveVotes(_)
-            | Message::Register { .. }
-            | Message::Command { .. }
-            | Message::FetchCurrentBlock(_) => {
-                if let Some(leader) = &mut self.leader {
-                    leader.handle_request(context, from, proxy, message);
-                }
-            }
-        }
-    }
-
-    fn create_recovery_status(&mut self) -> RecoveryStatus {
-        let is_active = self.is_active();
-        RecoveryStatus {
-            boot_nonce: self.context.boot_nonce,
-            is_active,
-            is_voting: self.voter.get_member().is_some_and(RaftMember::is_voter),
-            promised_ballot: self.voter.writes.get_promised_ballot(),
-            marker: self.follower.get_marker(),
-            log: if is_active { None } else { self.voter.summarize_log() },
-            stored_block: self
-                .stored_block
-                .max(self.follower.get_state().map_or(BlockNumber(0), |state| state.last_block)),
-            attestations: if is_active { Vec::new() } else { self.voter.list_attestations() },
-            permitted_plan_hash: self.founding_permit.as_ref().map(FoundingPermit::get_plan_hash),
-            lost_nodes: self.recovery.list_lost_nodes(),
-            waiting_for: self.recovery.get_waiting_for().cloned(),
-        }
     }
 
     fn poll_roles(&mut self) {
@@ -457,50 +337,6 @@ impl Sequencer {
             ));
             self.schedule_poll();
         }
-    }
-
-    fn poll_recovery(&mut self) {
-        self.send_promise();
-        let timeout = self.context.limits.recovery_timeout;
-        if self.get_last_activity_time().is_some_and(|t| !self.context.poll_deadline(t + timeout)) {
-            // A group that has not published anything yet may still need the loss declarations.
-            return self.recovery.stop_probing(self.has_feed());
-        }
-        self.accept_loss_declarations();
-        self.directory.add_nodes(self.recovery.iter_voter_records());
-        let recovered = self.recovery.poll(&mut self.context, &self.genesis, &self.directory);
-        if let Some(RecoveredState { ballot, mut state, boot_nonces }) = recovered
-            && self.voter.is_fenced(ballot)
-        {
-            if state.lineage.is_none() {
-                let Some(permit) = &self.founding_permit else { return };
-                permit.initialize_state(&mut state);
-            }
-            tracing::info!(round = ballot.round, block = %state.last_block, "starting a sequencer generation");
-            self.voter.start_generation(&self.context, ballot, state, &boot_nonces);
-            self.schedule_poll();
-        }
-    }
-
-    fn accept_loss_declarations(&mut self) {
-        for (request, node) in self.commands.take_loss_declarations() {
-            let is_known = self.directory.contains_node(node);
-            if is_known {
-                self.recovery.declare_node_lost(self.context.now, node);
-            }
-            let result = if is_known { Ok(()) } else { Err(describe_unknown_node(node)) };
-            self.context.outputs.push(SequencerOutput::CommandResult { request, result });
-        }
-    }
-
-    fn send_promise(&mut self) {
-        let Some((coordinator, is_durable)) = self.voter.take_due_promise(&self.context) else {
-            return;
-        };
-        let status = self.create_recovery_status();
-        let final_state = self.voter.export_log().map(|log| log.compute_final_state());
-        let promise = Promise { ballot: status.promised_ballot, is_durable, status, final_state };
-        self.context.send_message(coordinator, Message::Promise(Box::new(promise)));
     }
 
     fn poll_requests(&mut self) {

@@ -1,0 +1,58 @@
+//! A replica's checkpoint, and the segments of the node's log that it still needs.
+
+use mergeledger_types::{BlockNumber, MonotonicTime};
+
+use super::{Phase, Replica};
+use crate::context::Context;
+
+impl Replica {
+    pub fn request_checkpoint(&mut self) {
+        if let Phase::Open(open) = &mut self.phase {
+            open.maintenance.request_checkpoint();
+        }
+    }
+
+    /// Returns the block of the current checkpoint, if a newer one could start now.
+    pub fn get_replaceable_checkpoint_block(&self) -> Option<BlockNumber> {
+        let open = self.get_open_shard()?;
+        let has_changed = open.execution.get_finished_block() > self.checkpoint.block;
+        (has_changed && !open.maintenance.is_checkpoint_pending()).then_some(self.checkpoint.block)
+    }
+
+    pub fn get_checkpoint_bytes(&self) -> u64 {
+        self.checkpoint.byte_count
+    }
+
+    /// Excludes the unflushed history, which the checkpoint also holds.
+    pub fn estimate_checkpoint_state_bytes(&self) -> u64 {
+        let table_bytes = self.get_open_shard().map_or(0, |open| open.account_table_bytes);
+        self.checkpoint.byte_count.min(table_bytes)
+    }
+
+    pub fn find_oldest_needed_segment(&self) -> Option<u64> {
+        self.log.find_oldest_needed_segment(self.checkpoint.block, &self.checkpoint.frontier)
+    }
+
+    pub fn find_oldest_leased_segment(&self, now: MonotonicTime) -> Option<u64> {
+        self.log.find_oldest_segment_from(self.log_leases.find_first_block(now)?)
+    }
+
+    pub fn relog_pending_entries(&self, segment: u64, context: &mut Context) {
+        self.log.relog_pending_entries(segment, &self.checkpoint.frontier, &mut context.log);
+    }
+
+    pub fn remove_segments_before(&mut self, segment: u64) {
+        self.log.remove_records(|location| location.segment < segment);
+    }
+
+    /// Loads a checkpoint that a repair has made usable, or replaces a corrupt one from memory.
+    pub(super) fn repair_checkpoint(&mut self, context: &mut Context) {
+        let Some(open) = self.get_open_shard() else { return };
+        let (store, finished_block) = (&open.shard.store, self.get_finished_block());
+        if store.is_closed() || store.find_restored_checkpoint_block() > Some(finished_block) {
+            self.enter_phase(Phase::Closed(context.now), context);
+        } else if store.has_corrupt_checkpoint() && finished_block > BlockNumber(0) {
+            self.request_checkpoint();
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! What a node does while it knows no leader: it joins the recovery, and learns revocations from logs.
+
+use mergeledger_types::{BlockNumber, Principal};
+
+use super::Sequencer;
+use crate::commands::describe_unknown_node;
+use crate::consensus::RaftMember;
+use crate::message::{Message, Promise, RecoveryStatus};
+use crate::recovery::{RecoveredState, has_all_revocations};
+use crate::{FoundingPermit, SequencerOutput};
+
+impl Sequencer {
+    /// Returns whether this node's files, or a log that it has probed during the current outage,
+    /// revoke the certificate of `principal`.
+    pub fn is_revoked(&self, principal: &Principal) -> bool {
+        let statuses = self.recovery.collect_statuses();
+        let mut logs = statuses.values().filter_map(|status| status.log.as_ref());
+        self.directory.get_revocations().contains_principal(principal)
+            || logs.any(|log| log.revocations.contains_principal(principal))
+    }
+
+    /// Returns whether the last update and the probed logs together have every committed revocation.
+    pub fn knows_all_revocations(&self) -> bool {
+        (self.has_feed() && self.follower.has_delivered_update())
+            || has_all_revocations(&self.recovery.collect_statuses(), self.directory.get_voters())
+    }
+
+    pub(super) fn create_recovery_status(&mut self) -> RecoveryStatus {
+        let is_active = self.is_active();
+        RecoveryStatus {
+            boot_nonce: self.context.boot_nonce,
+            is_active,
+            is_voting: self.voter.get_member().is_some_and(RaftMember::is_voter),
+            promised_ballot: self.voter.writes.get_promised_ballot(),
+            marker: self.follower.get_marker(),
+            log: if is_active { None } else { self.voter.summarize_log() },
+            stored_block: self
+                .stored_block
+                .max(self.follower.get_state().map_or(BlockNumber(0), |state| state.last_block)),
+            attestations: if is_active { Vec::new() } else { self.voter.list_attestations() },
+            permitted_plan_hash: self.founding_permit.as_ref().map(FoundingPermit::get_plan_hash),
+            lost_nodes: self.recovery.list_lost_nodes(),
+            waiting_for: self.recovery.get_waiting_for().cloned(),
+        }
+    }
+
+    pub(super) fn poll_recovery(&mut self) {
+        self.send_promise();
+        let timeout = self.context.limits.recovery_timeout;
+        if self.get_last_activity_time().is_some_and(|t| !self.context.poll_deadline(t + timeout)) {
+            // A group that has not published anything yet may still need the loss declarations.
+            return self.recovery.stop_probing(self.has_feed());
+        }
+        self.accept_loss_declarations();
+        self.directory.add_nodes(self.recovery.iter_voter_records());
+        let recovered = self.recovery.poll(&mut self.context, &self.genesis, &self.directory);
+        if let Some(RecoveredState { ballot, mut state, boot_nonces }) = recovered
+            && self.voter.is_fenced(ballot)
+        {
+            if state.lineage.is_none() {
+                let Some(permit) = &self.founding_permit else { return };
+                permit.initialize_state(&mut state);
+            }
+            tracing::info!(round = ballot.round, block = %state.last_block, "starting a sequencer generation");
+            self.voter.start_generation(&self.context, ballot, state, &boot_nonces);
+            self.schedule_poll();
+        }
+    }
+
+    fn accept_loss_declarations(&mut self) {
+        for (request, node) in self.commands.take_loss_declarations() {
+            let is_known = self.directory.contains_node(node);
+            if is_known {
+                self.recovery.declare_node_lost(self.context.now, node);
+            }
+            let result = if is_known { Ok(()) } else { Err(describe_unknown_node(node)) };
+            self.context.outputs.push(SequencerOutput::CommandResult { request, result });
+        }
+    }
+
+    fn send_promise(&mut self) {
+        let Some((coordinator, is_durable)) = self.voter.take_due_promise(&self.context) else {
+            return;
+        };
+        let status = self.create_recovery_status();
+        let final_state = self.voter.export_log().map(|log| log.compute_final_state());
+        let promise = Promise { ballot: status.promised_ballot, is_durable, status, final_state };
+        self.context.send_message(coordinator, Message::Promise(Box::new(promise)));
+    }
+}
