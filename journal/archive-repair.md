@@ -60,14 +60,22 @@ block that a replica has. Only then are the other objects put back, because the 
 | 55197 | After a snapshot transfer timed out, the replica chose the same source again. |
 | 16603, 64717, 84202 | Two faults of the simulator cancelled each other. |
 
-A further 62,500 seeds had one failure, 2311825. A recorded object was lost, and a writer that had missed the record created a longer one under its name.
-A reader of the chain then asked for a block within the next object, and found it missing, although no block was lost. Readers now look into the
-original object that follows a replacement.
+## A stale upload under a lost object's name
 
-## Open: a stale upload under a lost object's name
+A further 107,500 seeds had two failures of one kind. A recorded object was lost, and a writer that had missed the record created another version under its name.
+No block was lost, but a restore would have failed.
 
-Of 45,000 seeds after that fix, 17094 exceeds a latency limit, and **37042 is another fault of the same kind**. Objects 1 to 12 and 13 to 19 are removed, and a stale
-writer creates 1 to 19. A replica notices the wrong hash and writes a replacement, so no block is lost. But `read_or_replacement` prefers the readable
-original, whose hash the next object does not continue. By reading, a restore then fails until that object is deleted.
+| Seed | The stale object | Effect |
+| --- | --- | --- |
+| 2311825 | Ended within the next object | The reader found no object that starts after it. |
+| 37042 | Had blocks 1 to 19, in place of 1 to 12 and 13 to 19 | The reader preferred it to the replacement, and the next object did not continue its hash. |
 
-Readers should prefer a replacement to the original, from one listing of `repairs/` per shard. That would cover both seeds.
+| Option | Verdict |
+| --- | --- |
+| Prevent the upload | A create-only write cannot also test the sequencer's state, and a request can be delayed for any time. |
+| Delete the stale object | Nodes need not have that permission, and the upload can arrive after the repair. |
+| Look into the original that follows a replacement | The first fix. It covered only 2311825. |
+| Go back one link after a failure | The reader has already yielded that link's blocks, or cataloged its hash. |
+| A reader without a catalog prefers a replacement | Chosen. It costs one listing of `repairs/` per shard and walk, and no request per object. |
+
+A replica still reads the original first: its catalog, or the successor, gives the expected hash, so a healthy lookup lists nothing.

@@ -68,8 +68,12 @@ impl Plan {
         self.checkpoint_blocks.iter().copied().min().unwrap_or_default()
     }
 
-    pub fn get_history<'a>(&'a self, archive: &'a Archive, shard: ShardId) -> ShardHistory<'a> {
-        ShardHistory { archive, point: &self.point, losses: &self.losses, shard }
+    pub fn get_history<'a>(
+        &'a self,
+        archive: &'a Archive,
+        shard: ShardId,
+    ) -> anyhow::Result<ShardHistory<'a>> {
+        Ok(ShardHistory::open(archive, &self.point, &self.losses, shard)?)
     }
 }
 
@@ -124,7 +128,7 @@ pub fn plan_restore(
     let forked_shards =
         Vec::from_iter(point.get_shard_count().iter_shards().filter(|_| inherits_history));
     plan.forks = map_in_parallel(&forked_shards, REQUEST_THREAD_COUNT, |&shard| {
-        plan.get_history(&archive, shard).find_fork(restored_block)
+        plan.get_history(&archive, shard)?.find_fork(restored_block)
     })?;
     let archive_state = create_archive_state(point, &plan.forks);
     let plan = extensible::encode(&plan);

@@ -81,7 +81,7 @@ pub(crate) fn replay_outcomes(
         // The order of the shards fixes that of the accounts, which must be equal on all replicas.
         for source in source_count.iter_shards() {
             for block in
-                plan.get_history(archive, source).read_blocks(earliest_block + 1..=last_block)?
+                plan.get_history(archive, source)?.read_blocks(earliest_block + 1..=last_block)?
             {
                 sender.send((source, block?))?;
             }
@@ -148,7 +148,7 @@ impl NodeRestore<'_> {
     /// Returns a shard that has only the inherited history, with its index.
     fn open_shard(&self, shard: ShardId) -> anyhow::Result<ShardStore> {
         if let Some(&fork) = self.plan.forks.get(shard.to_index()) {
-            self.get_history(shard)
+            self.get_history(shard)?
                 .write_catalog(fork, CatalogWriter::new(&self.job.store, shard))?;
         }
         let (store, _) = self.job.store.open_shard(shard)?;
@@ -159,7 +159,7 @@ impl NodeRestore<'_> {
         Ok(store)
     }
 
-    fn get_history(&self, shard: ShardId) -> ShardHistory<'_> {
+    fn get_history(&self, shard: ShardId) -> anyhow::Result<ShardHistory<'_>> {
         self.plan.get_history(self.archive, shard)
     }
 
@@ -186,7 +186,7 @@ impl NodeRestore<'_> {
         source: ShardId,
         first_block: BlockNumber,
     ) -> anyhow::Result<impl Iterator<Item = anyhow::Result<DecidedBlock>>> {
-        self.get_history(source).read_blocks(first_block..=self.job.origin.restored_block)
+        self.get_history(source)?.read_blocks(first_block..=self.job.origin.restored_block)
     }
 
     fn report_progress(&self, copy_step_count: u64) {

@@ -5,10 +5,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use mergeledger_archive::Archive;
 use mergeledger_executor::HashSeed;
 use mergeledger_protocol::archive::ShardBlocks;
+use mergeledger_storage::ChainCursor;
 use mergeledger_types::{BlockNumber, Lineage};
 use serde::Serialize;
 
-use crate::history::{Cursor, ShardHistory};
+use crate::history::ShardHistory;
 use crate::objects::{BackupObjects, CorruptObject};
 use crate::parallel::map_in_parallel;
 use crate::plan::{Plan, RestoreTarget, find_restore_point};
@@ -46,7 +47,7 @@ pub fn verify_backup(
     };
     let failures = map_in_parallel(&shards, THREAD_COUNT, |&shard| {
         find_unreadable_block(
-            ShardHistory { archive, point, losses: &losses, shard },
+            &ShardHistory::open(archive, point, &losses, shard)?,
             target_block,
             add_progress,
         )
@@ -86,14 +87,14 @@ pub fn verify_backup(
 }
 
 fn find_unreadable_block(
-    history: ShardHistory,
+    history: &ShardHistory,
     last_block: BlockNumber,
     add_progress: impl Fn(u64),
 ) -> anyhow::Result<Option<(BlockNumber, String)>> {
-    let mut cursor = Cursor::new(BlockNumber(1));
-    while cursor.first_block <= history.get_end().object_block.min(last_block) {
-        let first_block = cursor.first_block;
-        let result = history.read_next_object(&mut cursor).and_then(|object| {
+    let mut cursor = ChainCursor::default();
+    while cursor.get_next_block() <= history.get_end().object_block.min(last_block) {
+        let first_block = cursor.get_next_block();
+        let result = history.walker.read_next_object(&mut cursor).and_then(|object| {
             let mut blocks = object
                 .into_iter()
                 .flat_map(|(id, object)| object.into_blocks(id, first_block..=last_block));
@@ -105,7 +106,7 @@ fn find_unreadable_block(
             }
             result => result?,
         }
-        add_progress(cursor.first_block.0 - first_block.0);
+        add_progress(cursor.get_next_block().0 - first_block.0);
     }
     Ok(None)
 }

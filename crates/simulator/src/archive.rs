@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::{io, ops::Range, time::Duration};
 
 use bytes::Bytes;
-use mergeledger_protocol::archive::ArchiveState;
+use mergeledger_protocol::archive::{ArchivePosition, ArchiveState};
 use mergeledger_storage::{HistoryObject, HistoryObjectId, MemoryObjectStore, ObjectStore};
 use mergeledger_types::{BlockNumber, ShardId};
 
@@ -64,13 +64,14 @@ struct StoreState {
     loss_rate: f64,
     /// The permanently lost objects, with their last block and their intact content.
     lost_objects: BTreeMap<String, (BlockNumber, Bytes)>,
-    /// For each shard, the end of the last object that any node knows to be recorded.
-    recorded_blocks: Vec<BlockNumber>,
+    /// For each shard, the last position that any node knows to be recorded.
+    recorded_positions: Vec<ArchivePosition>,
 }
 
 impl SimulatedArchive {
     pub(crate) fn new(random: Random) -> Self {
-        let (error_rate, delay, corrupts_writes, originals, recorded_blocks) = Default::default();
+        let (error_rate, delay, corrupts_writes, originals, recorded_positions) =
+            Default::default();
         let state = StoreState {
             random,
             error_rate,
@@ -79,21 +80,21 @@ impl SimulatedArchive {
             originals,
             loss_rate: 0.0,
             lost_objects: BTreeMap::new(),
-            recorded_blocks,
+            recorded_positions,
         };
         Self { objects: MemoryObjectStore::default(), state: Arc::new(Mutex::new(state)) }
     }
 
     pub(crate) fn observe_state(&self, archive: &ArchiveState) {
-        let blocks = &mut self.lock_state().recorded_blocks;
-        blocks.resize(blocks.len().max(archive.shards.len()), BlockNumber(0));
-        for (block, shard) in blocks.iter_mut().zip(&archive.shards) {
-            *block = shard.recorded.object_block.max(*block);
+        let positions = &mut self.lock_state().recorded_positions;
+        positions.resize(positions.len().max(archive.shards.len()), ArchivePosition::default());
+        for (position, shard) in positions.iter_mut().zip(&archive.shards) {
+            *position = std::cmp::max_by_key(*position, shard.recorded, |it| it.block);
         }
     }
 
-    pub(crate) fn get_recorded_block(&self, shard: ShardId) -> BlockNumber {
-        self.lock_state().recorded_blocks.get(shard.to_index()).copied().unwrap_or_default()
+    pub(crate) fn get_recorded_position(&self, shard: ShardId) -> ArchivePosition {
+        self.lock_state().recorded_positions.get(shard.to_index()).copied().unwrap_or_default()
     }
 
     pub(crate) fn get_delay(&self) -> Duration {
@@ -137,7 +138,7 @@ impl SimulatedArchive {
         let find_recorded_end = |name: String| {
             let id: HistoryObjectId = name.parse().ok()?;
             let last_block = HistoryObject::read(&self.objects, id).ok()?.last_block;
-            (last_block <= *state.recorded_blocks.get(id.shard.to_index())?)
+            (last_block <= state.recorded_positions.get(id.shard.to_index())?.object_block)
                 .then_some((name, last_block))
         };
         let objects =

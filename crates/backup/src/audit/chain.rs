@@ -1,14 +1,16 @@
 //! Finds the first break in one shard's chain, and reads only the objects that are new or changed.
 
+use std::collections::BTreeMap;
 use std::time::SystemTime;
 
 use mergeledger_archive::ObjectEntry;
 use mergeledger_protocol::encode;
+use mergeledger_storage::ChainCursor;
 use mergeledger_types::BlockNumber;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::history::{Cursor, ShardHistory};
+use crate::history::ShardHistory;
 use crate::repairs::RepairObject;
 
 /// Bounds the directories that are read again after one object has changed.
@@ -19,7 +21,7 @@ pub(super) const MAX_SMALL_OBJECT_BYTES: u64 = 256 << 10;
 /// Consecutive links that were intact. They still are while their listing has the same digest.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Span {
-    end: Cursor,
+    end: ChainCursor,
     link_count: u32,
     listing_digest: u64,
     last_modification_time: SystemTime,
@@ -27,7 +29,7 @@ pub(super) struct Span {
 
 impl Span {
     pub fn is_before(&self, other: &Self) -> bool {
-        self.end.first_block < other.end.first_block
+        self.end.get_next_block() < other.end.get_next_block()
     }
 }
 
@@ -49,15 +51,15 @@ impl<'a> ChainAudit<'a> {
     ) -> anyhow::Result<Self> {
         let repairs =
             repairs.iter().filter(|repair| repair.blocks.shard == history.shard).collect();
-        Ok(Self { history, objects: history.list_entries()?, repairs })
+        Ok(Self { objects: history.list_entries()?, history, repairs })
     }
 
     /// `spans` are those of earlier audits. One that has a break is kept, so that its changed objects
     /// are read whole until they are intact.
     pub fn find_break(&self, spans: &mut Vec<Span>) -> anyhow::Result<Option<ChainBreak>> {
-        let (mut start, mut index) = (Cursor::new(BlockNumber(1)), 0);
+        let (mut start, mut index) = (ChainCursor::default(), 0);
         let end_block = self.history.get_end().object_block;
-        while start.first_block <= end_block {
+        while start.get_next_block() <= end_block {
             let old_span = spans.get(index).copied();
             let unchanged_span = old_span.filter(|span| {
                 span.listing_digest == self.create_span(start, span.end, 0).listing_digest
@@ -65,15 +67,19 @@ impl<'a> ChainAudit<'a> {
             let (mut cursor, mut link_count) =
                 unchanged_span.map_or((start, 0), |span| (span.end, span.link_count));
             let is_last_span = index + 1 >= spans.len();
-            while cursor.first_block <= end_block {
-                let block = cursor.first_block;
-                let old_span = old_span.filter(|span| block < span.end.first_block);
+            while cursor.get_next_block() <= end_block {
+                let block = cursor.get_next_block();
+                let old_span = old_span.filter(|span| block < span.end.get_next_block());
                 if old_span.is_none() && (!is_last_span || link_count >= MAX_SPAN_LINK_COUNT) {
                     break;
                 }
                 let result = match self.needs_whole_read(block, old_span) {
-                    true => self.history.read_next_object(&mut cursor).map(drop),
-                    false => self.history.pass_next_header(&mut cursor),
+                    true => self.history.walker.read_next_object(&mut cursor).map(drop),
+                    false => self
+                        .history
+                        .walker
+                        .read_next_header(&mut cursor, &mut BTreeMap::new())
+                        .map(drop),
                 };
                 match result {
                     Err(error) if error.is_object_loss() => {
@@ -84,7 +90,7 @@ impl<'a> ChainAudit<'a> {
                 link_count += 1;
             }
             let end_index =
-                spans.partition_point(|span| span.end.first_block <= cursor.first_block);
+                spans.partition_point(|span| span.end.get_next_block() <= cursor.get_next_block());
             spans.splice(index..end_index, [self.create_span(start, cursor, link_count)]);
             (start, index) = (cursor, index + 1);
         }
@@ -102,10 +108,10 @@ impl<'a> ChainAudit<'a> {
         })
     }
 
-    fn create_span(&self, start: Cursor, end: Cursor, link_count: u32) -> Span {
+    fn create_span(&self, start: ChainCursor, end: ChainCursor, link_count: u32) -> Span {
         let (mut listing_digest, mut last_modification_time) =
-            (start.first_block.0, SystemTime::UNIX_EPOCH);
-        for entry in self.iter_entries(start.first_block, end.first_block) {
+            (start.get_next_block().0, SystemTime::UNIX_EPOCH);
+        for entry in self.iter_entries(start.get_next_block(), end.get_next_block()) {
             let time = entry.modification_time.max(SystemTime::UNIX_EPOCH);
             let bytes = encode(&(&entry.name, entry.byte_count, time));
             listing_digest = xxh3_64_with_seed(&bytes, listing_digest);

@@ -69,7 +69,7 @@ impl Auditor {
         let repairs = list_repairs(&self.archive, point)?;
         let losses = &select_losses(&repairs);
         let breaks = map_in_parallel(&shards, REQUEST_THREAD_COUNT, |&shard| {
-            let history = ShardHistory { archive: &self.archive, point, losses, shard };
+            let history = ShardHistory::open(&self.archive, point, losses, shard)?;
             let mut spans = self.spans[shard.to_index()].lock().expect("no holder panics");
             ChainAudit::list_chain(history, &repairs)?.find_break(&mut spans)
         })?;

@@ -4,9 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use mergeledger_storage::{
-    ArchiveFailure, HistoryObject, HistoryObjectId, StorageError, is_hash_compatible,
-};
+use mergeledger_storage::{ChainCursor, ChainWalker, RecordedChain};
 use mergeledger_types::{BlockNumber, DecidedBlock, NodeId, ShardId, StoredOperation};
 
 use super::Cluster;
@@ -73,7 +71,7 @@ impl Cluster {
         let is_enabled = self.parameters.limits.archive.local_history_bytes.is_some();
         for node in self.list_nodes() {
             for (shard, block) in self.find_deleted_blocks(node) {
-                let recorded_block = archive.get_recorded_block(shard);
+                let recorded_block = archive.get_recorded_position(shard).object_block;
                 assert!(
                     is_enabled && block <= recorded_block,
                     "node {node} deleted block {block} of shard {shard}, which is recorded through block {recorded_block}"
@@ -95,22 +93,12 @@ impl Cluster {
         let mut statuses = self.list_nodes().into_iter().filter_map(|node| self.get_status(node));
         let lineage =
             statuses.find_map(|status| status.sequencer.lineage).expect("a ledger exists");
-        let mut id = HistoryObjectId { lineage, shard, first_block: BlockNumber(1) };
-        let (mut blocks, mut hash) = (Vec::new(), 0);
-        while id.first_block <= last_block {
-            let object = match HistoryObject::read_or_replacement(&archive.objects, id, last_block)
-            {
-                Err(StorageError::Archive { failure: ArchiveFailure::Missing, .. }) => break,
-                result => result.expect("the archive is healed"),
-            };
-            assert!(
-                is_hash_compatible(object.previous_hash, hash),
-                "{id:?} does not continue the chain"
-            );
-            let next_link = (object.last_block + 1, object.hash);
-            blocks.extend(object.into_blocks(id, id.first_block..=last_block).map(Result::unwrap));
-            (id.first_block, hash) = next_link;
-        }
+        let chain = RecordedChain { lineage, end: archive.get_recorded_position(shard) };
+        let blocks: Vec<_> = ChainWalker::open(&archive.objects, (shard, chain), &[], &[])
+            .and_then(|it| {
+                it.into_blocks(ChainCursor::default(), BlockNumber(1)..=last_block).collect()
+            })
+            .expect("the archive is healed");
         assert_eq!(list_operations(&blocks), list_operations(expected), "archive of shard {shard}");
     }
 }

@@ -48,10 +48,9 @@ use mergeledger_types::{BlockNumber, ShardId};
 use parking_lot::Mutex;
 
 pub use self::archive::{
-    ArchiveStep, ArchiveTask, CatalogWriter, ChainCursor, ChainPosition, DeclarationError,
-    DeletionTask, HistoryObject, HistoryObjectHeader, HistoryObjectId, LinkCheck, LinkState,
-    RecordedChain, check_archive_marker, create_archive_marker, declare_blocks_lost,
-    is_hash_compatible,
+    ArchiveStep, ArchiveTask, CatalogWriter, ChainCursor, ChainPosition, ChainWalker,
+    DeclarationError, DeletionTask, HistoryObject, HistoryObjectHeader, HistoryObjectId, LinkCheck,
+    LinkState, RecordedChain, check_archive_marker, create_archive_marker, declare_blocks_lost,
 };
 pub use self::checkpoint::Checkpoint;
 use self::files::ShardFiles;

@@ -1,5 +1,7 @@
 //! Repairs of the archive, and blocks that nothing can repair.
 
+use std::ops::Range;
+
 use mergeledger_protocol::archive::ArchivePosition;
 use mergeledger_storage::*;
 use mergeledger_types::{BlockNumber, PaymentId};
@@ -7,7 +9,7 @@ use proptest::prelude::*;
 
 use crate::archive::*;
 use crate::chain::{Chain, list_ids};
-use crate::replica::{Replica, TINY_OPTIONS, generate_options};
+use crate::replica::{Replica, SHARD, TINY_OPTIONS, generate_options};
 use crate::snapshot::transfer_snapshot;
 
 /// Returns the errors of the losses that no operator has declared.
@@ -34,21 +36,11 @@ fn list_block_ids(chain: &Chain) -> Vec<(PaymentId, BlockNumber)> {
     blocks.flat_map(|it| list_ids(it).into_iter().map(|id| (id, it.block))).collect()
 }
 
-/// Follows the chain from `id`, as a restore does.
-fn list_archived_ids(
-    archive: &dyn ObjectStore,
-    mut id: HistoryObjectId,
-    last_block: BlockNumber,
-) -> Vec<PaymentId> {
-    let mut ids = Vec::new();
-    while id.first_block <= last_block {
-        let object = HistoryObject::read_or_replacement(archive, id, last_block).unwrap();
-        let next_block = object.last_block + 1;
-        let blocks = object.into_blocks(id, id.first_block..=last_block);
-        ids.extend(blocks.flat_map(|block| list_ids(&block.unwrap())));
-        id.first_block = next_block;
-    }
-    ids
+/// Follows the chain, as a restore does.
+fn list_archived_ids(archive: &dyn ObjectStore, end: ArchivePosition) -> Vec<PaymentId> {
+    let walker = ChainWalker::open(archive, (SHARD, create_deletion(end).chain), &[], &[]).unwrap();
+    let blocks = walker.into_blocks(ChainCursor::default(), BlockNumber(1)..=end.block);
+    blocks.flat_map(|block| list_ids(&block.unwrap())).collect()
 }
 
 /// Panics if a stored ID is reported as new. Returns the blocks of the unresolved ones.
@@ -173,10 +165,10 @@ fn delayed_upload_in_place_of_a_lost_object_leaves_its_blocks_readable() {
 #[test]
 fn delayed_upload_beyond_a_replacement_leaves_the_chain_complete() {
     let (chain, holder, recorded) = create_archived_replica(&MIXED_IDS);
-    let (archive, last_block) = (&holder.archive, recorded.object_block);
+    let archive = &holder.archive;
     let names = archive.list_objects();
-    let [first_id, third_id] = [0, 2].map(|index| names[index].parse::<HistoryObjectId>().unwrap());
-    let expected_ids = list_archived_ids(archive, first_id, last_block);
+    let third_id: HistoryObjectId = names[2].parse().unwrap();
+    let expected_ids = list_archived_ids(archive, recorded);
     assert_eq!(expected_ids.len(), list_block_ids(&chain).len());
     names[..2].iter().for_each(|name| _ = archive.replace_object(name, None));
     let task = create_task(ArchivePosition::default(), third_id.first_block, u64::MAX);
@@ -185,7 +177,46 @@ fn delayed_upload_beyond_a_replacement_leaves_the_chain_complete() {
     create_archive_marker(archive, LINEAGE).unwrap();
     assert_eq!(run_scrub_pass(&holder, recorded).unwrap(), [""; 0]);
     archive.replace_object(&names[0], delayed_object);
-    assert_eq!(list_archived_ids(archive, first_id, last_block), expected_ids);
+    assert_eq!(list_archived_ids(archive, recorded), expected_ids);
+}
+
+/// The upload takes the name of the first lost object, before or after the repair.
+fn check_delayed_upload(lost_indices: Range<usize>, block_count: u64, is_after_repair: bool) {
+    let (chain, holder, recorded) = create_archived_replica(&MIXED_IDS);
+    let (archive, names) = (&holder.archive, holder.archive.list_objects());
+    let (expected_ids, lost_names) = (list_archived_ids(archive, recorded), &names[lost_indices]);
+    let id: HistoryObjectId = lost_names[0].parse().unwrap();
+    let object_hash = HistoryObject::read_header(archive, id).unwrap().previous_hash;
+    let block = id.first_block.saturating_sub(1);
+    let base = ArchivePosition { block, object_block: block, object_hash };
+    lost_names.iter().for_each(|name| _ = archive.replace_object(name, None));
+    create_archive_marker(archive, LINEAGE).unwrap();
+    let task = create_task(base, block + block_count, u64::MAX);
+    holder.history.advance_archive(archive, task).unwrap().unwrap();
+    let delayed_object = is_after_repair.then(|| archive.replace_object(&lost_names[0], None));
+    assert_eq!(run_scrub_pass(&holder, recorded).unwrap(), [""; 0]);
+    if let Some(bytes) = delayed_object.flatten() {
+        // It fails if the repair has written the original object again.
+        _ = archive.create_object(&lost_names[0], bytes);
+    }
+    assert_eq!(list_archived_ids(archive, recorded), expected_ids);
+    delete_segments(&holder, recorded).unwrap();
+    assert_eq!(list_archived_ids(archive, recorded), expected_ids);
+    for replica in [create_new_replica(&holder), holder] {
+        complete_index(&replica);
+        replica.verify_history(&chain).unwrap();
+    }
+}
+
+#[test]
+fn delayed_upload_of_any_length_under_a_lost_name_leaves_the_chain_complete() {
+    let object_count = create_archived_replica(&MIXED_IDS).1.archive.list_objects().len();
+    for lost_indices in [0..1, 0..2, 3..6, object_count - 2..object_count] {
+        for block_count in 1..=10 {
+            check_delayed_upload(lost_indices.clone(), block_count, false);
+            check_delayed_upload(lost_indices.clone(), block_count, true);
+        }
+    }
 }
 
 #[test]

@@ -38,6 +38,18 @@ pub struct ChainCursor {
     pub(super) hash: u64,
 }
 
+impl ChainCursor {
+    /// Within the chain, the link that starts with `first_block` may have any predecessor.
+    pub fn new(first_block: BlockNumber) -> Self {
+        let block = first_block.saturating_sub(1);
+        Self { block, hash: if block.0 == 0 { 0 } else { UNKNOWN_HASH } }
+    }
+
+    pub fn get_next_block(self) -> BlockNumber {
+        self.block + 1
+    }
+}
+
 pub(super) enum ChainLink {
     /// An original object, or a replacement.
     Object { id: HistoryObjectId, header: HistoryObjectHeader, was_repaired: bool },
@@ -51,7 +63,7 @@ impl ChainLink {
             Self::Object { header, .. } => {
                 ChainCursor { block: header.last_block, hash: header.hash }
             }
-            Self::Gap { last_block, .. } => ChainCursor { block: *last_block, hash: UNKNOWN_HASH },
+            Self::Gap { last_block, .. } => ChainCursor::new(*last_block + 1),
         }
     }
 }
@@ -122,10 +134,7 @@ impl<'a> ChainReader<'a> {
         let listing = RepairListing::read(self.archive, id)?;
         first_blocks.extend(listing.iter_ranges(RepairKind::Replacement).map(|range| range.first));
         first_blocks.retain(|first_block| (cursor.block + 2..block).contains(first_block));
-        Ok(first_blocks.iter().max().map_or(cursor, |first_block| ChainCursor {
-            block: first_block.saturating_sub(1),
-            hash: UNKNOWN_HASH,
-        }))
+        Ok(first_blocks.into_iter().max().map_or(cursor, ChainCursor::new))
     }
 
     fn read_link(&self, cursor: ChainCursor, depth: ReadDepth) -> Result<ChainLink, StorageError> {

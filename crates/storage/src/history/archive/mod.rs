@@ -2,7 +2,8 @@
 //!
 //! An [`upload`] copies blocks into an [`object`]. A [`deletion`] later replaces their segment with
 //! entries of the [`catalog`], through which a [`lookup`] or an export finds the object. The [`chain`]
-//! repairs objects, and [`loss`] limits the effect of those that no replica can repair.
+//! repairs objects, and [`loss`] limits the effect of those that no replica can repair. A restore
+//! has no catalog, and [`walk`]s the chain.
 
 mod catalog;
 mod chain;
@@ -21,6 +22,7 @@ mod object;
 mod reader;
 mod recovery;
 mod upload;
+mod walk;
 
 pub(super) use self::catalog::{Catalog, CatalogDirectory, CatalogEntry};
 pub use self::chain::{ChainCursor, RecordedChain};
@@ -32,6 +34,7 @@ pub(super) use self::lookup::{ArchiveSearch, screen_catalog};
 pub use self::loss::{DeclarationError, declare_blocks_lost};
 pub use self::marker::{check_archive_marker, create_archive_marker};
 pub use self::name::HistoryObjectId;
-pub use self::object::{HistoryObject, HistoryObjectHeader, is_hash_compatible};
+pub use self::object::{HistoryObject, HistoryObjectHeader};
 pub(super) use self::recovery::{find_unindexed_ranges, open_catalog, open_retained_segments};
 pub use self::upload::{ArchiveStep, ArchiveTask};
+pub use self::walk::ChainWalker;

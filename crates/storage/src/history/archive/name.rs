@@ -137,7 +137,7 @@ impl RepairKind {
 
 /// A listing of a shard's directory below `repairs/`, which is normally empty.
 pub(super) struct RepairListing {
-    id: HistoryObjectId,
+    pub id: HistoryObjectId,
     objects: Vec<(RepairKind, BlockRange)>,
 }
 
@@ -188,16 +188,12 @@ impl RepairListing {
     ) -> Result<Option<T>, StorageError> {
         let kind = RepairKind::Replacement;
         let found = self.read_intact_object(kind, block, |name, it| read_object(name, it.first))?;
-        let links = self.iter_ranges(kind).map(|range| range.last + 1);
-        let (None, Some(link)) = (&found, links.filter(|&link| link <= block).max()) else {
+        if found.is_some() || self.iter_ranges(kind).all(|range| range.last >= block) {
             return Ok(found.map(|(_, value)| value));
-        };
-        // A reader may enter the original object after a replacement at any block: the replacement may
-        // end within it, and so may a longer version of the lost object that a stale writer has created.
+        }
+        // After a replacement, links need not start where the original objects do.
         let first_blocks = self.id.list_first_blocks(archive)?.into_iter();
-        let first_block = first_blocks.filter(|&it| it < block).max();
-        let Some(first_block) = first_block.filter(|&it| it.min(self.id.first_block) <= link)
-        else {
+        let Some(first_block) = first_blocks.filter(|&it| it < block).max() else {
             return Ok(None);
         };
         match read_object(HistoryObjectId { first_block, ..self.id }.to_name(), first_block) {

@@ -27,7 +27,7 @@ const HEADER_READ_BYTES: u64 = 128 << 10;
 pub(super) const UNKNOWN_HASH: u64 = u64::MAX;
 
 /// Returns whether two statements of an object's hash agree. That of a replacement agrees with any.
-pub fn is_hash_compatible(hash: u64, other_hash: u64) -> bool {
+pub(super) fn is_hash_compatible(hash: u64, other_hash: u64) -> bool {
     hash == other_hash || hash == UNKNOWN_HASH || other_hash == UNKNOWN_HASH
 }
 
@@ -37,6 +37,9 @@ pub(super) enum ReadDepth {
     Directory,
     Content,
 }
+
+/// The blocks are empty at [`ReadDepth::Directory`].
+pub(super) type ObjectContent = (HistoryObjectHeader, Vec<EncodedBlock>);
 
 #[derive(Serialize, Deserialize)]
 struct Directory {
@@ -56,13 +59,12 @@ pub struct HistoryObjectHeader {
 }
 
 impl HistoryObjectHeader {
-    /// Also returns the blocks, if `depth` includes them.
     pub(super) fn read(
         archive: &dyn ObjectStore,
         name: &ObjectName,
         first_block: BlockNumber,
         depth: ReadDepth,
-    ) -> Result<(Self, Vec<EncodedBlock>), StorageError> {
+    ) -> Result<ObjectContent, StorageError> {
         if depth == ReadDepth::Content {
             return Self::parse_content(name, first_block, name.read_object(archive)?);
         }
@@ -89,19 +91,29 @@ impl HistoryObjectHeader {
         max_block: BlockNumber,
         depth: ReadDepth,
         original_error: StorageError,
-    ) -> Result<(Self, Vec<EncodedBlock>), StorageError> {
-        assert!(id.first_block <= max_block, "{id:?} starts after max_block {max_block}");
+    ) -> Result<ObjectContent, StorageError> {
         if !original_error.is_object_loss() {
             return Err(original_error);
         }
         let read_object = |name, first_block| {
-            let (header, blocks) = Self::read(archive, &name, first_block, depth)?;
-            header.require_block(&name, id.first_block).map(|()| (header, blocks))
+            Self::read_part(archive, (&name, first_block), id.first_block..=max_block, depth)
         };
-        let (mut header, mut blocks) = RepairListing::read(archive, id)?
+        RepairListing::read(archive, id)?
             .read_replacement(archive, id.first_block, read_object)?
-            .ok_or(original_error)?;
-        let range = BlockRange { first: id.first_block, last: header.last_block.min(max_block) };
+            .ok_or(original_error)
+    }
+
+    /// Like [`Self::read`], for a non-empty prefix of `range`. The result is not part of the hash chain.
+    pub(super) fn read_part(
+        archive: &dyn ObjectStore,
+        (name, first_block): (&ObjectName, BlockNumber),
+        range: RangeInclusive<BlockNumber>,
+        depth: ReadDepth,
+    ) -> Result<ObjectContent, StorageError> {
+        assert!(!range.is_empty(), "the range {range:?} of {} is empty", name.0);
+        let (mut header, mut blocks) = Self::read(archive, name, first_block, depth)?;
+        header.require_block(name, *range.start())?;
+        let range = BlockRange { first: *range.start(), last: header.last_block.min(*range.end()) };
         header.blocks.retain(|block| range.contains_block(block.header.block));
         blocks.retain(|block| range.contains_block(block.header.block));
         let (hash, previous_hash) = (UNKNOWN_HASH, UNKNOWN_HASH);
@@ -121,7 +133,7 @@ impl HistoryObjectHeader {
         name: &ObjectName,
         first_block: BlockNumber,
         bytes: Bytes,
-    ) -> Result<(Self, Vec<EncodedBlock>), StorageError> {
+    ) -> Result<ObjectContent, StorageError> {
         let read_range = |range: Range<u64>| {
             let section = bytes.get(range.start as usize..range.end as usize);
             let describe = || format!("its {} bytes end before offset {}", bytes.len(), range.end);
@@ -204,7 +216,7 @@ impl HistoryObject {
     }
 
     /// If the object is missing or corrupt, reads the blocks of a replacement from `id` up to at most
-    /// `max_block`. Its hashes must be compared with [`is_hash_compatible`].
+    /// `max_block`. It verifies no hash of the chain, unlike a [`ChainWalker`](super::ChainWalker).
     pub fn read_or_replacement(
         archive: &dyn ObjectStore,
         id: HistoryObjectId,
@@ -216,25 +228,7 @@ impl HistoryObject {
         })
     }
 
-    /// Like [`Self::read_or_replacement`], for only the directory.
-    pub fn read_header_or_replacement(
-        archive: &dyn ObjectStore,
-        id: HistoryObjectId,
-        max_block: BlockNumber,
-    ) -> Result<HistoryObjectHeader, StorageError> {
-        Self::read_header(archive, id).or_else(|error| {
-            HistoryObjectHeader::read_replacement(
-                archive,
-                id,
-                max_block,
-                ReadDepth::Directory,
-                error,
-            )
-            .map(|(header, _)| header)
-        })
-    }
-
-    fn new((header, blocks): (HistoryObjectHeader, Vec<EncodedBlock>)) -> Self {
+    pub(super) fn new((header, blocks): ObjectContent) -> Self {
         let HistoryObjectHeader { last_block, hash, previous_hash, .. } = header;
         Self { last_block, hash, previous_hash, blocks }
     }
