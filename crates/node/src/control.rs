@@ -1,7 +1,6 @@
 //! Client requests that the sequencer answers.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use mergeledger_protocol::client::{Rejection, Response};
 use mergeledger_types::MonotonicTime;
@@ -9,7 +8,6 @@ use mergeledger_types::MonotonicTime;
 use crate::context::Context;
 use crate::outgoing::ReplyAddress;
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_REQUEST_COUNT: usize = 1 << 16;
 
 #[derive(Default)]
@@ -42,7 +40,7 @@ impl ControlRequests {
 
     pub fn expire_requests(&mut self, context: &mut Context) {
         while let Some(entry) = self.requests.first_entry()
-            && context.has_elapsed(entry.get().1, REQUEST_TIMEOUT)
+            && context.has_elapsed(entry.get().1, context.limits.sequencer.request_timeout)
         {
             context.outgoing.send_rejection(entry.remove().0, Rejection::Unavailable);
         }

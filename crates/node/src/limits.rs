@@ -9,6 +9,9 @@ use mergeledger_storage::HistoryOptions;
 
 use crate::ScrubLimits;
 
+/// A task that failed on a full disk or on a corrupt file is repeated after this.
+pub(crate) const STORAGE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
 #[derive(Clone, Debug)]
 pub struct NodeLimits {
     pub sequencer: SequencerLimits,

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use mergeledger_protocol::{decode, encode};
@@ -14,10 +13,10 @@ use super::ShardLog;
 use super::record::RecordHeader;
 use crate::NodeLimits;
 use crate::lane::Work;
+use crate::limits::STORAGE_RETRY_INTERVAL;
 
 /// Records that nobody waits for are written once they reach this size.
 const LAZY_WRITE_BYTES: usize = 4 << 20;
-const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) struct LogWriter {
     /// `None` while a job has it.
@@ -150,7 +149,7 @@ impl LogWriter {
                 }
             }
             Err(StorageError::NoSpace) => {
-                if self.retry_time.replace(now + FULL_DISK_RETRY_INTERVAL).is_none() {
+                if self.retry_time.replace(now + STORAGE_RETRY_INTERVAL).is_none() {
                     tracing::error!(
                         "the disk is full; this node is out of service until space is freed"
                     );

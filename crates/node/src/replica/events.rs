@@ -1,7 +1,6 @@
 //! The results of a replica's tasks, and what the replica does about each.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use mergeledger_executor::Outbox;
 use mergeledger_protocol::client::{Rejection, Response};
@@ -18,11 +17,10 @@ use crate::NodeError;
 use crate::completed_block::CompletedBlock;
 use crate::context::Context;
 use crate::ingest::IdCheckResult;
+use crate::limits::STORAGE_RETRY_INTERVAL;
 use crate::outgoing::ReplyAddress;
 #[cfg(feature = "planted-bugs")]
 use crate::planted_bugs::{PlantedBug, is_planted};
-
-const FULL_DISK_REOPEN_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) enum ReplicaEvent {
     Opened(Result<(Arc<Shard>, CheckpointExtent), ShardError>),
@@ -239,7 +237,7 @@ impl Replica {
                 open.maintenance.handle_full_disk(context.now);
             }
             (ShardError::Storage(StorageError::NoSpace), Phase::Opening | Phase::Receiving(_)) => {
-                self.enter_phase(Phase::Closed(context.now + FULL_DISK_REOPEN_DELAY), context);
+                self.enter_phase(Phase::Closed(context.now + STORAGE_RETRY_INTERVAL), context);
             }
             // The store has marked a corrupt file for repair, so only the task that read it fails.
             (ShardError::Storage(error), _) if error.is_read_failure() => return Some(error),

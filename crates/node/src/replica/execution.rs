@@ -9,7 +9,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use mergeledger_executor::{IdSet, Inbox};
 use mergeledger_protocol::peer::RoundId;
@@ -19,10 +18,8 @@ use super::shard::{CutSource, QueuedBlock, Shard, ShardError};
 use super::{ReplicaEvent, Work};
 use crate::context::Context;
 use crate::exchange::{Exchange, Waiter};
+use crate::limits::STORAGE_RETRY_INTERVAL;
 use crate::log::ShardLog;
-
-/// The pause after a duplicate check that needed a corrupt section of history.
-const DUPLICATE_CHECK_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(super) struct Execution {
     id: ShardId,
@@ -270,7 +267,7 @@ impl Execution {
     /// repair, unless a sibling supplies its effects first.
     pub fn handle_failure(&mut self, error: &ShardError, now: MonotonicTime) {
         if matches!(error, ShardError::Storage(error) if error.is_read_failure()) {
-            self.retry_time = now + DUPLICATE_CHECK_RETRY_INTERVAL;
+            self.retry_time = now + STORAGE_RETRY_INTERVAL;
         }
     }
 

@@ -4,7 +4,6 @@
 //! block. So a checkpoint on disk is always usable, and one file is enough.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use mergeledger_types::MonotonicTime;
 
@@ -12,8 +11,7 @@ use super::membership::Membership;
 use super::shard::{CheckpointExtent, Shard};
 use super::{ReplicaEvent, Work};
 use crate::context::Context;
-
-const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+use crate::limits::STORAGE_RETRY_INTERVAL;
 
 #[derive(Default)]
 pub(super) struct Maintenance {
@@ -88,6 +86,6 @@ impl Maintenance {
     }
 
     pub fn handle_full_disk(&mut self, now: MonotonicTime) {
-        self.retry_time = now + FULL_DISK_RETRY_INTERVAL;
+        self.retry_time = now + STORAGE_RETRY_INTERVAL;
     }
 }
