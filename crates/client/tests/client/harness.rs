@@ -25,6 +25,8 @@ pub enum LinkFault {
     /// Adds this many milliseconds to each response.
     Delayed(u64),
     DropsResponses,
+    /// Drops responses until the client closes the connection.
+    HalfOpen,
 }
 
 pub struct Submission {
@@ -206,7 +208,7 @@ impl Harness {
         }
         for ((node, _), frame) in self.cluster.poll(now.0) {
             match self.link_faults.get(&node) {
-                Some(LinkFault::Killed | LinkFault::DropsResponses) => {}
+                Some(LinkFault::Killed | LinkFault::DropsResponses | LinkFault::HalfOpen) => {}
                 Some(LinkFault::Delayed(millis)) => {
                     self.responses.push((self.now_millis + millis, node, frame))
                 }
@@ -223,6 +225,7 @@ impl Harness {
 
     fn drop_connection(&mut self, node: NodeId) {
         self.connections.insert(node, false);
+        self.link_faults.retain(|&other, fault| (other, *fault) != (node, LinkFault::HalfOpen));
         self.requests.retain(|entry| entry.0 != node);
         self.responses.retain(|entry| entry.1 != node);
     }

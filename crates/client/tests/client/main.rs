@@ -11,3 +11,4 @@ mod fake_server;
 mod harness;
 mod outcomes;
 mod reads;
+mod retries;

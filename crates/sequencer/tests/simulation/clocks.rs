@@ -71,3 +71,16 @@ fn block_time_follows_the_majority_of_the_voters() {
         check_block_times(&mut cluster, from_secs(1), expected_offset_micros);
     }
 }
+
+#[test]
+fn block_time_ignores_the_last_clock_sample_of_a_voter_that_stays_down() {
+    let mut cluster = Cluster::launch(&create_genesis(3, 3, 12));
+    let leader = cluster.get_leader();
+    let follower = NodeId((leader.0 + 1) % 3);
+    cluster.get_machine(follower).clock_offset_micros = DAY_MICROS;
+    check_block_times(&mut cluster, from_secs(1), 0);
+    cluster.crash_machine(follower);
+    check_block_times(&mut cluster, from_secs(15), 0);
+    cluster.get_machine(leader).clock_offset_micros = DAY_MICROS;
+    check_block_times(&mut cluster, from_secs(1), 0);
+}

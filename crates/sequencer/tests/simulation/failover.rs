@@ -211,3 +211,25 @@ fn the_leadership_settles_if_the_whole_group_is_slow() {
         assert_eq!(cluster.find_leader(), Some(leader));
     }
 }
+
+/// Between two cuts the voter's log is complete, so only the election lease denies it a vote.
+#[test]
+fn a_voter_that_is_cut_from_the_leader_alone_deposes_nobody() {
+    let genesis = ClusterConfig { block_interval: from_secs(2), ..create_genesis(3, 3, 12) };
+    let mut cluster = Cluster::launch(&genesis);
+    cluster.run_for(from_millis(50));
+    let (leader, follower) = (cluster.get_leader(), find_follower(&cluster));
+    cluster.conditions.blocked_links.extend([(leader, follower), (follower, leader)]);
+    cluster.run_for(from_millis(1500));
+    assert_eq!(cluster.get_status(leader).leader, Some(leader));
+}
+
+#[test]
+fn the_first_cut_of_a_new_leader_has_the_entries_that_waited_for_it() {
+    let mut cluster = Cluster::launch(&create_genesis(3, 3, 12));
+    cluster.run_for(from_millis(50));
+    cluster.crash_machine(cluster.get_leader());
+    let block = cluster.checker.get_last_block() + 1;
+    cluster.wait_until("a cut", from_secs(1), |cluster| cluster.checker.get_last_block() >= block);
+    assert_eq!(cluster.checker.cuts[&block].ranges.len(), 2 * 12);
+}

@@ -100,6 +100,17 @@ fn any_node_accepts_a_loss_declaration_without_a_quorum() {
 }
 
 #[test]
+fn loss_declaration_expires_in_a_long_outage() {
+    let mut cluster = Cluster::launch(&create_genesis(3, 3, 12));
+    cluster.crash_all_machines();
+    cluster.start_process(NodeId(1));
+    cluster.execute_command(NodeId(1), AdminCommand::DeclareNodeLost(NodeId(0))).unwrap();
+    cluster.run_for(from_secs(3700));
+    cluster.start_process(NodeId(2));
+    assert_halted(&mut cluster, "an answer from node 0");
+}
+
+#[test]
 fn refuses_to_recover_when_empty_and_lost_voters_are_a_majority() {
     let mut cluster = Cluster::launch(&create_genesis(3, 3, 12));
     cluster.crash_all_machines();

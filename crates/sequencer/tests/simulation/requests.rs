@@ -84,6 +84,18 @@ fn a_deposed_leader_answers_no_current_block_request() {
     cluster.wait_until("the answer", from_secs(1), |c| c.current_blocks.contains_key(&request));
 }
 
+#[test]
+fn expired_requests_have_no_effect_when_a_partition_ends() {
+    let mut cluster = Cluster::launch(&create_genesis(3, 3, 12));
+    cluster.isolate_node(NodeId(2));
+    cluster.submit_command(NodeId(2), create_asset(1, "KES", 2));
+    cluster.request_current_block(NodeId(2));
+    cluster.run_for(from_secs(15));
+    cluster.conditions.blocked_links.clear();
+    assert_eq!(cluster.execute_command(NodeId(2), create_asset(1, "UGX", 0)), Ok(()));
+    assert!(cluster.current_blocks.is_empty());
+}
+
 proptest! {
     #[test]
     fn ignores_garbage_messages(

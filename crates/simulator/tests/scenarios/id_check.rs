@@ -59,6 +59,39 @@ fn id_that_waits_for_the_disk_delays_neither_its_batch_nor_a_balance_read() {
     });
 }
 
+#[test]
+fn id_that_needs_a_fast_read_makes_the_same_cut_as_its_batch() {
+    let create_parameters = |seed| {
+        let mut parameters = create_parameters(seed);
+        parameters.limits.history.index_memory_bytes = 0;
+        // A second flush could not be certified before the cut.
+        parameters.max_latency = Duration::from_millis(8);
+        parameters
+    };
+    run_custom_scenario(create_parameters, |ledger| {
+        // Each unused ID lies between two stored ones.
+        let (old_payments, stored_payments): (Vec<_>, Vec<_>) =
+            (0..40).map(|_| (ledger.create_payment(), ledger.create_payment())).unzip();
+        ledger.decide_operations(stored_payments);
+        ledger.run_load(Duration::from_secs(3));
+        let count_cold_ids = |ledger: &Ledger| -> u64 {
+            let nodes = ledger.cluster.list_nodes().into_iter();
+            nodes.map(|node| ledger.cluster.get_status(node).unwrap().counters.cold_id_count).sum()
+        };
+        let previous_cold_count = count_cold_ids(ledger);
+        let mut late_count = 0;
+        for (index, old_payment) in (0..).zip(old_payments) {
+            // The submissions cover the phases of the block interval.
+            ledger.cluster.run_for(Duration::from_millis(5 * index));
+            let operations = vec![old_payment, create_newer_payment(ledger)];
+            let outcomes = ledger.decide_operations(operations);
+            late_count += u32::from(outcomes[0].get_block() > outcomes[1].get_block());
+        }
+        let cold_count = count_cold_ids(ledger) - previous_cold_count;
+        assert!(cold_count > 0 && late_count == 0, "{late_count} of {cold_count} IDs were late");
+    });
+}
+
 /// The writer's entry is certified only after its check has left the ID window.
 fn delay_entry_past_the_id_window(ledger: &mut Ledger) {
     let client = ledger.add_client(0, Duration::from_secs(30));

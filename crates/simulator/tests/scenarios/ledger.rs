@@ -64,7 +64,7 @@ fn list_failure_messages(
 }
 
 impl Ledger {
-    fn new(parameters: ClusterParameters, seed: u64) -> Self {
+    pub fn new(parameters: ClusterParameters, seed: u64) -> Self {
         let mut cluster = Cluster::new(parameters, seed);
         cluster.wait_until_healthy();
         let client = cluster.add_client(ClientOptions::default());

@@ -148,3 +148,13 @@ fn backlog_of_a_halt_drains_at_the_capacity() {
     assert!(report.callers[0].committed_rate >= 0.99 * NODE_CAPACITY, "{report:?}");
     assert!(report.callers[0].p99_latency <= NORMAL_LATENCY, "{report:?}");
 }
+
+#[test]
+fn many_callers_send_early_enough_for_the_next_cut() {
+    let mut simulation = create_simulation(1, 20.0, DEFAULT_INTERVAL, 1000.0);
+    let options = CallerOptions::new(PaymentMix::Peak, 500_000.0);
+    simulation.add_caller(&CallerOptions { client_count: 180, batch_size: 100, ..options });
+    simulation.run_step(Duration::from_secs(3));
+    let report = simulation.run_step(Duration::from_secs(3)).callers[1];
+    assert!(report.p99_latency <= 2 * DEFAULT_INTERVAL, "{report}");
+}

@@ -25,4 +25,5 @@ mod relay;
 mod retention;
 mod routes;
 mod scrub;
+mod timeouts;
 mod votes;

@@ -1,13 +1,13 @@
-//! Log recycling while a replica holds an entry that is neither cut nor closed by an epoch.
+//! Log recycling beside uncut entries, leases and full disks.
 
 use std::time::Duration;
 
-use mergeledger_node::Lane;
+use mergeledger_node::{Lane, NodeLimits};
 use mergeledger_simulator::{Action, Call, Cluster, ClusterParameters, NodeAction};
 use mergeledger_storage::Disk;
-use mergeledger_types::NodeId;
+use mergeledger_types::{AccountId, Body, Limits, NodeId};
 
-use crate::ledger::{Ledger, run_custom_scenario};
+use crate::ledger::{ASSET, Ledger, run_custom_scenario};
 
 const WRITER: NodeId = NodeId(1);
 const SIBLINGS: [NodeId; 2] = [NodeId(2), NodeId(3)];
@@ -98,4 +98,85 @@ fn sibling_retains_no_log_beyond_the_lease_limit() {
     run_slow_recovery(0, |snapshot_count| {
         assert!(snapshot_count > 1.0, "{snapshot_count} snapshots")
     });
+}
+
+#[test]
+fn full_disk_recycles_its_retained_log_without_a_further_checkpoint() {
+    let create_retaining_parameters = |seed| ClusterParameters {
+        limits: NodeLimits {
+            log_segment_bytes: 16 << 10,
+            retained_log_bytes: 256 << 10,
+            disk_reserve_bytes: 16 << 10,
+            max_checkpoint_interval: Duration::from_secs(5),
+            ..NodeLimits::default()
+        },
+        ..create_parameters(seed)
+    };
+    run_custom_scenario(create_retaining_parameters, |ledger| {
+        // Near the end of a checkpoint interval, the log covers almost two of them.
+        ledger.run_load(Duration::from_secs(14) - ledger.cluster.get_time());
+        let segment_count = list_log_segments(&ledger.cluster, WRITER).len();
+        assert!(segment_count > 12, "segment_count is {segment_count}");
+        ledger.cluster.get_disk(WRITER).set_capacity_bytes(0);
+        ledger.run_load(Duration::from_secs(5));
+        let segments = list_log_segments(&ledger.cluster, WRITER);
+        assert!(segments.len() + 3 <= segment_count, "{segments:?} remain of {segment_count}");
+    });
+}
+
+#[test]
+fn nodes_within_their_disk_reserve_free_their_logs_by_early_checkpoints() {
+    const RESERVE_BYTES: u64 = 16 << 20;
+    let create_default_parameters = |seed| ClusterParameters {
+        limits: NodeLimits {
+            log_segment_bytes: 16 << 10,
+            disk_reserve_bytes: RESERVE_BYTES,
+            ..NodeLimits::default()
+        },
+        ..create_parameters(seed)
+    };
+    run_custom_scenario(create_default_parameters, |ledger| {
+        ledger.run_load(Duration::from_secs(5));
+        let first_segment = list_log_segments(&ledger.cluster, WRITER).remove(0);
+        ledger.apply_to_all_nodes(NodeAction::LimitDisk { free_bytes: Some(RESERVE_BYTES / 2) });
+        ledger.cluster.wait_until("the log is recycled", Duration::from_secs(45), |cluster| {
+            !list_log_segments(cluster, WRITER).contains(&first_segment)
+        });
+    });
+}
+
+#[test]
+fn snapshot_transfer_keeps_its_minimum_rate_while_blocks_are_slow() {
+    const NODE: NodeId = NodeId(3);
+    let mut parameters = ClusterParameters::new(3, 3, 1, 0);
+    parameters.limits = NodeLimits {
+        log_segment_bytes: 1 << 20,
+        retained_log_bytes: 0,
+        max_checkpoint_interval: Duration::from_secs(5),
+        ..NodeLimits::default()
+    };
+    let mut ledger = Ledger::new(parameters, 0);
+    for chunk in 1..=20 {
+        let create_account = |index: u64| {
+            let account = AccountId((chunk << 32 | index).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+            Body::CreateAccount {
+                account,
+                asset: ASSET,
+                limits: Limits::default(),
+                reference: account.0.into(),
+            }
+        };
+        ledger.commit_bodies((0..20_000).map(create_account));
+    }
+    ledger.run_load(Duration::from_secs(6));
+    ledger.apply_to_all_nodes(NodeAction::SetLaneDelay(Lane::Compute, Duration::from_millis(55)));
+    ledger.cluster.apply_to_node(NODE, NodeAction::EmptyDisk);
+    ledger.run_load(Duration::from_secs(2));
+    ledger.cluster.apply_to_node(NODE, NodeAction::Start);
+    // The snapshot has 24 MiB, and the minimum rate is 4 MiB/s.
+    for expected_count in [0, 1] {
+        ledger.run_load(Duration::from_secs(5));
+        let counters = ledger.cluster.get_status(NODE).unwrap().counters;
+        assert_eq!(counters.installed_snapshot_count, expected_count);
+    }
 }

@@ -1,0 +1,69 @@
+//! The timeouts that end a wait, and the delays that bound the rate of retries.
+
+use mergeledger_client::{Consistency, Rejection};
+use mergeledger_protocol::client::Request;
+use mergeledger_types::{AccountId, NodeId};
+
+use crate::fake_cluster::Fault;
+use crate::fake_ledger::create_transfers;
+use crate::harness::{Harness, LinkFault};
+
+const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+
+fn count_sent_requests(harness: &Harness, predicate: fn(&Request) -> bool) -> usize {
+    let requests = harness.sent_frames.iter().flat_map(|(_, _, frame)| &frame.requests);
+    requests.filter(|(_, request)| predicate(request)).count()
+}
+
+#[test]
+fn batch_is_resent_although_no_replica_is_better_than_the_one_that_lost_it() {
+    let mut harness = Harness::new(3);
+    harness.link_faults.extend(NODES[1..].iter().map(|&node| (node, LinkFault::Killed)));
+    harness.cluster.faults.insert(NODES[0], Fault::IngestStuck);
+    let call = harness.submit_operations(&create_transfers(1..2));
+    harness.run_for(300);
+    harness.cluster.faults.clear();
+    assert!(harness.wait_for_results(call)[0].get_outcome().is_some());
+}
+
+#[test]
+fn half_open_connections_are_replaced() {
+    let mut harness = Harness::new(3);
+    harness.link_faults = NODES.map(|node| (node, LinkFault::HalfOpen)).into();
+    let results = harness.run_submission(&create_transfers(1..2));
+    assert!(results[0].get_outcome().is_some());
+}
+
+#[test]
+fn request_that_every_node_rejects_backs_off() {
+    let mut harness = Harness::new(3);
+    harness.cluster.faults = NODES.map(|node| (node, Fault::Starting)).into();
+    harness.run_call(|core, now| core.send_request(now, Request::GetCurrentBlock)).unwrap_err();
+    let request_count =
+        count_sent_requests(&harness, |request| matches!(request, Request::GetCurrentBlock));
+    assert!((10..50).contains(&request_count), "request_count is {request_count}");
+}
+
+#[test]
+fn batches_that_every_node_loses_are_resent_within_the_budget() {
+    let mut harness = Harness::new(3);
+    harness.cluster.faults = NODES.map(|node| (node, Fault::IngestStuck)).into();
+    harness.run_submission(&create_transfers(1..2));
+    let send_count =
+        count_sent_requests(&harness, |request| matches!(request, Request::Submit { .. }));
+    assert!((3..=6).contains(&send_count), "send_count is {send_count}");
+}
+
+#[test]
+fn misrouted_requests_share_configuration_refreshes() {
+    let mut harness = Harness::new(3);
+    harness.cluster.faults =
+        NODES.map(|node| (node, Fault::Rejecting(Rejection::WrongNode))).into();
+    for account in (0..2000).map(AccountId) {
+        harness.core.read_accounts(harness.get_time(), &[account], Consistency::Session);
+        harness.run_load(1, 1);
+    }
+    let refresh_count =
+        count_sent_requests(&harness, |request| matches!(request, Request::GetConfig));
+    assert!((1..=21).contains(&refresh_count), "refresh_count is {refresh_count}");
+}
