@@ -453,7 +453,8 @@ pub fn decode_account_operations(
             && let limits = Limits::default().apply_patch(&limits.unwrap_or_default())
             && !(limits.floor..=limits.ceiling).contains(&balance)
         {
-            return Err(DecodeError::Malformed("limits of a new account exclude its balance"));
+            let expected = limits.floor..=limits.ceiling;
+            return Err(DecodeError::from_value("balance of a new account", balance, expected));
         }
         operations.push(operation);
     }

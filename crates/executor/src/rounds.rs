@@ -56,7 +56,8 @@ fn handle_demands(input: StepInput) -> Result<Option<Outbox>, DecodeError> {
     } else if !apply_releases(owner, &received)? {
         return check_divided_accounts(owner, table).map(|()| None);
     } else if step / ROUND_COUNT == options.max_pass_count {
-        return Err(DecodeError::Malformed("request for a pass after the last"));
+        let expected = 0..options.max_pass_count;
+        return Err(DecodeError::from_value("requested pass", step / ROUND_COUNT, expected));
     }
     let demands = if is_renewal {
         target_renewals(owner, &received)?

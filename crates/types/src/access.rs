@@ -41,11 +41,11 @@ impl fmt::Display for Role {
 }
 
 impl FromStr for Role {
-    type Err = &'static str;
+    type Err = String;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let role = Self::ALL.into_iter().find(|role| role.as_str() == text);
-        role.ok_or("expected read, pay, mint or admin")
+        role.ok_or_else(|| format!("role is {text:?}, expected read, pay, mint or admin"))
     }
 }
 

@@ -76,7 +76,8 @@ impl AccountTable {
             let details =
                 if record.has_details() { decode_prefix(input)? } else { Details::zeroed() };
             if !self.insert_record(record, details) {
-                return Err(DecodeError::Malformed("account ID occurs twice"));
+                let message = format!("account {} occurs twice", ids.get_value(row));
+                return Err(DecodeError::InvalidValue(message.into()));
             }
         }
         Ok(())

@@ -149,10 +149,10 @@ impl Scenario {
             5 => cluster.isolate_node(node),
             6 | 7 => self.partition_network(),
             8 | 9 => cluster.conditions.blocked_links.clear(),
-            10..=13 => self.revive_nodes(0.7),
+            10..=13 => self.restart_nodes(0.7),
             14 if random_value % 2 == 0 => {
                 cluster.crash_all_machines();
-                self.revive_nodes(0.9);
+                self.restart_nodes(0.9);
             }
             15 => {
                 cluster.get_machine(node).clock_offset_micros =
@@ -185,7 +185,7 @@ impl Scenario {
         }
     }
 
-    fn revive_nodes(&mut self, probability: f64) {
+    fn restart_nodes(&mut self, probability: f64) {
         for node in self.cluster.list_nodes() {
             if self.cluster.random.random_bool(probability) {
                 let machine = self.cluster.get_machine(node);
@@ -271,7 +271,7 @@ impl Scenario {
 
     fn heal_cluster(&mut self) {
         self.cluster.conditions = Conditions::default();
-        self.revive_nodes(1.0);
+        self.restart_nodes(1.0);
         if self.cluster.random.random_bool(0.3) {
             self.recover_without_one_node();
         }
