@@ -5,7 +5,9 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use mergeledger_simulator::{ClusterParameters, run_modified_seed, run_seed, sweep_seeds};
+use mergeledger_simulator::{
+    ClusterParameters, SeedClass, run_modified_seed, run_seed, sweep_seeds,
+};
 use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
@@ -27,6 +29,12 @@ struct Arguments {
     /// Gives every run an archive that often loses objects, and nodes that delete history early.
     #[arg(long)]
     archive_loss: bool,
+    /// Skips the seeds outside this class. May be repeated.
+    #[arg(long, value_name = "CLASS")]
+    only: Vec<SeedClass>,
+    /// Prints each passing seed whose outage exceeds this percentage of a latency limit.
+    #[arg(long, value_name = "PERCENT", default_value_t = 100)]
+    warn_above: usize,
     /// Runs only this seed, and prints its trace.
     #[arg(long, value_name = "SEED", conflicts_with_all = ["first_seed", "seed_count"])]
     trace: Option<u64>,
@@ -53,7 +61,14 @@ fn main() -> ExitCode {
     let seeds = arguments.first_seed..arguments.first_seed.saturating_add(arguments.seed_count);
     let start_time = Instant::now();
     let thread_count = thread_count.map_or(1, NonZeroUsize::get);
-    let report = sweep_seeds(seeds, thread_count, arguments.max_failure_count, run_seed);
+    let seeds = seeds.filter(|&seed| arguments.only.iter().all(|class| class.contains_seed(seed)));
+    let report = sweep_seeds(seeds, thread_count, arguments.max_failure_count, |seed| {
+        let report = run_seed(seed);
+        if report.limit_usage_percent > arguments.warn_above {
+            println!("seed {seed} reached {}% of a latency limit", report.limit_usage_percent);
+        }
+        report
+    });
     print!("{}", report.probes);
     for failure in &report.failures {
         println!("seed {} failed: {}", failure.seed, failure.message);

@@ -80,8 +80,8 @@ fn choose_target_nodes(
 }
 
 /// Panics unless every call from `first_call` on succeeds within [`MAX_OUTAGE_LATENCY`], plus the
-/// blocks for which the ledger may have deferred it.
-pub(crate) fn check_call_latencies(cluster: &mut Cluster, first_call: usize) {
+/// blocks for which the ledger may have deferred it. Returns the highest latency in percent of that limit.
+pub(crate) fn check_call_latencies(cluster: &mut Cluster, first_call: usize) -> usize {
     let max_latency = MAX_OUTAGE_LATENCY + cluster.get_config().block_interval * 4;
     cluster.run_until(max_latency, |cluster| {
         cluster.get_calls()[first_call..].iter().all(|record| record.end_time.is_some())
@@ -100,19 +100,23 @@ pub(crate) fn check_call_latencies(cluster: &mut Cluster, first_call: usize) {
             cluster.describe_nodes()
         );
     }
+    let calls = cluster.get_calls()[first_call..].iter();
+    let latencies = calls.filter_map(|record| Some(record.end_time? - record.start_time));
+    (latencies.max().unwrap_or_default().div_duration_f64(max_latency) * 100.0) as usize
 }
 
 /// Panics if many of the calls from `first_call` on, which have all ended, exceed
 /// [`NORMAL_LATENCY`]. A few may, because the workload is contended enough for deferrals.
 ///
 /// A new client must first find out which nodes are down, so a second, tighter bound leaves out
-/// its first calls.
-pub(crate) fn check_settled_latency(cluster: &Cluster, first_call: usize) {
+/// its first calls. Returns the count of late calls in percent of the nearer bound.
+pub(crate) fn check_settled_latency(cluster: &Cluster, first_call: usize) -> usize {
     let is_late = |record: &CallRecord| record.end_time > Some(record.start_time + NORMAL_LATENCY);
     let calls = &cluster.get_calls()[first_call..];
     let total_late_count = calls.iter().filter(|record| is_late(record)).count();
+    let max_total_late_count = 3 + calls.len() / 4;
     assert!(
-        total_late_count <= 3 + calls.len() / 4,
+        total_late_count <= max_total_late_count,
         "{SETTLING_TIME:?} into an outage of a minority, {total_late_count} of all {} calls still \
          exceed {NORMAL_LATENCY:?}\n{}",
         calls.len(),
@@ -126,13 +130,15 @@ pub(crate) fn check_settled_latency(cluster: &Cluster, first_call: usize) {
             *client_start_times.entry(record.client).or_insert(record.start_time);
         if index >= first_call && record.start_time >= client_start_time + CLIENT_FAILOVER_TIME {
             call_count += 1;
-            late_count += u32::from(is_late(record));
+            late_count += usize::from(is_late(record));
         }
     }
+    let max_late_count = 3 + call_count / 8;
     assert!(
-        late_count <= 3 + call_count / 8,
+        late_count <= max_late_count,
         "{SETTLING_TIME:?} into an outage of a minority, {late_count} of {call_count} calls still \
          exceed {NORMAL_LATENCY:?}\n{}",
         cluster.describe_nodes()
     );
+    (total_late_count * 100 / max_total_late_count).max(late_count * 100 / max_late_count)
 }

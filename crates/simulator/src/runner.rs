@@ -1,6 +1,5 @@
 //! Runs many seeds on several threads, and reports each panic with its seed.
 
-use std::ops::Range;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::Mutex;
 use std::thread;
@@ -24,7 +23,7 @@ pub struct SweepReport {
 
 /// Calls `run` for each of `seeds`, and starts no further seed after `max_failure_count` failures.
 pub fn sweep_seeds(
-    seeds: Range<u64>,
+    seeds: impl Iterator<Item = u64> + Send,
     thread_count: usize,
     max_failure_count: usize,
     run: impl Fn(u64) -> RunReport + Sync,

@@ -24,6 +24,35 @@ pub struct RunReport {
     /// Covers every frame and the time of its sending.
     pub trace_hash: u64,
     pub probes: ProbeCounts,
+    /// How close the latencies during the outage came to any of their limits. Zero without an outage.
+    pub limit_usage_percent: usize,
+}
+
+/// A subset of the seeds, whose rare failures a sweep finds sooner if it skips all others.
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum SeedClass {
+    /// Runs that check latency during an outage.
+    Outage,
+    /// Runs with a block interval below 50 ms.
+    ShortBlocks,
+}
+
+impl SeedClass {
+    pub fn contains_seed(self, seed: u64) -> bool {
+        let mut random = Random::new(seed);
+        let parameters = ClusterParameters::draw(&mut random.fork());
+        match self {
+            Self::Outage => draw_outage(&parameters, &mut random),
+            Self::ShortBlocks => parameters.genesis.block_interval < Duration::from_millis(50),
+        }
+    }
+}
+
+/// Returns whether the run has an outage. Its latency targets assume at most the default block interval.
+fn draw_outage(parameters: &ClusterParameters, random: &mut Random) -> bool {
+    parameters.has_product_timing
+        && random.draw_bool(0.5)
+        && parameters.genesis.block_interval <= DEFAULT_BLOCK_INTERVAL
 }
 
 /// Runs traffic under random faults, heals them, sometimes runs traffic during an outage of a
@@ -42,10 +71,7 @@ pub fn run_modified_seed(seed: u64, modify: impl FnOnce(&mut ClusterParameters))
     let mut parameters = ClusterParameters::draw(&mut random.fork());
     modify(&mut parameters);
     tracing::info!(seed, ?parameters);
-    // The latency targets of an outage assume at most the default block interval.
-    let has_outage = parameters.has_product_timing
-        && random.draw_bool(0.5)
-        && parameters.genesis.block_interval <= DEFAULT_BLOCK_INTERVAL;
+    let has_outage = draw_outage(&parameters, &mut random);
     let has_frequent_checkpoints = parameters.limits.max_checkpoint_interval.as_secs() < 2;
     let archive_loss = ArchiveAction::SetLossRate(parameters.archive_loss_rate);
     let mut cluster = Cluster::new(parameters, random.draw_u64());
@@ -77,8 +103,9 @@ pub fn run_modified_seed(seed: u64, modify: impl FnOnce(&mut ClusterParameters))
     if checks_reclamation {
         cluster.wait_until_space_is_reclaimed();
     }
+    let mut limit_usage_percent = 0;
     if has_outage {
-        run_outage(
+        limit_usage_percent = run_outage(
             &mut cluster,
             &mut traffic,
             nemesis.data_loss_budget.get_corrupted_nodes(),
@@ -88,7 +115,7 @@ pub fn run_modified_seed(seed: u64, modify: impl FnOnce(&mut ClusterParameters))
     if random.draw_bool(0.05) {
         run_divergence(&mut cluster, &mut traffic, &mut nemesis, &mut random);
     }
-    cluster.verify_run()
+    RunReport { limit_usage_percent, ..cluster.verify_run() }
 }
 
 /// Does nothing if the cluster cannot afford to lose the chosen node's disk.
@@ -158,22 +185,24 @@ fn finish_membership_changes(cluster: &mut Cluster, operator: &mut Operator) {
     }
 }
 
+/// Returns [`RunReport::limit_usage_percent`].
 fn run_outage(
     cluster: &mut Cluster,
     traffic: &mut Traffic,
     corrupted: &BTreeSet<NodeId>,
     random: &mut Random,
-) {
+) -> usize {
     traffic.end_disruptions(cluster);
     run_traffic(cluster, traffic, random.draw_millis(200..=1000));
     cluster.wait_until_healthy();
     let first_call = cluster.get_calls().len();
     run_traffic(cluster, traffic, Duration::from_millis(200));
-    if begin_outage(cluster, corrupted, random) {
-        run_traffic(cluster, traffic, SETTLING_TIME);
-        let first_settled_call = cluster.get_calls().len();
-        run_traffic(cluster, traffic, random.draw_millis(500..=3000));
-        check_call_latencies(cluster, first_call);
-        check_settled_latency(cluster, first_settled_call);
+    if !begin_outage(cluster, corrupted, random) {
+        return 0;
     }
+    run_traffic(cluster, traffic, SETTLING_TIME);
+    let first_settled_call = cluster.get_calls().len();
+    run_traffic(cluster, traffic, random.draw_millis(500..=3000));
+    check_call_latencies(cluster, first_call)
+        .max(check_settled_latency(cluster, first_settled_call))
 }

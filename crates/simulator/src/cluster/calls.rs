@@ -156,6 +156,7 @@ impl Cluster {
         RunReport {
             trace_hash: self.environment.get_trace_hash(),
             probes: self.environment.probes.clone(),
+            limit_usage_percent: 0,
         }
     }
 }
