@@ -102,7 +102,11 @@ impl Router {
             if self.is_request_overdue {
                 self.min_proxy_end_time = context.now + MIN_PROXY_DURATION;
             }
-            if self.poll_link_failure(context) || context.now < self.min_proxy_end_time {
+            // The push may answer a delayed request, through a node that this one no longer reaches.
+            let route = context.proxy_routes.find_route(context.now, from);
+            if route.is_none_or(|route| route.proxy == proxy)
+                && (self.poll_link_failure(context) || context.now < self.min_proxy_end_time)
+            {
                 context.renew_proxy_route(from, proxy, get_push_timeout(context));
             }
             return;
@@ -195,4 +199,25 @@ impl Router {
 
 fn get_push_timeout(context: &Context) -> Duration {
     context.limits.keepalive_interval * 6 / 5
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::create_feed;
+
+    #[test]
+    fn answer_to_a_delayed_request_replaces_only_an_expired_proxy() {
+        let Feed { content, push: Some(push) } = create_feed() else { panic!("expected a push") };
+        let (node, leader) = (push.overdue_nodes[0], push.leadership.node);
+        let mut context = Context::new(node, 1, Default::default(), MonotonicTime::default());
+        let mut router = Router::default();
+        for (millis, proxy, expected) in [(0, 20, 20), (100, 21, 20), (200, 20, 20), (500, 21, 21)]
+        {
+            context.now = MonotonicTime(Duration::from_millis(millis));
+            router.handle_push(&mut context, leader, Some(NodeId(proxy)), push.clone(), &content);
+            let route = context.proxy_routes.find_route(context.now, leader).unwrap();
+            assert_eq!(route.proxy, NodeId(expected), "at {millis} ms");
+        }
+    }
 }
