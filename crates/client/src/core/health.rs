@@ -99,17 +99,12 @@ impl ClusterProgress {
         }
     }
 
-    fn record_probe_answer(
-        &mut self,
-        probe_time: MonotonicTime,
-        node: NodeProgress,
-        slack_count: u64,
-    ) {
+    fn record_probe_answer(&mut self, settled_time: MonotonicTime, node: NodeProgress) {
         // A batch can just miss the next cut, so the one after it is the first that must hold it.
-        let block = node.last_cut_block + 1 + slack_count;
+        let block = node.last_cut_block + 2;
         let is_newest = self.pending_block_times.back().is_none_or(|entry| entry.0 < block);
         if is_newest && node.last_cut_block >= self.finished_block {
-            self.pending_block_times.push_back((block, probe_time));
+            self.pending_block_times.push_back((block, settled_time));
         }
         self.record_finished_block(node.finished_block);
     }
@@ -234,7 +229,8 @@ impl Health {
         progress.quorum_size = config.get_quorum_size();
         progress.record_round_trip(now, row, round_trip);
         let is_late = round_trip > progress.get_round_trip() + MAX_RECOVERY_PROBE_DELAY;
-        let slack_count = config.convert_to_block_count(config.get_timing().max_serving_lag);
+        let max_serving_lag = config.get_timing().max_serving_lag;
+        let slack_count = config.convert_to_block_count(max_serving_lag);
         // The requests that accompanied such a probe are resent at once, also if the node is behind.
         let is_misrouted = node.lag != LagState::Current && probe.is_first_contact;
         self.is_behind = node.finished_block < probe.reference_block && !is_misrouted;
@@ -245,7 +241,9 @@ impl Health {
         {
             return self.set_condition(now, HealthState::Failing);
         }
-        progress.record_probe_answer(probe.send_time, node, slack_count);
+        // This slack is a time, because a backlog stretches short blocks.
+        let slack = max_serving_lag.saturating_sub(config.block_interval);
+        progress.record_probe_answer(MonotonicTime(probe.send_time.0.saturating_sub(slack)), node);
         let condition = match self.condition {
             HealthState::Healthy if node.lag == LagState::Current => HealthState::Healthy,
             _ if is_late => HealthState::Slow,

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use mergeledger_protocol::flow::LagState;
+use mergeledger_protocol::{flow::LagState, timing::Timing};
 use mergeledger_types::{BlockNumber, MonotonicTime};
 
 use crate::context::Context;
@@ -73,10 +73,14 @@ impl ServiceMonitor {
     }
 }
 
+/// Returns whether the watermark is `timeout` past `request_block`. A backlog stretches short blocks
+/// up to the control period, so their count alone would underestimate that time.
 fn is_overdue(request_block: Option<BlockNumber>, timeout: Duration, context: &Context) -> bool {
-    let feed = &context.feed;
-    request_block
-        .is_some_and(|block| block + feed.config.convert_to_block_count(timeout) <= feed.watermark)
+    let (feed, Some(block)) = (&context.feed, request_block) else { return false };
+    let block_count = u32::try_from(feed.watermark.saturating_sub(block.0).0).unwrap_or(u32::MAX);
+    let Timing { block_interval, control_period, .. } = feed.timing;
+    let elapsed_time = feed.get_block_age(block + 1, context.now);
+    elapsed_time.clamp(block_interval * block_count, control_period * block_count) >= timeout
 }
 
 fn is_recent(time: Option<MonotonicTime>, context: &Context) -> bool {

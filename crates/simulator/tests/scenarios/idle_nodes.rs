@@ -116,7 +116,7 @@ fn check_new_clients(ledger: &mut Ledger, row: u8) {
 
 /// Returns the node, and the one sibling besides the leader that it reaches. The ledger's client
 /// uses another node.
-fn block_links_to_two_siblings(ledger: &mut Ledger) -> (NodeId, NodeId) {
+pub fn block_links_to_two_siblings(ledger: &mut Ledger) -> (NodeId, NodeId) {
     // The link to the leader stays intact, so that the node's cuts and reports arrive.
     let leader = ledger.cluster.find_leader().unwrap();
     let mut followers = ledger.cluster.list_nodes();

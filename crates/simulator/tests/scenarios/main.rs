@@ -17,6 +17,7 @@ mod fastest_row;
 mod followers;
 mod id_check;
 mod idle_nodes;
+mod late_writers;
 mod load;
 mod local_deletion;
 mod log_queue;
