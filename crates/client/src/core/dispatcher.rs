@@ -10,7 +10,7 @@ use std::mem;
 use std::time::Duration;
 
 use mergeledger_protocol::client::{Rejection, Request};
-use mergeledger_types::{Lineage, MonotonicTime, NodeId};
+use mergeledger_types::{BlockNumber, Lineage, MonotonicTime, NodeId};
 
 use super::health::{ClusterProgress, HealthState};
 use super::link::{FrameBuilder, PROBE_REQUEST_ID};
@@ -18,13 +18,13 @@ use super::pacer::Schedule;
 use super::retry::{Backoff, RetryBudget};
 use super::router::Router;
 use super::task::{
-    Attempt, AttemptHistory, Target, Task, TaskId, TaskKind, TaskState, TrackedTask,
+    Attempt, AttemptHistory, Owner, Target, Task, TaskId, TaskKind, TaskState, TrackedTask,
     join_request_id,
 };
 use super::{ClientOutput, ClientStatistics};
 use crate::ClientError;
 
-const MAX_DEFERRAL_BLOCK_COUNT: u32 = 4;
+const MAX_DEFERRAL_BLOCK_COUNT: u64 = 4;
 /// More late nodes than this show a backlog of the cluster, which probes to all of them would prolong.
 const MAX_ISOLATED_LATE_NODE_COUNT: usize = 8;
 
@@ -96,12 +96,30 @@ impl Dispatcher {
         }
     }
 
-    /// Ends the attempt of a task that `node` answered. Until it is removed, the task waits
-    /// for that node to resolve deferred operations.
-    pub fn record_answer(&mut self, now: MonotonicTime, node: NodeId, id: TaskId) {
-        self.detach_task(id);
-        self.router.get_link(node).get_queue(self.tasks[&id].task.get_kind()).clear_rejections();
-        let start_time = now + self.get_block_interval() * MAX_DEFERRAL_BLOCK_COUNT;
+    /// Removes a task that `node` has answered completely.
+    pub fn finish_task(&mut self, node: NodeId, id: TaskId) -> Task {
+        let task = self.remove_task(id);
+        self.router.get_link(node).get_queue(task.get_kind()).clear_rejections();
+        task
+    }
+
+    /// Lets a batch wait for the rest of its outcomes. `block` may have deferred them, or be the old
+    /// block of a slow node's ID check, which must not extend the wait.
+    pub fn record_partial_answer(
+        &mut self,
+        now: MonotonicTime,
+        node: NodeId,
+        id: TaskId,
+        block: BlockNumber,
+    ) {
+        self.router.get_link(node).get_queue(TaskKind::Batch).clear_rejections();
+        if self.tasks[&id].get_attempt().is_some_and(|attempt| attempt.node != node) {
+            return;
+        }
+        let last_block = block.min(self.progress.finished_block) + MAX_DEFERRAL_BLOCK_COUNT;
+        let block_count = last_block.saturating_sub(self.progress.finished_block.0).0 as u32;
+        let previous_time = self.detach_task(id).map_or(now, |attempt| attempt.start_time);
+        let start_time = previous_time.max(now + self.get_block_interval() * block_count);
         self.get_tracked_task(id).state =
             TaskState::InFlight(Attempt { node, creation_time: now, start_time, item_count: 0 });
     }
@@ -347,25 +365,25 @@ impl Dispatcher {
             self.router.get_link(attempt.node).health.record_skipped_batch(now);
         }
         let condition = self.router.get_health_state(attempt.node);
-        let alternative = self.router.find_alternative(shard, attempt.node);
+        let alternative = self.router.find_alternative(shard, attempt.node, tracked.attempt_count);
         let alternative_condition = alternative.map(|node| self.router.get_health_state(node));
         let has_better_replica = alternative_condition.is_some_and(|other| other < condition);
         // A slow node answers batches from its siblings' decisions, but must run each read itself.
-        let is_slow_read = tracked.task.get_kind() == TaskKind::Read
-            && tracked.attempt_count == 1
+        let is_slow_read = matches!(tracked.task.owner, Owner::Read(..) | Owner::Barrier(_))
             && (has_better_replica
-                || alternative.is_some_and(|other| {
-                    let mut is_behind = |node| self.router.get_link(node).health.is_behind();
-                    is_behind(attempt.node)
-                        && !is_behind(other)
-                        && alternative_condition == Some(HealthState::Healthy)
-                }));
+                || tracked.attempt_count == 1
+                    && self.router.is_behind(attempt.node)
+                    && alternative.is_some_and(|other| !self.router.is_behind(other))
+                    && alternative_condition == Some(HealthState::Healthy));
         let is_lost = is_timed_out
             || is_slow_read
             || has_better_replica && (is_skipped || condition >= HealthState::Failing);
-        // A failed node needs seconds to become healthy again, which bounds these without a budget.
-        let is_failover = condition >= HealthState::Failing
-            && alternative_condition == Some(HealthState::Healthy);
+        // Each of these needs a new failure of a node, which bounds them without a budget.
+        let is_failover = match alternative_condition {
+            Some(HealthState::Healthy) => condition >= HealthState::Slow,
+            Some(HealthState::Recovering) => condition >= HealthState::Failing,
+            _ => false,
+        };
         let budget = &mut self.retry_budgets[shard.to_index()];
         if is_lost && (!is_batch || is_failover || budget.allow_retry(now, attempt.creation_time)) {
             tracing::trace!(is_batch, is_timed_out, is_skipped, ?condition, "resending a request");
@@ -390,7 +408,7 @@ impl Dispatcher {
             Target::Node(node) => node,
             Target::Shard(shard) => tracked
                 .failed_node
-                .and_then(|node| self.router.find_alternative(shard, node))
+                .and_then(|node| self.router.find_alternative(shard, node, tracked.attempt_count))
                 .unwrap_or(self.router.get_routes()[shard.to_index()]),
         };
         tracked.state = TaskState::Queued { node };

@@ -60,6 +60,10 @@ impl Router {
         self.get_routing_rank(node).0
     }
 
+    pub fn is_behind(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| link.health.is_behind())
+    }
+
     fn get_routing_rank(&self, node: NodeId) -> RoutingRank {
         let link = self.links.get(&node);
         link.map_or((HealthState::Unreachable, true), |link| link.health.get_routing_rank())
@@ -86,12 +90,20 @@ impl Router {
     }
 
     /// Returns the best reachable replica other than `failed_node`. Ties go to the replica after
-    /// it, so that repeated failures visit every replica.
-    pub fn find_alternative(&self, shard: ShardId, failed_node: NodeId) -> Option<NodeId> {
+    /// it, so that repeated failures visit every replica. The first retry avoids one that is behind,
+    /// because it may be as slow as `failed_node`.
+    pub fn find_alternative(
+        &self,
+        shard: ShardId,
+        failed_node: NodeId,
+        attempt_count: u16,
+    ) -> Option<NodeId> {
         let replicas = self.iter_replicas(shard);
         let earlier = replicas.clone().take_while(|&node| node != failed_node);
         let later = replicas.skip_while(|&node| node != failed_node).skip(1);
-        let best = later.chain(earlier).min_by_key(|&node| self.get_routing_rank(node));
+        let best = later.chain(earlier).min_by_key(|&node| {
+            (self.get_routing_rank(node), attempt_count == 1 && self.is_behind(node))
+        });
         best.filter(|&node| self.get_health_state(node) != HealthState::Unreachable)
     }
 

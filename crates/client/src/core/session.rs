@@ -111,8 +111,7 @@ impl Session {
                 self.handle_outcomes(now, dispatcher, node, id, &response)
             }
             _ => {
-                dispatcher.record_answer(now, node, id);
-                let task = dispatcher.remove_task(id);
+                let task = dispatcher.finish_task(node, id);
                 // Waiting for a slot would limit a bulk read to one window of keys per slot.
                 let link = dispatcher.router.get_link(node);
                 let reads = link.get_queue(TaskKind::Read);
@@ -182,9 +181,10 @@ impl Session {
         };
         let is_finished = !(may_be_pending && self.submissions.has_pending_operation(origins));
         newest_block.inspect(|&block| self.record_block(dispatcher, block));
-        dispatcher.record_answer(now, node, id);
         if is_finished {
-            dispatcher.remove_task(id);
+            dispatcher.finish_task(node, id);
+        } else {
+            dispatcher.record_partial_answer(now, node, id, newest_block.unwrap_or_default());
         }
     }
 

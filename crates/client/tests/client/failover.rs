@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use mergeledger_client::{Consistency, Rejection, SubmitResult};
 use mergeledger_protocol::client::{Query, Request};
-use mergeledger_types::{NodeId, PaymentId};
+use mergeledger_protocol::flow::LagState;
+use mergeledger_types::{BlockNumber, NodeId, PaymentId};
 
 use crate::fake_cluster::Fault;
 use crate::fake_ledger::{DEFERRED_AMOUNT, create_transfer};
@@ -81,6 +82,65 @@ fn failover_to_a_healthy_replica_needs_no_retry_budget() {
         let latency_millis = harness.get_max_latency_millis(0);
         assert!(latency_millis < 1700, "latency_millis is {latency_millis}; is_paused {is_paused}");
     }
+}
+
+#[test]
+fn failover_to_a_recovering_replica_needs_no_retry_budget() {
+    let mut harness = start_load(5, 1000);
+    harness.cluster.faults = (1..=5).map(|node| (NodeId(node), Fault::RecentLag)).collect();
+    for node in (1..=4).map(NodeId) {
+        harness.link_faults.insert(node, LinkFault::Paused);
+        harness.run_load(700, PAYMENTS_PER_CALL);
+    }
+    let latency_millis = harness.get_max_latency_millis(0);
+    assert!(latency_millis < 1700, "latency_millis is {latency_millis}");
+}
+
+#[test]
+fn partial_answer_for_an_old_block_does_not_delay_the_resend() {
+    let mut harness = start_load(3, 1000);
+    let old_block = harness.cluster.finished_block.saturating_sub(5);
+    harness.cluster.faults.insert(FIRST_NODE, Fault::CheckStuck(old_block));
+    harness.run_load(100, 1);
+    let latency_millis = harness.get_max_latency_millis(0);
+    assert!(latency_millis < 1300, "latency_millis is {latency_millis}");
+}
+
+#[test]
+fn current_block_request_leaves_a_node_that_skipped_a_batch() {
+    let mut harness = start_load(3, 1000);
+    harness.cluster.faults.insert(FIRST_NODE, Fault::LeaderUnreachable);
+    harness.run_load(100, 1);
+    let start_millis = harness.now_millis;
+    harness.run_call(|core, now| core.read_accounts(now, &[], Consistency::Current)).unwrap();
+    let latency_millis = harness.now_millis - start_millis;
+    assert!(latency_millis < 1100, "latency_millis is {latency_millis}");
+}
+
+#[test]
+fn first_retry_avoids_a_replica_that_is_behind() {
+    let mut harness = start_load(3, 1000);
+    let fault = Fault::ExecutionStuck(harness.cluster.finished_block, LagState::Current);
+    harness.cluster.faults.extend([1, 2].map(|id| (NodeId(id), fault.clone())));
+    harness.run_load(100, PAYMENTS_PER_CALL);
+    let latency_millis = harness.get_max_latency_millis(0);
+    assert!(latency_millis < 1300, "latency_millis is {latency_millis}");
+}
+
+#[test]
+fn retried_read_leaves_a_node_that_reports_a_lag() {
+    let mut harness = start_load(3, 1000);
+    let create_fault = |lag| Fault::ExecutionStuck(BlockNumber(0), lag);
+    harness.link_faults.insert(FIRST_NODE, LinkFault::Paused);
+    harness.cluster.faults.insert(NodeId(2), create_fault(LagState::Current));
+    let ids: Vec<_> = (0..50).map(PaymentId).collect();
+    let call = harness.core.find_payments(harness.get_time(), &ids, Consistency::Session);
+    harness.run_for(100);
+    harness.link_faults.insert(FIRST_NODE, LinkFault::Killed);
+    harness.run_for(100);
+    harness.cluster.faults.insert(NodeId(2), create_fault(LagState::Recovering));
+    harness.run_for(600);
+    assert!(harness.replies.get(&call).is_some_and(Result::is_ok));
 }
 
 #[test]

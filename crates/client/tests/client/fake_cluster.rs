@@ -31,6 +31,12 @@ pub enum Fault {
     Isolated(BlockNumber),
     /// Executes blocks, but its own batches are never cut.
     IngestStuck,
+    /// Like `IngestStuck`, but first reports each batch as pending at this block.
+    CheckStuck(BlockNumber),
+    /// Like `IngestStuck`, and its requests for the current block are lost too.
+    LeaderUnreachable,
+    /// Like `IngestStuck`, and receives cuts but stays at this block, with this report.
+    ExecutionStuck(BlockNumber, LagState),
     /// Works, but reports that it was behind a moment ago.
     RecentLag,
     /// Rejects every batch and query.
@@ -162,6 +168,11 @@ impl FakeCluster {
                     None => return self.waiting_queries.push((caller, request)),
                 }
             }
+            Request::GetCurrentBlock
+                if self.faults.get(&node) == Some(&Fault::LeaderUnreachable) =>
+            {
+                return;
+            }
             Request::GetCurrentBlock => Response::CurrentBlock(self.cut_block),
             Request::Administer(AdminCommand::CreateAsset { id, code, scale }) => {
                 self.config.assets.push(Asset {
@@ -197,7 +208,7 @@ impl FakeCluster {
 
     fn get_node_block(&self, node: NodeId) -> BlockNumber {
         match self.faults.get(&node) {
-            Some(&Fault::Isolated(block)) => block,
+            Some(&(Fault::Isolated(block) | Fault::ExecutionStuck(block, _))) => block,
             Some(Fault::Starting) => BlockNumber(0),
             _ => self.finished_block,
         }
@@ -216,6 +227,9 @@ impl FakeCluster {
     }
 
     fn get_progress(&self, node: NodeId) -> NodeProgress {
+        if let Some(&Fault::ExecutionStuck(finished_block, lag)) = self.faults.get(&node) {
+            return NodeProgress { lag, last_cut_block: self.cut_block, finished_block };
+        }
         let status @ NodeStatus { last_cut_block, finished_block, .. } = self.get_status(node);
         let lag = match (status.is_serving, status.has_recent_lag) {
             (false, _) => LagState::Lagging,
@@ -242,9 +256,18 @@ impl FakeCluster {
         }
         if self.count_uncut_operations() >= 2 * self.block_capacity {
             self.responses.push((caller, Response::Rejected(Rejection::Overloaded)));
+        } else if let Some(&Fault::CheckStuck(block)) = self.faults.get(&caller.0.0) {
+            let indices = 0..operations.len() as u32;
+            let exceptions = indices.map(|index| (index, OperationResult::Deferred)).collect();
+            self.responses.push((caller, Response::Executed { block, exceptions }));
         } else if !matches!(
             self.faults.get(&caller.0.0),
-            Some(Fault::Isolated(_) | Fault::IngestStuck)
+            Some(
+                Fault::Isolated(_)
+                    | Fault::ExecutionStuck(..)
+                    | Fault::IngestStuck
+                    | Fault::LeaderUnreachable
+            )
         ) {
             self.uncut_batches.push((now, caller, operations));
         }
