@@ -107,7 +107,9 @@ impl FlushSchedule {
             let is_late = now < self.late_flush_limit && self.open_flush.is_none();
             (has_unreported_batches && (is_advance || is_late)).then_some(Flush::Additional)?
         };
-        self.open_flush = Some(OpenFlush { start_time: now, report_time: now });
+        // With short blocks, each flush would otherwise postpone the partial report again.
+        let report_time = self.open_flush.as_ref().map_or(now, |flush| flush.report_time);
+        self.open_flush = Some(OpenFlush { start_time: now, report_time });
         Some(flush)
     }
 
