@@ -171,7 +171,8 @@ impl RoutePlanner {
         });
         let count_slots = |row| {
             let row_size = members.values().filter(|member| member.row == row).count();
-            (row_size * context.limits.max_substituted_percent).div_ceil(100)
+            // Silent nodes have their own slots, because a slow node without one keeps its clients.
+            [(row_size * context.limits.max_substituted_percent).div_ceil(100); 2]
         };
         let mut free_counts: Vec<_> = (0..config.row_count).map(count_slots).collect();
         let mut selected = BTreeSet::new();
@@ -185,7 +186,8 @@ impl RoutePlanner {
                 config.get_placement(shard).replicas.iter().filter(is_executing).count()
                     >= min_count
             };
-            let free_count = &mut free_counts[usize::from(member.row)];
+            let free_count =
+                &mut free_counts[usize::from(member.row)][usize::from(member.delay.is_none())];
             if *free_count > 0 && member.shards.iter().all(has_executors) {
                 *free_count -= 1;
                 selected.insert(node);

@@ -196,6 +196,17 @@ fn substitutions_are_limited_per_row_and_need_faster_nodes() {
 }
 
 #[test]
+fn slow_node_is_substituted_beside_a_silent_node_of_its_row() {
+    run_routes_scenario(3, |ledger| {
+        let first_call = ledger.cluster.get_calls().len();
+        ledger.cluster.apply_to_node(NodeId(4), NodeAction::CutPower);
+        ledger.cluster.apply_to_node(NodeId(7), NodeAction::SetSlowdown(200));
+        wait_for_substitution(ledger, &[4, 7].map(NodeId), Duration::from_secs(4));
+        assert_fault_is_hidden(ledger, first_call);
+    });
+}
+
+#[test]
 fn slow_nodes_do_not_take_turns_in_the_only_slot_of_their_row() {
     run_routes_scenario(3, |ledger| {
         set_job_delay(ledger, NodeId(4), SLOW_JOB_DELAY);
