@@ -46,7 +46,7 @@ fn next_leader_reads_only_the_spans_whose_listing_has_changed() {
     let archive = Archive::open(&directory.path().to_str().unwrap().parse().unwrap()).unwrap();
     let point = write_chain(&archive, 520);
     let find_limit = || {
-        let report = Auditor::new(archive.clone(), LINEAGE).audit_point(&point, true).unwrap();
+        let report = Auditor::new(archive.clone(), LINEAGE).audit_point(&point, false).unwrap();
         report.limit.map(|(block, _)| block.0)
     };
     let get_path = |block| {
