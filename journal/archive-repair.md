@@ -79,3 +79,15 @@ No block was lost, but a restore would have failed.
 | A reader without a catalog prefers a replacement | Chosen. It costs one listing of `repairs/` per shard and walk, and no request per object. |
 
 A replica still reads the original first: its catalog, or the successor, gives the expected hash, so a healthy lookup lists nothing.
+
+## An outdated copy
+
+A copy has the marker. If it took the archive's place for a while, nodes recorded objects that only the copy had, and deleted their blocks.
+
+| Option | Verdict |
+| --- | --- |
+| Require each shard's last object | Its name is not in the sequencer's state, and one lost object would stop the archive instead of being repaired. |
+| A block number in the marker | Concurrent overwrites can lower it. |
+| A create-only marker per 64 blocks, before the vote | Chosen. The sequencer's state gives the expected name, so a step costs two more reads, and no listing. |
+
+A copy from within the last 64 blocks passes. So does one without any such marker, because that is also an upgraded or an emptied archive.

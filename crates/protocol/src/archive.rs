@@ -103,6 +103,10 @@ impl ArchiveState {
         })
     }
 
+    pub fn find_last_object_block(&self) -> BlockNumber {
+        self.shards.iter().map(|shard| shard.recorded.object_block).max().unwrap_or_default()
+    }
+
     /// Returns the last block that is archived for every shard.
     pub fn find_complete_block(&self) -> BlockNumber {
         self.shards.iter().map(|shard| shard.recorded.block).min().unwrap_or_default()

@@ -17,10 +17,11 @@ pub use disk::{
 pub use error::{ArchiveFailure, StorageError, check_format_version};
 pub use history::{
     ArchiveStep, ArchiveTask, CatalogWriter, ChainCursor, ChainPosition, ChainWalker, Checkpoint,
-    DeclarationError, DeletionTask, HistoryObject, HistoryObjectHeader, HistoryObjectId,
-    HistoryOptions, LinkCheck, LinkState, MemoryLookup, RecordedChain, ScrubPosition, ScrubStep,
-    ShardStore, SnapshotArchiveUse, SnapshotProgress, SnapshotReceiver, Store,
-    check_archive_marker, create_archive_marker, declare_blocks_lost,
+    DeclarationError, DeletionTask, ExpectedMarkers, HistoryObject, HistoryObjectHeader,
+    HistoryObjectId, HistoryOptions, LinkCheck, LinkState, MemoryLookup, RecordedChain,
+    ScrubPosition, ScrubStep, ShardStore, SnapshotArchiveUse, SnapshotProgress, SnapshotReceiver,
+    Store, check_archive_marker, create_archive_marker, create_progress_marker,
+    declare_blocks_lost,
 };
 pub use log::{Log, LogLocation, LogOptions, LogReader, LogRecord, LogRecovery};
 pub use object_store::{MemoryObjectStore, ObjectStore};

@@ -9,6 +9,7 @@ mod maintenance;
 mod repair;
 mod schedule;
 mod scrub;
+mod upload;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,7 +18,6 @@ use mergeledger_protocol::archive::{ArchiveMessage, ArchivePosition, ArchiveVote
 use mergeledger_protocol::status::ArchiveStatus;
 use mergeledger_storage::{
     ArchiveStep, ArchiveTask, Disk, LinkCheck, ObjectStore, ShardStore, StorageError,
-    check_archive_marker, create_archive_marker,
 };
 use mergeledger_types::{BlockNumber, Lineage, MonotonicTime, NodeId, ShardId};
 
@@ -30,6 +30,7 @@ use self::repair::RepairQueue;
 pub(crate) use self::repair::request_checks;
 use self::schedule::UploadSchedule;
 use self::scrub::ArchiveScrub;
+use self::upload::Upload;
 use crate::context::Context;
 use crate::lane::{Lane, ShardWork};
 use crate::replica::Replica;
@@ -196,12 +197,10 @@ impl Archiver {
             );
         }
         due_tasks.sort_by_key(|&(start_time, ..)| start_time);
-        let is_new_archive = !context.feed.archive.has_advanced();
         let create_upload = |(_, shard, store, task): (_, _, ShardStore, ArchiveTask)| {
-            let archive = Arc::clone(&archive);
+            let (archive, upload) = (Arc::clone(&archive), Upload::new(task, &context.feed));
             create_task(shard, move || {
-                let result = run_upload_task(&store, &*archive, task, is_new_archive);
-                ArchiveEvent::Advanced(task.base, result)
+                ArchiveEvent::Advanced(task.base, upload.run_step(&store, &*archive))
             })
         };
         due_tasks.into_iter().take(MAX_UPLOAD_JOB_TASK_COUNT).map(create_upload).collect()
@@ -351,25 +350,6 @@ impl Archiver {
             self.scrub.restart_pass(shard);
         }
     }
-}
-
-/// The second check withholds the vote if the mount was lost during the step.
-fn run_upload_task(
-    store: &ShardStore,
-    archive: &dyn ObjectStore,
-    task: ArchiveTask,
-    is_new_archive: bool,
-) -> Result<Option<ArchiveStep>, StorageError> {
-    // A node that has not received the sequencer's state yet has the watermark 0.
-    if task.watermark <= task.base.block {
-        return Ok(None);
-    }
-    match is_new_archive {
-        true => create_archive_marker(archive, task.lineage)?,
-        false => check_archive_marker(archive, task.lineage)?,
-    }
-    let step = store.advance_archive(archive, task)?;
-    check_archive_marker(archive, task.lineage).map(|()| step)
 }
 
 fn create_task(

@@ -49,8 +49,9 @@ use parking_lot::Mutex;
 
 pub use self::archive::{
     ArchiveStep, ArchiveTask, CatalogWriter, ChainCursor, ChainPosition, ChainWalker,
-    DeclarationError, DeletionTask, HistoryObject, HistoryObjectHeader, HistoryObjectId, LinkCheck,
-    LinkState, RecordedChain, check_archive_marker, create_archive_marker, declare_blocks_lost,
+    DeclarationError, DeletionTask, ExpectedMarkers, HistoryObject, HistoryObjectHeader,
+    HistoryObjectId, LinkCheck, LinkState, RecordedChain, check_archive_marker,
+    create_archive_marker, create_progress_marker, declare_blocks_lost,
 };
 pub use self::checkpoint::Checkpoint;
 use self::files::ShardFiles;

@@ -6,7 +6,8 @@ use mergeledger_archive::Archive;
 use mergeledger_client::{ClusterConfig, NodeStatus};
 use mergeledger_protocol::archive::ShardBlocks;
 use mergeledger_storage::{
-    DeclarationError, HistoryObjectId, create_archive_marker, declare_blocks_lost,
+    DeclarationError, HistoryObjectId, create_archive_marker, create_progress_marker,
+    declare_blocks_lost,
 };
 use tokio::task::block_in_place;
 
@@ -23,6 +24,8 @@ pub async fn recreate_archive(
     // This checks the role before the archive changes.
     request_backup(&client).await?;
     let lineage = client.get_lineage().await?;
+    let block = client.get_current_block().await?;
+    block_in_place(|| create_progress_marker(&archive, lineage, block))?;
     block_in_place(|| create_archive_marker(&archive, lineage))?;
     let mut declared_losses = HashSet::new();
     let declare_losses = |statuses: &[NodeStatus]| {

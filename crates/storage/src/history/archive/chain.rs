@@ -10,7 +10,7 @@ use mergeledger_protocol::archive::ArchivePosition;
 use mergeledger_types::{BlockNumber, Lineage};
 use serde::{Deserialize, Serialize};
 
-use super::marker::check_archive_marker;
+use super::marker::ExpectedMarkers;
 use super::name::{HistoryObjectId, RepairKind, RepairListing};
 use super::object::{
     HistoryObject, HistoryObjectHeader, ReadDepth, UNKNOWN_HASH, encode_object, is_hash_compatible,
@@ -144,7 +144,7 @@ impl<'a> ChainReader<'a> {
             Err(error) if error.is_object_loss() => error,
             Err(error) => return Err(error),
         };
-        check_archive_marker(self.archive, self.chain.lineage)?;
+        self.check_markers()?;
         let mut range = BlockRange { first: id.first_block, last: expected.max_block };
         range.last = range.find_prefix_end(id.list_first_blocks(self.archive)?);
         let listing = RepairListing::read(self.archive, id)?;
@@ -159,6 +159,11 @@ impl<'a> ChainReader<'a> {
                 Ok(ChainLink::Gap { id, last_block: listing.find_gap_end(range), cause })
             }
         }
+    }
+
+    fn check_markers(&self) -> Result<(), StorageError> {
+        let RecordedChain { lineage, end } = self.chain;
+        ExpectedMarkers { lineage, recorded_block: end.object_block }.check_archive(self.archive)
     }
 
     /// A restored shard's catalog may start with objects of other lineages.
@@ -230,7 +235,7 @@ impl<'a> ChainReader<'a> {
         };
         let listing = RepairListing::read(self.archive, id)?;
         if listing.iter_ranges(RepairKind::Replacement).all(|range| range != sequence.range) {
-            check_archive_marker(self.archive, self.chain.lineage)?;
+            self.check_markers()?;
             self.write_replacement(&listing, sequence)?;
         }
         Ok(())

@@ -32,7 +32,9 @@ pub(super) use self::import::export_entries;
 pub use self::inheritance::CatalogWriter;
 pub(super) use self::lookup::{ArchiveSearch, screen_catalog};
 pub use self::loss::{DeclarationError, declare_blocks_lost};
-pub use self::marker::{check_archive_marker, create_archive_marker};
+pub use self::marker::{
+    ExpectedMarkers, check_archive_marker, create_archive_marker, create_progress_marker,
+};
 pub use self::name::HistoryObjectId;
 pub use self::object::{HistoryObject, HistoryObjectHeader};
 pub(super) use self::recovery::{find_unindexed_ranges, open_catalog, open_retained_segments};
