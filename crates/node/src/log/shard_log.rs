@@ -14,18 +14,20 @@ use mergeledger_types::{BlockNumber, ShardId};
 use super::record::{Payload, PayloadError, RecordHeader};
 use super::{Frontier, LogWriter};
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct ShardLog {
     entries: BTreeMap<EntryId, LoggedEntry>,
     blocks: BTreeMap<BlockNumber, LoggedBlock>,
 }
 
+#[derive(Clone)]
 struct LoggedEntry {
     previous_hash: u64,
     hash: u64,
     batches: Payload,
 }
 
+#[derive(Clone)]
 struct LoggedBlock {
     ranges: Vec<StreamRange>,
     effects: Payload,

@@ -44,7 +44,7 @@ pub(crate) enum ReplicaEvent {
     /// The next request for the siblings, if there is one.
     RepairAdvanced(Result<Option<Vec<u8>>, StorageError>),
     SnapshotAdvanced(SnapshotResult),
-    HistoryOpened(Result<ShardStore, StorageError>),
+    HistoryStored(Result<ShardStore, ShardError>),
     Removed(Result<(), StorageError>),
 }
 
@@ -188,8 +188,8 @@ impl Replica {
                     self.enter_phase(Phase::Closed(context.now), context);
                 }
             }
-            (ReplicaEvent::HistoryOpened(result), Phase::Releasing(store)) => {
-                *store = Some(result?)
+            (ReplicaEvent::HistoryStored(result), Phase::Releasing(_)) => {
+                self.handle_history_stored(result?)
             }
             (ReplicaEvent::Removed(result), Phase::Removing) => {
                 result?;

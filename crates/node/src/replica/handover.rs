@@ -1,18 +1,27 @@
 //! The phases of a replica that depend on the archive's verification before a move.
 
-use mergeledger_storage::ShardStore;
+use std::sync::Arc;
+
+use mergeledger_storage::{ShardStore, StorageError};
 use mergeledger_types::BlockNumber;
 
-use super::{Phase, Replica};
+use super::{Phase, Replica, ReplicaEvent, Shard, Work};
 use crate::context::Context;
 use crate::log::ShardLog;
+
+/// The history of a shard that the node no longer holds.
+pub(super) enum Release {
+    /// The log may have the only copy of its newest blocks. With the shard, if that is open.
+    Logged(Option<Arc<Shard>>),
+    Stored(ShardStore),
+}
 
 impl Replica {
     /// Unlike [`Self::get_store`], also in the phases without a ledger.
     pub fn find_history_store(&self) -> Option<&ShardStore> {
         let store = match &self.phase {
             Phase::Receiving(transfer) => Some(transfer.get_store()),
-            Phase::Releasing(store) => store.as_ref(),
+            Phase::Releasing(Release::Stored(store)) => Some(store),
             _ => self.get_store(),
         };
         store.filter(|store| !store.is_closed())
@@ -42,10 +51,55 @@ impl Replica {
         let phase = match (&self.phase, is_held) {
             (Phase::Releasing(_), true) => Phase::Closed(context.now),
             (_, true) | (Phase::Releasing(_) | Phase::Removing | Phase::Removed, false) => return,
-            _ if context.store.has_archive() => Phase::Releasing(self.get_store().cloned()),
-            _ => Phase::Removing,
+            _ if context.store.has_archive() => {
+                let shard = self.get_open_shard().map(|open| Arc::clone(&open.shard));
+                Phase::Releasing(Release::Logged(shard))
+            }
+            _ => {
+                self.log = ShardLog::default();
+                Phase::Removing
+            }
         };
         self.enter_phase(phase, context);
-        self.log = ShardLog::default();
+    }
+
+    /// Moves the logged blocks into a checkpoint, so that they can repair the archive without the log.
+    pub(super) fn create_release_work(&self, context: &Context) -> Option<Work> {
+        let open_shard = match &self.phase {
+            Phase::Releasing(Release::Logged(shard)) => {
+                shard.clone().filter(|it| !it.store.is_closed())
+            }
+            Phase::Releasing(Release::Stored(store)) if store.is_closed() => None,
+            _ => return None,
+        };
+        let (watermark, now) = (context.feed.watermark, context.now);
+        if open_shard.as_ref().is_some_and(|shard| shard.store.get_last_block() > watermark) {
+            return None;
+        }
+        let (log, load_shard) = (self.log.clone(), self.create_shard_loader(context));
+        let (epoch, start_block) = self.membership.get_epoch_start();
+        let store_blocks = move || {
+            let shard = open_shard.map_or_else(|| load_shard().map(|(shard, _)| shard), Ok)?;
+            let sources = log.find_blocks(shard.store.get_last_block() + 1, watermark, usize::MAX);
+            if sources.into_iter().any(|source| shard.apply_block(source, now).is_err()) {
+                tracing::warn!(shard = %shard.id, "the log of a moved replica is corrupt");
+            }
+            let store = shard.store.clone();
+            if store.get_last_block() <= store.get_checkpoint_block().unwrap_or_default() {
+                return Ok(store);
+            }
+            let (extent, bytes) = shard.encode_checkpoint(epoch, start_block);
+            match store.write_checkpoint(extent.block, &bytes) {
+                // The blocks are in memory, and only the removal frees space or a corrupt file.
+                Ok(_) | Err(StorageError::NoSpace) => Ok(store),
+                Err(error) if error.is_read_failure() => Ok(store),
+                Err(error) => Err(error.into()),
+            }
+        };
+        Some(Box::new(move || ReplicaEvent::HistoryStored(store_blocks())))
+    }
+
+    pub(super) fn handle_history_stored(&mut self, store: ShardStore) {
+        (self.phase, self.log) = (Phase::Releasing(Release::Stored(store)), ShardLog::default());
     }
 }

@@ -33,7 +33,7 @@ use mergeledger_protocol::cut::ReplicaReport;
 use mergeledger_protocol::flow::LagState;
 use mergeledger_protocol::status::NodeStatus;
 use mergeledger_sequencer::FeedUpdate;
-use mergeledger_storage::{LogLocation, ShardStore};
+use mergeledger_storage::LogLocation;
 use mergeledger_types::{BlockNumber, MonotonicTime, ShardId};
 
 pub(crate) use self::events::{ReplicaEvent, ReplicaOutput};
@@ -85,7 +85,7 @@ enum Phase {
     Open(Box<OpenShard>),
     Receiving(SnapshotTransfer),
     /// The node no longer holds the shard, and verifies the archive before it deletes the history.
-    Releasing(Option<ShardStore>),
+    Releasing(handover::Release),
     /// The node deletes the files.
     Removing,
     Removed,

@@ -6,6 +6,7 @@ use mergeledger_storage::ShardStore;
 use mergeledger_types::{BlockNumber, Lineage, ShardId};
 
 use super::shard::Shard;
+use super::shard::{CheckpointExtent, ShardError};
 use super::{Phase, Replica, ReplicaEvent, ReplicaTask, Work};
 use crate::context::Context;
 use crate::exchange::Exchange;
@@ -106,32 +107,33 @@ impl Replica {
             _ if self.task_count > 0 => return None,
             Phase::Closed(open_time) if context.now >= *open_time => {
                 self.phase = Phase::Opening;
-                let (store, reader) = (context.store.clone(), context.log.get_reader());
-                let (shard_count, seed) =
-                    (context.feed.config.get_shard_count(), context.hash_seed);
-                let max_pin_block_count = context.limits.max_pin_block_count;
-                Box::new(move || {
-                    let result =
-                        Shard::open(&store, reader, (id, shard_count), seed, max_pin_block_count);
-                    ReplicaEvent::Opened(
-                        result.map(|(shard, checkpoint)| (Arc::new(shard), checkpoint)),
-                    )
-                })
+                let load_shard = self.create_shard_loader(context);
+                Box::new(move || ReplicaEvent::Opened(load_shard()))
             }
             Phase::Receiving(transfer) => transfer.create_work(archive_lineage, context)?,
-            Phase::Releasing(history) if history.as_ref().is_none_or(ShardStore::is_closed) => {
-                let store = context.store.clone();
-                Box::new(move || ReplicaEvent::HistoryOpened(store.open_shard(id).map(|it| it.0)))
-            }
+            Phase::Releasing(_) => self.create_release_work(context)?,
             Phase::Removing => {
                 let store = context.store.clone();
                 Box::new(move || ReplicaEvent::Removed(store.remove_shard(id)))
             }
-            Phase::Closed(_) | Phase::Opening | Phase::Releasing(_) | Phase::Removed => {
+            Phase::Closed(_) | Phase::Opening | Phase::Removed => {
                 return None;
             }
         };
         Some(self.create_task(work))
+    }
+
+    pub(super) fn create_shard_loader(
+        &self,
+        context: &Context,
+    ) -> impl FnOnce() -> Result<(Arc<Shard>, CheckpointExtent), ShardError> + use<> {
+        let (id, store, reader) = (self.id, context.store.clone(), context.log.get_reader());
+        let (shard_count, seed) = (context.feed.config.get_shard_count(), context.hash_seed);
+        let max_pin_block_count = context.limits.max_pin_block_count;
+        move || {
+            let result = Shard::open(&store, reader, (id, shard_count), seed, max_pin_block_count);
+            result.map(|(shard, checkpoint)| (Arc::new(shard), checkpoint))
+        }
     }
 
     pub fn create_background_task(&mut self, context: &Context) -> Option<ReplicaTask> {

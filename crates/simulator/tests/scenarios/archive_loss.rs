@@ -122,6 +122,66 @@ fn removed_node_repairs_the_archive_with_the_last_copy() {
     });
 }
 
+#[test]
+fn node_that_was_down_during_its_move_repairs_the_archive_from_its_log() {
+    let create_parameters = |seed| {
+        let mut parameters = create_unscrubbed_parameters(seed, Some(1));
+        parameters.limits.sequencer.rereplication_timeout = Duration::from_secs(5);
+        parameters
+    };
+    run_custom_scenario(create_parameters, |ledger| {
+        ledger.cluster.run_for(Duration::from_secs(10));
+        let (holder, payments) =
+            (NODES[ledger.seed as usize % 3], create_skewed_payments(ledger, 40, 0));
+        ledger.decide_operations(payments);
+        ledger.cluster.run_for(Duration::from_millis(300));
+        ledger.cluster.apply_to_node(holder, NodeAction::Kill);
+        ledger.cluster.wait_until_archived(ledger.cluster.get_last_cut_block());
+        let id = list_shard_objects(&ledger.cluster).pop().unwrap();
+        run_payments(ledger, 60);
+        let cluster = &mut ledger.cluster;
+        let record = cluster.provision_node(cluster.get_record(holder).row);
+        cluster.run_command(ledger.client, AdminCommand::AddNode(record));
+        cluster.wait_until("the replica has moved", TIMEOUT, |cluster| {
+            !cluster.get_config().get_placement(SHARD).has_holder(holder)
+        });
+        let nodes = cluster.list_nodes();
+        assert!(nodes.iter().all(|&it| has_deleted(cluster, it, id) == (it != holder)));
+        remove_object(cluster, id);
+
+        // The blocks must also outlast the log, and a restart before the verification.
+        cluster.apply_action(STOP_ARCHIVE);
+        cluster.apply_to_node(holder, NodeAction::Start);
+        cluster.run_for(Duration::from_secs(30));
+        restart_with_limit(cluster, holder, Some(1));
+        cluster.heal_faults();
+        cluster.wait_until("the object is repaired", TIMEOUT, |cluster| is_intact(cluster, id));
+    });
+}
+
+#[test]
+fn outdated_copy_of_the_archive_is_neither_extended_nor_repaired() {
+    run_unscrubbed_scenario(Some(1), |ledger| {
+        let objects = get_objects(&ledger.cluster);
+        archive_payments(ledger);
+        let copied_names = objects.list_objects();
+        run_payments(ledger, 30);
+        archive_payments(ledger);
+        let mut newer_names = objects.list_objects();
+        newer_names.retain(|name| !copied_names.contains(name));
+        let remove_object = |name: String| (objects.replace_object(&name, None), name);
+        let newer_objects = Vec::from_iter(newer_names.into_iter().map(remove_object));
+
+        assert!(run_payments(ledger, 30) <= NORMAL_LATENCY);
+        assert_eq!(objects.list_objects(), copied_names);
+        let errors = list_archive_errors(&ledger.cluster);
+        assert!(errors.iter().any(|error| error.contains("is an outdated copy")), "{errors:?}");
+        newer_objects
+            .into_iter()
+            .for_each(|(bytes, name)| _ = objects.replace_object(&name, bytes));
+    });
+}
+
 /// Moves one of two replicas away from the only node with old blocks, after objects were lost.
 fn move_last_copies(ledger: &mut Ledger) {
     // Its row scrubs neither shard.

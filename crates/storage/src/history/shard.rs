@@ -308,7 +308,7 @@ impl ShardStore {
         })
     }
 
-    pub(super) fn get_checkpoint_block(&self) -> Option<BlockNumber> {
+    pub fn get_checkpoint_block(&self) -> Option<BlockNumber> {
         self.0.state.lock().checkpoint_block
     }
 
