@@ -50,3 +50,9 @@ Three nodes archived one shard with 2M random IDs to MinIO, through a proxy that
 
 That service also filters listings. The library fails a whole listing for one key with `//` or a control character, and reports the
 directory marker `NAME/` as the object `NAME`.
+
+## Corruption that changes no listing
+
+A bit flip keeps an object's size and modification time, so `backup create` called such an archive restorable. Reading everything takes hours per TB, and
+reading in every audit would only repeat the scrub, on the leader. So a requested audit reads unchanged objects for 5 s, and the next one goes on from there.
+A finding marks its span, and every audit then reads that link until it is intact.

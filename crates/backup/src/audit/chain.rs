@@ -1,7 +1,9 @@
 //! Finds the first break in one shard's chain, and reads only the objects that are new or changed.
+//!
+//! Corruption that changes no listing is found by reading old objects again, for a bounded time.
 
 use std::collections::BTreeMap;
-use std::time::SystemTime;
+use std::time::{Instant, SystemTime};
 
 use mergeledger_archive::ObjectEntry;
 use mergeledger_protocol::encode;
@@ -25,12 +27,26 @@ pub(super) struct Span {
     link_count: u32,
     listing_digest: u64,
     last_modification_time: SystemTime,
+    /// The start of a link that failed when it was read again.
+    #[serde(default)]
+    corrupt_block: Option<BlockNumber>,
 }
 
 impl Span {
+    pub fn has_corruption(&self) -> bool {
+        self.corrupt_block.is_some()
+    }
+
     pub fn is_before(&self, other: &Self) -> bool {
         self.end.get_next_block() < other.end.get_next_block()
     }
+}
+
+/// How far a shard's old objects were read again. The least one is the most overdue.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct RereadPosition {
+    pass_count: u64,
+    last_block: BlockNumber,
 }
 
 pub(super) struct ChainBreak {
@@ -62,7 +78,8 @@ impl<'a> ChainAudit<'a> {
         while start.get_next_block() <= end_block {
             let old_span = spans.get(index).copied();
             let unchanged_span = old_span.filter(|span| {
-                span.listing_digest == self.create_span(start, span.end, 0).listing_digest
+                !span.has_corruption()
+                    && span.listing_digest == self.create_span(start, span.end, 0).listing_digest
             });
             let (mut cursor, mut link_count) =
                 unchanged_span.map_or((start, 0), |span| (span.end, span.link_count));
@@ -97,15 +114,45 @@ impl<'a> ChainAudit<'a> {
         Ok(None)
     }
 
+    /// Reads whole links from `position` until the end of `spans`, the `deadline`, or a corrupt one.
+    /// Returns whether it has found one, which [`Self::find_break`] then reports until it is intact.
+    pub fn reread_links(
+        &self,
+        spans: &mut [Span],
+        position: &mut RereadPosition,
+        deadline: Instant,
+    ) -> anyhow::Result<bool> {
+        let (mut cursor, mut has_corruption) = (ChainCursor::new(position.last_block + 1), false);
+        for span in spans {
+            while cursor.get_next_block() < span.end.get_next_block() && !has_corruption {
+                let block = cursor.get_next_block();
+                position.last_block = block.saturating_sub(1);
+                if Instant::now() >= deadline {
+                    return Ok(false);
+                }
+                match self.history.walker.read_next_object(&mut cursor) {
+                    Err(error) if error.is_object_loss() => {
+                        (span.corrupt_block, has_corruption) = (Some(block), true)
+                    }
+                    result => drop(result?),
+                }
+            }
+        }
+        let pass_count = position.pass_count + u64::from(!has_corruption);
+        *position = RereadPosition { pass_count, last_block: BlockNumber(0) };
+        Ok(has_corruption)
+    }
+
     /// Two replicas have verified a new object's content. It precedes its successor unless it changed.
     fn needs_whole_read(&self, block: BlockNumber, old_span: Option<Span>) -> bool {
         let successor = self.objects.get(self.objects.partition_point(|object| object.0 <= block));
         let verified_time = (old_span.map(|span| span.last_modification_time))
             .or(successor.map(|(_, entry)| entry.modification_time));
-        self.iter_entries(block, block + 1).any(|entry| {
-            entry.byte_count <= MAX_SMALL_OBJECT_BYTES
-                || verified_time.is_some_and(|time| time < entry.modification_time)
-        })
+        old_span.is_some_and(|span| span.corrupt_block == Some(block))
+            || self.iter_entries(block, block + 1).any(|entry| {
+                entry.byte_count <= MAX_SMALL_OBJECT_BYTES
+                    || verified_time.is_some_and(|time| time < entry.modification_time)
+            })
     }
 
     fn create_span(&self, start: ChainCursor, end: ChainCursor, link_count: u32) -> Span {
@@ -117,7 +164,7 @@ impl<'a> ChainAudit<'a> {
             listing_digest = xxh3_64_with_seed(&bytes, listing_digest);
             last_modification_time = last_modification_time.max(time);
         }
-        Span { end, link_count, listing_digest, last_modification_time }
+        Span { end, link_count, listing_digest, last_modification_time, corrupt_block: None }
     }
 
     /// Yields the objects that start in the blocks from `start` to before `end`, and their repairs.

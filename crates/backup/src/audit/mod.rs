@@ -6,18 +6,22 @@ mod schedule;
 mod tests;
 
 use std::collections::BTreeSet;
-use std::sync::Mutex;
+use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 use mergeledger_archive::{Archive, ObjectEntry};
 use mergeledger_types::{BlockNumber, Lineage, ShardId};
 
-use self::chain::{ChainAudit, ChainBreak, MAX_SMALL_OBJECT_BYTES, Span};
+use self::chain::{ChainAudit, ChainBreak, MAX_SMALL_OBJECT_BYTES, RereadPosition, Span};
 pub(crate) use self::schedule::AuditSchedule;
 use crate::catalog::list_backups;
 use crate::history::ShardHistory;
 use crate::objects::{BackupObjects, CorruptObject, RestorePoint};
 use crate::parallel::{REQUEST_THREAD_COUNT, map_in_parallel};
 use crate::repairs::{describe_needed_loss, find_needed_loss, list_repairs, select_losses};
+
+/// How long a requested audit reads unchanged objects again. The next one goes on from there.
+const REREAD_DURATION: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 struct AuditReport {
@@ -37,12 +41,18 @@ impl AuditReport {
     }
 }
 
+#[derive(Default)]
+struct ShardAudit {
+    spans: Vec<Span>,
+    reread_position: RereadPosition,
+}
+
 /// Keeps what earlier audits have verified.
 struct Auditor {
     archive: Archive,
     lineage: Lineage,
     /// Indexed by shard. Empty before the first audit.
-    spans: Vec<Mutex<Vec<Span>>>,
+    shards: Vec<Mutex<ShardAudit>>,
     /// The spans are in the archive too, for the next leader.
     saved_span_count: usize,
     verified_checkpoints: BTreeSet<ObjectEntry>,
@@ -50,28 +60,44 @@ struct Auditor {
 
 impl Auditor {
     fn new(archive: Archive, lineage: Lineage) -> Self {
-        let (spans, saved_span_count, verified_checkpoints) = Default::default();
-        Self { archive, lineage, spans, saved_span_count, verified_checkpoints }
+        let (shards, saved_span_count, verified_checkpoints) = Default::default();
+        Self { archive, lineage, shards, saved_span_count, verified_checkpoints }
     }
 
     fn get_objects(&self) -> BackupObjects<'_> {
         BackupObjects { archive: &self.archive, id: self.lineage }
     }
 
-    /// `point` must have been written. Only a requested audit reads large checkpoints.
+    fn lock_shard(&self, index: usize) -> MutexGuard<'_, ShardAudit> {
+        self.shards[index].lock().expect("no holder panics")
+    }
+
+    /// `point` must have been written. Only a requested audit reads large checkpoints and unchanged objects.
     fn audit_point(
         &mut self,
         point: &RestorePoint,
         is_requested: bool,
     ) -> anyhow::Result<AuditReport> {
-        let shards = Vec::from_iter(point.get_shard_count().iter_shards());
+        let mut shards = Vec::from_iter(point.get_shard_count().iter_shards());
         self.load_spans(shards.len())?;
         let repairs = list_repairs(&self.archive, point)?;
         let losses = &select_losses(&repairs);
+        shards.sort_by_key(|shard| self.lock_shard(shard.to_index()).reread_position);
+        let deadline = Instant::now() + REREAD_DURATION;
         let breaks = map_in_parallel(&shards, REQUEST_THREAD_COUNT, |&shard| {
             let history = ShardHistory::open(&self.archive, point, losses, shard)?;
-            let mut spans = self.spans[shard.to_index()].lock().expect("no holder panics");
-            ChainAudit::list_chain(history, &repairs)?.find_break(&mut spans)
+            let chain = ChainAudit::list_chain(history, &repairs)?;
+            let ShardAudit { spans, reread_position } = &mut *self.lock_shard(shard.to_index());
+            // One corrupt object hides the next.
+            let is_reread_due = is_requested || spans.iter().any(Span::has_corruption);
+            match chain.find_break(spans)? {
+                None if is_reread_due
+                    && chain.reread_links(spans, reread_position, deadline)? =>
+                {
+                    chain.find_break(spans)
+                }
+                chain_break => Ok(chain_break),
+            }
         })?;
         let mut report = AuditReport { span_count: self.save_spans(), ..AuditReport::default() };
         for (&shard, chain_break) in shards.iter().zip(breaks) {
@@ -115,7 +141,7 @@ impl Auditor {
         let checkpoints = map_in_parallel(shards, REQUEST_THREAD_COUNT / 4, |&shard| {
             let entries = objects.list_checkpoint_entries(shard)?.into_iter().rev();
             for (checkpoint_block, entry) in entries.filter(|entry| entry.0 <= block) {
-                let is_verified = self.verified_checkpoints.contains(&entry);
+                let is_verified = !is_requested && self.verified_checkpoints.contains(&entry);
                 if !is_verified && !is_requested && entry.byte_count > MAX_SMALL_OBJECT_BYTES {
                     return Ok((checkpoint_block, None));
                 }
@@ -160,22 +186,23 @@ impl Auditor {
     }
 
     fn load_spans(&mut self, shard_count: usize) -> anyhow::Result<()> {
-        if self.spans.is_empty() {
+        if self.shards.is_empty() {
             let mut spans: Vec<Vec<Span>> = self.get_objects().read_audit_state()?;
             if !spans.iter().all(|spans| spans.is_sorted_by(Span::is_before)) {
                 spans.clear();
             }
             spans.resize(shard_count, Vec::new());
             self.saved_span_count = count_full_spans(&spans);
-            self.spans = spans.into_iter().map(Mutex::new).collect();
+            let create_audit = |spans| Mutex::new(ShardAudit { spans, ..ShardAudit::default() });
+            self.shards = spans.into_iter().map(create_audit).collect();
         }
         Ok(())
     }
 
     /// Returns the number of full spans.
     fn save_spans(&mut self) -> usize {
-        let lock_spans = |spans: &Mutex<Vec<Span>>| spans.lock().expect("no holder panics").clone();
-        let spans = Vec::from_iter(self.spans.iter().map(lock_spans));
+        let spans =
+            Vec::from_iter((0..self.shards.len()).map(|it| self.lock_shard(it).spans.clone()));
         let span_count = count_full_spans(&spans);
         if std::mem::replace(&mut self.saved_span_count, span_count) != span_count
             && let Err(error) = self.get_objects().write_audit_state(&spans)

@@ -1,4 +1,5 @@
 use std::fs::{self, File};
+use std::path::{Path, PathBuf};
 use std::{sync::Arc, time::Duration};
 
 use mergeledger_protocol::archive::ArchivePosition;
@@ -40,6 +41,38 @@ fn write_chain(archive: &Archive, block_count: u64) -> RestorePoint {
     point
 }
 
+fn get_object_path(directory: &Path, block: u64) -> PathBuf {
+    let id =
+        HistoryObjectId { lineage: LINEAGE, shard: ShardId(0), first_block: BlockNumber(block) };
+    directory.join(id.format_name())
+}
+
+/// Keeps the size and the modification time. Returns the former content.
+fn corrupt_silently(path: &Path) -> Vec<u8> {
+    let (metadata, bytes) = (fs::metadata(path).unwrap(), fs::read(path).unwrap());
+    fs::write(path, vec![0; bytes.len()]).unwrap();
+    File::open(path).unwrap().set_modified(metadata.modified().unwrap()).unwrap();
+    bytes
+}
+
+#[test]
+fn requested_audit_finds_corruption_that_keeps_size_and_modification_time() {
+    let directory = tempfile::tempdir().unwrap();
+    let archive = Archive::open(&directory.path().to_str().unwrap().parse().unwrap()).unwrap();
+    let point = write_chain(&archive, 9);
+    let mut auditor = Auditor::new(archive, LINEAGE);
+    let mut find_limit =
+        |is_requested| auditor.audit_point(&point, is_requested).unwrap().limit.map(|it| it.0.0);
+    assert_eq!(find_limit(true), None);
+    let paths = [5, 8].map(|block| get_object_path(directory.path(), block));
+    let originals = paths.each_ref().map(|path| corrupt_silently(path));
+    assert_eq!([true, false].map(&mut find_limit), [Some(4); 2]);
+    fs::write(&paths[0], &originals[0]).unwrap();
+    assert_eq!(find_limit(false), Some(7));
+    fs::write(&paths[1], &originals[1]).unwrap();
+    assert_eq!(find_limit(false), None);
+}
+
 #[test]
 fn next_leader_reads_only_the_spans_whose_listing_has_changed() {
     let directory = tempfile::tempdir().unwrap();
@@ -49,19 +82,10 @@ fn next_leader_reads_only_the_spans_whose_listing_has_changed() {
         let report = Auditor::new(archive.clone(), LINEAGE).audit_point(&point, false).unwrap();
         report.limit.map(|(block, _)| block.0)
     };
-    let get_path = |block| {
-        let id = HistoryObjectId {
-            lineage: LINEAGE,
-            shard: ShardId(0),
-            first_block: BlockNumber(block),
-        };
-        directory.path().join(id.format_name())
-    };
+    let get_path = |block| get_object_path(directory.path(), block);
     assert_eq!(find_limit(), None);
 
-    let (metadata, bytes) = (fs::metadata(get_path(5)).unwrap(), fs::read(get_path(5)).unwrap());
-    fs::write(get_path(5), vec![0; bytes.len()]).unwrap();
-    File::open(get_path(5)).unwrap().set_modified(metadata.modified().unwrap()).unwrap();
+    let bytes = corrupt_silently(&get_path(5));
     fs::rename(get_path(300), directory.path().join("moved")).unwrap();
     assert_eq!(find_limit(), Some(299));
 
