@@ -10,7 +10,7 @@ use mergeledger_schema::response::{
     AccountListResponse, AccountResponse, AssetResponse, ResultResponse,
 };
 use mergeledger_schema::{FieldError, parse_account_id};
-use mergeledger_types::AccountId;
+use mergeledger_types::{AccountId, Body};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -48,7 +48,8 @@ pub(crate) async fn create_account(
 
 /// Change an account's limits or freezes
 ///
-/// The change governs the block that the reply names, and every later one.
+/// The change governs the block that the reply names, and every later one. Lifting a freeze needs
+/// `Idempotency-Key`, so that a retry cannot undo a later freeze.
 #[utoipa::path(
     patch,
     path = "/v1/accounts/{id}",
@@ -67,7 +68,15 @@ pub(crate) async fn update_account(
     request: RequestText,
 ) -> SubmitResponse {
     let body = parse_account_patch(&request.text, parse_account_field("id", &path?)?)?;
-    submit_operation(&caller, key.unwrap_or_generate(), body).await
+    let id = match body {
+        Body::UpdateAccount { patch, .. }
+            if [patch.debits_frozen, patch.credits_frozen].contains(&Some(false)) =>
+        {
+            key.require_key("undo a later freeze")?
+        }
+        _ => key.unwrap_or_generate(),
+    };
+    submit_operation(&caller, id, body).await
 }
 
 /// Get an account

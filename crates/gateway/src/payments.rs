@@ -54,7 +54,7 @@ fn choose_id(key: IdempotencyKey, envelope: &Envelope) -> Result<OperationId, Fi
         (None, Some(id)) => {
             Ok(OperationId { id, text: envelope.id.as_deref().unwrap_or_default().to_owned() })
         }
-        _ => key.require_key(),
+        _ => key.require_key("pay twice"),
     }
 }
 

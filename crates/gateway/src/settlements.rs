@@ -104,7 +104,7 @@ async fn settle_payment(
     key: IdempotencyKey,
     request: SettlementRequest,
 ) -> SettleResponse {
-    let (payment, key) = (parse_path_id(path)?.id, key.require_key()?.id);
+    let (payment, key) = (parse_path_id(path)?.id, key.require_key("pay twice")?.id);
     let result = caller.client.settle_payment(payment, key, &request).await;
     let response = SettlementResponse::from(&result);
     let settlement = result.map_err(convert_error)?;

@@ -19,9 +19,9 @@ pub(crate) type SubmitResponse = Result<(StatusCode, Json<ResultResponse>), Prob
 pub(crate) struct IdempotencyKey(pub Option<OperationId>);
 
 impl IdempotencyKey {
-    pub fn require_key(self) -> Result<OperationId, FieldError> {
-        let message = "missing header; without it, a retry could pay twice";
-        self.0.ok_or_else(|| FieldError::new(IDEMPOTENCY_KEY, message))
+    pub fn require_key(self, retry_effect: &str) -> Result<OperationId, FieldError> {
+        let format_message = || format!("missing header; without it, a retry could {retry_effect}");
+        self.0.ok_or_else(|| FieldError::new(IDEMPOTENCY_KEY, format_message()))
     }
 
     pub fn unwrap_or_generate(self) -> OperationId {

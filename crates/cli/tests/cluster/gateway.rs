@@ -137,6 +137,21 @@ fn refused_payment_leaves_its_allowance_to_others() {
 }
 
 #[test]
+fn resent_patch_does_not_undo_a_later_freeze() {
+    let (_cluster, http) = start_cluster();
+    for field in ["debits_frozen", "credits_frozen"] {
+        let send_patch = |key, is_frozen| {
+            http.send_request("PATCH /v1/accounts/1", key, json!({field: is_frozen}))
+        };
+        send_patch(Some(field), false).expect_status(200);
+        send_patch(None, true).expect_status(200);
+        assert_eq!(send_patch(None, false).expect_status(400)["field"], "Idempotency-Key");
+        send_patch(Some(field), false).expect_status(200);
+        assert_eq!(http.get_path("/v1/accounts/1").body[field], true);
+    }
+}
+
+#[test]
 fn freeze_under_load_governs_the_block_that_its_reply_names() {
     let (cluster, http) = start_cluster();
     cluster.run_json("mint --to 1 --amount 1000000000");
