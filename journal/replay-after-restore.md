@@ -41,3 +41,18 @@ All balances and limits were then equal to the origin's.
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | `peak` | 1,000,660 | 10,271 | 0 | 0 | 32 s | 11 s | 464 MiB |
 | `contended` | 1,003,187 | 38,850 | 12,530 | 0 | 57 s | 15 s | 644 MiB |
+
+## Rows that lack legs
+
+A CSV row is one leg, so a filter or an interruption can shorten a payment unnoticed, and its replay would use up the ID. A column `leg_count` in every export
+would be exact, but changes the input of every CSV consumer. Instead only a filtered export gets a column, and a file's last transfer needs `--to-block`.
+
+## Refused settlements
+
+A cancel stores no key, so a caller's retry of a refused settlement could commit under the next index.
+
+| Option | Verdict |
+| --- | --- |
+| The same ID, code and reference, with legs that must fail | History and the reply would show an amount or an asset that nobody sent. |
+| The key under a second derived ID | A permanent addition to the encoding, and a further lookup in every client. |
+| The unchanged transfer, while its account's debit cap is 0 | Chosen. It is a second kind of suspension, so an interrupted run ends it too. |

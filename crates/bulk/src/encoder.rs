@@ -47,7 +47,7 @@ impl RowEncoder {
 
     /// # Panics
     ///
-    /// In CSV, unless `row` is a flat struct that skips no field.
+    /// In CSV, unless `row` is a flat struct with as many fields as the earlier rows.
     pub fn encode_row(&mut self, row: &impl Serialize) {
         match self {
             Self::Csv(writer) => writer.serialize(row).expect("rows are flat and of equal length"),

@@ -46,8 +46,9 @@ pub fn encode_balance_header(format: Format) -> Vec<u8> {
     format.encode_header(BALANCE_COLUMNS)
 }
 
-pub fn encode_payment_header(format: Format) -> Vec<u8> {
-    format.encode_header(PAYMENT_COLUMNS)
+pub fn encode_payment_header(format: Format, accounts: &[AccountId]) -> Vec<u8> {
+    let filter_columns = if accounts.is_empty() { "" } else { ",omitted_leg_count" };
+    format.encode_header(&format!("{PAYMENT_COLUMNS}{filter_columns}"))
 }
 
 /// Yields every account as of the current block, in no particular order.
@@ -107,7 +108,10 @@ fn encode_blocks(blocks: &[DecidedBlock], accounts: &HashSet<AccountId>, format:
             let omitted_leg_count = remove_other_legs(&mut payment, accounts);
             record_count += 1;
             match format {
-                Format::Csv => encode_csv_rows(&mut encoder, &payment, &timestamp),
+                Format::Csv => {
+                    let count = omitted_leg_count.or((!accounts.is_empty()).then_some(0));
+                    encode_csv_rows(&mut encoder, &payment, &timestamp, count)
+                }
                 Format::JsonLines => {
                     payment.timestamp = Some(timestamp.clone());
                     encoder.encode_row(&PaymentLine { payment, omitted_leg_count });
@@ -154,10 +158,18 @@ struct PaymentRow<'a> {
     code: Option<u16>,
     reference: Option<Decimal<u128>>,
     timestamp: &'a str,
+    /// In all rows of a filtered export.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    omitted_leg_count: Option<usize>,
 }
 
 /// Encodes one row per leg.
-fn encode_csv_rows(encoder: &mut RowEncoder, payment: &PaymentResponse, timestamp: &str) {
+fn encode_csv_rows(
+    encoder: &mut RowEncoder,
+    payment: &PaymentResponse,
+    timestamp: &str,
+    omitted_leg_count: Option<usize>,
+) {
     let mut row = PaymentRow {
         id: &payment.id,
         kind: payment.operation_type.as_str(),
@@ -172,6 +184,7 @@ fn encode_csv_rows(encoder: &mut RowEncoder, payment: &PaymentResponse, timestam
         code: payment.code,
         reference: payment.reference,
         timestamp,
+        omitted_leg_count,
     };
     if payment.legs.is_empty() {
         encoder.encode_row(&row);

@@ -17,6 +17,7 @@ use serde_json::{Map, Value};
 use crate::BulkError;
 use crate::rows::{Columns, RowReader, decode_text};
 
+/// Only a filtered export has the last one.
 const CSV_COLUMNS: &[&str] = &[
     "id",
     "kind",
@@ -30,6 +31,7 @@ const CSV_COLUMNS: &[&str] = &[
     "account",
     "code",
     "reference",
+    "omitted_leg_count",
 ];
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -47,6 +49,10 @@ pub enum Omission {
     Legs,
     #[error("its repeated CSV rows may be equal legs, or the rows that a resumed export repeats")]
     LegCount,
+    #[error(
+        "it ends a CSV file, so an interrupted export may have omitted legs; pass the last complete block as --to-block"
+    )]
+    FinalLegs,
 }
 
 #[derive(Deserialize)]
@@ -139,7 +145,7 @@ fn read_csv(
 ) -> Result<Vec<SavedOutcome>, BulkError> {
     let columns = Columns {
         names: CSV_COLUMNS,
-        required_names: CSV_COLUMNS,
+        required_names: &CSV_COLUMNS[..CSV_COLUMNS.len() - 1],
         required_integer_name: None,
         ignored_names,
         asset_codes: Vec::new(),
@@ -156,6 +162,11 @@ fn read_csv(
         }
         let body = &outcomes.last().expect("a row was added").stored.operation.body;
         body.validate().map_err(|error| create_error(error.to_string()))?;
+    }
+    if let Some(last) = outcomes.last_mut()
+        && matches!(last.stored.operation.body, Body::Transfer { .. })
+    {
+        last.omission.get_or_insert(Omission::FinalLegs);
     }
     Ok(outcomes)
 }

@@ -45,8 +45,7 @@ pub fn remove_partial_stdout_line() -> io::Result<()> {
     while length > 0 {
         let start = length.saturating_sub(buffer.len() as u64);
         let bytes = &mut buffer[..(length - start) as usize];
-        // The inherited descriptor is write-only.
-        File::open("/dev/stdout")?.read_exact_at(bytes, start)?;
+        read_stdout_at(bytes, start)?;
         if let Some(index) = bytes.iter().rposition(|&byte| byte == b'\n') {
             length = start + index as u64 + 1;
             break;
@@ -58,6 +57,16 @@ pub fn remove_partial_stdout_line() -> io::Result<()> {
         file.seek(SeekFrom::End(0))?;
     }
     Ok(())
+}
+
+/// Returns 0 unless stdout is a regular file.
+pub fn get_stdout_length() -> io::Result<u64> {
+    get_stdout_file()?.map_or(Ok(0), |file| Ok(file.metadata()?.len()))
+}
+
+pub fn read_stdout_at(buffer: &mut [u8], offset: u64) -> io::Result<()> {
+    // The inherited descriptor is write-only.
+    File::open("/dev/stdout")?.read_exact_at(buffer, offset)
 }
 
 /// Returns `None` unless stdout is a regular file.

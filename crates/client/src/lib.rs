@@ -62,7 +62,7 @@ pub use results::{AccountAtBlock, AccountsAtBlock, BatchResult, SubmitResult};
 pub use scan::AccountScan;
 pub use settlement::{
     LegPortion, MAX_SETTLEMENT_COUNT, PaymentLeg, Settlement, SettlementError, SettlementRequest,
-    SettlementState,
+    SettlementState, find_settled_payment,
 };
 use uuid::{ContextV7, Timestamp, Uuid};
 

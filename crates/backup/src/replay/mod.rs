@@ -11,13 +11,13 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use anyhow::{bail, ensure};
 use mergeledger_executor::compute_first_shard;
 use mergeledger_types::{
-    Account, AccountId, BlockNumber, Body, Limits, Operation, Refusal, RefusalReason, ShardCount,
-    StoredOperation,
+    Account, AccountId, BlockNumber, Body, Limits, Operation, PaymentId, Refusal, RefusalReason,
+    ShardCount, StoredOperation,
 };
 
 pub use self::model::{LedgerModel, list_named_accounts};
 use self::model::{Side, Usage, compute_deltas, compute_headroom};
-use self::suspension::UNBOUNDED_RANGE;
+use self::suspension::SuspensionKind;
 pub use self::suspension::{Suspension, SuspensionPhase};
 
 /// A block whose payments need more steps gets suspensions instead.
@@ -37,7 +37,7 @@ pub struct ReplayStep {
 pub struct ReplayPlan {
     /// A step starts once the previous one is decided.
     pub steps: Vec<ReplayStep>,
-    /// Refusals whose cause holds before no step. The last step cancels their IDs instead.
+    /// Refusals whose cause holds before no step. The last steps refuse them for another reason.
     pub cancelled_refusals: Vec<StoredOperation>,
     pub suspension_count: usize,
 }
@@ -63,8 +63,12 @@ impl ReplayPlanner {
         Self { model, shard_count, suspensions, refusals: Vec::new(), plan: ReplayPlan::default() }
     }
 
-    /// The IDs of `saved` must be distinct, and unused in the ledger.
-    pub fn create_plan(mut self, saved: Vec<StoredOperation>) -> anyhow::Result<ReplayPlan> {
+    /// The IDs of `saved` must be distinct, and unused in the ledger. `settlements` has the refused ones.
+    pub fn create_plan(
+        mut self,
+        saved: Vec<StoredOperation>,
+        settlements: &BTreeSet<PaymentId>,
+    ) -> anyhow::Result<ReplayPlan> {
         let mut blocks: BTreeMap<_, Vec<_>> =
             self.suspensions.keys().map(|suspension| (suspension.block, Vec::new())).collect();
         for stored in saved {
@@ -80,7 +84,10 @@ impl ReplayPlanner {
         }
         let create_cancel =
             |stored: &StoredOperation| Operation { id: stored.operation.id, body: Body::Cancel };
-        self.push_step(late_refusals.iter().map(create_cancel).collect());
+        let (settlements, others): (Vec<_>, Vec<_>) =
+            late_refusals.iter().partition(|stored| settlements.contains(&stored.operation.id));
+        self.push_step(others.into_iter().map(create_cancel).collect());
+        self.refuse_settlements(&settlements)?;
         Ok(ReplayPlan { cancelled_refusals: late_refusals, ..self.plan })
     }
 
@@ -101,11 +108,26 @@ impl ReplayPlanner {
         }
         self.plan_account_operations(block, account_operations)?;
         self.plan_payments(&mut payments, REFUSAL_PRIORITY_STEP_COUNT);
-        self.start_suspensions(block, &payments);
+        self.suspend_ranges(block, &payments);
         self.plan_payments(&mut payments, 0);
         payments.iter().try_for_each(|payment| self.check_commit(block, payment))?;
         ensure!(payments.is_empty(), "the payments of block {block} exceed a cap per block");
-        self.end_suspensions(block)
+        self.end_suspensions(|it| (it.block, it.kind) == (block, SuspensionKind::Range))
+    }
+
+    /// A cancel would not store their keys, so a caller's retry could commit.
+    fn refuse_settlements(&mut self, settlements: &[&StoredOperation]) -> anyhow::Result<()> {
+        let (kind, mut suspensions) = (SuspensionKind::Debits, BTreeMap::new());
+        for StoredOperation { operation, outcome } in settlements {
+            let Body::Transfer { legs, .. } = &operation.body else {
+                panic!("settlement {} is not a transfer", operation.id)
+            };
+            let (block, account) = (outcome.get_block(), legs[0].from);
+            suspensions.insert(account, Suspension { block, account, kind });
+        }
+        self.start_suspensions(suspensions.into_values());
+        self.push_step(settlements.iter().map(|stored| stored.operation.clone()).collect());
+        self.end_suspensions(|suspension| suspension.kind == kind)
     }
 
     /// An account gets one operation per step: its creation, and then its updates in their order.
@@ -185,32 +207,44 @@ impl ReplayPlanner {
         }
     }
 
-    fn start_suspensions(&mut self, block: BlockNumber, payments: &[Operation]) {
-        let (mut usage, mut ranges) = (Usage::default(), BTreeSet::new());
+    fn suspend_ranges(&mut self, block: BlockNumber, payments: &[Operation]) {
+        let (mut usage, mut suspensions) = (Usage::default(), BTreeSet::new());
         payments.iter().for_each(|payment| usage.add_payment(&payment.body));
-        for ((id, side), amounts) in usage.0 {
-            if let Some(account @ Account { limits, .. }) = self.model.accounts.get(&id)
-                && amounts.net > compute_headroom(account, side)
-                && (limits.floor, limits.ceiling) != UNBOUNDED_RANGE
+        for ((account, side), amounts) in usage.0 {
+            if self
+                .model
+                .accounts
+                .get(&account)
+                .is_some_and(|it| amounts.net > compute_headroom(it, side))
             {
-                ranges.insert((Suspension { block, account: id }, (limits.floor, limits.ceiling)));
+                suspensions.insert(Suspension { block, account, kind: SuspensionKind::Range });
             }
         }
+        self.start_suspensions(suspensions);
+    }
+
+    /// Their accounts must be distinct. Omits those that would change nothing.
+    fn start_suspensions(&mut self, suspensions: impl IntoIterator<Item = Suspension>) {
         let (mut records, mut starts) = (Vec::new(), Vec::new());
-        for (suspension, range) in ranges {
-            let record = suspension.create_update(SuspensionPhase::Record, range);
-            self.suspensions.insert(suspension, record.body.clone());
-            records.push(record);
-            starts.push(suspension.create_update(SuspensionPhase::Start, UNBOUNDED_RANGE));
+        for suspension in suspensions {
+            if let Some(&Account { limits, .. }) = self.model.accounts.get(&suspension.account)
+                && !suspension.kind.is_in_effect(limits)
+            {
+                let [record, start] = suspension.create_updates(limits);
+                self.suspensions.insert(suspension, record.body.clone());
+                records.push(record);
+                starts.push(start);
+            }
         }
         self.plan.suspension_count += starts.len();
         self.push_step(records);
         self.push_step(starts);
     }
 
-    fn end_suspensions(&mut self, block: BlockNumber) -> anyhow::Result<()> {
+    fn end_suspensions(&mut self, is_due: impl Fn(&Suspension) -> bool) -> anyhow::Result<()> {
         let mut step = Vec::new();
-        for (suspension, body) in self.suspensions.extract_if(.., |key, _| key.block == block) {
+        for (suspension, body) in self.suspensions.extract_if(.., |key, _| is_due(key)) {
+            let block = suspension.block;
             let Account { id, balance, .. } = self.model.accounts[&suspension.account];
             ensure!(
                 self.model.predict_refusal(&body, &Usage::default()).is_none(),

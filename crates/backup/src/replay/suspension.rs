@@ -1,24 +1,52 @@
-//! Suspends an account's floor and ceiling while the payments of one saved block are submitted.
+//! Suspends limits of an account while some operations of one saved block are submitted.
 //!
-//! The feed does not record the order in which a block's payments funded each other, and finding one
-//! is NP-hard. The three updates have derived IDs, so a later run can end an interrupted suspension.
+//! The three updates have derived IDs, so a later run can end an interrupted suspension.
 
 use std::collections::BTreeSet;
 
 use mergeledger_protocol::encode;
 use mergeledger_types::{
-    AccountId, BlockNumber, Body, LimitsPatch, Operation, PaymentId, StoredOperation,
+    AccountId, BlockNumber, Body, Limits, LimitsPatch, Operation, PaymentId, StoredOperation,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::model::{LedgerModel, list_named_accounts};
 
-pub(super) const UNBOUNDED_RANGE: (i64, i64) = (i64::MIN, i64::MAX);
-
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Suspension {
     pub(super) block: BlockNumber,
     pub(super) account: AccountId,
+    pub(super) kind: SuspensionKind,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum SuspensionKind {
+    /// Lifts the floor and the ceiling. The feed does not record the order in which a block's payments
+    /// funded each other, and finding one is NP-hard.
+    Range,
+    /// Sets the debit cap to 0, so that the ledger stores a settlement and its key with a refusal.
+    Debits,
+}
+
+impl SuspensionKind {
+    pub fn is_in_effect(self, limits: Limits) -> bool {
+        self.suspend_limits(limits) == limits
+    }
+
+    fn suspend_limits(self, limits: Limits) -> Limits {
+        match self {
+            Self::Range => Limits { floor: i64::MIN, ceiling: i64::MAX, ..limits },
+            Self::Debits => Limits { debit_cap_per_block: Some(0), ..limits },
+        }
+    }
+
+    fn create_patch(self, limits: Limits) -> LimitsPatch {
+        let LimitsPatch { floor, ceiling, debit_cap_per_block, .. } = limits.into();
+        match self {
+            Self::Range => LimitsPatch { floor, ceiling, ..LimitsPatch::default() },
+            Self::Debits => LimitsPatch { debit_cap_per_block, ..LimitsPatch::default() },
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -35,26 +63,36 @@ impl Suspension {
         saved: impl Iterator<Item = &'a StoredOperation>,
         model: &LedgerModel,
     ) -> BTreeSet<Self> {
-        let is_unbounded = |id: &AccountId| {
-            let limits = model.accounts.get(id).map(|account| account.limits);
-            limits.is_some_and(|limits| (limits.floor, limits.ceiling) == UNBOUNDED_RANGE)
-        };
-        let list_suspensions = |stored: &StoredOperation| {
-            let block = stored.outcome.get_block();
-            let accounts = list_named_accounts(&stored.operation.body).into_iter();
-            accounts.filter(is_unbounded).map(move |account| Self { block, account })
-        };
-        saved.flat_map(list_suspensions).collect()
+        let mut candidates = BTreeSet::new();
+        for stored in saved {
+            let (block, ids) =
+                (stored.outcome.get_block(), list_named_accounts(&stored.operation.body));
+            for account in ids.iter().filter_map(|id| model.accounts.get(id)) {
+                let kinds = [SuspensionKind::Range, SuspensionKind::Debits].into_iter();
+                let kinds = kinds.filter(|kind| kind.is_in_effect(account.limits));
+                candidates.extend(kinds.map(|kind| Self { block, account: account.id, kind }));
+            }
+        }
+        candidates
     }
 
     pub fn derive_id(self, phase: SuspensionPhase) -> PaymentId {
-        PaymentId(xxh3_128(&encode(&("suspension", self.block, self.account, phase as u8))))
+        let Self { block, account, kind } = self;
+        PaymentId(xxh3_128(&encode(&("suspension", block, account, kind as u8, phase as u8))))
     }
 
-    pub(super) fn create_update(self, phase: SuspensionPhase, range: (i64, i64)) -> Operation {
-        let patch =
-            LimitsPatch { floor: Some(range.0), ceiling: Some(range.1), ..LimitsPatch::default() };
-        let body = Body::UpdateAccount { account: self.account, patch };
-        Operation { id: self.derive_id(phase), body }
+    /// Returns the record and the start, for an account that has `limits`.
+    pub(super) fn create_updates(self, limits: Limits) -> [Operation; 2] {
+        let phases = [
+            (SuspensionPhase::Record, limits),
+            (SuspensionPhase::Start, self.kind.suspend_limits(limits)),
+        ];
+        phases.map(|(phase, limits)| Operation {
+            id: self.derive_id(phase),
+            body: Body::UpdateAccount {
+                account: self.account,
+                patch: self.kind.create_patch(limits),
+            },
+        })
     }
 }

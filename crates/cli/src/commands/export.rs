@@ -103,7 +103,8 @@ async fn print_payments(
         "--to-block is after the current block {current_block}; pass --follow to wait for it"
     );
     let last_block = to_block.or((!follow).then_some(current_block));
-    let first_block = start_output(format, cursor.as_ref(), from_block, current_block)?;
+    let header = encode_payment_header(format, &accounts);
+    let first_block = start_output(&header, cursor.as_ref(), from_block, current_block)?;
     let chunks =
         export_payments(client, format, PaymentFilter { first_block, last_block, accounts });
     let Some(cursor) = &cursor else {
@@ -124,7 +125,7 @@ async fn print_payments(
 
 /// Prints the header, or prepares the output of an earlier run. Returns the first block to print.
 fn start_output(
-    format: Format,
+    header: &[u8],
     cursor: Option<&ExportCursor>,
     from_block: BlockNumber,
     current_block: BlockNumber,
@@ -149,7 +150,7 @@ fn start_output(
         cursor.write_block(block)?;
         return Ok(block + 1);
     }
-    write_stdout(&encode_payment_header(format))?;
+    write_stdout(header)?;
     if let Some(cursor) = cursor {
         // From here on a rerun resumes, and so does not repeat the header.
         cursor.write_block(from_block.saturating_sub(1))?;
@@ -168,7 +169,9 @@ async fn write_chunks(
     let mut chunks = pin!(chunks);
     let mut record_count = 0;
     while let Some(chunk) = chunks.try_next().await? {
-        write_stdout(&chunk.bytes)?;
+        write_stdout(
+            cursor.map_or(Ok(&chunk.bytes[..]), |it| it.skip_printed_rows(&chunk.bytes))?,
+        )?;
         if let Some((cursor, block)) = cursor.zip(chunk.last_block) {
             cursor.write_block(block)?;
         }

@@ -42,6 +42,27 @@ fn resumed_export_replaces_a_truncated_row() {
     assert!(cluster.read_file("feed") == expected, "{}", cluster.read_file("feed"));
 }
 
+#[test]
+fn resumed_export_skips_only_the_rows_that_its_output_has() {
+    let cluster = start_cluster();
+    append_to_feed(&cluster, "", 0);
+    let (cursor, prefix) = (cluster.read_file("cursor"), cluster.read_file("feed"));
+    for amount in [124, 125] {
+        cluster.run_json(&format!("pay --from 1 --to 2 --amount {amount}"));
+    }
+    let complete = cluster.run_text("export payments", 0);
+    let resume_export = |output: &str| {
+        cluster.write_file("cursor", &cursor);
+        cluster.write_file("feed", output);
+        append_to_feed(&cluster, "", 0);
+        cluster.read_file("feed")
+    };
+    assert_eq!(resume_export(&complete), complete);
+    assert_eq!(resume_export(&complete[..complete.rfind(",125,").unwrap()]), complete);
+    let edited = prefix.clone() + "another line\n";
+    assert_eq!(resume_export(&edited), edited + &complete[prefix.len()..]);
+}
+
 /// Starts a new feed, and sends SIGTERM while the follower is stopped after its first output.
 /// Returns whether the cursor was still before `first_block` then.
 fn terminate_follower(cluster: &TestCluster, options: &str, first_block: u64) -> bool {

@@ -183,12 +183,16 @@ fn interrupted_suspension_is_ended_by_the_next_run() {
     assert!(copy.run_text("backup replay repeated.csv", 1).contains("may be equal legs"));
 
     copy.write_file("rows.csv", CSV_HEADER.to_owned() + &rows.concat());
-    let process = BackgroundProcess::spawn(&mut copy.create_command("backup replay rows.csv"));
+    let process = BackgroundProcess::spawn(
+        &mut copy.create_command("backup replay rows.csv --to-block 9000"),
+    );
     wait_until("the floor is suspended", || {
         copy.run_text("account get 2 --json", 0).contains(&i64::MIN.to_string())
     });
     drop(process);
-    wait_until("the replay ends", || copy.run_command("backup replay rows.csv").status.success());
+    wait_until("the replay ends", || {
+        copy.run_command("backup replay rows.csv --to-block 9000").status.success()
+    });
     let accounts = LedgerContent::read(&copy).accounts.into_values();
     let expected = [10, 0, 0].map(|balance| (balance, Limits::default()));
     assert_eq!(Vec::from_iter(accounts.map(|account| (account.balance, account.limits))), expected);
@@ -224,9 +228,53 @@ fn retried_settlements_apply_once_after_a_replay() {
     assert!(copy.run_text("backup replay all.csv", 1).contains("the file is empty"));
     save_export(&origin, &copy, "all.csv", "");
     copy.write_file("all.csv", copy.read_file("all.csv").replace('\n', ",memo\r\n"));
-    copy.run_json("backup replay all.csv --ignore-column memo");
+    copy.run_json("backup replay all.csv --ignore-column memo --to-block 900000");
     refunds.iter().rev().for_each(|refund| drop(copy.run_json(refund)));
     assert_eq!(assert_is_reproduced(&copy, &origin), 0);
+}
+
+#[test]
+fn csv_rows_that_may_lack_legs_use_up_no_id() {
+    let (origin, copy) = create_origin_and_copy(SMALL_CLUSTER, SMALL_CLUSTER);
+    let block = &origin.run_json("pay --from 2 --to 1 --amount 4 --leg 2:3:5")["block"];
+    save_export(&origin, &copy, "filtered.csv", "--account 1");
+    save_export(&origin, &copy, "all.csv", "");
+    let rows = copy.read_file("all.csv");
+    copy.write_file("truncated.csv", &rows[..=rows.trim_end().rfind('\n').unwrap()]);
+    let text = copy.run_text(&format!("backup replay filtered.csv --to-block {block}"), 1);
+    assert!(text.contains("lacks legs"), "{text}");
+    let text = copy.run_text("backup replay truncated.csv", 1);
+    assert!(text.contains("may have omitted legs"), "{text}");
+
+    save_export(&origin, &copy, "payer.csv", "--account 2");
+    copy.run_json(&format!("backup replay filtered.csv payer.csv --to-block {block}"));
+    assert_eq!(assert_is_reproduced(&copy, &origin), 0);
+}
+
+#[test]
+fn settlement_whose_refusal_cannot_be_reproduced_keeps_its_key() {
+    let (origin, copy) =
+        create_origin_and_copy(SMALL_CLUSTER, "--nodes 1 --shards 1 --block-interval 1s");
+    let refund = "payment refund order --key first --amount 4";
+    origin.run_json("pay --id order --from 2 --to 1 --amount 10 --asset 1");
+    origin.run_json("account freeze 1");
+    origin.run_text(refund, 3);
+    // Without the freeze, the refusal is one that only the other payments of its block caused.
+    let rows =
+        origin.run_text("export payments --format jsonl", 0).replace("account_frozen", "contended");
+    let rows = rows.lines().filter(|row| !row.contains("update_account"));
+    copy.write_file("all.jsonl", Vec::from_iter(rows).join("\n"));
+
+    let replay = "backup replay all.jsonl --cancel-refusals";
+    let get_merchant = || copy.run_json_lines("account get 1", 0).remove(0).to_string();
+    let process = BackgroundProcess::spawn(&mut copy.create_command(replay));
+    wait_until("the debits are suspended", || {
+        get_merchant().contains(r#""debit_cap_per_block":"0""#)
+    });
+    drop(process);
+    wait_until("the replay ends", || copy.run_command(replay).status.success());
+    assert!(copy.run_text(refund, 3).contains("debit_cap_exceeded"));
+    copy.run_json("payment refund order --key second --amount 10");
 }
 
 #[test]
@@ -242,5 +290,5 @@ fn refusals_that_would_offset_each_other_stay_refused() {
         )
     });
     copy.write_file("rows.csv", CSV_HEADER.to_owned() + &rows.concat());
-    assert_eq!(copy.run_json("backup replay rows.csv")["refused"], 2);
+    assert_eq!(copy.run_json("backup replay rows.csv --to-block 9000")["refused"], 2);
 }

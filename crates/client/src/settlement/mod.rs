@@ -32,6 +32,11 @@ pub struct Settlement {
     pub is_replay: bool,
 }
 
+/// Returns the payment that `operation` settles. For a plain transfer, it may return an unused ID.
+pub fn find_settled_payment(operation: &Operation) -> Option<PaymentId> {
+    SettlementRecord::decode_operation(operation).map(|record| record.payment)
+}
+
 impl Client {
     /// Refunds or captures part of the committed transfer `payment`. `key` has one outcome among
     /// the settlements of that payment, so a repeat is safe, and an attempt after a refusal needs

@@ -8,9 +8,9 @@ use mergeledger_backup::{
     LedgerModel, ReplayPlan, ReplayPlanner, ReplayStep, Suspension, SuspensionPhase,
     list_named_accounts,
 };
-use mergeledger_bulk::saved_outcomes::{SavedOutcome, read_saved_outcomes};
-use mergeledger_client::{Client, Consistency, SubmitResult};
-use mergeledger_types::{BlockNumber, Body, Principal, Role, StoredOperation};
+use mergeledger_bulk::saved_outcomes::{Omission, SavedOutcome, read_saved_outcomes};
+use mergeledger_client::{Client, Consistency, SubmitResult, find_settled_payment};
+use mergeledger_types::{BlockNumber, Body, PaymentId, Principal, Role, StoredOperation};
 use serde::Serialize;
 use tokio::task::block_in_place;
 
@@ -29,10 +29,11 @@ pub struct Arguments {
     /// Output of `export payments`, or rows or pages of /v1/feed, in any order; rows may repeat
     #[arg(value_name = "FILE", required = true)]
     files: Vec<PathBuf>,
-    /// Ignore the rows after this block
+    /// The last block that the files have completely; later rows are ignored
     #[arg(long, value_name = "BLOCK")]
     to_block: Option<BlockNumber>,
-    /// Refuse an ID as `cancelled` if its saved reason for a refusal cannot be reproduced
+    /// If the reason of a refusal cannot be reproduced, refuse its ID as `cancelled`, or a settlement
+    /// as `debit_cap_exceeded`
     #[arg(long)]
     cancel_refusals: bool,
     /// Discard this column or JSON field; may be repeated
@@ -74,7 +75,7 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
     let verb = if arguments.dry_run { "Would reproduce" } else { "Reproduced" };
     let text = format!(
         "{verb} {committed} commits and {refused} refusals, of which {cancelled_refusals} change \
-         their reason to cancelled. The ledger already had {already_stored} operations."
+         their reason. The ledger already had {already_stored} operations."
     );
     print_result(options, &report, text)?;
     Ok(ExitStatus::Success)
@@ -122,12 +123,13 @@ async fn create_plan(
     let (already_stored, committed) = (saved_count - pending.len(), pending.len() - refused);
     let planner =
         ReplayPlanner::new(model, details.map(|details| details.shard_count), suspensions);
-    let plan = block_in_place(|| planner.create_plan(pending))?;
+    let settlements = find_refused_settlements(client, &pending).await?;
+    let plan = block_in_place(|| planner.create_plan(pending, &settlements))?;
     let cancelled_refusals = plan.cancelled_refusals.len();
     if let Some(first) = plan.cancelled_refusals.first().filter(|_| !arguments.cancel_refusals) {
         bail!(
             "the reason of {cancelled_refusals} refusal(s) cannot be reproduced, such as that of {} \
-             ({}); pass --cancel-refusals to refuse these IDs as cancelled",
+             ({}); pass --cancel-refusals to refuse these IDs for another reason",
             first.operation.id,
             format_outcome(&first.outcome)
         );
@@ -147,9 +149,12 @@ fn read_distinct_outcomes(arguments: &Arguments) -> anyhow::Result<Vec<SavedOutc
                 .with_context(|| path.display().to_string())?,
         );
     }
-    saved.retain(|saved| {
-        arguments.to_block.is_none_or(|last| saved.stored.outcome.get_block() <= last)
-    });
+    if let Some(last_block) = arguments.to_block {
+        saved.retain(|saved| saved.stored.outcome.get_block() <= last_block);
+        for saved in &mut saved {
+            saved.omission.take_if(|omission| *omission == Omission::FinalLegs);
+        }
+    }
     // The first row of an ID is complete if any is.
     saved.sort_unstable_by_key(|saved| (saved.stored.operation.id, saved.omission));
     for rows in saved.chunk_by(|left, right| left.stored.operation.id == right.stored.operation.id)
@@ -183,6 +188,30 @@ async fn find_open_suspensions(
     Ok(candidates.into_iter().zip(updates.chunks(phases.len())).filter_map(find_record).collect())
 }
 
+/// `pending` must be sorted by ID.
+async fn find_refused_settlements(
+    client: &Client,
+    pending: &[StoredOperation],
+) -> anyhow::Result<BTreeSet<PaymentId>> {
+    let refusals = pending.iter().filter(|stored| stored.outcome.get_refusal().is_some());
+    let candidates = Vec::from_iter(
+        refusals.filter_map(|it| Some((it.operation.id, find_settled_payment(&it.operation)?))),
+    );
+    let mut settlements = BTreeSet::new();
+    for candidates in candidates.chunks(MAX_CALL_ITEM_COUNT) {
+        let payments = Vec::from_iter(candidates.iter().map(|&(_, payment)| payment));
+        let found = client.find_payments(&payments, Consistency::Current).await?;
+        for (&(id, payment), found) in candidates.iter().zip(found) {
+            if found.is_some()
+                || pending.binary_search_by_key(&payment, |it| it.operation.id).is_ok()
+            {
+                settlements.insert(id);
+            }
+        }
+    }
+    Ok(settlements)
+}
+
 /// Returns the operations whose IDs are unused. Fails if the ledger contradicts another one.
 async fn remove_stored_operations(
     client: &Client,
@@ -197,7 +226,10 @@ async fn remove_stored_operations(
             match (found, saved.omission) {
                 (None, None) => pending.push(saved.stored),
                 (None, Some(omission)) => {
-                    bail!("operation {id} is incomplete: {omission}; add a file with its JSON row")
+                    let block = saved.stored.outcome.get_block();
+                    bail!(
+                        "operation {id} of block {block} has no complete JSON row, and {omission}"
+                    )
                 }
                 (Some(found), _) => ensure!(
                     is_reproduction(&found, &saved),
