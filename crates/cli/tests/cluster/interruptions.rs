@@ -124,7 +124,10 @@ fn cursor_is_bound_to_its_lineage_and_filter() {
         append_to_feed(&cluster, &format!("{filter} --from-block 3"), 1).contains("would skip")
     );
     append_to_feed(&cluster, filter, 0);
-    assert_eq!(cluster.read_file("feed"), cluster.run_text("export payments", 0));
+    assert_eq!(
+        cluster.read_file("feed"),
+        cluster.run_text(&format!("export payments {filter}"), 0)
+    );
 }
 
 #[test]
