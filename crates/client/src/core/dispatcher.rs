@@ -185,8 +185,9 @@ impl Dispatcher {
             _ if tracked.is_expired(now, self.min_remaining_time) => true,
             TaskState::Queued { .. } => false,
             TaskState::Backoff { until } => now >= until,
-            TaskState::InFlight(Attempt { node, start_time, .. }) => {
-                now - start_time > expected_latency || failed_nodes.contains(&node)
+            TaskState::InFlight(attempt) => {
+                now - self.get_wait_start_time(attempt) > expected_latency
+                    || failed_nodes.contains(&attempt.node)
             }
         };
         let mut late_nodes = Vec::new();
@@ -207,6 +208,13 @@ impl Dispatcher {
             self.retain_silent_nodes(now, &mut late_nodes);
         }
         late_nodes
+    }
+
+    /// Only a healthy node gets additional time for deferred operations.
+    fn get_wait_start_time(&self, attempt: Attempt) -> MonotonicTime {
+        let is_extended = attempt.start_time > attempt.creation_time
+            && self.router.get_health_state(attempt.node) == HealthState::Healthy;
+        if is_extended { attempt.start_time } else { attempt.creation_time }
     }
 
     /// Says why a batch was still queued.
@@ -360,7 +368,7 @@ impl Dispatcher {
         let is_batch = tracked.task.get_kind() == TaskKind::Batch;
         let is_timed_out =
             now - attempt.start_time > tracked.get_attempt_timeout(self.get_block_interval());
-        let is_skipped = is_batch && attempt.start_time < self.progress.settled_time;
+        let is_skipped = is_batch && self.get_wait_start_time(attempt) < self.progress.settled_time;
         if is_skipped {
             self.router.get_link(attempt.node).health.record_skipped_batch(now);
         }
@@ -379,11 +387,8 @@ impl Dispatcher {
             || is_slow_read
             || has_better_replica && (is_skipped || condition >= HealthState::Failing);
         // Each of these needs a new failure of a node, which bounds them without a budget.
-        let is_failover = match alternative_condition {
-            Some(HealthState::Healthy) => condition >= HealthState::Slow,
-            Some(HealthState::Recovering) => condition >= HealthState::Failing,
-            _ => false,
-        };
+        let is_failover = condition >= HealthState::Failing
+            && alternative_condition.is_some_and(|other| other <= HealthState::Recovering);
         let budget = &mut self.retry_budgets[shard.to_index()];
         if is_lost && (!is_batch || is_failover || budget.allow_retry(now, attempt.creation_time)) {
             tracing::trace!(is_batch, is_timed_out, is_skipped, ?condition, "resending a request");

@@ -107,6 +107,19 @@ fn partial_answer_for_an_old_block_does_not_delay_the_resend() {
 }
 
 #[test]
+fn suspected_node_gets_no_additional_time_for_deferred_operations() {
+    let mut harness = start_load(3, 1000);
+    harness.run_for(1000);
+    let block = harness.cluster.finished_block;
+    harness.cluster.faults.insert(FIRST_NODE, Fault::CheckStuck(block));
+    harness.run_load(100, 1);
+    harness.cluster.faults.insert(FIRST_NODE, Fault::RecentLag);
+    harness.run_load(300, 1);
+    let latency_millis = harness.get_max_latency_millis(0);
+    assert!(latency_millis < 1300, "latency_millis is {latency_millis}");
+}
+
+#[test]
 fn current_block_request_leaves_a_node_that_skipped_a_batch() {
     let mut harness = start_load(3, 1000);
     harness.cluster.faults.insert(FIRST_NODE, Fault::LeaderUnreachable);
@@ -130,14 +143,14 @@ fn first_retry_avoids_a_replica_that_is_behind() {
 #[test]
 fn retried_read_leaves_a_node_that_reports_a_lag() {
     let mut harness = start_load(3, 1000);
+    harness.run_for(1000);
     let create_fault = |lag| Fault::ExecutionStuck(BlockNumber(0), lag);
-    harness.link_faults.insert(FIRST_NODE, LinkFault::Paused);
+    harness.cluster.faults.insert(FIRST_NODE, Fault::Rejecting(Rejection::Unavailable));
     harness.cluster.faults.insert(NodeId(2), create_fault(LagState::Current));
     let ids: Vec<_> = (0..50).map(PaymentId).collect();
     let call = harness.core.find_payments(harness.get_time(), &ids, Consistency::Session);
-    harness.run_for(100);
-    harness.link_faults.insert(FIRST_NODE, LinkFault::Killed);
-    harness.run_for(100);
+    harness.run_for(200);
+    assert!(!harness.replies.contains_key(&call));
     harness.cluster.faults.insert(NodeId(2), create_fault(LagState::Recovering));
     harness.run_for(600);
     assert!(harness.replies.get(&call).is_some_and(Result::is_ok));
