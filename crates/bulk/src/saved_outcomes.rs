@@ -74,7 +74,7 @@ struct SavedRow {
     limits: Option<Value>,
     code: Option<Decimal<u16>>,
     reference: Option<Decimal<u128>>,
-    omitted_leg_count: Option<u8>,
+    omitted_leg_count: Option<Decimal<u16>>,
 }
 
 #[derive(Clone, Copy, Deserialize)]
@@ -208,7 +208,7 @@ fn parse_row(row: Value) -> Result<SavedOutcome, String> {
     let has_limits =
         matches!(body, Body::UpdateAccount { .. }) || body.get_created_account().is_some();
     let omission = match row.omitted_leg_count {
-        Some(1..) => Some(Omission::Legs),
+        Some(Decimal(1..)) => Some(Omission::Legs),
         _ => (has_limits && row.limits.is_none()).then_some(Omission::Limits),
     };
     let operation = Operation { id, body };
