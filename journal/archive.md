@@ -95,6 +95,25 @@ With one path on three different disks, the cluster was healthy and `backup crea
 that missed the proposed object wrote its own copy, and voted for that. Now only the proposer writes a missing object again, for as long as it is a
 replica. The cost is one header read per verification.
 
+## Reads that wait for the archive
+
+**Problem.** After the first long run, an export and a replay of the first minute both timed out without a row. And `bursts`, which repeats 5% old IDs,
+fell from 650,000/s to almost nothing once those IDs were deleted locally.
+
+| Cause, by the code | Change |
+| --- | --- |
+| A lane's job ends with its longest task, and one task looked up all IDs of a query, one request after another. A query behind it was rejected after 1 s. | A task has one query, or the IDs of about eight blocks. A lookup keeps its state between tasks. A query may wait for 30 s. |
+| The client resent an unanswered request after 3 s, and the node kept the earlier copies. | The node says which operations wait for the archive. The client then only probes the node if it is silent. |
+| A batch with one waiting ID looked skipped, so the client suspected the node. A failed read rejected the whole batch as `unavailable`. | The node fails single operations. The client retries only those, after 0.1, 0.4, 1.6 and then 5 s. |
+| A call held all its `max_pending_count` permits until its last result. | Each result releases one. |
+| Timeouts covered a whole lookup, or one page of one shard. | A lookup's deadline moves with each finished task, and an export's with each page of any shard. |
+| A lookup read its blocks' filters and then their pages. Both reads span most of the object if every block has an ID. | Filters are read only if an ID can be in more than three blocks. |
+
+A submission's timeout stays exact, because a gateway's limits depend on it. `import` resends instead, while replays arrive.
+
+Rejected: a heartbeat per waiting batch, which would be about 400,000 batches after 30 s of an outage at 2M/s. And an immediate `unknown`, because a sibling
+may still have the blocks.
+
 ## Long runs on 16 machines
 
 16 one-core VMs, 40M accounts, 2 GiB of local history each. The archive was MinIO on five or six two-core VMs, which were saturated. One run each. The

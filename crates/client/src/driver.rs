@@ -36,7 +36,7 @@ struct State {
 pub type ResultChunk = (Vec<(u32, SubmitResult)>, Option<Box<ClientError>>);
 
 pub enum Waiter {
-    Results(mpsc::UnboundedSender<ResultChunk>),
+    Results { sender: mpsc::UnboundedSender<ResultChunk>, pending_count: usize },
     Reply(oneshot::Sender<Result<Reply, ClientError>>),
 }
 
@@ -141,7 +141,11 @@ impl Driver {
                 ClientOutput::Disconnect { node } => _ = state.links.remove(&node),
                 ClientOutput::Send { node, frame } => _ = state.links[&node].frames.send(frame),
                 ClientOutput::Results { call, results, unknown_cause, is_last } => {
-                    if let (Waiter::Results(sender), _) = &state.waiters[&call] {
+                    if let Some((Waiter::Results { sender, pending_count }, Some(permit))) =
+                        state.waiters.get_mut(&call)
+                    {
+                        *pending_count -= results.len();
+                        drop(permit.split(permit.num_permits().saturating_sub(*pending_count)));
                         _ = sender.send((results, unknown_cause.map(Box::new)));
                     }
                     if is_last {

@@ -7,7 +7,8 @@ use std::{collections::VecDeque, ops::Range};
 use mergeledger_protocol::batch::decode_batches;
 use mergeledger_protocol::client::{Answer, BlockSelector, ExportedBlock, Query};
 use mergeledger_types::{AccountId, BlockNumber, DecidedBlock, OperationTable, ShardId};
-use tokio::{sync::mpsc, task::JoinSet};
+use tokio::sync::{mpsc, watch};
+use tokio::{task::JoinSet, time::timeout};
 
 use crate::{Client, ClientError};
 
@@ -148,15 +149,16 @@ impl PaymentFeed {
 
 impl Prefetch {
     fn start(source: &PageSource, pages: &[ShardPage]) -> Self {
-        let mut tasks = JoinSet::new();
+        let (mut tasks, progress) = (JoinSet::new(), watch::Sender::new(()));
         let start_task = |page: &ShardPage| {
             let (sender, receiver) = mpsc::channel(PREFETCHED_PAGE_COUNT);
             let (source, shard, mut block) = (source.clone(), page.shard, page.end_block);
+            let progress = progress.clone();
             tasks.spawn(async move {
                 while !source.is_past_end(block)
                     && let Ok(slot) = sender.reserve().await
                 {
-                    let result = source.fetch_page(shard, block).await;
+                    let result = source.fetch_page_until_stall(shard, block, &progress).await;
                     let Ok(page) = &result else { return slot.send(result) };
                     block = page.end_block;
                     slot.send(result);
@@ -171,6 +173,30 @@ impl Prefetch {
 impl PageSource {
     fn is_past_end(&self, block: BlockNumber) -> bool {
         self.last_block.is_some_and(|last_block| block > last_block)
+    }
+
+    /// Times out only if no user of `progress` gets a page, because they may share a slow archive.
+    async fn fetch_page_until_stall(
+        &self,
+        shard: ShardId,
+        first_block: BlockNumber,
+        progress: &watch::Sender<()>,
+    ) -> Result<ShardPage, ClientError> {
+        let mut receiver = progress.subscribe();
+        let wait_for_stall =
+            async { while timeout(self.client.get_timeout(), receiver.changed()).await.is_ok() {} };
+        let retry_fetch = async {
+            loop {
+                match self.fetch_page(shard, first_block).await {
+                    Err(ClientError::Timeout) => {}
+                    result => return result.inspect(|_| progress.send_replace(())),
+                }
+            }
+        };
+        tokio::select! {
+            result = retry_fetch => result,
+            () = wait_for_stall => Err(ClientError::Timeout),
+        }
     }
 
     /// Waits for `first_block`, which the page then covers.

@@ -12,6 +12,7 @@ const DEFAULT_TIMEOUT_BLOCK_COUNT: u32 = 10;
 pub struct ClientOptions {
     /// After this long, an operation without an outcome is `Unknown` and any other call fails.
     /// The default is [`Self::AUTOMATIC_TIMEOUT`]. Any other value applies exactly.
+    /// For a lookup of IDs that only the archive holds, it counts from the last progress.
     pub timeout: Duration,
     /// The row that serves this client while its nodes are healthy. The default is random.
     pub preferred_row: Option<u8>,
@@ -19,7 +20,8 @@ pub struct ClientOptions {
     /// of up to 8 nodes, 2 for up to 128, and 1 above that. A node with many clients allows fewer.
     /// See `journal/client-batching.md`.
     pub flushes_per_block: Option<u32>,
-    /// Bounds the operations and read keys of unfinished calls, at about 60 bytes per operation.
+    /// Bounds the operations without a result and the keys of unfinished reads,
+    /// at about 60 bytes per operation.
     pub max_pending_count: usize,
 }
 

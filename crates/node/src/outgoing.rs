@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
-use mergeledger_protocol::client::{Answer, Rejection, RequestId, Response};
+use mergeledger_protocol::client::{Answer, ArchiveReadState, Rejection, RequestId, Response};
 use mergeledger_protocol::peer::{PeerFrame, PeerMessage, ReplicaMessage};
 use mergeledger_types::{Lineage, NodeId, ShardId};
 
@@ -66,6 +66,16 @@ impl Outgoing {
 
     pub fn send_rejection(&mut self, address: ReplyAddress, rejection: Rejection) {
         self.send_response(address, Response::Rejected(rejection));
+    }
+
+    /// `indices` is empty for a query.
+    pub fn send_archive_state(
+        &mut self,
+        address: ReplyAddress,
+        state: ArchiveReadState,
+        indices: Vec<u32>,
+    ) {
+        self.send_response(address, Response::ArchiveRead { state, indices });
     }
 
     /// Rejects each distinct address once.
@@ -166,6 +176,7 @@ fn estimate_response_bytes(response: &Response) -> usize {
         },
         Response::Config(config) => 32 * (config.shards.len() + config.nodes.len()),
         Response::Status(_) | Response::Restore(_) => 512,
+        Response::ArchiveRead { indices, .. } => 2 * indices.len(),
         Response::Trace(traces) => 64 * traces.len(),
         Response::CurrentBlock(_)
         | Response::Administered

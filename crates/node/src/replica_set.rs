@@ -19,6 +19,8 @@ use crate::scrub::Scrub;
 
 /// Keys that one query job reads, so that bulk queries leave the lane to others regularly.
 const QUERY_JOB_COST: usize = 1 << 15;
+/// One per thread of the lane.
+const ARCHIVE_READ_TASK_COUNT: usize = 16;
 
 pub(crate) struct ReplicaSet {
     replicas: BTreeMap<ShardId, Replica>,
@@ -170,12 +172,7 @@ impl ReplicaSet {
                     replica.create_cross_check_task(),
                 ]
             }),
-            Lane::ArchiveRead => self.create_tasks_in_turn(lane, |replica| {
-                [
-                    replica.create_archive_id_check_task(),
-                    replica.create_query_task(lane, &mut cost_budget, context),
-                ]
-            }),
+            Lane::ArchiveRead => self.create_archive_read_tasks(context),
             Lane::Transfer => {
                 replicas.filter_map(|replica| replica.create_transfer_task(context)).collect()
             }
@@ -202,6 +199,20 @@ impl ReplicaSet {
         self.scrub.record_step(context.now, step);
         context.counters.scrubbed_bytes += step.read_bytes;
         context.counters.scrub_corruption_count += u64::from(step.corrupt_file_name.is_some());
+    }
+
+    /// Every replica gets the same number of tasks, as far as it has work.
+    fn create_archive_read_tasks(&mut self, context: &Context) -> Vec<ReplicaTask> {
+        let (mut tasks, mut previous_count) = (Vec::new(), None);
+        while tasks.len() < ARCHIVE_READ_TASK_COUNT
+            && previous_count.replace(tasks.len()) != Some(tasks.len())
+        {
+            for replica in self.iter_mut() {
+                tasks.extend(replica.create_archive_id_check_task());
+                tasks.extend(replica.create_archive_query_task(context));
+            }
+        }
+        tasks
     }
 
     /// A search locks every shard's store, so one that finds no task is repeated only after a tick.

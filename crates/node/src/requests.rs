@@ -162,8 +162,13 @@ impl RequestHandler {
                     .request_current_block(self.control.register_request(address, context.now)?);
             }
             Request::Query { shard, block, query } => {
-                let query =
-                    PendingQuery { address, selector: block, query, arrival_time: context.now };
+                let query = PendingQuery {
+                    address,
+                    selector: block,
+                    query,
+                    arrival_time: context.now,
+                    lookup: None,
+                };
                 find_active_replica(roles.replicas, shard)?.queue_query(query, context)?;
             }
             Request::Submit { shard, batch } => {

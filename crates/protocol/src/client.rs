@@ -139,6 +139,35 @@ pub enum Response {
         outcomes: Vec<(u32, Outcome)>,
     },
     Restore(RestoreProgress),
+    /// The query, or these operations of the batch, need the archive. Other operations go on.
+    ArchiveRead {
+        state: ArchiveReadState,
+        indices: Vec<u32>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ArchiveReadState {
+    /// A result or `Failed` follows, possibly after many seconds.
+    Queued,
+    /// A lookup has resolved more of its IDs.
+    Advanced,
+    /// No result follows. The node itself still serves.
+    Failed,
+}
+
+impl ResponseFrame {
+    /// Replaces the responses that client protocol `version` lacks.
+    pub fn convert_to_version(&mut self, version: u16) {
+        self.responses.retain_mut(|(_, response)| match response {
+            _ if version >= 3 => true,
+            Response::ArchiveRead { state: ArchiveReadState::Failed, .. } => {
+                *response = Response::Rejected(Rejection::Unavailable);
+                true
+            }
+            _ => !matches!(response, Response::ArchiveRead { .. }),
+        });
+    }
 }
 
 /// The result of one position of a block that is not a first commit in that block.

@@ -31,6 +31,7 @@ const RESPONSE_BYTES: usize = size_of::<(RequestId, Response)>();
 /// The driver's side of a connection. Dropping it closes the connection.
 pub(crate) struct ClientHandle {
     pub principal: Principal,
+    version: u16,
     responses: Arc<SendQueue<ResponseFrame>>,
     slot: ConnectionSlot,
     certificate_status: watch::Sender<CertificateStatus>,
@@ -50,7 +51,8 @@ impl ClientHandle {
         self.certificate_status.send_if_modified(|current| mem::replace(current, status) != status);
     }
 
-    pub fn send_responses(&self, frame: ResponseFrame) -> Result<(), QueueFull> {
+    pub fn send_responses(&self, mut frame: ResponseFrame) -> Result<(), QueueFull> {
+        frame.convert_to_version(self.version);
         if *self.certificate_status.borrow() == CertificateStatus::Valid {
             self.slot.record_use();
         }
@@ -88,12 +90,13 @@ pub(crate) async fn serve_client(
     connection: Connection,
     inputs: &InputSender,
 ) {
-    let Connection { principal, mut reader, mut writer, .. } = connection;
+    let Connection { principal, version, mut reader, mut writer, .. } = connection;
     let id = slot.id;
     let responses = SendQueue::new(MAX_QUEUE_BYTES);
     let (certificate_status, mut status) = watch::channel(CertificateStatus::Unchecked);
     let handle = ClientHandle {
         principal,
+        version,
         responses: Arc::clone(&responses),
         slot: slot.clone(),
         certificate_status,

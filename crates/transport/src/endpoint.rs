@@ -33,6 +33,8 @@ pub struct Connection {
     /// The remote's verified identity.
     pub principal: Principal,
     pub purpose: Purpose,
+    /// The negotiated version of the protocol of `purpose`.
+    pub version: u16,
     pub reader: FrameReader,
     pub writer: FrameWriter,
 }
@@ -119,14 +121,12 @@ impl Endpoint {
 
     fn create_connection(&self, stream: TlsStream) -> Result<Connection, TransportError> {
         let (socket, session) = stream.get_ref();
-        let is_negotiated = |purpose: &Purpose| {
-            session
-                .alpn_protocol()
-                .is_some_and(|name| name.starts_with(get_name_prefix(*purpose).as_bytes()))
-        };
-        let purpose =
-            [Purpose::Peer, Purpose::Bulk, Purpose::Client].into_iter().find(is_negotiated);
-        let purpose = purpose.ok_or(TransportError::OtherVersion)?;
+        let name = String::from_utf8_lossy(session.alpn_protocol().unwrap_or_default());
+        let parse_name =
+            |purpose| Some((purpose, name.strip_prefix(get_name_prefix(purpose))?.parse().ok()?));
+        let protocol =
+            [Purpose::Peer, Purpose::Bulk, Purpose::Client].into_iter().find_map(parse_name);
+        let (purpose, version) = protocol.ok_or(TransportError::OtherVersion)?;
         let certificate = session.peer_certificates().and_then(<[_]>::first);
         let principal = read_principal(certificate.expect("both sides require a certificate"))?;
         if purpose != Purpose::Client && !matches!(principal, Principal::Node(_)) {
@@ -140,7 +140,7 @@ impl Endpoint {
         // Requests have a bounded size. A stored block, which nodes send, has none.
         let reads_requests = purpose == Purpose::Client && matches!(stream, TlsStream::Server(_));
         let (reader, writer) = split_stream(stream, self.max_frame_bytes, !reads_requests);
-        Ok(Connection { principal, purpose, reader, writer })
+        Ok(Connection { principal, purpose, version, reader, writer })
     }
 }
 

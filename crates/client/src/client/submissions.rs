@@ -85,7 +85,8 @@ impl Client {
         match permit {
             Ok(permit) => {
                 let driver = self.handle.drivers.select_submission_driver(operations.len());
-                driver.start_call(Waiter::Results(sender), Some(permit), |core, now| {
+                let waiter = Waiter::Results { sender, pending_count: operations.len() };
+                driver.start_call(waiter, Some(permit), |core, now| {
                     core.submit_for_caller(now, self.caller, &operations)
                 })
             }

@@ -1,6 +1,6 @@
 //! The table of unfinished calls: constant-time lookup without hashing, and expiry in call order.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use mergeledger_types::MonotonicTime;
 
@@ -18,11 +18,15 @@ pub struct CallTable<T> {
     first_slot: Slot,
     /// The first entry is always occupied, and deadlines never decrease.
     entries: VecDeque<Option<Box<(MonotonicTime, T)>>>,
+    /// The calls whose deadline was extended. They are not in `entries`.
+    extended_calls: BTreeMap<Slot, (MonotonicTime, T)>,
+    extended_deadlines: BTreeSet<(MonotonicTime, Slot)>,
 }
 
 impl<T> Default for CallTable<T> {
     fn default() -> Self {
-        Self { first_slot: 0, entries: VecDeque::new() }
+        let (entries, extended_calls, extended_deadlines) = Default::default();
+        Self { first_slot: 0, entries, extended_calls, extended_deadlines }
     }
 }
 
@@ -33,13 +37,28 @@ impl<T> CallTable<T> {
         slot
     }
 
+    /// Does nothing if the call has ended.
+    pub fn extend_deadline(&mut self, slot: Slot, deadline: MonotonicTime) {
+        if let Some(call) = self.remove_call(slot) {
+            self.extended_calls.insert(slot, (deadline, call));
+            self.extended_deadlines.insert((deadline, slot));
+        }
+    }
+
     #[inline]
     pub fn get_call(&mut self, slot: Slot) -> Option<&mut T> {
-        Some(&mut self.get_entry(slot)?.as_mut()?.1)
+        match self.entries.get_mut(self.get_index(slot)) {
+            Some(Some(entry)) => Some(&mut entry.1),
+            _ => Some(&mut self.extended_calls.get_mut(&slot)?.1),
+        }
     }
 
     pub fn remove_call(&mut self, slot: Slot) -> Option<T> {
-        let (_, call) = *self.get_entry(slot)?.take()?;
+        if let Some((deadline, call)) = self.extended_calls.remove(&slot) {
+            self.extended_deadlines.remove(&(deadline, slot));
+            return Some(call);
+        }
+        let (_, call) = *self.entries.get_mut(self.get_index(slot))?.take()?;
         while self.entries.pop_front_if(|entry| entry.is_none()).is_some() {
             self.first_slot = self.first_slot.wrapping_add(1);
         }
@@ -47,16 +66,21 @@ impl<T> CallTable<T> {
     }
 
     pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
-        Some(self.entries.front()?.as_ref()?.0)
+        self.find_next_expiry().map(|(deadline, _)| deadline)
     }
 
     pub fn remove_expired_call(&mut self, now: MonotonicTime) -> Option<T> {
-        self.get_next_deadline().filter(|&deadline| deadline <= now)?;
-        self.remove_call(self.first_slot)
+        let (_, slot) = self.find_next_expiry().filter(|&(deadline, _)| deadline <= now)?;
+        self.remove_call(slot)
+    }
+
+    fn find_next_expiry(&self) -> Option<(MonotonicTime, Slot)> {
+        let first = self.entries.iter().flatten().next().map(|entry| (entry.0, self.first_slot));
+        first.into_iter().chain(self.extended_deadlines.first().copied()).min()
     }
 
     #[inline]
-    fn get_entry(&mut self, slot: Slot) -> Option<&mut Option<Box<(MonotonicTime, T)>>> {
-        self.entries.get_mut(slot.wrapping_sub(self.first_slot) as usize)
+    fn get_index(&self, slot: Slot) -> usize {
+        slot.wrapping_sub(self.first_slot) as usize
     }
 }

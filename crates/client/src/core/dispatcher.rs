@@ -1,6 +1,6 @@
 //! Sends each task until it is answered, fails or expires.
 //!
-//! A retry carries the same bytes as the first attempt, and the first answer to any attempt counts.
+//! All attempts of a task carry the same bytes, and the first answer to any attempt counts.
 //! A rejected attempt is retried at once, and then with backoff. An unanswered attempt may still
 //! execute, so its retry adds load; it needs evidence against the node, and a healthy replica or a retry
 //! budget.
@@ -75,7 +75,14 @@ impl Dispatcher {
         let history = AttemptHistory::default();
         self.tasks.insert(
             self.last_task_id,
-            TrackedTask { task, state, attempt_count: 0, failed_node: None, history },
+            TrackedTask {
+                task,
+                state,
+                attempt_count: 0,
+                failed_node: None,
+                history,
+                archive_states: Vec::new(),
+            },
         );
         self.queue_task(self.last_task_id);
     }
@@ -120,8 +127,37 @@ impl Dispatcher {
         let block_count = last_block.saturating_sub(self.progress.finished_block.0).0 as u32;
         let previous_time = self.detach_task(id).map_or(now, |attempt| attempt.start_time);
         let start_time = previous_time.max(now + self.get_block_interval() * block_count);
-        self.get_tracked_task(id).state =
-            TaskState::InFlight(Attempt { node, creation_time: now, start_time, item_count: 0 });
+        self.get_tracked_task(id).state = TaskState::InFlight(Attempt {
+            node,
+            creation_time: now,
+            start_time,
+            item_count: 0,
+            is_waiting_for_archive: false,
+        });
+    }
+
+    /// Keeps a task in flight for as long as its node answers probes.
+    pub fn wait_for_archive(&mut self, id: TaskId) {
+        let attempt = self.detach_task(id).expect("the task is in flight");
+        let tracked = self.get_tracked_task(id);
+        let (start_time, is_waiting_for_archive) = (tracked.task.deadline, true);
+        tracked.state = TaskState::InFlight(Attempt {
+            start_time,
+            item_count: 0,
+            is_waiting_for_archive,
+            ..attempt
+        });
+    }
+
+    /// Retries a task in flight whose archive read failed, without suspecting its node. It gets a new
+    /// ID, because the indices of a batch may have changed.
+    pub fn postpone_task(&mut self, now: MonotonicTime, id: TaskId) {
+        let Attempt { node, .. } = self.detach_task(id).expect("the task is in flight");
+        let mut tracked = self.tasks.remove(&id).expect("the task exists");
+        let until = now + self.backoff.draw_archive_delay(tracked.attempt_count);
+        (tracked.state, tracked.failed_node) = (TaskState::Backoff { until }, Some(node));
+        self.last_task_id += 1;
+        self.tasks.insert(self.last_task_id, tracked);
     }
 
     /// Retries a task in flight, or fails it if a retry cannot help.
@@ -181,10 +217,17 @@ impl Dispatcher {
             .filter(|(_, link)| link.health.is_losing_requests())
             .map(|(node, _)| node)
             .collect();
+        let silent_nodes: Vec<_> = (self.router.iter_links())
+            .filter(|(_, link)| link.health.is_silent(now, expected_latency))
+            .map(|(node, _)| node)
+            .collect();
         let is_due = |tracked: &TrackedTask| match tracked.state {
             _ if tracked.is_expired(now, self.min_remaining_time) => true,
             TaskState::Queued { .. } => false,
             TaskState::Backoff { until } => now >= until,
+            TaskState::InFlight(Attempt { node, is_waiting_for_archive: true, .. }) => {
+                silent_nodes.binary_search(&node).is_ok()
+            }
             TaskState::InFlight(attempt) => {
                 now - self.get_wait_start_time(attempt) > expected_latency
                     || failed_nodes.contains(&attempt.node)
@@ -214,7 +257,11 @@ impl Dispatcher {
     fn get_wait_start_time(&self, attempt: Attempt) -> MonotonicTime {
         let is_extended = attempt.start_time > attempt.creation_time
             && self.router.get_health_state(attempt.node) == HealthState::Healthy;
-        if is_extended { attempt.start_time } else { attempt.creation_time }
+        if is_extended || attempt.is_waiting_for_archive {
+            attempt.start_time
+        } else {
+            attempt.creation_time
+        }
     }
 
     /// Says why a batch was still queued.
@@ -317,7 +364,7 @@ impl Dispatcher {
         builder: &mut FrameBuilder,
     ) -> usize {
         self.detach_task(id);
-        let TrackedTask { task, state, attempt_count, history, .. } =
+        let TrackedTask { task, state, attempt_count, history, archive_states, .. } =
             self.tasks.get_mut(&id).expect("the task exists");
         let item_count = task.get_item_count();
         if task.get_kind() == TaskKind::Batch {
@@ -326,9 +373,15 @@ impl Dispatcher {
                 item_count as u64 * u64::from(*attempt_count > 0);
         }
         *attempt_count = attempt_count.wrapping_add(1);
+        archive_states.clear();
         history.add_attempt(self.progress.finished_block);
-        *state =
-            TaskState::InFlight(Attempt { node, creation_time: now, start_time: now, item_count });
+        *state = TaskState::InFlight(Attempt {
+            node,
+            creation_time: now,
+            start_time: now,
+            item_count,
+            is_waiting_for_archive: false,
+        });
         builder.push_request(
             join_request_id(id, *attempt_count),
             task.request.clone(),
@@ -418,7 +471,9 @@ impl Dispatcher {
         };
         tracked.state = TaskState::Queued { node };
         let (link, kind) = (self.router.get_link(node), tracked.task.get_kind());
-        let is_urgent_retry = tracked.failed_node.is_some() && link.pacer.get_period() == 1;
+        let is_urgent_retry = tracked.failed_node.is_some()
+            && tracked.archive_states.is_empty()
+            && link.pacer.get_period() == 1;
         link.is_urgent |= kind == TaskKind::Control || is_urgent_retry;
         link.get_queue(kind).insert_task(tracked.task.get_caller(), id, tracked.task.get_cost());
     }
@@ -427,7 +482,7 @@ impl Dispatcher {
         self.tasks.iter().filter(|(_, tracked)| is_selected(tracked)).map(|(&id, _)| id).collect()
     }
 
-    fn get_tracked_task(&mut self, id: TaskId) -> &mut TrackedTask {
+    pub fn get_tracked_task(&mut self, id: TaskId) -> &mut TrackedTask {
         self.tasks.get_mut(&id).expect("the task exists")
     }
 

@@ -147,7 +147,7 @@ impl ClientCore {
             options.preferred_row.unwrap_or_else(|| random.random_range(0..config.row_count));
         let default_shard = ShardId(random.random_range(0..shard_count.0));
         Self {
-            session: Session::new(role, shard_count),
+            session: Session::new(role, shard_count, options.timeout),
             default_shard,
             dispatcher: Dispatcher::new(
                 Router::new(config, preferred_row),

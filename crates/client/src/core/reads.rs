@@ -173,6 +173,12 @@ impl Reads {
         }
     }
 
+    pub fn extend_deadlines(&mut self, origins: &[Origin], deadline: MonotonicTime) {
+        for run in origins.chunk_by(|left, right| left.slot == right.slot) {
+            self.calls.extend_deadline(run[0].slot, deadline);
+        }
+    }
+
     pub fn fail_calls(&mut self, selector: BlockSelector, origins: &[Origin], error: &ClientError) {
         for origin in origins {
             if self.get_current_call(origin.slot, selector).is_some() {

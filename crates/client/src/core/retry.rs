@@ -10,6 +10,7 @@ use rand::rngs::SmallRng;
 const IMMEDIATE_RETRY_COUNT: u16 = 2;
 const MIN_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_millis(400);
+const MAX_ARCHIVE_BACKOFF: Duration = Duration::from_secs(5);
 const BUDGET_PERIOD: Duration = Duration::from_secs(3);
 
 pub struct Backoff(pub SmallRng);
@@ -19,6 +20,12 @@ impl Backoff {
     pub fn draw_retry_delay(&mut self, attempt_count: u16) -> Option<Duration> {
         let exponent = attempt_count.checked_sub(IMMEDIATE_RETRY_COUNT + 1)?.min(8);
         Some(self.add_jitter((MIN_BACKOFF * (2 << exponent)).min(MAX_BACKOFF)))
+    }
+
+    /// Grows quickly, because retries share the credit with new operations, and outages are long.
+    pub fn draw_archive_delay(&mut self, attempt_count: u16) -> Duration {
+        let factor = 1 << (2 * attempt_count.min(8));
+        self.add_jitter((MIN_BACKOFF * factor).min(MAX_ARCHIVE_BACKOFF))
     }
 
     /// Returns how long to send nothing to a node that has rejected work.

@@ -5,7 +5,9 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use mergeledger_protocol::client::{OperationResult, Rejection, Request, RequestId, Response};
+use mergeledger_protocol::client::{
+    ArchiveReadState, OperationResult, Rejection, Request, RequestId, Response,
+};
 use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, Role, ShardCount, ShardId};
 
@@ -23,6 +25,7 @@ const CONFIG_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
 pub struct Session {
     pub submissions: Submissions,
     pub reads: Reads,
+    timeout: Duration,
     newest_block: Option<BlockNumber>,
     replies: Vec<ClientOutput>,
     /// A node that has shown a newer configuration, or has answered `WrongNode`.
@@ -31,10 +34,11 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(role: Role, shard_count: ShardCount) -> Self {
+    pub fn new(role: Role, shard_count: ShardCount, timeout: Duration) -> Self {
         Self {
             submissions: Submissions::new(role, shard_count),
             reads: Reads::new(shard_count),
+            timeout,
             newest_block: None,
             replies: Vec::new(),
             config_source: None,
@@ -96,7 +100,7 @@ impl Session {
         let response = if is_stale { Response::Rejected(Rejection::Unavailable) } else { response };
         match response {
             // The rejection of an abandoned attempt says nothing about the current one.
-            Response::Rejected(_)
+            Response::Rejected(_) | Response::ArchiveRead { .. }
                 if attempt_number != tracked.attempt_count || tracked.get_attempt().is_none() => {}
             Response::Rejected(rejection) => {
                 if rejection == Rejection::WrongNode {
@@ -109,6 +113,9 @@ impl Session {
             }
             Response::Executed { .. } | Response::Resolved { .. } | Response::Replayed { .. } => {
                 self.handle_outcomes(now, dispatcher, node, id, &response)
+            }
+            Response::ArchiveRead { state, indices } => {
+                self.handle_archive_state(now, dispatcher, id, state, &indices)
             }
             _ => {
                 let task = dispatcher.finish_task(node, id);
@@ -185,6 +192,48 @@ impl Session {
             dispatcher.finish_task(node, id);
         } else {
             dispatcher.record_partial_answer(now, node, id, newest_block.unwrap_or_default());
+            self.update_archive_wait(now, dispatcher, id);
+        }
+    }
+
+    fn handle_archive_state(
+        &mut self,
+        now: MonotonicTime,
+        dispatcher: &mut Dispatcher,
+        id: TaskId,
+        state: ArchiveReadState,
+        indices: &[u32],
+    ) {
+        let tracked = dispatcher.get_tracked_task(id);
+        match (&tracked.task.owner, state) {
+            (Owner::Batch { origins, .. }, _) => {
+                tracked.archive_states.resize(origins.len(), None);
+                indices
+                    .iter()
+                    .for_each(|&index| tracked.archive_states[index as usize] = Some(state));
+                self.update_archive_wait(now, dispatcher, id);
+            }
+            (_, ArchiveReadState::Failed) => dispatcher.postpone_task(now, id),
+            (Owner::Read(_, origins), ArchiveReadState::Advanced) => {
+                tracked.task.deadline = now + self.timeout;
+                self.reads.extend_deadlines(origins, tracked.task.deadline);
+                dispatcher.wait_for_archive(id);
+            }
+            _ => dispatcher.wait_for_archive(id),
+        }
+    }
+
+    /// Takes effect once every pending operation of the batch needs the archive.
+    fn update_archive_wait(&mut self, now: MonotonicTime, dispatcher: &mut Dispatcher, id: TaskId) {
+        let tracked = dispatcher.get_tracked_task(id);
+        match self.submissions.find_archive_state(tracked) {
+            Some(ArchiveReadState::Failed) => {
+                self.submissions.retain_pending_operations(&mut tracked.task);
+                tracked.history.remove_attempt();
+                dispatcher.postpone_task(now, id);
+            }
+            Some(_) => dispatcher.wait_for_archive(id),
+            None => {}
         }
     }
 

@@ -5,15 +5,15 @@
 
 use std::mem;
 
-use mergeledger_protocol::batch::{MAX_BATCH_OPERATION_COUNT, encode_batches};
-use mergeledger_protocol::client::{OperationResult, Request};
+use mergeledger_protocol::batch::{MAX_BATCH_OPERATION_COUNT, decode_batches, encode_batches};
+use mergeledger_protocol::client::{ArchiveReadState, OperationResult, Request};
 use mergeledger_protocol::flow::compute_batch_cost;
 use mergeledger_types::{
     BlockNumber, MonotonicTime, OperationRow, OperationTable, Outcome, Role, ShardCount, ShardId,
 };
 
 use super::calls::{CallTable, Origin, Slot};
-use super::task::{AttemptHistory, Owner, Target, Task};
+use super::task::{AttemptHistory, Owner, Target, Task, TrackedTask};
 use super::{CallId, CallerId, ClientOutput};
 use crate::{ClientError, SubmitResult};
 
@@ -195,6 +195,40 @@ impl Submissions {
             let call = self.calls.get_call(origin.slot);
             call.is_some_and(|call| call.is_pending[origin.index as usize])
         })
+    }
+
+    /// Returns `None` unless every pending operation has an archive state, and `Failed` only if all
+    /// have failed.
+    pub fn find_archive_state(&mut self, tracked: &TrackedTask) -> Option<ArchiveReadState> {
+        let Owner::Batch { origins, .. } = &tracked.task.owner else { return None };
+        let mut batch_state = None;
+        for (&origin, &state) in origins.iter().zip(&tracked.archive_states) {
+            if self.has_pending_operation(&[origin])
+                && (state? != ArchiveReadState::Failed || batch_state.is_none())
+            {
+                batch_state = state;
+            }
+        }
+        batch_state
+    }
+
+    /// Removes the operations that have a result from `task`, which must be a batch.
+    pub fn retain_pending_operations(&mut self, task: &mut Task) {
+        let (Request::Submit { shard, batch }, Owner::Batch { caller, origins, .. }) =
+            (&task.request, &task.owner)
+        else {
+            panic!("the task is not a batch");
+        };
+        let mut operations = OperationTable::default();
+        decode_batches(batch, &mut operations).expect("the client encoded the batch");
+        let mut stage = Stage { caller: *caller, deadline: task.deadline, ..Stage::default() };
+        for (index, &origin) in origins.iter().enumerate() {
+            if self.has_pending_operation(&[origin]) {
+                stage.operations.push_from(&operations, index);
+                stage.origins.push(origin);
+            }
+        }
+        *task = stage.seal_batch(*shard);
     }
 
     /// Delivers the recorded results, then ends the calls whose deadline is at most `expiry_time`.

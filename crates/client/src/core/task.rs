@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use mergeledger_protocol::client::{Answer, BlockSelector, Query, Request, RequestId, Response};
+use mergeledger_protocol::client::{
+    Answer, ArchiveReadState, BlockSelector, Query, Request, RequestId, Response,
+};
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
 
 use super::calls::{Origin, Slot};
@@ -83,6 +85,8 @@ pub struct Attempt {
     pub creation_time: MonotonicTime,
     /// The attempt's part of the queue's `in_flight_count`.
     pub item_count: usize,
+    /// The node has answered all but what waits for the archive, so it is not late.
+    pub is_waiting_for_archive: bool,
 }
 
 pub struct TrackedTask {
@@ -92,6 +96,8 @@ pub struct TrackedTask {
     /// The node of the last attempt, if the next one should go elsewhere.
     pub failed_node: Option<NodeId>,
     pub history: AttemptHistory,
+    /// By operation index, for the current attempt. Empty unless an operation needs the archive.
+    pub archive_states: Vec<Option<ArchiveReadState>>,
 }
 
 /// The attempts of a batch that may execute. The cluster reports the second one to execute as a
@@ -191,6 +197,10 @@ impl Task {
                 Request::Submit { .. },
                 Response::Resolved { outcomes } | Response::Replayed { outcomes },
             ) => outcomes.iter().all(|entry| self.has_operation(entry.0)),
+            (
+                Request::Submit { .. } | Request::Query { .. },
+                Response::ArchiveRead { indices, .. },
+            ) => indices.iter().all(|&index| self.has_operation(index)),
             (Request::GetCurrentBlock, Response::CurrentBlock(_))
             | (Request::GetConfig, Response::Config(_))
             | (Request::Ping, Response::Pong)

@@ -10,6 +10,7 @@ use mergeledger_protocol::client::OperationResult;
 use mergeledger_storage::{MemoryLookup, ShardStore, StorageError};
 use mergeledger_types::{BlockNumber, PaymentId, StoredOperation};
 
+use super::archive_queue::count_task_ids;
 use super::batch_part::{BatchPart, Exceptions};
 #[cfg(feature = "planted-bugs")]
 use crate::planted_bugs::{PlantedBug, is_planted};
@@ -152,9 +153,16 @@ impl IdCheckResult {
         let list_results = |results: &[Option<_>]| -> Exceptions {
             (0..).zip(results).filter_map(|(index, result)| Some((index, (*result)?))).collect()
         };
-        let mut cold_parts: Vec<_> = (cold_indices.chunks(COLD_PART_ID_COUNT))
-            .map(|indices| part.select_operations(&operations, indices))
-            .collect();
+        let (mut cold_parts, mut remaining) = (Vec::new(), cold_indices);
+        while !remaining.is_empty() {
+            let ids = remaining.iter().map(|&index| part.ids[index as usize]);
+            let id_count = match self.scope {
+                LookupScope::Disk => count_task_ids(ids),
+                _ => ids.len().min(COLD_PART_ID_COUNT),
+            };
+            cold_parts.push(part.select_operations(&operations, &remaining[..id_count]));
+            remaining = &remaining[id_count..];
+        }
 
         // Stored results share the batch's first response, which saves a frame.
         let mut needs_answer = has_stored_id;

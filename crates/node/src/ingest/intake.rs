@@ -6,10 +6,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 
-use mergeledger_protocol::client::Rejection;
+use mergeledger_protocol::client::{ArchiveReadState, Rejection};
 use mergeledger_types::BlockNumber;
 
-use super::archive_queue::ArchiveQueue;
+use super::archive_queue::{ArchiveQueue, send_archive_states};
 use super::batch_part::BatchPart;
 use super::id_check::{COLD_PART_ID_COUNT, IdCheckResult, LookupScope};
 use crate::context::Context;
@@ -118,6 +118,11 @@ impl Intake {
         self.archive_queue.take_task_parts()
     }
 
+    pub fn expire_archive_parts(&mut self, context: &mut Context) {
+        let parts = self.archive_queue.take_expired_parts(context.now);
+        send_archive_states(&parts, ArchiveReadState::Failed, &mut context.outgoing);
+    }
+
     pub fn handle_check_result(&mut self, result: IdCheckResult, context: &mut Context) {
         match result.scope {
             LookupScope::Memory => self.checking_cost = None,
@@ -136,8 +141,17 @@ impl Intake {
         let max_bytes =
             context.limits.max_cold_queue_bytes / context.feed.config.count_replicas_per_node();
         if result.scope == LookupScope::Disk {
-            rejected_parts.extend(self.archive_queue.queue_parts(result.cold_parts, max_bytes));
-        } else if result.scope == LookupScope::Memory && cold_bytes < max_bytes {
+            send_archive_states(
+                &result.cold_parts,
+                ArchiveReadState::Queued,
+                &mut context.outgoing,
+            );
+            let parts = self.archive_queue.queue_parts(context.now, result.cold_parts, max_bytes);
+            send_archive_states(&parts, ArchiveReadState::Failed, &mut context.outgoing);
+        } else if result.scope == LookupScope::Archive {
+            let parts = rejected_parts.iter().chain(&result.cold_parts);
+            return send_archive_states(parts, ArchiveReadState::Failed, &mut context.outgoing);
+        } else if cold_bytes < max_bytes {
             for mut part in result.cold_parts {
                 // Otherwise one caller's reads would shrink the credits of all.
                 part.clear_outstanding_cost();

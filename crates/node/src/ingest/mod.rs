@@ -12,6 +12,7 @@ mod sibling_decisions;
 mod stream_writer;
 mod validation;
 
+pub(crate) use self::archive_queue::count_task_ids;
 pub(crate) use batch_part::BatchPart;
 pub(crate) use credits::Credits;
 pub(crate) use id_check::{IdCheckResult, LookupScope, check_ids};

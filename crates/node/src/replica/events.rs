@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use mergeledger_executor::Outbox;
-use mergeledger_protocol::client::{Rejection, Response};
+use mergeledger_protocol::client::{ArchiveReadState, Rejection, Response};
 use mergeledger_protocol::peer::{ReplicaMessage, RoundId};
 use mergeledger_storage::{ScrubStep, ShardStore, StorageError};
 use mergeledger_types::{BlockNumber, NodeId, ShardId, StoredOperation};
@@ -202,14 +202,10 @@ impl Replica {
     }
 
     fn queue_archive_query(&mut self, query: PendingQuery, context: &mut Context) {
-        let (address, arrival_time) = (query.address, context.now);
-        let result = match &mut self.phase {
-            Phase::Open(open) => {
-                open.archive_queries.queue_query(PendingQuery { arrival_time, ..query }, context)
-            }
-            _ => Err(Rejection::Unavailable),
-        };
-        result.unwrap_or_else(|rejection| context.outgoing.send_rejection(address, rejection));
+        match &mut self.phase {
+            Phase::Open(open) => open.archive_queries.queue_query(query, context),
+            _ => context.outgoing.send_rejection(query.address, Rejection::Unavailable),
+        }
     }
 
     /// Returns `error` if it is a read failure.
@@ -272,8 +268,14 @@ fn send_answers(
     let mut first_error = None;
     for (address, result) in answers {
         let response = result.unwrap_or_else(|error| {
+            let response = match error {
+                StorageError::Archive { .. } => {
+                    Response::ArchiveRead { state: ArchiveReadState::Failed, indices: Vec::new() }
+                }
+                _ => Response::Rejected(Rejection::Unavailable),
+            };
             first_error.get_or_insert(error);
-            Response::Rejected(Rejection::Unavailable)
+            response
         });
         context.outgoing.send_response(address, response);
     }

@@ -3,6 +3,7 @@
 //! A replica that starts or installs a snapshot always takes the same path: it opens its checkpoint,
 //! applies effects up to the watermark, and executes from there.
 
+mod archive_queries;
 mod catch_up;
 mod checkpoints;
 mod cross_check;
@@ -198,10 +199,12 @@ impl Replica {
 
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.streams.writer.retransmit_entries(context);
+        self.streams.intake.expire_archive_parts(context);
         self.repair_checkpoint(context);
         let (is_current, finished_block) = (self.is_current(context), self.get_finished_block());
         if let Phase::Open(open) = &mut self.phase {
             open.has_complete_index = open.shard.store.is_index_complete();
+            open.archive_queries.expire_queries(context);
             let (now, timeout) = (context.now, context.limits.query_timeout);
             open.reject_queries(
                 &|query| {
@@ -399,6 +402,7 @@ impl Replica {
     fn enter_phase(&mut self, phase: Phase, context: &mut Context) {
         if let Phase::Open(mut open) = std::mem::replace(&mut self.phase, phase) {
             open.reject_queries(&|_| true, context);
+            open.archive_queries.fail_queries(|_| true, context);
         }
         self.streams.reject_all(context);
         self.sibling_requests = SiblingRequests::default();

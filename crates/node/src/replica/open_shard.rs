@@ -5,6 +5,7 @@ use std::sync::Arc;
 use mergeledger_protocol::status::HotAccount;
 use mergeledger_types::{BlockNumber, ShardId};
 
+use super::archive_queries::ArchiveQueries;
 use super::catch_up::CatchUp;
 use super::cross_check::CrossCheck;
 use super::digests::Digests;
@@ -31,7 +32,7 @@ pub(super) struct OpenShard {
     /// Apart from `queries`, because they may wait for the disk.
     pub history_queries: QueryQueue,
     /// Those of `history_queries` that need locally deleted blocks.
-    pub archive_queries: QueryQueue,
+    pub archive_queries: ArchiveQueries,
     pub cross_check: CrossCheck,
     pub repair: Repair,
     /// Every block up to this one is finished, and is in the checkpoint or fsynced in the log.
@@ -56,7 +57,7 @@ impl OpenShard {
             maintenance: Maintenance::default(),
             queries: QueryQueue::default(),
             history_queries: QueryQueue::default(),
-            archive_queries: QueryQueue::default(),
+            archive_queries: ArchiveQueries::default(),
             cross_check: CrossCheck::default(),
             repair: Repair::default(),
             durable_block: checkpoint_block,
@@ -94,7 +95,6 @@ impl OpenShard {
     ) {
         self.queries.reject_queries(is_rejected, context);
         self.history_queries.reject_queries(is_rejected, context);
-        self.archive_queries.reject_queries(is_rejected, context);
     }
 
     /// Blocks up to `checkpoint_block` are durable whatever the log holds.

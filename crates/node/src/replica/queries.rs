@@ -13,7 +13,7 @@ use mergeledger_types::{BlockNumber, DecidedBlock, MonotonicTime, PaymentId, Sto
 use super::shard::Shard;
 use super::{ReplicaEvent, Work};
 use crate::context::Context;
-use crate::ingest::LookupScope;
+use crate::ingest::{LookupScope, count_task_ids};
 use crate::outgoing::ReplyAddress;
 #[cfg(feature = "planted-bugs")]
 use crate::planted_bugs::{PlantedBug, is_planted};
@@ -30,6 +30,15 @@ pub(crate) struct PendingQuery {
     pub selector: BlockSelector,
     pub query: Query,
     pub arrival_time: MonotonicTime,
+    pub lookup: Option<Box<PartialLookup>>,
+}
+
+/// The state of a `FindPayments` between its tasks.
+pub(crate) struct PartialLookup {
+    payments: Vec<Option<StoredOperation>>,
+    /// Sorted by ID, so that the IDs of one block share a task.
+    unresolved_positions: Vec<u32>,
+    pub(super) has_read_archive: bool,
 }
 
 impl PendingQuery {
@@ -52,7 +61,7 @@ impl PendingQuery {
     }
 
     /// Returns the work in keys. A bulk query counts as a fraction of its page.
-    fn estimate_cost(&self) -> usize {
+    pub(super) fn estimate_cost(&self) -> usize {
         const BULK_QUERY_COST: usize = 1 << 12;
         match &self.query {
             Query::ReadAccounts(ids) => ids.len() + 1,
@@ -118,27 +127,34 @@ impl QueryQueue {
                 self.queries.push_back(query);
             }
         }
-        if ready_queries.is_empty() {
-            return None;
-        }
-        let (shard, now, page_size) = (Arc::clone(shard), context.now, context.limits.page_size);
-        Some(Box::new(move || {
-            let (mut answers, mut archive_queries) = (Vec::new(), Vec::new());
-            for query in ready_queries {
-                match answer_query(&shard, &query, scope, page_size, now).transpose() {
-                    Some(result) => answers.push((query.address, result)),
-                    None => archive_queries.push(query),
-                }
-            }
-            ReplicaEvent::Answered(answers, archive_queries)
-        }))
+        (!ready_queries.is_empty()).then(|| create_query_work(shard, ready_queries, scope, context))
     }
 }
 
-/// Returns `None` if the query needs the archive, and `scope` excludes it.
+/// `shard` must have finished the block that each query requires.
+pub(super) fn create_query_work(
+    shard: &Arc<Shard>,
+    queries: Vec<PendingQuery>,
+    scope: LookupScope,
+    context: &Context,
+) -> Work {
+    let (shard, now, page_size) = (Arc::clone(shard), context.now, context.limits.page_size);
+    Box::new(move || {
+        let (mut answers, mut archive_queries) = (Vec::new(), Vec::new());
+        for mut query in queries {
+            match answer_query(&shard, &mut query, scope, page_size, now).transpose() {
+                Some(result) => answers.push((query.address, result)),
+                None => archive_queries.push(query),
+            }
+        }
+        ReplicaEvent::Answered(answers, archive_queries)
+    })
+}
+
+/// Returns `None` if the query needs a further task that reads the archive.
 fn answer_query(
     shard: &Shard,
-    pending: &PendingQuery,
+    pending: &mut PendingQuery,
     scope: LookupScope,
     page_size: usize,
     now: MonotonicTime,
@@ -168,10 +184,12 @@ fn answer_query(
         // History reads can wait for the disk, so they release the ledger first.
         Query::FindPayments(ref ids) => {
             drop(state);
-            let Some(payments) = find_payments(&shard.store, ids, block, scope)? else {
+            let lookup = advance_lookup(&shard.store, ids, block, scope, pending.lookup.take())?;
+            if !lookup.unresolved_positions.is_empty() {
+                (pending.selector, pending.lookup) = (BlockSelector::Exactly(block), Some(lookup));
                 return Ok(None);
-            };
-            Some(Answer::Payments(payments))
+            }
+            Some(Answer::Payments(lookup.payments))
         }
         Query::GetBlockTime(target) if target > block => Some(Answer::BlockTime(None)),
         Query::GetBlockTime(target) => {
@@ -202,19 +220,31 @@ fn answer_query(
     }))
 }
 
-fn find_payments(
+fn advance_lookup(
     store: &ShardStore,
     ids: &[PaymentId],
     block: BlockNumber,
     scope: LookupScope,
-) -> Result<Option<Vec<Option<StoredOperation>>>, StorageError> {
-    let (lookup, loss) = scope.find_operations(store, ids, BlockNumber(1)..=block)?;
+    lookup: Option<Box<PartialLookup>>,
+) -> Result<Box<PartialLookup>, StorageError> {
+    let (mut payments, mut unresolved_positions) = match lookup {
+        Some(lookup) => (lookup.payments, lookup.unresolved_positions),
+        None => (vec![None; ids.len()], Vec::from_iter(0..ids.len() as u32)),
+    };
+    let has_read_archive = scope == LookupScope::Archive;
+    let remaining_ids = unresolved_positions.iter().map(|&position| ids[position as usize]);
+    let id_count = if has_read_archive { count_task_ids(remaining_ids.clone()) } else { ids.len() };
+    let task_ids = Vec::from_iter(remaining_ids.take(id_count));
+    let (result, loss) = scope.find_operations(store, &task_ids, BlockNumber(1)..=block)?;
     loss.map_or(Ok(()), Err)?;
-    let mut payments = vec![None; ids.len()];
-    for (index, stored) in lookup.stored {
-        payments[index as usize] = Some(stored);
+    let positions = Vec::from_iter(unresolved_positions.drain(..id_count));
+    for (index, stored) in result.stored {
+        payments[positions[index as usize] as usize] = Some(stored);
     }
-    Ok(lookup.unresolved_positions.is_empty().then_some(payments))
+    unresolved_positions
+        .extend(result.unresolved_positions.iter().map(|&it| positions[it as usize]));
+    unresolved_positions.sort_by_key(|&position| ids[position as usize]);
+    Ok(Box::new(PartialLookup { payments, unresolved_positions, has_read_archive }))
 }
 
 fn encode_block(decided: DecidedBlock) -> ExportedBlock {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use mergeledger_storage::ShardStore;
 use mergeledger_types::{BlockNumber, Lineage, ShardId};
 
+use super::queries::create_query_work;
 use super::shard::Shard;
 use super::shard::{CheckpointExtent, ShardError};
 use super::{Phase, Replica, ReplicaEvent, ReplicaTask, Work};
@@ -40,11 +41,17 @@ impl Replica {
         let Phase::Open(open) = &mut self.phase else { return None };
         let (queue, scope) = match lane {
             Lane::HistoryQuery => (&mut open.history_queries, LookupScope::Disk),
-            Lane::ArchiveRead => (&mut open.archive_queries, LookupScope::Archive),
             _ => (&mut open.queries, LookupScope::Memory),
         };
         let finished_block = open.execution.get_finished_block();
         let work = queue.create_work(&open.shard, (finished_block, scope), cost_budget, context)?;
+        Some(self.create_task(work))
+    }
+
+    pub fn create_archive_query_task(&mut self, context: &Context) -> Option<ReplicaTask> {
+        let Phase::Open(open) = &mut self.phase else { return None };
+        let queries = vec![open.archive_queries.take_query()?];
+        let work = create_query_work(&open.shard, queries, LookupScope::Archive, context);
         Some(self.create_task(work))
     }
 

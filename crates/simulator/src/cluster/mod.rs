@@ -243,8 +243,10 @@ impl Cluster {
                 environment.scheduler.schedule_after(latency, Event::PeerFrame { from, to, bytes });
             }
         }
-        for (id, frame) in outputs.response_frames {
+        for (id, mut frame) in outputs.response_frames {
             if id == DIRECT_CONNECTION {
+                // In that version, a query has exactly one response.
+                frame.convert_to_version(2);
                 self.direct_responses.extend(frame.responses);
             } else {
                 let bytes = encode(&frame);

@@ -3,12 +3,14 @@
 
 use std::time::Duration;
 
+use mergeledger_client::{Consistency, core::Reply};
 use mergeledger_node::Lane;
+use mergeledger_protocol::client::{BlockSelector, Query, Request};
 use mergeledger_simulator::{
     Action, ArchiveAction, Call, Cluster, ClusterParameters, NORMAL_LATENCY, NodeAction,
 };
 use mergeledger_storage::ObjectStore;
-use mergeledger_types::{BlockNumber, Body, NodeId, Operation, Outcome, PaymentId};
+use mergeledger_types::{BlockNumber, Body, NodeId, Operation, Outcome, PaymentId, ShardId};
 
 use crate::archive::list_archive_errors;
 use crate::ledger::{Ledger, create_leg, run_custom_scenario};
@@ -106,6 +108,56 @@ fn slow_archive_delays_only_old_ids() {
         let latency = run_payments(ledger, 10);
         assert!(latency <= NORMAL_LATENCY, "a payment took {latency:?}");
         assert_eq!(ledger.decide_operations(payments), outcomes);
+    });
+}
+
+#[test]
+fn new_ids_do_not_wait_for_the_old_ids_in_their_batches() {
+    for fault in [STOP_ARCHIVE, Action::Archive(ArchiveAction::SetDelay(Duration::from_secs(8)))] {
+        run_deletion_scenario(|ledger| {
+            let (old_payments, _) = create_deleted_payments(ledger);
+            ledger.cluster.apply_action(fault.clone());
+            let start_calls = |_| {
+                let call = Call::Submit(create_payments(ledger, 20));
+                let call = ledger.cluster.start_call(ledger.client, call);
+                ledger.cluster.start_call(ledger.client, Call::Submit(old_payments[..8].to_vec()));
+                ledger.cluster.run_for(Duration::from_millis(50));
+                call
+            };
+            for call in Vec::from_iter((0..300).map(start_calls)) {
+                let record = ledger.cluster.wait_for_call(call);
+                let latency = record.end_time.unwrap() - record.start_time;
+                assert!(latency <= NORMAL_LATENCY, "call {call} took {latency:?}");
+                assert!(record.results.values().all(|result| result.get_outcome().is_some()));
+            }
+        });
+    }
+}
+
+#[test]
+fn export_and_long_lookup_share_a_slow_archive() {
+    run_deletion_scenario(|ledger| {
+        let payments = create_payments(ledger, 400);
+        let outcomes = ledger.decide_operations(payments.clone());
+        create_deleted_payments(ledger);
+        let client = ledger.add_client(0, Duration::from_secs(10));
+        let cluster = &mut ledger.cluster;
+        cluster.apply_action(Action::Archive(ArchiveAction::SetDelay(Duration::from_secs(3))));
+        let ids = Vec::from_iter(payments.iter().map(|payment| payment.id));
+        let lookup = cluster.start_call(client, Call::FindPayments(ids, Consistency::Current));
+        cluster.start_call(client, Call::Submit(payments));
+        for _ in 0..4 {
+            cluster.run_for(Duration::from_millis(500));
+            let first_block = BlockNumber(1);
+            let query = Query::ExportPayments { first_block, accounts: vec![], operation_limit: 1 };
+            let block = BlockSelector::AtLeast(first_block);
+            let call = Call::SendRequest(Request::Query { shard: ShardId(0), block, query });
+            let reply = &cluster.run_call(client, call).reply;
+            assert!(matches!(reply, Some(Ok(_))), "{reply:?}");
+        }
+        let reply = cluster.wait_for_call(lookup).reply.clone();
+        let Some(Ok(Reply::Payments(stored))) = reply else { panic!("{reply:?}") };
+        assert_eq!(Vec::from_iter(stored.into_iter().map(|it| it.unwrap().outcome)), outcomes);
     });
 }
 

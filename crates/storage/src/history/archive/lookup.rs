@@ -19,6 +19,9 @@ use crate::history::page::Page;
 use crate::history::part::StoredBlock;
 use crate::history::query::{Candidate, Query, QueryList, probe_filter};
 
+/// With at most this many blocks per ID, their filters would cost more requests than they save.
+const MAX_UNFILTERED_BLOCK_COUNT: usize = 3;
+
 /// The archive reads that a lookup needs.
 pub(in crate::history) struct ArchiveSearch {
     blocks: BlockRange,
@@ -236,7 +239,12 @@ fn collect_dense_candidates(
     let matches = Vec::from_iter(
         reader.get_blocks().iter().filter(|block| !select_queries(block).is_empty()),
     );
-    for (block, filter) in matches.iter().zip(reader.load_filters(&matches)?) {
+    let probe_count: usize = matches.iter().map(|block| select_queries(block).len()).sum();
+    let filters = match probe_count > MAX_UNFILTERED_BLOCK_COUNT * queries.len() {
+        true => reader.load_filters(&matches)?,
+        false => vec![Default::default(); matches.len()],
+    };
+    for (block, filter) in matches.iter().zip(filters) {
         let header = &block.header;
         probe_filter(select_queries(block), header.dense_range, &filter, |query| {
             candidates.push(query.create_candidate(header.block))
