@@ -12,6 +12,10 @@ const MIN_BITS_PER_KEY: u64 = 10;
 /// Of a run that holds all entries of its shard.
 const MAX_BASE_BITS_PER_KEY: u64 = 16;
 const MAX_BITS_PER_KEY: u64 = 22;
+/// Most runs are small, so their false positives add up, and their memory does not.
+const SMALL_RUN_BITS_PER_KEY: u64 = 28;
+/// A small run's filter takes at most this fraction of its shard's memory.
+const SMALL_RUN_MEMORY_DIVISOR: u64 = 32;
 
 pub(in crate::history) struct IndexMemory {
     capacity_bytes: u64,
@@ -59,6 +63,9 @@ impl IndexMemory {
     /// run's size, which takes 1.5 more bits for each halving (Dayan et al., "Monkey", 2017).
     pub(super) fn choose_bits_per_key(&self, entry_count: u64, total_count: u64) -> usize {
         let shard_bits = self.get_shard_bytes().saturating_mul(8);
+        if entry_count * SMALL_RUN_BITS_PER_KEY <= shard_bits / SMALL_RUN_MEMORY_DIVISOR {
+            return SMALL_RUN_BITS_PER_KEY as usize;
+        }
         let base_bits = (shard_bits / 3 * 2 / total_count.max(1))
             .clamp(MIN_BITS_PER_KEY, MAX_BASE_BITS_PER_KEY);
         let filtered_count = total_count.min(shard_bits / MIN_BITS_PER_KEY);
