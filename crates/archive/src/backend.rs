@@ -4,10 +4,10 @@ use std::{io, ops::Range};
 
 use bytes::Bytes;
 
-use crate::ObjectEntry;
+use crate::{ObjectEntry, pacing::TransferRate};
 
 /// The limit of S3's `PutObject`.
-const MAX_OBJECT_BYTES: u64 = 5 << 30;
+pub const MAX_OBJECT_BYTES: u64 = 5 << 30;
 
 #[derive(Clone, Copy)]
 pub enum WriteMode {
@@ -18,7 +18,14 @@ pub enum WriteMode {
 /// Every call blocks, and fails once it has made no progress for the backend's timeout.
 /// [`io::ErrorKind::NotFound`] and [`io::ErrorKind::AlreadyExists`] refer only to the object.
 pub trait Backend: Send + Sync {
-    fn write_object(&self, name: &str, bytes: Bytes, mode: WriteMode) -> io::Result<()>;
+    /// Only a backend that sends the bytes itself applies `rate`.
+    fn write_object(
+        &self,
+        name: &str,
+        bytes: Bytes,
+        mode: WriteMode,
+        rate: Option<TransferRate>,
+    ) -> io::Result<()>;
     /// Returns fewer bytes than `range` has if the object ends earlier. `range` must not be empty.
     fn read_object(&self, name: &str, range: Option<Range<u64>>) -> io::Result<Bytes>;
     fn list_objects(&self, directory: &str) -> io::Result<Vec<ObjectEntry>>;

@@ -1,6 +1,6 @@
 //! Adapts [`Archive`] to the interface through which `storage` reads and writes history.
 
-use std::{io, ops::Range};
+use std::{io, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use mergeledger_storage::ObjectStore;
@@ -27,6 +27,10 @@ impl ObjectStore for Archive {
     fn list_object_names(&self, directory: &str) -> io::Result<Vec<String>> {
         let entries = self.list_objects(directory).map_err(convert_error)?;
         Ok(entries.into_iter().map(|entry| entry.name).collect())
+    }
+
+    fn create_paced_handle(&self) -> Option<Arc<dyn ObjectStore>> {
+        Some(Arc::new(self.with_pacing()))
     }
 }
 

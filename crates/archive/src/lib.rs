@@ -7,18 +7,19 @@ mod backend;
 mod directory;
 mod history_store;
 mod location;
+mod pacing;
 mod progress;
 mod s3;
 
 use std::time::{Duration, SystemTime};
-use std::{io, ops::Range, sync::Arc};
+use std::{io, num::NonZeroUsize, ops::Range, sync::Arc, thread};
 
 use bytes::Bytes;
 
 use self::backend::{Backend, WriteMode};
 pub use self::location::ArchiveUrl;
 use self::{directory::DirectoryBackend, location::Location};
-use self::{progress::ProgressMonitor, s3::S3Backend};
+use self::{pacing::TransferRate, progress::ProgressMonitor, s3::S3Backend};
 
 const DEFAULT_PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -50,6 +51,7 @@ pub struct Archive {
     url: Arc<ArchiveUrl>,
     backend: Arc<dyn Backend>,
     monitor: ProgressMonitor,
+    rate: Option<TransferRate>,
 }
 
 impl Archive {
@@ -70,7 +72,14 @@ impl Archive {
                 Arc::new(S3Backend::new(bucket, monitor.clone()).map_err(create_error)?)
             }
         };
-        Ok(Self { url: Arc::new(url.clone()), backend, monitor })
+        Ok(Self { url: Arc::new(url.clone()), backend, monitor, rate: None })
+    }
+
+    /// Returns a handle that transfers each whole object at a limited rate. Its reads are not atomic
+    /// with an overwrite, so the caller must verify a checksum.
+    pub fn with_pacing(&self) -> Self {
+        let core_count = thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
+        Self { rate: Some(TransferRate::from_core_count(core_count)), ..self.clone() }
     }
 
     pub fn get_url(&self) -> &ArchiveUrl {
@@ -85,20 +94,28 @@ impl Archive {
     /// Never replaces an object. Succeeds if an identical one exists, because an attempt that
     /// failed or was retried may have created it. S3 limits `bytes` to 5 GiB.
     pub fn create_object(&self, name: &str, bytes: Bytes) -> Result<(), ArchiveError> {
-        match self
-            .convert_result(name, self.backend.write_object(name, bytes.clone(), WriteMode::Create))
-        {
+        match self.convert_result(
+            name,
+            self.backend.write_object(name, bytes.clone(), WriteMode::Create, self.rate),
+        ) {
             Err(ArchiveError::AlreadyExists(_)) if self.read_object(name)? == bytes => Ok(()),
             result => result,
         }
     }
 
     pub fn overwrite_object(&self, name: &str, bytes: Bytes) -> Result<(), ArchiveError> {
-        self.convert_result(name, self.backend.write_object(name, bytes, WriteMode::Overwrite))
+        self.convert_result(
+            name,
+            self.backend.write_object(name, bytes, WriteMode::Overwrite, self.rate),
+        )
     }
 
     pub fn read_object(&self, name: &str) -> Result<Bytes, ArchiveError> {
-        self.convert_result(name, self.backend.read_object(name, None))
+        let result = match self.rate {
+            Some(rate) => rate.read_object(&*self.backend, name),
+            None => self.backend.read_object(name, None),
+        };
+        self.convert_result(name, result)
     }
 
     /// Fails with [`ArchiveError::Truncated`] if the object ends before `range.end`.

@@ -1,6 +1,7 @@
 //! The same checks on a directory and on an S3 server.
 
-use std::{process::Command, time::Duration};
+use std::process::Command;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use mergeledger_archive::{Archive, ArchiveError};
@@ -47,6 +48,19 @@ fn check_concurrent_creation(archive: &Archive) {
     assert_eq!(winners, [archive.read_object("race").unwrap()[0]]);
 }
 
+fn check_paced_transfers(archive: &Archive) {
+    let paced_archive = archive.with_pacing();
+    let range_bytes = std::thread::available_parallelism().unwrap().get() << 20;
+    for byte_count in [0, 1, range_bytes, range_bytes + 1] {
+        let (name, start_time) = (format!("paced/{byte_count}"), Instant::now());
+        let content = Bytes::from_iter((0..byte_count).map(|index| (index % 251) as u8));
+        paced_archive.create_object(&name, content.clone()).unwrap();
+        assert!(paced_archive.read_object(&name).unwrap() == content, "{name} differs");
+        assert!(byte_count < range_bytes || start_time.elapsed() >= Duration::from_millis(40));
+    }
+    assert!(matches!(paced_archive.read_object("paced/x"), Err(ArchiveError::NotFound(_))));
+}
+
 #[test]
 fn directory_stores_objects() {
     let directory = tempfile::tempdir().unwrap();
@@ -54,6 +68,7 @@ fn directory_stores_objects() {
     let archive = Archive::open(&url.parse().unwrap()).unwrap();
     check_objects(&archive);
     check_concurrent_creation(&archive);
+    check_paced_transfers(&archive);
     assert!(directory.path().join("new archive/a/b/1").is_file());
 }
 
@@ -75,6 +90,7 @@ fn s3_stores_objects() {
     let archive = Archive::open(&url.parse().unwrap()).unwrap();
     check_objects(&archive);
     check_concurrent_creation(&archive);
+    check_paced_transfers(&archive);
     // S3 returns at most 1,000 names per response.
     for index in 0..1010 {
         archive.create_object(&format!("pages/{index}"), Bytes::new()).unwrap();

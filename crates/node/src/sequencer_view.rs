@@ -116,6 +116,7 @@ impl SequencerView {
     pub fn create_deletion_task(&self, chain: RecordedChain) -> Option<DeletionTask> {
         let retained_block_count = self.config.get_id_window();
         Some(DeletionTask {
+            is_paced: false,
             chain,
             retained_block_count,
             time_micros: self.find_block_time_micros()?,

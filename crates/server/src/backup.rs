@@ -20,7 +20,7 @@ pub fn create_restorer(core_count: usize) -> Restorer {
 
 /// The thread ends with the event loop.
 pub fn spawn_uploader(archive: Archive, inputs: InputSender) -> io::Result<()> {
-    let mut uploader = Uploader::new(archive);
+    let mut uploader = Uploader::new(archive.with_pacing());
     inputs.send_input(Input::BackupStatus(uploader.get_status().clone().into()));
     let run_steps = move || {
         lower_thread_priority(NICENESS);

@@ -18,6 +18,10 @@ pub trait ObjectStore: Send + Sync {
     fn read_object_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes>;
     /// Returns the full names of the objects below `directory`.
     fn list_object_names(&self, directory: &str) -> io::Result<Vec<String>>;
+    /// Returns a handle that transfers each whole object at a limited rate, if the store has one.
+    fn create_paced_handle(&self) -> Option<Arc<dyn ObjectStore>> {
+        None
+    }
 }
 
 /// For tests and the simulator. Clones share their objects.

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use self::request::{ReportProgress, RequestRunner};
 use crate::ObjectEntry;
 use crate::backend::{Backend, WriteMode, allocate_buffer};
+use crate::pacing::TransferRate;
 use crate::progress::ProgressMonitor;
 
 /// The unit of progress. A write syncs each one, because the last sync would otherwise transfer
@@ -31,7 +32,13 @@ impl DirectoryBackend {
 }
 
 impl Backend for DirectoryBackend {
-    fn write_object(&self, name: &str, bytes: Bytes, mode: WriteMode) -> io::Result<()> {
+    fn write_object(
+        &self,
+        name: &str,
+        bytes: Bytes,
+        mode: WriteMode,
+        _rate: Option<TransferRate>,
+    ) -> io::Result<()> {
         let path = self.root.join(name);
         self.runner.run_request(bytes.len(), move |report| write_file(&path, &bytes, mode, report))
     }

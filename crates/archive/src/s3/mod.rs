@@ -11,13 +11,14 @@ use bytes::Bytes;
 use futures_util::TryStreamExt;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode, PutOptions};
 use serde::Deserialize;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::ObjectEntry;
 use crate::backend::{Backend, WriteMode, allocate_buffer};
 use crate::location::S3Location;
+use crate::pacing::TransferRate;
 use crate::progress::ProgressMonitor;
 
 /// An error becomes part of the node's status.
@@ -96,13 +97,21 @@ impl Drop for S3Backend {
 }
 
 impl Backend for S3Backend {
-    fn write_object(&self, name: &str, bytes: Bytes, mode: WriteMode) -> io::Result<()> {
+    fn write_object(
+        &self,
+        name: &str,
+        bytes: Bytes,
+        mode: WriteMode,
+        rate: Option<TransferRate>,
+    ) -> io::Result<()> {
         let mode = match mode {
             WriteMode::Create => PutMode::Create,
             WriteMode::Overwrite => PutMode::Overwrite,
         };
+        let mut options = PutOptions::from(mode);
+        options.extensions.insert(rate);
         self.run_request(name, |store, path| async move {
-            store.put_opts(&path, bytes.into(), mode.into()).await.map(drop)
+            store.put_opts(&path, bytes.into(), options).await.map(drop)
         })
     }
 

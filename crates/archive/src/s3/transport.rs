@@ -18,11 +18,14 @@ use object_store::client::{
 use tokio::{sync::Notify, time};
 
 use super::listing::remove_foreign_keys;
+use crate::pacing::TransferRate;
 use crate::progress::ProgressMonitor;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The unit of an upload's progress.
 const CHUNK_BYTES: usize = 64 << 10;
+/// A paced upload pauses after this many bytes.
+const BURST_BYTES: usize = 8 * CHUNK_BYTES;
 /// Bounds a listing's page of 1,000 keys, and an error's body.
 const MAX_DOCUMENT_BYTES: usize = 16 << 20;
 
@@ -85,7 +88,17 @@ impl Transport {
                 let chunk = bytes.split_to(bytes.len().min(CHUNK_BYTES));
                 (!chunk.is_empty()).then_some(Ok::<_, Infallible>(chunk))
             });
-            builder = builder.body(reqwest::Body::wrap_stream(stream::iter(chunks)));
+            let rate = head.extensions.get::<Option<TransferRate>>().copied().flatten();
+            let start_time = Instant::now();
+            let delay_chunk = move |(index, chunk)| async move {
+                let offset: usize = index * CHUNK_BYTES;
+                if let Some(rate) = rate.filter(|_| offset.is_multiple_of(BURST_BYTES)) {
+                    time::sleep(rate.compute_delay(start_time, offset as u64)).await;
+                }
+                chunk
+            };
+            let chunks = stream::iter(chunks.enumerate()).then(delay_chunk);
+            builder = builder.body(reqwest::Body::wrap_stream(chunks));
         }
         let wait_for_stall = async {
             let start_time = Instant::now();

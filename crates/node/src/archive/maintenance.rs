@@ -5,6 +5,7 @@ use mergeledger_storage::{
 };
 use mergeledger_types::{BlockNumber, ShardId};
 
+use super::schedule::is_archive_behind;
 use crate::context::Context;
 use crate::replica::Replica;
 
@@ -19,7 +20,7 @@ pub(super) enum MaintenanceStep {
     CheckLink(CheckReason, RecordedChain, ChainPosition),
     RepairCatalog { has_siblings: bool },
     ExtendIndex,
-    DeleteSegment(DeletionTask),
+    DeleteSegment { task: DeletionTask, excess_bytes: u64 },
     UpdateIdFilters { time_micros: u64 },
 }
 
@@ -30,7 +31,19 @@ pub(crate) enum StepResult {
     UpdatedIdFilters { has_more_work: bool },
 }
 
+/// A paced deletion is slow, so it runs alone, and only if no other step is due.
+pub(super) fn remove_postponed_steps<T>(steps: &mut Vec<(MaintenanceStep, T)>) {
+    let paced_steps = steps.extract_if(.., |(step, _)| step.find_paced_excess_bytes().is_some());
+    let most_urgent_step = paced_steps.max_by_key(|(step, _)| step.find_paced_excess_bytes());
+    steps.extend(most_urgent_step.filter(|_| steps.is_empty()));
+}
+
 impl MaintenanceStep {
+    fn find_paced_excess_bytes(&self) -> Option<u64> {
+        let Self::DeleteSegment { task, excess_bytes } = self else { return None };
+        task.is_paced.then_some(*excess_bytes)
+    }
+
     pub fn run_step(self, store: &ShardStore) -> Result<StepResult, StorageError> {
         Ok(match self {
             Self::CheckLink(reason, chain, position) => {
@@ -41,7 +54,7 @@ impl MaintenanceStep {
                 store.repair_catalog(has_siblings).map(|()| StepResult::Completed)?
             }
             Self::ExtendIndex => store.index_archived_blocks().map(|()| StepResult::Completed)?,
-            Self::DeleteSegment(task) => {
+            Self::DeleteSegment { task, .. } => {
                 StepResult::DeletedBytes(store.delete_oldest_segment(&task)?)
             }
             Self::UpdateIdFilters { time_micros } => StepResult::UpdatedIdFilters {
@@ -68,7 +81,11 @@ pub(super) fn choose_local_step(
     let excess_bytes = store.get_block_bytes().checked_sub(byte_limit + 1)?;
     let task = context.feed.create_deletion_task(chain)?;
     if store.is_deletion_due(&task) {
-        return Some(MaintenanceStep::DeleteSegment(task));
+        // Reads at full speed would displace the uploads of an archive that is catching up.
+        let is_paced = !is_disk_full
+            && (excess_bytes <= byte_limit / 2 || is_archive_behind(chain.end, context));
+        let task = DeletionTask { is_paced, ..task };
+        return Some(MaintenanceStep::DeleteSegment { task, excess_bytes });
     }
     // The blocks are then too close to the checkpoint, or within it. A new one costs less than it frees.
     let max_block = replica.get_finished_block().saturating_sub(task.retained_block_count);

@@ -13,6 +13,7 @@ mod upload;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use mergeledger_protocol::archive::{ArchiveMessage, ArchivePosition, ArchiveVote};
 use mergeledger_protocol::status::ArchiveStatus;
@@ -25,10 +26,11 @@ use self::errors::{ArchiveErrors, ErrorSource};
 use self::handover::Handovers;
 use self::maintenance::{
     CheckReason, MaintenanceStep, StepResult, choose_local_step, is_scrubbing_replica,
+    remove_postponed_steps,
 };
 use self::repair::RepairQueue;
 pub(crate) use self::repair::request_checks;
-use self::schedule::UploadSchedule;
+use self::schedule::{UploadSchedule, is_archive_behind};
 use self::scrub::ArchiveScrub;
 use self::upload::Upload;
 use crate::context::Context;
@@ -39,12 +41,13 @@ use crate::sequencer_view::SequencerView;
 
 /// Votes and errors appear only when a job ends, and siblings take over a step without a vote.
 const MAX_UPLOAD_JOB_TASK_COUNT: usize = 4;
+const MAX_TAKEOVER_TIMEOUT_FACTOR: u32 = 6;
 
 type ArchiveWork = ShardWork<ArchiveEvent>;
 
 pub(crate) enum ArchiveEvent {
-    /// With the recorded position that the step continues.
-    Advanced(ArchivePosition, Result<Option<ArchiveStep>, StorageError>),
+    /// With the recorded position that the step continues, and the time at which it became due.
+    Advanced(ArchivePosition, MonotonicTime, Result<Option<ArchiveStep>, StorageError>),
     Maintained(Result<StepResult, StorageError>),
     Scrubbed(BlockNumber, Result<LinkCheck, StorageError>),
 }
@@ -62,6 +65,8 @@ pub(crate) struct Archiver {
     lineage: Option<Lineage>,
     archive: Option<Arc<dyn ObjectStore>>,
     schedules: BTreeMap<ShardId, UploadSchedule>,
+    /// From the time at which the last successful upload or verification became due until its end.
+    step_latency: Duration,
     shards: BTreeMap<ShardId, ShardMaintenance>,
     handovers: Handovers,
     /// The newest block that `backup create` has requested.
@@ -84,6 +89,7 @@ impl Archiver {
             lineage: None,
             archive,
             schedules,
+            step_latency: Duration::ZERO,
             shards,
             handovers,
             requested_block: BlockNumber(0),
@@ -185,22 +191,29 @@ impl Archiver {
         context: &mut Context,
     ) -> Vec<ArchiveWork> {
         let Some(archive) = self.archive.clone() else { return Vec::new() };
+        // Siblings are about as slow as this node, and a takeover would repeat their transfers.
+        let min_timeout = context.limits.archive.takeover_timeout;
+        let takeover_timeout =
+            (self.step_latency * 2).clamp(min_timeout, min_timeout * MAX_TAKEOVER_TIMEOUT_FACTOR);
         let mut due_tasks = Vec::new();
         for (shard, store) in replicas.collect_current_stores(context) {
             let schedule = self.schedules.entry(shard).or_default();
             if schedule.observe_state(context.feed.archive.get_shard(shard)) {
                 self.errors.clear_error(shard, ErrorSource::Upload);
             }
-            let due_task = schedule.find_due_task(lineage, shard, context);
+            let due_task = schedule.find_due_task(lineage, shard, takeover_timeout, context);
             due_tasks.extend(
                 due_task.map(|(start_time, task)| (start_time, shard, store.clone(), task)),
             );
         }
         due_tasks.sort_by_key(|&(start_time, ..)| start_time);
-        let create_upload = |(_, shard, store, task): (_, _, ShardStore, ArchiveTask)| {
-            let (archive, upload) = (Arc::clone(&archive), Upload::new(task, &context.feed));
+        let create_upload = |(start_time, shard, store, task): (_, _, ShardStore, ArchiveTask)| {
+            let archive = (archive.create_paced_handle())
+                .filter(|_| !is_archive_behind(task.base, context))
+                .unwrap_or_else(|| Arc::clone(&archive));
+            let upload = Upload::new(task, &context.feed);
             create_task(shard, move || {
-                ArchiveEvent::Advanced(task.base, upload.run_step(&store, &*archive))
+                ArchiveEvent::Advanced(task.base, start_time, upload.run_step(&store, &*archive))
             })
         };
         due_tasks.into_iter().take(MAX_UPLOAD_JOB_TASK_COUNT).map(create_upload).collect()
@@ -216,22 +229,24 @@ impl Archiver {
         let replica_count = replicas.iter().len().max(1) as u64;
         let byte_limit =
             context.limits.archive.local_history_bytes.map(|bytes| bytes / replica_count);
-        let (mut previous_shards, mut tasks) = (std::mem::take(&mut self.shards), Vec::new());
+        let (mut previous_shards, mut steps) = (std::mem::take(&mut self.shards), Vec::new());
         for replica in replicas.iter_mut() {
             let shard = replica.get_shard_id();
             let mut state = previous_shards.remove(&shard).unwrap_or_default();
             if context.now >= state.retry_time {
                 let step = self.choose_step(lineage, (replica, &mut state), byte_limit, context);
                 match step.zip(replica.find_history_store().cloned()) {
-                    Some((step, store)) => tasks.push(create_task(shard, move || {
-                        ArchiveEvent::Maintained(step.run_step(&store))
-                    })),
+                    Some((step, store)) => steps.push((step, (shard, store))),
                     None => self.errors.clear_error(shard, ErrorSource::Maintenance),
                 }
             }
             self.shards.insert(shard, state);
         }
-        tasks
+        remove_postponed_steps(&mut steps);
+        let create_step_task = |(step, (shard, store)): (MaintenanceStep, (_, ShardStore))| {
+            create_task(shard, move || ArchiveEvent::Maintained(step.run_step(&store)))
+        };
+        steps.into_iter().map(create_step_task).collect()
     }
 
     fn choose_step(
@@ -297,11 +312,12 @@ impl Archiver {
     pub fn handle_event(&mut self, shard: ShardId, event: ArchiveEvent, context: &mut Context) {
         let retry_time = context.now + context.limits.archive.takeover_timeout;
         match event {
-            ArchiveEvent::Advanced(base, result) => {
+            ArchiveEvent::Advanced(base, start_time, result) => {
                 self.schedules.entry(shard).or_default().set_retry_time(retry_time);
                 if let Some(ArchiveStep { position, uploaded_bytes }) =
                     self.errors.record_result(shard, ErrorSource::Upload, result, context).flatten()
                 {
+                    self.step_latency = context.now - start_time;
                     context.counters.archived_bytes += uploaded_bytes.unwrap_or(0);
                     let (node, is_upload) = (context.node, uploaded_bytes.is_some());
                     self.votes.push(ArchiveVote { shard, node, base, position, is_upload });

@@ -3,7 +3,9 @@
 //! The replicas need no messages for that. Each has a rank for the step, and waits that many
 //! takeover timeouts. If several act at once, the create-only write and the sequencer select one.
 
-use mergeledger_protocol::archive::ShardArchive;
+use std::time::Duration;
+
+use mergeledger_protocol::archive::{ArchivePosition, ShardArchive};
 use mergeledger_storage::ArchiveTask;
 use mergeledger_types::{BlockNumber, Lineage, MonotonicTime, ShardId};
 
@@ -11,6 +13,12 @@ use crate::context::Context;
 
 /// A prime, which separates the offsets of a node's consecutive shards.
 const STAGGER_MULTIPLIER: u64 = 7919;
+
+/// Returns whether `recorded` lags by more than it does with a row down.
+pub(super) fn is_archive_behind(recorded: ArchivePosition, context: &Context) -> bool {
+    let max_lag = context.limits.archive.interval * 2 + context.limits.archive.takeover_timeout;
+    recorded.block + context.feed.config.convert_to_block_count(max_lag) < context.feed.watermark
+}
 
 #[derive(Default)]
 pub(super) struct UploadSchedule {
@@ -32,6 +40,7 @@ impl UploadSchedule {
         &mut self,
         lineage: Lineage,
         shard: ShardId,
+        takeover_timeout: Duration,
         context: &Context,
     ) -> Option<(MonotonicTime, ArchiveTask)> {
         let (feed, limits) = (&context.feed, &context.limits.archive);
@@ -43,7 +52,7 @@ impl UploadSchedule {
         let is_due = proposed.is_some()
             || get_period(feed.watermark) > get_period(base.block)
             || (base.block + 1..=feed.watermark).contains(&feed.archive.requested_block);
-        let delay = limits.takeover_timeout * self.find_rank(shard, context).filter(|_| is_due)?;
+        let delay = takeover_timeout * self.find_rank(shard, context).filter(|_| is_due)?;
         let start_time = *self.start_time.get_or_insert(context.now + delay);
         let task = ArchiveTask {
             lineage,

@@ -31,6 +31,8 @@ pub struct DeletionTask {
     pub retained_block_count: u64,
     /// The current block time.
     pub time_micros: u64,
+    /// Whether the objects are read at a limited rate.
+    pub is_paced: bool,
 }
 
 impl ShardStore {
@@ -75,7 +77,7 @@ impl ShardStore {
         })?;
         let Some(own_headers) = own_headers else { return Ok(0) };
         let objects =
-            self.read_recorded_objects(task.chain, segment.blocks, usize::MAX, ReadDepth::Content)?;
+            self.read_recorded_objects(task, segment.blocks, usize::MAX, ReadDepth::Content)?;
         let mut entries = Vec::new();
         for (id, object) in objects {
             let entry = create_entry(id, &object, segment.blocks, &own_headers, &runs)?;
@@ -136,12 +138,15 @@ impl ShardStore {
     /// Returns the first objects that intersect `blocks`, which must be recorded.
     pub(super) fn read_recorded_objects(
         &self,
-        chain: RecordedChain,
+        task: &DeletionTask,
         mut blocks: BlockRange,
         max_object_count: usize,
         depth: ReadDepth,
     ) -> Result<Vec<(HistoryObjectId, HistoryObjectHeader)>, StorageError> {
-        let reader = ChainReader::new(self, chain)?;
+        let archive = self.get_files().archive.as_ref().filter(|_| task.is_paced);
+        let paced_archive = archive.and_then(|archive| archive.create_paced_handle());
+        let mut reader = ChainReader::new(self, task.chain)?;
+        reader.archive = paced_archive.as_deref().unwrap_or(reader.archive);
         let (mut cursor, mut objects) = (reader.find_cursor(blocks.first)?, Vec::new());
         while blocks.first <= blocks.last && objects.len() < max_object_count {
             let link = reader.read_link_of_block(cursor, blocks.first, depth)?;

@@ -53,12 +53,8 @@ impl ShardStore {
         if blocks.first > blocks.last || view.last_block > view.catalog.get_last_block() {
             return Ok(Vec::new());
         }
-        let objects = self.read_recorded_objects(
-            task.chain,
-            blocks,
-            MAX_STEP_OBJECT_COUNT,
-            ReadDepth::Directory,
-        )?;
+        let objects =
+            self.read_recorded_objects(task, blocks, MAX_STEP_OBJECT_COUNT, ReadDepth::Directory)?;
         objects.iter().map(|(id, object)| create_entry_from_object(*id, object, blocks)).collect()
     }
 
