@@ -22,6 +22,8 @@ pub struct Timing {
     pub certification_timeout: Duration,
     /// The time between the pings of an idle writer.
     pub ping_interval: Duration,
+    /// An idle writer that needs this long for a log write, and is behind, is a slow machine.
+    pub slow_write_time: Duration,
     /// Clients prefer other nodes to one that was late twice within this time.
     pub recovering_duration: Duration,
     /// A node rejects batches if no cut has reached it, or no report the leader, for this long.
@@ -42,6 +44,7 @@ impl Timing {
             max_serving_lag: Duration::from_millis(200),
             certification_timeout: block_interval + Duration::from_millis(300),
             ping_interval: Duration::from_millis(800),
+            slow_write_time: control_period / 4,
             recovering_duration: Duration::from_secs(3),
             feed_timeout: block_interval + Duration::from_millis(1200),
             tie_timeout: block_interval + Duration::from_secs(3),

@@ -118,7 +118,11 @@ impl Replica {
         self.streams.update_epoch(context);
         self.streams.writer.mark_cut(update.cut_positions.get(&self.id).copied().unwrap_or(0));
         self.membership.update_placement(self.id, context);
+        // Siblings' decisions hide a late row, but not a slow machine, and not during an upgrade.
+        let is_lag_visible =
+            std::mem::take(&mut self.pings.has_slow_write) || !context.feed.can_follow();
         let work = PendingWork {
+            execution_block: (is_lag_visible && self.can_vote()).then(|| self.get_finished_block()),
             request_block: self.find_oldest_request_block(),
             id_check_block: self.streams.intake.find_running_check_block(),
             own_ping_block: self

@@ -14,9 +14,18 @@ pub(super) struct Pings {
     /// The nodes that have responded since then, or since `pending` started.
     responders: BTreeSet<NodeId>,
     pending: Option<PendingPing>,
-    /// For each sender of an unanswered ping, the number of the log write that the answer awaits,
-    /// and the last cut at its arrival.
-    received: BTreeMap<NodeId, (u64, BlockNumber)>,
+    /// The unanswered pings, by sender.
+    received: BTreeMap<NodeId, ReceivedPing>,
+    /// The log write for this node's last own ping took `slow_write_time` or more.
+    pub has_slow_write: bool,
+}
+
+struct ReceivedPing {
+    /// The log write that the answer awaits.
+    write_number: u64,
+    /// The last cut at its arrival.
+    arrival_block: BlockNumber,
+    arrival_time: MonotonicTime,
 }
 
 struct PendingPing {
@@ -31,7 +40,7 @@ impl Pings {
     }
 
     pub fn find_unanswered_block(&self, sender: NodeId) -> Option<BlockNumber> {
-        self.received.get(&sender).map(|&(_, block)| block)
+        self.received.get(&sender).map(|ping| ping.arrival_block)
     }
 
     /// Acknowledgements count as responses, so a writer under load sends no ping.
@@ -76,18 +85,24 @@ impl Pings {
     }
 
     pub fn queue_ping(&mut self, from: NodeId, context: &mut Context) {
-        self.received
-            .entry(from)
-            .or_insert((context.log.get_next_write_number(), context.feed.last_block));
+        self.received.entry(from).or_insert(ReceivedPing {
+            write_number: context.log.get_next_write_number(),
+            arrival_block: context.feed.last_block,
+            arrival_time: context.now,
+        });
         context.log.request_write();
     }
 
     /// The replica must be allowed to vote.
     pub fn answer_pings(&mut self, shard: ShardId, context: &mut Context) {
         let log = &context.log;
-        for (node, _) in
-            self.received.extract_if(.., |_, (number, _)| log.is_write_finished(*number))
+        for (node, ping) in
+            self.received.extract_if(.., |_, ping| log.is_write_finished(ping.write_number))
         {
+            if node == context.node {
+                self.has_slow_write =
+                    context.has_elapsed(ping.arrival_time, context.feed.timing.slow_write_time);
+            }
             context.outgoing.send_to_sibling(node, shard, ReplicaMessage::Pong);
         }
     }

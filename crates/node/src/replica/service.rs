@@ -28,6 +28,8 @@ pub(super) struct PendingWork {
     pub request_block: Option<BlockNumber>,
     pub id_check_block: Option<BlockNumber>,
     pub own_ping_block: Option<BlockNumber>,
+    /// The finished block, if a lag of the execution would delay this replica's callers.
+    pub execution_block: Option<BlockNumber>,
 }
 
 /// `request_block` was the last cut when the replica sent its oldest entry or ping
@@ -63,7 +65,11 @@ impl ServiceMonitor {
             || is_overdue(work.request_block, context.feed.timing.certification_timeout, context)
         {
             self.late_times = [Some(context.now); 2];
-        } else if has_advanced && (is_late(work.request_block) || is_late(work.id_check_block)) {
+        } else if has_advanced
+            && [work.request_block, work.id_check_block, work.execution_block]
+                .into_iter()
+                .any(is_late)
+        {
             self.late_times = [self.late_times[1], Some(context.now)];
         }
     }

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use mergeledger_node::Lane;
 use mergeledger_protocol::client::{Rejection, Request, Response};
+use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_simulator::{Action, Cluster, ClusterParameters, NORMAL_LATENCY, NodeAction};
 use mergeledger_types::NodeId;
 
@@ -90,17 +92,41 @@ fn new_clients_avoid_a_writer_whose_majority_needs_a_slow_disk() {
 /// The leader substitutes only a quarter of a row.
 #[test]
 fn new_clients_avoid_a_row_of_very_slow_machines() {
-    run_scenario(9, |ledger| {
-        let leader_row = ledger.cluster.get_record(ledger.cluster.find_leader().unwrap()).row;
-        let row = (leader_row + 1) % 3;
-        ledger.client = ledger.add_client(leader_row, Duration::from_secs(10));
-        for node in ledger.cluster.list_nodes() {
-            if ledger.cluster.get_record(node).row == row {
-                ledger.cluster.apply_to_node(node, NodeAction::SetSlowdown(600));
-            }
+    check_slow_row(600);
+}
+
+/// No single step takes a block interval, but a batch needs several.
+#[test]
+fn new_clients_avoid_a_row_of_slow_machines() {
+    [100, 250].into_iter().for_each(check_slow_row);
+}
+
+/// Under the previous rules, siblings send no decisions, so a writer's lag delays its replies.
+#[test]
+fn new_clients_avoid_a_late_row_during_an_upgrade() {
+    let create_parameters = |seed| {
+        let mut parameters = ClusterParameters::new(9, 3, 6, seed);
+        parameters.genesis.rules[0].version = RulesVersion::NETTING;
+        parameters
+    };
+    let delay = NodeAction::SetLaneDelay(Lane::Compute, Duration::from_millis(400));
+    run_custom_scenario(create_parameters, |ledger| check_row_with_fault(ledger, delay));
+}
+
+fn check_slow_row(slowdown: u32) {
+    run_scenario(9, |ledger| check_row_with_fault(ledger, NodeAction::SetSlowdown(slowdown)));
+}
+
+fn check_row_with_fault(ledger: &mut Ledger, fault: NodeAction) {
+    let leader_row = ledger.cluster.get_record(ledger.cluster.find_leader().unwrap()).row;
+    let row = (leader_row + 1) % 3;
+    ledger.client = ledger.add_client(leader_row, Duration::from_secs(10));
+    for node in ledger.cluster.list_nodes() {
+        if ledger.cluster.get_record(node).row == row {
+            ledger.cluster.apply_to_node(node, fault);
         }
-        check_new_clients(ledger, row);
-    });
+    }
+    check_new_clients(ledger, row);
 }
 
 fn check_new_clients(ledger: &mut Ledger, row: u8) {
