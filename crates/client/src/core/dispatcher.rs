@@ -125,11 +125,12 @@ impl Dispatcher {
         }
         let last_block = block.min(self.progress.finished_block) + MAX_DEFERRAL_BLOCK_COUNT;
         let block_count = last_block.saturating_sub(self.progress.finished_block.0).0 as u32;
-        let previous_time = self.detach_task(id).map_or(now, |attempt| attempt.start_time);
+        let attempt = self.detach_task(id).filter(|attempt| !attempt.is_waiting_for_archive);
+        let previous_time = attempt.map_or(now, |attempt| attempt.start_time);
         let start_time = previous_time.max(now + self.get_block_interval() * block_count);
         self.get_tracked_task(id).state = TaskState::InFlight(Attempt {
             node,
-            creation_time: now,
+            creation_time: attempt.map_or(now, |attempt| attempt.creation_time),
             start_time,
             item_count: 0,
             is_waiting_for_archive: false,
