@@ -227,7 +227,10 @@ impl Dispatcher {
             TaskState::Queued { .. } => false,
             TaskState::Backoff { until } => now >= until,
             TaskState::InFlight(Attempt { node, is_waiting_for_archive: true, .. }) => {
+                // An ID that proves to be new needs a node that serves.
                 silent_nodes.binary_search(&node).is_ok()
+                    || tracked.task.get_kind() == TaskKind::Batch
+                        && self.router.get_health_state(node) >= HealthState::Failing
             }
             TaskState::InFlight(attempt) => {
                 now - self.get_wait_start_time(attempt) > expected_latency

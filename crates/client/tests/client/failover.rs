@@ -120,6 +120,17 @@ fn suspected_node_gets_no_additional_time_for_deferred_operations() {
 }
 
 #[test]
+fn batch_that_waits_for_the_archive_leaves_a_node_that_stops_serving() {
+    let mut harness = start_load(3, 1000);
+    harness.cluster.faults.insert(FIRST_NODE, Fault::ArchiveStuck);
+    harness.run_load(100, 1);
+    harness.cluster.faults.insert(FIRST_NODE, Fault::Rejecting(Rejection::Unavailable));
+    harness.run_load(1000, 1);
+    let latency_millis = harness.get_max_latency_millis(0);
+    assert!(latency_millis < 700, "latency_millis is {latency_millis}");
+}
+
+#[test]
 fn current_block_request_leaves_a_node_that_skipped_a_batch() {
     let mut harness = start_load(3, 1000);
     harness.cluster.faults.insert(FIRST_NODE, Fault::LeaderUnreachable);

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use mergeledger_protocol::batch::decode_batch;
 use mergeledger_protocol::client::{
-    Answer, BlockSelector, MAX_READ_KEY_COUNT, OperationResult, Query, Rejection, Request,
-    RequestFrame, RequestId, Response, ResponseFrame,
+    Answer, ArchiveReadState, BlockSelector, MAX_READ_KEY_COUNT, OperationResult, Query, Rejection,
+    Request, RequestFrame, RequestId, Response, ResponseFrame,
 };
 use mergeledger_protocol::config::{AdminCommand, Asset, ClusterConfig, NodeRecord};
 use mergeledger_protocol::flow::{LagState, NodeProgress, compute_batch_cost};
@@ -37,6 +37,8 @@ pub enum Fault {
     LeaderUnreachable,
     /// Like `IngestStuck`, and receives cuts but stays at this block, with this report.
     ExecutionStuck(BlockNumber, LagState),
+    /// Like `IngestStuck`, but first reports that each operation waits for the archive.
+    ArchiveStuck,
     /// Works, but reports that it was behind a moment ago.
     RecentLag,
     /// Rejects every batch and query.
@@ -260,6 +262,10 @@ impl FakeCluster {
             let indices = 0..operations.len() as u32;
             let exceptions = indices.map(|index| (index, OperationResult::Deferred)).collect();
             self.responses.push((caller, Response::Executed { block, exceptions }));
+        } else if self.faults.get(&caller.0.0) == Some(&Fault::ArchiveStuck) {
+            let (state, indices) =
+                (ArchiveReadState::Queued, (0..operations.len() as u32).collect());
+            self.responses.push((caller, Response::ArchiveRead { state, indices }));
         } else if !matches!(
             self.faults.get(&caller.0.0),
             Some(
