@@ -208,3 +208,23 @@ is a trace of the clients' routes and of the row's bypass at that moment.
 Two faults of the test itself are worth knowing. A script that asked each node whether it led, and killed it if so, also killed
 the successor, which had been elected before its own check ran. And starting that check on all 16 one-core VMs raised p99 to 490
 to 680 ms by itself, 2 s before the fault.
+
+## Why a silence timeout is not enough
+
+The design asks for one detector in the client. So each other rule was switched off alone, in a build of `6c9aef0`, and the client's 91 scenarios ran.
+
+| Rule that was off | Further failures | One of them |
+| --- | --- | --- |
+| A batch is lost if other nodes have finished its block | 7 | `batches_that_a_healthy_looking_node_loses_are_resent` |
+| A node fails if its last cut is behind another node's finished block | 2 | `isolated_node_is_detected_by_its_lag` |
+| A late read, and a first retry, avoid a node that is behind | 1 | `first_retry_avoids_a_replica_that_is_behind` |
+| All three | 10 | `read_through_a_lagging_node_includes_the_commit` |
+| The probe timeout grows when most rows are slow | 1 | `delays_that_several_rows_show_cause_no_further_resends` |
+| A suspected node's probe must be fast | 2 | `suspected_node_gets_no_traffic_while_its_link_stays_slow` |
+
+All five stay. No timeout can replace the first: a stall of the whole cluster for 2 s must cause no resend, a batch that one answering node loses must
+have its outcome within 1.6 s, and only another node's progress tells those apart.
+
+The alternative is that the node reports every such fault itself: an accepted batch that several cuts have missed, and silence of all its peers. That was
+not built. It moves the same comparisons into the node, where they would reject batches under overload, and it gives up the only end-to-end check.
+Most causes in [the simulator's open failures](simulator.md#open-failures) were nodes that reported no lag although they had one.
