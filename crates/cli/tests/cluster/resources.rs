@@ -3,16 +3,19 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::process::Command;
+use std::time::Duration;
 
 use mergeledger_client::Profile;
+use mergeledger_protocol::batch::encode_batches;
 use mergeledger_protocol::client::{Rejection, Request, RequestFrame, Response, ResponseFrame};
 use mergeledger_protocol::{MAX_FRAME_BYTES, PROTOCOL_VERSIONS, decode, encode};
 use mergeledger_transport::{Connection, Endpoint, Purpose};
-use mergeledger_types::NodeId;
+use mergeledger_types::{AccountId, AssetId, Body, Leg, NodeId, Operation, ShardId};
 use serde_json::json;
 
 use crate::harness::{BackgroundProcess, TIMEOUT, TestCluster, wait_until};
 use crate::http_client::HttpClient;
+use crate::ledger_content::LedgerContent;
 
 const MAX_RESIDENT_KIB: u64 = 1 << 20;
 
@@ -25,8 +28,12 @@ struct LimitedNode {
 
 impl LimitedNode {
     fn start() -> Self {
+        Self::start_with_options("")
+    }
+
+    fn start_with_options(options: &str) -> Self {
         mergeledger_server::raise_open_file_limit();
-        let cluster = TestCluster::start("--nodes 1 --workers 2");
+        let cluster = TestCluster::start(&format!("--nodes 1 --workers 2 {options}"));
         cluster.run_json("account create 1 --asset 1");
         cluster.kill_node(NodeId(1));
         let mut command = Command::new("sh");
@@ -117,6 +124,46 @@ fn uploads_that_send_nothing_reserve_no_memory() {
     node.http
         .send_request("POST /v1/operations", None, json!({"operations": []}))
         .expect_status(200);
+}
+
+/// Sends 2 GB of retries, which all have the same request number.
+#[tokio::main]
+async fn send_large_retries(node: &LimitedNode, content: &LedgerContent) {
+    let (from, to) = (AccountId(u64::MAX), AccountId(u64::MAX - 1));
+    let legs = vec![Leg { from, to, amount: 1 << 58, asset: AssetId(1) }; 16];
+    let body = Body::Transfer { legs: legs.into(), code: 0, reference: 0 };
+    let mut stored = Vec::from_iter(content.operations.values().map(|(stored, _)| stored));
+    stored.sort_by_key(|stored| stored.outcome.get_block());
+    let operations =
+        stored[..2000].iter().map(|it| Operation { id: it.operation.id, body: body.clone() });
+    let mut batch = Vec::new();
+    encode_batches(&operations.collect(), &mut batch);
+    let frame = encode_requests(Request::Submit { shard: ShardId(0), batch: batch.into() }, 1);
+    let mut connections = node.send_frames("admin", Purpose::Client, 16, &[]).await;
+    for index in 0..(2 << 30) / frame.len() {
+        connections[index % 16].writer.write_frames(&[&frame[..]]).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(4)).await;
+    }
+}
+
+#[test]
+fn retries_of_archived_ids_take_bounded_memory_while_the_archive_hangs() {
+    let node = LimitedNode::start_with_options(
+        "--shards 1 --block-interval 20ms --archive archive --local-history-mib 1",
+    );
+    let cluster = &node.cluster;
+    let get_counters = || cluster.get_node_statuses().remove(0).counters;
+    cluster.run_json("bench --quiet --accounts 2000 --rate 40k --duration 4s");
+    let content = LedgerContent::read(cluster);
+    cluster.run_json("backup create");
+    wait_until("the node has deleted history", || get_counters().deleted_history_bytes > 0);
+    let mut command = Command::new("sh");
+    command.args(["-c", "for path in archive/*/history/*/*; do rm $path && mkfifo $path; done"]);
+    assert!(command.current_dir(cluster.get_directory()).status().unwrap().success());
+
+    send_large_retries(&node, &content);
+    assert!(get_counters().cold_id_count > 0);
+    node.assert_others_are_served();
 }
 
 #[test]

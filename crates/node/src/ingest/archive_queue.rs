@@ -57,7 +57,8 @@ pub(super) struct ArchiveQueue {
 
 impl ArchiveQueue {
     /// Returns the parts that find the queue at `max_bytes`. The rest of a queued batch is accepted,
-    /// because a client of protocol 2 resends the whole batch. The cold queues bound that rest.
+    /// because a client of protocol 2 resends the whole batch. That stops at twice `max_bytes`,
+    /// since a caller can repeat a request number.
     pub fn queue_parts(
         &mut self,
         now: MonotonicTime,
@@ -67,7 +68,8 @@ impl ArchiveQueue {
         let mut rejected_parts = Vec::new();
         for part in parts {
             if self.memory_bytes < max_bytes
-                || self.parts.iter().any(|(_, queued)| queued.address == part.address)
+                || self.memory_bytes < 2 * max_bytes
+                    && self.parts.iter().any(|(_, queued)| queued.address == part.address)
             {
                 self.memory_bytes += part.get_memory_bytes();
                 self.parts.push_back((now, part));
