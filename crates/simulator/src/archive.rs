@@ -150,6 +150,7 @@ impl SimulatedArchive {
             let is_removal = state.random.draw_bool(0.5);
             tracing::info!(name, %last_block, is_removal, "lost an object permanently");
             let original = self.corrupt_or_remove_object(&mut state.random, &name, is_removal);
+            let original = state.originals.get(&name).cloned().unwrap_or(original);
             state.lost_objects.entry(name).or_insert((last_block, original));
         }
         true
@@ -163,7 +164,13 @@ impl SimulatedArchive {
             (name.clone(), self.objects.replace_object(name, bytes))
         };
         let originals = state.originals.iter().map(|(name, bytes)| (name, Some(bytes.clone())));
-        let lost_objects = Vec::from_iter(originals.map(swap_object));
+        let mut swapped_objects = Vec::from_iter(originals.map(swap_object));
+        // A delayed upload of another version is no repair.
+        for (name, (_, original)) in &state.lost_objects {
+            if self.objects.read_object(name).is_ok_and(|bytes| bytes != original) {
+                swapped_objects.push(swap_object((name, None)));
+            }
+        }
         for (name, &(last_block, _)) in &state.lost_objects {
             let mut id: HistoryObjectId = name.parse().expect("it is a history object");
             while id.first_block <= last_block {
@@ -178,7 +185,10 @@ impl SimulatedArchive {
                 }
             }
         }
-        lost_objects.into_iter().for_each(|(name, bytes)| drop(swap_object((&name, bytes))));
+        swapped_objects
+            .into_iter()
+            .rev()
+            .for_each(|(name, bytes)| drop(swap_object((&name, bytes))));
         lost_blocks
     }
 
