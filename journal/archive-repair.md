@@ -81,6 +81,9 @@ No block was lost, but a restore would have failed.
 
 A replica still reads the original first: its catalog, or the successor, gives the expected hash, so a healthy lookup lists nothing.
 
+Until that replacement exists, the object counts as corrupt (seed 3100109): the archive alone cannot tell it from the object of a forked ledger. The chain breaks after it,
+not at it, so the audit has the links on both sides of a break checked.
+
 ## An outdated copy
 
 A copy has the marker. If it took the archive's place for a while, nodes recorded objects that only the copy had, and deleted their blocks.

@@ -24,6 +24,9 @@ pub(super) const MAX_SMALL_OBJECT_BYTES: u64 = 256 << 10;
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Span {
     end: ChainCursor,
+    /// The start of the last link.
+    #[serde(default)]
+    link_block: BlockNumber,
     link_count: u32,
     listing_digest: u64,
     last_modification_time: SystemTime,
@@ -51,6 +54,8 @@ pub(super) struct RereadPosition {
 
 pub(super) struct ChainBreak {
     pub block: BlockNumber,
+    /// The start of the preceding link, which is the cause if a delayed upload has created it.
+    pub link_block: BlockNumber,
     pub cause: String,
 }
 
@@ -74,15 +79,17 @@ impl<'a> ChainAudit<'a> {
     /// are read whole until they are intact.
     pub fn find_break(&self, spans: &mut Vec<Span>) -> anyhow::Result<Option<ChainBreak>> {
         let (mut start, mut index) = (ChainCursor::default(), 0);
+        let mut link_block = start.get_next_block();
         let end_block = self.history.get_end().object_block;
         while start.get_next_block() <= end_block {
             let old_span = spans.get(index).copied();
             let unchanged_span = old_span.filter(|span| {
                 !span.has_corruption()
-                    && span.listing_digest == self.create_span(start, span.end, 0).listing_digest
+                    && span.listing_digest == self.create_span(start, span.end).listing_digest
             });
             let (mut cursor, mut link_count) =
                 unchanged_span.map_or((start, 0), |span| (span.end, span.link_count));
+            link_block = unchanged_span.map_or(link_block, |span| span.link_block);
             let is_last_span = index + 1 >= spans.len();
             while cursor.get_next_block() <= end_block {
                 let block = cursor.get_next_block();
@@ -100,15 +107,20 @@ impl<'a> ChainAudit<'a> {
                 };
                 match result {
                     Err(error) if error.is_object_loss() => {
-                        return Ok(Some(ChainBreak { block, cause: error.to_string() }));
+                        return Ok(Some(ChainBreak {
+                            block,
+                            link_block,
+                            cause: error.to_string(),
+                        }));
                     }
                     result => result?,
                 }
-                link_count += 1;
+                (link_block, link_count) = (block, link_count + 1);
             }
             let end_index =
                 spans.partition_point(|span| span.end.get_next_block() <= cursor.get_next_block());
-            spans.splice(index..end_index, [self.create_span(start, cursor, link_count)]);
+            let span = Span { link_block, link_count, ..self.create_span(start, cursor) };
+            spans.splice(index..end_index, [span]);
             (start, index) = (cursor, index + 1);
         }
         Ok(None)
@@ -155,7 +167,8 @@ impl<'a> ChainAudit<'a> {
             })
     }
 
-    fn create_span(&self, start: ChainCursor, end: ChainCursor, link_count: u32) -> Span {
+    /// The result has no links.
+    fn create_span(&self, start: ChainCursor, end: ChainCursor) -> Span {
         let (mut listing_digest, mut last_modification_time) =
             (start.get_next_block().0, SystemTime::UNIX_EPOCH);
         for entry in self.iter_entries(start.get_next_block(), end.get_next_block()) {
@@ -164,7 +177,8 @@ impl<'a> ChainAudit<'a> {
             listing_digest = xxh3_64_with_seed(&bytes, listing_digest);
             last_modification_time = last_modification_time.max(time);
         }
-        Span { end, link_count, listing_digest, last_modification_time, corrupt_block: None }
+        let (link_block, link_count, corrupt_block) = Default::default();
+        Span { end, link_block, link_count, listing_digest, last_modification_time, corrupt_block }
     }
 
     /// Yields the objects that start in the blocks from `start` to before `end`, and their repairs.

@@ -27,8 +27,8 @@ const REREAD_DURATION: Duration = Duration::from_secs(5);
 struct AuditReport {
     /// If the restore point's block is not restorable: the last one that is, and the cause.
     limit: Option<(BlockNumber, String)>,
-    /// The first missing or corrupt block of each shard that has one.
-    breaks: Vec<(ShardId, BlockNumber)>,
+    /// For each broken chain, the starts of the links before and after its first break.
+    breaks: Vec<(ShardId, [BlockNumber; 2])>,
     intact_block_count: u64,
     span_count: usize,
 }
@@ -101,8 +101,8 @@ impl Auditor {
         })?;
         let mut report = AuditReport { span_count: self.save_spans(), ..AuditReport::default() };
         for (&shard, chain_break) in shards.iter().zip(breaks) {
-            let Some(ChainBreak { block, cause }) = chain_break else { continue };
-            report.breaks.push((shard, block));
+            let Some(ChainBreak { block, link_block, cause }) = chain_break else { continue };
+            report.breaks.push((shard, [link_block, block]));
             report.intact_block_count += block.0;
             report.limit_to_block(block.saturating_sub(1), cause);
         }

@@ -94,7 +94,9 @@ impl AuditSchedule {
         self.error = result.as_ref().err().map(|error| format!("{error:#}"));
         let mut breaks = Vec::new();
         if let Ok(report) = result {
-            breaks.clone_from(&report.breaks);
+            breaks.extend(
+                report.breaks.iter().flat_map(|&(shard, blocks)| blocks.map(|it| (shard, it))),
+            );
             self.report = Some(report);
             self.publish_block(point, audit.block.max(self.restorable.block));
         }

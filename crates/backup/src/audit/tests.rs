@@ -15,8 +15,22 @@ use super::*;
 
 const LINEAGE: Lineage = Lineage(7);
 
+fn create_archive() -> (tempfile::TempDir, Archive) {
+    let directory = tempfile::tempdir().unwrap();
+    let archive = Archive::open(&directory.path().to_str().unwrap().parse().unwrap()).unwrap();
+    (directory, archive)
+}
+
 /// Writes one object per block.
 fn write_chain(archive: &Archive, block_count: u64) -> RestorePoint {
+    write_objects(archive, block_count, |_| true)
+}
+
+fn write_objects(
+    archive: &Archive,
+    block_count: u64,
+    is_object_end: impl Fn(u64) -> bool,
+) -> RestorePoint {
     create_archive_marker(archive, LINEAGE).unwrap();
     let store = Store::new(Arc::new(MemoryDisk::new(1)), HistoryOptions::default());
     let ((shard, _), mut base) =
@@ -31,9 +45,11 @@ fn write_chain(archive: &Archive, block_count: u64) -> RestorePoint {
             proposed: None,
             may_rewrite_object: true,
             watermark: block,
-            object_bytes: 1,
+            object_bytes: u64::MAX,
         };
-        base = shard.advance_archive(archive, task).unwrap().unwrap().position;
+        if is_object_end(block.0) {
+            base = shard.advance_archive(archive, task).unwrap().unwrap().position;
+        }
     }
     let config = ClusterConfig::new(ClusterId(1), Vec::new(), 0, ShardCount(1), Duration::ZERO);
     let point = RestorePoint::new((LINEAGE, LINEAGE), &config, vec![base], (base.block, 0));
@@ -57,8 +73,7 @@ fn corrupt_silently(path: &Path) -> Vec<u8> {
 
 #[test]
 fn requested_audit_finds_corruption_that_keeps_size_and_modification_time() {
-    let directory = tempfile::tempdir().unwrap();
-    let archive = Archive::open(&directory.path().to_str().unwrap().parse().unwrap()).unwrap();
+    let (directory, archive) = create_archive();
     let point = write_chain(&archive, 9);
     let mut auditor = Auditor::new(archive, LINEAGE);
     let mut find_limit =
@@ -75,8 +90,7 @@ fn requested_audit_finds_corruption_that_keeps_size_and_modification_time() {
 
 #[test]
 fn next_leader_reads_only_the_spans_whose_listing_has_changed() {
-    let directory = tempfile::tempdir().unwrap();
-    let archive = Archive::open(&directory.path().to_str().unwrap().parse().unwrap()).unwrap();
+    let (directory, archive) = create_archive();
     let point = write_chain(&archive, 520);
     let find_limit = || {
         let report = Auditor::new(archive.clone(), LINEAGE).audit_point(&point, false).unwrap();
@@ -99,8 +113,7 @@ fn next_leader_reads_only_the_spans_whose_listing_has_changed() {
 
 #[test]
 fn saved_spans_that_are_out_of_order_are_discarded() {
-    let directory = tempfile::tempdir().unwrap();
-    let archive = Archive::open(&directory.path().to_str().unwrap().parse().unwrap()).unwrap();
+    let (_directory, archive) = create_archive();
     let point = write_chain(&archive, 260);
     let run_audit = || Auditor::new(archive.clone(), LINEAGE).audit_point(&point, true).unwrap();
     run_audit();
@@ -109,4 +122,14 @@ fn saved_spans_that_are_out_of_order_are_discarded() {
     objects.write_audit_state(&vec![vec![spans[0][1], spans[0][0]]]).unwrap();
     let report = run_audit();
     assert_eq!((report.limit, report.span_count), (None, 1));
+}
+
+#[test]
+fn break_after_a_delayed_upload_requests_the_repair_of_that_object() {
+    let (directory, archive) = create_archive();
+    let point = write_objects(&archive, 9, |block| block % 3 == 0);
+    fs::remove_file(get_object_path(directory.path(), 4)).unwrap();
+    write_objects(&archive, 7, |block| [3, 7].contains(&block));
+    let report = Auditor::new(archive, LINEAGE).audit_point(&point, false).unwrap();
+    assert_eq!(report.breaks, [(ShardId(0), [4, 8].map(BlockNumber))]);
 }
