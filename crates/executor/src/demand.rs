@@ -25,6 +25,7 @@ use crate::delta::{Key, Limit, Side};
 use crate::inbox::{Inbox, Message};
 use crate::message::Messages;
 use crate::priority::{Rank, ShardOrder, Tier};
+use crate::table::prefetch_value;
 use mergeledger_protocol::varint::{MAX_VARINT_BYTES, decode_varint, load_word, write_varint};
 
 /// Replaces the rank byte before the suffix, which runs to the end of the message.
@@ -214,6 +215,7 @@ impl Demands<'_> {
             let (mut account_bits, mut any_class_bits, mut common_class_bits) = (1, 0, u64::MAX);
             for &index in indices {
                 let key = self.keys[index as usize];
+                prefetch_value(&self.amounts[index as usize]);
                 account_bits |= key.account.0;
                 any_class_bits |= key.class.0;
                 common_class_bits &= key.class.0;

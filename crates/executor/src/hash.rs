@@ -1,6 +1,5 @@
 //! The multiplicative hash behind the crate's tables and checksums.
 
-const SLOTS_PER_KEY: usize = 3;
 const SLOTS_PER_USE: usize = 2;
 
 /// Seeds a ledger's hash tables, and never affects an output. It must be random and secret, because
@@ -71,53 +70,9 @@ pub fn find_first_uses<K>(
     first_uses
 }
 
-/// Maps keys that the caller stores to their indices, for the duration of one step.
-///
-/// Linear probing at a load of at most 1/3, so that the first probe nearly always decides. A slot is 0
-/// if it is empty, and otherwise 1 + an index.
-pub struct KeyIndex {
-    slots: Vec<u32>,
-    shift: u32,
-}
-
-impl KeyIndex {
-    /// The index never grows: `max_key_count` must bound the insertions.
-    pub fn new(max_key_count: usize) -> Self {
-        let slot_count = (max_key_count.max(1) * SLOTS_PER_KEY).next_power_of_two();
-        Self { slots: vec![0; slot_count], shift: u64::BITS - slot_count.ilog2() }
-    }
-
-    /// Returns the stored index for which `is_match` holds, or else the key's empty slot.
-    #[inline(always)]
-    pub fn find_index(&self, hash: u64, is_match: impl Fn(u32) -> bool) -> Result<u32, usize> {
-        let mut slot_index = (hash >> self.shift) as usize;
-        loop {
-            let index = self.slots[slot_index].checked_sub(1).ok_or(slot_index)?;
-            if is_match(index) {
-                return Ok(index);
-            }
-            slot_index = (slot_index + 1) & (self.slots.len() - 1);
-        }
-    }
-
-    /// Returns the stored index for which `is_match` holds, or else stores and returns `new_index`.
-    #[inline(always)]
-    pub fn get_or_insert(
-        &mut self,
-        hash: u64,
-        new_index: u32,
-        is_match: impl Fn(u32) -> bool,
-    ) -> u32 {
-        self.find_index(hash, is_match).unwrap_or_else(|slot_index| {
-            self.slots[slot_index] = new_index + 1;
-            new_index
-        })
-    }
-}
-
 #[cfg(test)]
 mod tests {
-    use std::cell::Cell;
+    use std::collections::BTreeSet;
 
     use super::*;
 
@@ -134,20 +89,14 @@ mod tests {
 
     #[test]
     fn keys_that_collide_under_one_seed_spread_under_another() {
-        const KEY_COUNT: u32 = 2_000;
+        const KEY_COUNT: usize = 2_000;
         let known_seed = HashSeed(0x1234_5678_9ABC_DEF0);
-        let count_probes = |seed| {
-            let (mut index, probe_count) = (KeyIndex::new(KEY_COUNT as usize), Cell::new(0));
-            for key in 0..KEY_COUNT {
-                let hash = hash_key(known_seed.0 ^ 0x243F_6A88_85A3_08D3, key.into(), seed);
-                index.get_or_insert(hash, key, |other| {
-                    probe_count.update(|count| count + 1);
-                    other == key
-                });
-            }
-            probe_count.get()
+        let count_hashes = |seed| {
+            let compute_hash =
+                |key| hash_key(known_seed.0 ^ 0x243F_6A88_85A3_08D3, key as u64, seed) >> 32;
+            BTreeSet::from_iter((0..KEY_COUNT).map(compute_hash)).len()
         };
-        assert_eq!(count_probes(known_seed), KEY_COUNT * (KEY_COUNT - 1) / 2);
-        assert!(count_probes(HashSeed(0x0FED_CBA9_8765_4321)) < KEY_COUNT);
+        assert_eq!(count_hashes(known_seed), 1);
+        assert_eq!(count_hashes(HashSeed(0x0FED_CBA9_8765_4321)), KEY_COUNT);
     }
 }
