@@ -62,7 +62,7 @@ impl Maintenance {
             CheckpointStage::Encoded(extent, bytes) if extent.block <= watermark => {
                 let shard = Arc::clone(shard);
                 Some(Box::new(move || {
-                    let result = shard.complete_history().write_checkpoint(extent.block, &bytes);
+                    let result = shard.store.write_checkpoint(extent.block, &bytes);
                     let result = result.map(|byte_count| CheckpointExtent { byte_count, ..extent });
                     ReplicaEvent::CheckpointWritten(result)
                 }))

@@ -184,8 +184,7 @@ fn answer_query(
         // History reads can wait for the disk, so they release the ledger first.
         Query::FindPayments(ref ids) => {
             drop(state);
-            let lookup =
-                advance_lookup(shard.complete_history(), ids, block, scope, pending.lookup.take())?;
+            let lookup = advance_lookup(&shard.store, ids, block, scope, pending.lookup.take())?;
             if !lookup.unresolved_positions.is_empty() {
                 (pending.selector, pending.lookup) = (BlockSelector::Exactly(block), Some(lookup));
                 return Ok(None);
@@ -195,7 +194,7 @@ fn answer_query(
         Query::GetBlockTime(target) if target > block => Some(Answer::BlockTime(None)),
         Query::GetBlockTime(target) => {
             drop(state);
-            Some(Answer::BlockTime(shard.complete_history().find_block_time(target)?))
+            Some(Answer::BlockTime(shard.store.find_block_time(target)?))
         }
         Query::ExportPayments { first_block, .. } if first_block > block => {
             Some(Answer::ExportedBlocks { blocks: Vec::new(), last_block: block })
@@ -204,7 +203,7 @@ fn answer_query(
             drop(state);
             let page_size = page_size.min(operation_limit as usize);
             let (mut blocks, last_block) =
-                shard.complete_history().read_blocks(first_block, block, page_size)?;
+                shard.store.read_blocks(first_block, block, page_size)?;
             if !accounts.is_empty() {
                 blocks.iter_mut().for_each(|decided| *decided = decided.select_accounts(accounts));
                 blocks.retain(|decided| !decided.operations.is_empty());

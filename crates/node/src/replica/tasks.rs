@@ -82,15 +82,10 @@ impl Replica {
     ) -> Option<ReplicaTask> {
         let Phase::Open(open) = &self.phase else { return None };
         let block = open.execution.get_finished_block();
-        let (parts, shard) =
-            (take_parts(&mut self.streams.intake, block)?, Arc::clone(&open.shard));
+        let (parts, store) =
+            (take_parts(&mut self.streams.intake, block)?, open.shard.store.clone());
         Some(self.create_task(Box::new(move || {
-            ReplicaEvent::IdsChecked(Box::new(check_ids(
-                shard.complete_history(),
-                parts,
-                block,
-                scope,
-            )))
+            ReplicaEvent::IdsChecked(Box::new(check_ids(&store, parts, block, scope)))
         })))
     }
 

@@ -25,14 +25,11 @@ pub use self::start::RarePaths;
 use super::cross_check::take_id_sample;
 use crate::completed_block::{BlockLayout, CompletedBlock, EarlyResults};
 use crate::log::{BlockSource, Frontier};
-use mergeledger_types::DecidedBlock;
 
 pub(crate) struct Shard {
     pub id: ShardId,
     seed: HashSeed,
     state: Mutex<ShardState>,
-    /// The newest finished block, until a reader of history needs it.
-    unstored_block: Mutex<Option<DecidedBlock>>,
     pub store: ShardStore,
     pub log_reader: LogReader,
 }
@@ -88,35 +85,11 @@ impl Shard {
             staged_layout: BlockLayout::default(),
             has_executed_block: false,
         };
-        Ok((
-            Self {
-                id,
-                seed,
-                state: Mutex::new(state),
-                unstored_block: Mutex::default(),
-                store,
-                log_reader,
-            },
-            extent,
-        ))
+        Ok((Self { id, seed, state: Mutex::new(state), store, log_reader }, extent))
     }
 
     pub fn lock_state(&self) -> MutexGuard<'_, ShardState> {
         self.state.lock().expect("a panic in a task stops the process")
-    }
-
-    /// Returns the history, with every block that was finished before the call.
-    pub fn complete_history(&self) -> &ShardStore {
-        self.replace_unstored_block(None);
-        &self.store
-    }
-
-    fn replace_unstored_block(&self, block: Option<DecidedBlock>) {
-        let mut unstored_block =
-            self.unstored_block.lock().expect("a panic in a task stops the process");
-        if let Some(previous) = std::mem::replace(&mut *unstored_block, block) {
-            self.store.append_block(previous);
-        }
     }
 
     pub fn advance_block(
@@ -163,11 +136,8 @@ impl Shard {
             "deferred payments of shard {} in idle block {block}",
             self.id
         );
-        let LoadedBlock { input, layout } = source.load_block(
-            &self.log_reader,
-            self.complete_history(),
-            block.saturating_sub(1),
-        )?;
+        let LoadedBlock { input, layout } =
+            source.load_block(&self.log_reader, &self.store, block.saturating_sub(1))?;
         let mut state = self.lock_state();
         state.ledger.begin_block(input);
         state.staged_layout = layout;
@@ -236,7 +206,7 @@ impl Shard {
         let exceptions = crate::planted_bugs::inject_skipped_results(exceptions, &skipped_indices);
         let sampled_ids = take_id_sample(&decided, self.seed);
         let (block, leg_count) = (decided.block, decided.operations.get_max_leg_count());
-        self.replace_unstored_block(Some(decided));
+        self.store.append_block(decided);
         layout.ranges.iter().for_each(|range| state.frontier.consume_range(range));
         state.pins.expire_pins(&mut state.ledger, now);
         CompletedBlock {

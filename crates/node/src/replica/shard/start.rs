@@ -58,7 +58,7 @@ impl Shard {
         assert_eq!(covered_block + 1, block, "ID window of shard {} has a gap", self.id);
 
         let LoadedBlock { input, layout } =
-            source.load_block(&self.log_reader, self.complete_history(), finished_block)?;
+            source.load_block(&self.log_reader, &self.store, finished_block)?;
         let (operations, rows) = (&input.operations, input.operations.get_rows());
         let is_update =
             |row| matches!(operations.get_other_body(row), Some(Body::UpdateAccount { .. }));
@@ -87,8 +87,7 @@ impl Shard {
     ) -> Result<StepResult, ShardError> {
         let mut state = self.lock_state();
         let (ids, previous_block) = (started.list_unresolved_ids(), state.ledger.get_block());
-        let store = if ids.is_empty() { &self.store } else { self.complete_history() };
-        let stored = store.find_operations_in_range(&ids, previous_block..=previous_block)?;
+        let stored = self.store.find_operations_in_range(&ids, previous_block..=previous_block)?;
         state.ledger.stage_block(started, &stored);
         state.staged_layout = layout;
         drop(state);
