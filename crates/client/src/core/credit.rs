@@ -37,15 +37,6 @@ impl Credit {
         self.drain_time - now < self.get_period() * 5 / 4
     }
 
-    /// Returns whether credit remains after `cost`, with a margin for the node's own batches.
-    pub fn can_spend(&self, now: MonotonicTime, cost: u64) -> bool {
-        self.drain_time - now + self.convert_to_duration(cost) < self.get_period()
-    }
-
-    fn convert_to_duration(&self, cost: u64) -> Duration {
-        self.timing.control_period.mul_f64(cost as f64 / self.amount as f64)
-    }
-
     /// Returns true if `cost` is more than one flush can spend.
     pub fn is_exceeded_by(&self, cost: u64) -> bool {
         cost as f64 / 2.0
@@ -60,7 +51,7 @@ impl Credit {
         if now >= self.expiry_time {
             self.amount = self.amount.min(INITIAL_CREDIT);
         }
-        let duration = self.convert_to_duration(cost);
+        let duration = self.timing.control_period.mul_f64(cost as f64 / self.amount as f64);
         // Only a request brings a new credit, so the wait ends when the node would drop this caller.
         self.drain_time =
             (self.drain_time.max(now) + duration).min(now + self.timing.credit_lifetime);

@@ -25,8 +25,6 @@ use super::{ClientOutput, ClientStatistics};
 use crate::ClientError;
 
 const MAX_DEFERRAL_BLOCK_COUNT: u64 = 4;
-/// Bounds the work of one flush while every replica is overloaded.
-const MAX_SPILLED_BATCH_COUNT: usize = 64;
 /// More late nodes than this show a backlog of the cluster, which probes to all of them would prolong.
 const MAX_ISOLATED_LATE_NODE_COUNT: usize = 8;
 
@@ -326,7 +324,6 @@ impl Dispatcher {
                 read_key_count += if kind == TaskKind::Read { item_count } else { 0 };
             }
         }
-        self.spill_batches(now, node);
         let link = self.router.get_link(node);
         if !link.get_queue(TaskKind::Read).is_empty() {
             read_key_count = usize::MAX;
@@ -341,22 +338,6 @@ impl Dispatcher {
             self.statistics.frame_count += builder.frames.len() as u64;
             outputs
                 .extend(builder.frames.into_iter().map(|frame| ClientOutput::Send { node, frame }));
-        }
-    }
-
-    /// Moves the batches that exceed the credit of `node` to siblings with unused credit.
-    fn spill_batches(&mut self, now: MonotonicTime, node: NodeId) {
-        let link = self.router.get_link(node);
-        if link.credit.is_available(now) {
-            return;
-        }
-        for id in link.get_queue(TaskKind::Batch).list_tasks(MAX_SPILLED_BATCH_COUNT) {
-            let task = &self.tasks[&id].task;
-            let Target::Shard(shard) = task.target else { continue };
-            if let Some(sibling) = self.router.find_unused_credit(now, shard) {
-                self.detach_task(id);
-                self.queue_task_at(id, sibling);
-            }
         }
     }
 
@@ -484,7 +465,7 @@ impl Dispatcher {
 
     /// The task must be neither queued nor in flight.
     fn queue_task(&mut self, id: TaskId) {
-        let tracked = &self.tasks[&id];
+        let tracked = self.tasks.get_mut(&id).expect("the task exists");
         let node = match tracked.task.target {
             Target::Node(node) => node,
             Target::Shard(shard) => tracked
@@ -492,11 +473,6 @@ impl Dispatcher {
                 .and_then(|node| self.router.find_alternative(shard, node, tracked.attempt_count))
                 .unwrap_or(self.router.get_routes()[shard.to_index()]),
         };
-        self.queue_task_at(id, node);
-    }
-
-    fn queue_task_at(&mut self, id: TaskId, node: NodeId) {
-        let tracked = self.tasks.get_mut(&id).expect("the task exists");
         tracked.state = TaskState::Queued { node };
         let (link, kind) = (self.router.get_link(node), tracked.task.get_kind());
         let is_urgent_retry = tracked.failed_node.is_some()

@@ -68,13 +68,6 @@ impl Link {
         }
     }
 
-    pub fn has_unused_credit(&self, now: MonotonicTime) -> bool {
-        let queue = &self.queues[TaskKind::Batch as usize];
-        self.health.get_health_state() == HealthState::Healthy
-            && !queue.is_backing_off(now)
-            && self.credit.can_spend(now, queue.get_queued_cost())
-    }
-
     /// Returns the callers whose staged operations could not be sent yet. Leaving those staged makes
     /// batches larger, and so cheaper, under overload.
     pub fn list_held_callers(

@@ -46,10 +46,6 @@ impl Queue {
         mem::take(&mut self.tasks).into_keys().map(|(_, id)| id)
     }
 
-    pub fn list_tasks(&self, max_count: usize) -> Vec<TaskId> {
-        self.tasks.keys().take(max_count).map(|&(_, id)| id).collect()
-    }
-
     /// Yields one task per caller.
     pub fn iter_oldest_tasks(&self) -> impl Iterator<Item = (&(CallerId, TaskId), &u64)> {
         iter::successors(self.tasks.first_key_value(), |((caller, _), _)| {

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use mergeledger_protocol::config::ClusterConfig;
-use mergeledger_types::{MonotonicTime, NodeId, ShardId};
+use mergeledger_types::{NodeId, ShardId};
 
 use super::health::{HealthState, RoutingRank};
 use super::link::Link;
@@ -105,12 +105,6 @@ impl Router {
             (self.get_routing_rank(node), attempt_count == 1 && self.is_behind(node))
         });
         best.filter(|&node| self.get_health_state(node) != HealthState::Unreachable)
-    }
-
-    /// Returns a healthy replica whose credit covers more than its queued batches.
-    pub fn find_unused_credit(&self, now: MonotonicTime, shard: ShardId) -> Option<NodeId> {
-        self.iter_replicas(shard)
-            .find(|node| self.links.get(node).is_some_and(|link| link.has_unused_credit(now)))
     }
 
     /// Yields the preferred row's replica, then the others in an order that varies by shard.
