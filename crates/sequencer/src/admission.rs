@@ -21,8 +21,9 @@ const MAX_SAMPLE_COUNT: usize = 64;
 const MIN_SAMPLE_COUNT: usize = 3;
 /// If even empty blocks miss the target latency, no limit would reach it.
 const MIN_LIMIT_DIVISOR: u64 = 8;
-/// The budget's multiple of the capacity, so that executors have a next block when they finish one.
-const BUDGET_RATIO: f64 = 1.1;
+/// The budget's multiple of the capacity. Once blocks overlap, the measured capacity is only the
+/// admitted rate, so this margin is what fills the pipeline.
+const BUDGET_RATIO: f64 = 1.3;
 /// The capacity rises to at most this multiple of the load. Accepting operations competes with
 /// executing them, so a light load overstates the capacity.
 const MAX_LOAD_RATIO: f64 = 2.0;
@@ -185,7 +186,7 @@ mod tests {
                 end_times.partition_point(|&time| time + INTERVAL * 2 <= cut_time).max(1) - 1;
             let backlog: u64 = loads[watermark..].iter().map(|load| load.admitted_cost).sum();
             let admitted_cost =
-                (limit.min(offered_rate) / 5).min(limit.saturating_sub(backlog) / 2);
+                (limit.min(offered_rate) / 5).min((limit * 7 / 5).saturating_sub(backlog) / 4);
             limit = controller.get_limit();
             let last_block = loads[..finished_count].last().copied().unwrap_or_default();
             let reports = vec![LoadReport { last_block, ..template }];

@@ -13,10 +13,10 @@ use crate::outgoing::ConnectionId;
 
 /// The window: at most this many shares are admitted and not below the watermark. So an overloaded
 /// node admits at the pace at which a majority finishes blocks.
-const MAX_OUTSTANDING_SHARE_COUNT: u64 = 5;
-/// A period gets this fraction of the free window. Credits take effect a period late, so granting all
-/// of it would make large and small blocks alternate.
-const FREE_WINDOW_DIVISOR: u64 = 2;
+const MAX_OUTSTANDING_SHARE_COUNT: u64 = 7;
+/// A period gets this fraction of the free window. A larger one would make large and small blocks
+/// alternate, because the watermark advances in whole blocks. See `journal/admission-window.md`.
+const FREE_WINDOW_DIVISOR: u64 = 4;
 /// Batches are rejected once a credential has exceeded its credits by this many shares, or the node
 /// has exceeded `MAX_OUTSTANDING_SHARE_COUNT` by twice as many.
 const MAX_EXCESS_SHARE_COUNT: u64 = 3;
