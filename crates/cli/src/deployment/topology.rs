@@ -23,8 +23,6 @@ const DEFAULT_HTTP_PORT: u16 = 7401;
 const DEFAULT_SHARDS_PER_NODE: usize = 12;
 const MIN_DEFAULT_SHARD_COUNT: usize = 60;
 const LARGE_ROW_SHARD_COUNT: usize = 240;
-/// In a smaller row, any two failures in different rows would then halt a shard.
-const MIN_SPREAD_ROW_SIZE: usize = 8;
 /// From this row size on, nodes for the sequencer alone cost at most a few percent of the capacity.
 const MIN_DEDICATED_VOTER_ROW_SIZE: usize = 48;
 
@@ -171,9 +169,7 @@ impl Topology {
             ShardCount(shard_count),
             block_interval,
         );
-        if min_row_size >= MIN_SPREAD_ROW_SIZE {
-            config.spread_siblings();
-        }
+        config.spread_siblings();
         Ok(config)
     }
 
