@@ -67,3 +67,16 @@ fn misrouted_requests_share_configuration_refreshes() {
         count_sent_requests(&harness, |request| matches!(request, Request::GetConfig));
     assert!((1..=21).contains(&refresh_count), "refresh_count is {refresh_count}");
 }
+
+#[test]
+fn one_of_many_callers_probes_with_its_first_read_after_an_idle_period() {
+    let mut harness = Harness::new(3);
+    harness.cluster.flush_slot_count = 1;
+    harness.run_load(1000, 1);
+    harness.run_for(5000);
+    harness.link_faults.insert(NODES[0], LinkFault::Paused);
+    let start_millis = harness.now_millis;
+    harness.run_call(|core, now| core.read_accounts(now, &[], Consistency::Current)).unwrap();
+    let latency_millis = harness.now_millis - start_millis;
+    assert!(latency_millis < 500, "latency_millis is {latency_millis}");
+}

@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use mergeledger_client::Consistency;
 use mergeledger_node::Lane;
-use mergeledger_simulator::{Call, NodeAction};
+use mergeledger_simulator::{Action, ArchiveAction, Call, NodeAction};
+use mergeledger_types::{NodeId, Operation};
 
-use crate::ledger::{ACCOUNTS, run_scenario};
+use crate::ledger::{ACCOUNTS, run_custom_scenario, run_scenario};
+use crate::local_deletion::{create_deleted_payments, create_deletion_parameters, create_payments};
 
 #[test]
 fn replica_that_is_behind_the_majority_rejects_a_read_at_once() {
@@ -24,5 +26,61 @@ fn replica_that_is_behind_the_majority_rejects_a_read_at_once() {
         assert!(matches!(ledger.cluster.run_call(client, call).reply, Some(Ok(_))));
         let latency = ledger.cluster.get_time() - start_time;
         assert!(latency < Duration::from_millis(100), "latency is {latency:?}");
+    });
+}
+
+#[test]
+fn tie_does_not_halt_the_ledger_while_the_third_replica_is_down() {
+    run_scenario(3, |ledger| {
+        ledger.cluster.apply_to_node(NodeId(3), NodeAction::Kill);
+        ledger.cluster.apply_to_node(NodeId(2), NodeAction::Diverge);
+        ledger.run_load(Duration::from_secs(8));
+        let status = ledger.cluster.get_status(NodeId(1)).unwrap();
+        assert!(status.counters.digest_tie_count > 0);
+        ledger.run_load(Duration::from_secs(2));
+        assert!(ledger.cluster.get_status(NodeId(1)).unwrap().watermark > status.watermark + 5);
+    });
+}
+
+/// Queues calls behind an archive request that takes a minute, and abandons them.
+fn check_archive_queue_expiry(create_call: fn(&[Operation]) -> Call) {
+    const STALL_DURATION: Duration = Duration::from_secs(60);
+    run_custom_scenario(create_deletion_parameters, |ledger| {
+        let payments = create_payments(ledger, 200);
+        ledger.decide_operations(payments.clone());
+        let (other_payments, _) = create_deleted_payments(ledger);
+        let [old_client, new_client] = [(); 2].map(|()| ledger.add_client(0, STALL_DURATION));
+        let cluster = &mut ledger.cluster;
+        for node in [NodeId(2), NodeId(3)] {
+            cluster.apply_to_node(node, NodeAction::SetReachableByClients(false));
+        }
+        cluster.apply_action(Action::Archive(ArchiveAction::SetDelay(STALL_DURATION)));
+        for chunk in payments.chunks(4) {
+            cluster.start_call(old_client, create_call(chunk));
+            cluster.run_for(Duration::from_millis(100));
+        }
+        cluster.close_client(old_client);
+        cluster.apply_action(Action::Archive(ArchiveAction::SetDelay(Duration::from_secs(2))));
+        cluster.run_for(STALL_DURATION - Duration::from_secs(5));
+        let record = cluster.run_call(new_client, create_call(&other_payments[..4]));
+        let latency = record.end_time.unwrap() - record.start_time;
+        let id_count = cluster.get_status(NodeId(1)).unwrap().counters.archive_id_count;
+        assert!(id_count < 50, "archive_id_count is {id_count}");
+        assert!(latency < Duration::from_secs(6), "latency is {latency:?}");
+    });
+}
+
+#[test]
+fn abandoned_id_checks_leave_the_archive_queue() {
+    check_archive_queue_expiry(|payments| Call::Submit(payments.to_vec()));
+}
+
+#[test]
+fn abandoned_lookups_leave_the_archive_queue() {
+    check_archive_queue_expiry(|payments| {
+        Call::FindPayments(
+            payments.iter().map(|payment| payment.id).collect(),
+            Consistency::Current,
+        )
     });
 }
