@@ -47,6 +47,7 @@ pub struct Measurements {
 pub struct SecondMeasurements {
     pub committed_count: u64,
     pub latency: LatencyHistogram,
+    pub read_latency: LatencyHistogram,
 }
 
 /// The smallest and the largest of some values.
@@ -61,7 +62,22 @@ fn extend_span<T: Copy + Ord>(span: &mut Option<Span<T>>, value: T) {
     *span = Some(Span { first: first.min(value), last: last.max(value) });
 }
 
+fn get_second(timeline: &mut Vec<SecondMeasurements>, time: u64) -> &mut SecondMeasurements {
+    let index = (time / MICROS_PER_SECOND) as usize;
+    timeline.resize_with(timeline.len().max(index + 1), Default::default);
+    &mut timeline[index]
+}
+
 impl Measurements {
+    pub fn record_reads(&mut self, send_time: u64, arrival_time: u64, read_count: u64) {
+        let latency = arrival_time - send_time;
+        self.read_count += read_count;
+        self.read_latency.record_micros(latency, read_count);
+        get_second(&mut self.timeline, arrival_time)
+            .read_latency
+            .record_micros(latency, read_count);
+    }
+
     /// Records results that arrived together, each with its scheduled send time and its outcome.
     pub fn record_results(
         &mut self,
@@ -70,11 +86,7 @@ impl Measurements {
         is_measured: bool,
         results: impl Iterator<Item = (u64, Option<Outcome>)>,
     ) {
-        let second_index = (arrival_time / MICROS_PER_SECOND) as usize;
-        if self.timeline.len() <= second_index {
-            self.timeline.resize_with(second_index + 1, Default::default);
-        }
-        let second = &mut self.timeline[second_index];
+        let second = get_second(&mut self.timeline, arrival_time);
         let mut committed_count = 0;
         for (scheduled_time, outcome) in results {
             let latency = arrival_time.saturating_sub(scheduled_time);
@@ -153,6 +165,7 @@ impl Measurements {
         for (second, other) in self.timeline.iter_mut().zip(&other.timeline) {
             second.committed_count += other.committed_count;
             second.latency.merge_from(&other.latency);
+            second.read_latency.merge_from(&other.read_latency);
         }
     }
 }

@@ -88,6 +88,7 @@ pub struct TimelineEntry {
     pub second: usize,
     pub committed: u64,
     pub latency_ms: LatencyReport,
+    pub read_latency_ms: LatencyReport,
 }
 
 /// Gives the fields of the summary the same paths as in JSON.
@@ -159,6 +160,7 @@ impl StepReport {
                     second,
                     committed: entry.committed_count,
                     latency_ms: (&entry.latency).into(),
+                    read_latency_ms: (&entry.read_latency).into(),
                 })
                 .collect(),
         }
@@ -196,8 +198,9 @@ impl fmt::Display for StepReport {
 impl fmt::Display for BenchReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(formatter, "second  committed  p50 ms  p99 ms  max ms")?;
-        for TimelineEntry { second, committed, latency_ms: LatencyReport { p50, p99, max } } in
-            &self.timeline
+        for TimelineEntry {
+            second, committed, latency_ms: LatencyReport { p50, p99, max }, ..
+        } in &self.timeline
         {
             writeln!(formatter, "{second:>6} {committed:>10} {p50:>7.0} {p99:>7.0} {max:>7.0}")?;
         }

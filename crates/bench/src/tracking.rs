@@ -234,17 +234,14 @@ impl Tracker {
         ids: Vec<AccountId>,
         is_measured: bool,
     ) -> Result<(), BenchError> {
-        let (caller, send_time) = (self.get_caller(caller_index), Instant::now());
+        let (caller, send_time) = (self.get_caller(caller_index), self.get_elapsed_micros());
         let min_block = caller.get_newest_block().max(self.plan.opening_block);
         let answer = caller.read_accounts(&ids, self.plan.opening_block).await?;
         if is_measured {
             let (measurements, read_count) =
                 (&mut self.lock_state().result.measurements, ids.len() as u64);
-            measurements.read_count += read_count;
+            measurements.record_reads(send_time, self.get_elapsed_micros(), read_count);
             measurements.failed_read_count += if answer.is_none() { read_count } else { 0 };
-            measurements
-                .read_latency
-                .record_micros(send_time.elapsed().as_micros() as u64, read_count);
         }
         let Some(AccountsAtBlock { block, accounts }) = answer else { return Ok(()) };
         if block < min_block {
