@@ -1,6 +1,5 @@
 //! A late replica replies from its siblings' decisions.
 
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use mergeledger_node::Lane;
@@ -17,6 +16,8 @@ fn run_late_node_scenario(scenario: impl Fn(&mut Ledger) + Sync) {
     let create_parameters = |seed| {
         let mut parameters = ClusterParameters::new(3, 3, 4, seed);
         parameters.limits.sequencer.max_substituted_percent = 0;
+        // A replica that copies a snapshot rejects batches for that reason alone.
+        parameters.limits.retained_log_bytes = u64::MAX;
         parameters
     };
     run_custom_scenario(create_parameters, |ledger| {
@@ -33,9 +34,16 @@ fn delay_blocks(ledger: &mut Ledger, delay: Duration) {
     }
 }
 
+/// A job's delay is random up to `duration`, so the delays last until the lag exceeds the ID window.
 fn stall_blocks(ledger: &mut Ledger, duration: Duration) {
     delay_blocks(ledger, duration);
-    ledger.run_load(Duration::from_millis(300));
+    let min_lag = ledger.cluster.get_config().get_id_window() + 2;
+    let has_stalled = (0..100).any(|_| {
+        ledger.run_load(Duration::from_millis(300));
+        let status = ledger.cluster.get_status(NODE).unwrap();
+        status.finished_block + min_lag <= status.last_cut_block
+    });
+    assert!(has_stalled, "node {NODE} never lagged by {min_lag} blocks");
     delay_blocks(ledger, Duration::ZERO);
     ledger.run_load(duration + Duration::from_secs(1));
 }
@@ -73,10 +81,8 @@ fn distant_writer_rejects_batches_before_their_check_can_expire() {
 
 #[test]
 fn distant_writer_that_accepts_batches_has_them_skipped() {
-    let skipped_count = AtomicU64::new(0);
     run_late_node_scenario(|ledger| {
         plant_bug(PlantedBug::DistantWriterAcceptsBatches);
-        skipped_count.fetch_add(count_skipped_entries_in_long_stall(ledger), Ordering::Relaxed);
+        assert_ne!(count_skipped_entries_in_long_stall(ledger), 0);
     });
-    assert_ne!(skipped_count.into_inner(), 0);
 }
