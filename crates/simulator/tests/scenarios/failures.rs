@@ -350,14 +350,21 @@ fn check_backlog_of_slow_blocks(
         };
         run_custom_scenario(create_parameters, |ledger| {
             ledger.apply_to_all_nodes(NodeAction::SetSlowdown(slowdown));
-            let backlogs = [(); 20].map(|()| {
+            let mut measure_backlog = || {
                 run_blocks(&mut ledger.cluster);
                 let status = ledger.cluster.get_status(NodeId(1)).unwrap();
                 status.last_cut_block.0 - status.watermark.0
-            });
-            // The watermark advances by several blocks at once, so one sample can miss the backlog.
-            let backlog = backlogs[16..].iter().max().unwrap();
-            assert!(expected_backlog.contains(backlog), "slowdown {slowdown}: {backlogs:?}");
+            };
+            let mut backlogs = Vec::from([(); 20].map(|()| measure_backlog())).split_off(16);
+            // The watermark advances by several blocks at once, and the payment must meet a backlog.
+            while backlogs.last() < Some(expected_backlog.start()) {
+                assert!(backlogs.len() < 8, "slowdown {slowdown} caused no backlog: {backlogs:?}");
+                backlogs.push(measure_backlog());
+            }
+            assert!(
+                backlogs.iter().max() <= Some(expected_backlog.end()),
+                "slowdown {slowdown}: {backlogs:?}"
+            );
             let payment = ledger.create_payment();
             ledger.commit_operation(&payment);
             ledger.apply_to_all_nodes(NodeAction::SetSlowdown(1));
