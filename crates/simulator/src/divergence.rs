@@ -11,8 +11,6 @@ use mergeledger_types::{NodeId, Outcome};
 use crate::{Cluster, NodeAction};
 
 const DETECTION_TIMEOUT: Duration = Duration::from_secs(20);
-/// A snapshot ends a real divergence, but not this fault. A node that installs more need not stop.
-const MAX_SNAPSHOT_COUNT: u64 = 10;
 
 /// Converts `frame` between the view of a diverged node and that of its siblings.
 pub(crate) fn alter_digests(frame: &mut PeerFrame) {
@@ -59,22 +57,12 @@ pub(crate) fn alter_effects(frame: &mut PeerFrame) {
 pub fn check_divergence_detection(cluster: &mut Cluster, node: NodeId) {
     cluster.apply_to_node(node, NodeAction::Diverge);
     cluster.apply_to_node(node, NodeAction::Start);
-    let count_snapshots =
-        |cluster: &Cluster| Some(cluster.get_status(node)?.counters.installed_snapshot_count);
-    let max_snapshot_count = count_snapshots(cluster).unwrap_or(0) + MAX_SNAPSHOT_COUNT;
-    let timeout = cluster.scale_duration(DETECTION_TIMEOUT);
-    cluster.run_until(timeout, |cluster| cluster.get_status(node).is_none());
-    if let Some(snapshot_count) = count_snapshots(cluster) {
-        assert!(
-            snapshot_count > max_snapshot_count,
-            "timeout of {timeout:?} waiting until the diverged node stops\n{}",
-            cluster.describe_nodes()
-        );
-    } else {
-        cluster.apply_to_node(node, NodeAction::CutPower);
-        cluster.apply_to_node(node, NodeAction::Start);
-        assert!(cluster.get_status(node).is_none(), "node {node} restarted on its diverged disk");
-    }
+    cluster.wait_until("the diverged node stops", DETECTION_TIMEOUT, |cluster| {
+        cluster.get_status(node).is_none()
+    });
+    cluster.apply_to_node(node, NodeAction::CutPower);
+    cluster.apply_to_node(node, NodeAction::Start);
+    assert!(cluster.get_status(node).is_none(), "node {node} restarted on its diverged disk");
     cluster.apply_to_node(node, NodeAction::EmptyDisk);
     cluster.apply_to_node(node, NodeAction::Start);
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use mergeledger_node::NodeLimits;
+use mergeledger_node::{Lane, NodeLimits};
 use mergeledger_protocol::peer::{PeerFrame, PeerMessage, ReplicaMessage};
 use mergeledger_simulator::{ClusterParameters, NodeAction, check_divergence_detection};
 use mergeledger_types::{BlockNumber, NodeId, ShardId};
@@ -27,6 +27,33 @@ fn diverged_replica_stops_while_copying_effects() {
     run_custom_scenario(create_parameters, |ledger| {
         ledger.cluster.apply_to_node(NodeId(2), NodeAction::Kill);
         ledger.run_load(Duration::from_secs(4));
+        check_divergence_detection(&mut ledger.cluster, NodeId(2));
+    });
+}
+
+#[test]
+fn diverged_replica_stops_instead_of_copying_a_snapshot() {
+    let create_parameters = |seed| {
+        let mut parameters = ClusterParameters::new(3, 3, 1, seed);
+        let limits = &mut parameters.limits;
+        (limits.log_segment_bytes, limits.retained_log_bytes) = (4096, 0);
+        limits.max_checkpoint_interval = Duration::from_millis(500);
+        parameters
+    };
+    run_custom_scenario(create_parameters, |ledger| {
+        // Node 1 then writes no checkpoint, so only its log keeps the blocks that node 2 misses.
+        let stall = NodeAction::SetLaneDelay(Lane::Background, Duration::from_secs(600));
+        ledger.cluster.apply_to_node(NodeId(1), stall);
+        ledger.run_load(Duration::from_secs(1));
+        ledger.cluster.apply_to_node(NodeId(2), NodeAction::Kill);
+        ledger.run_load(Duration::from_secs(3));
+        ledger.cluster.apply_to_node(NodeId(2), NodeAction::Diverge);
+        ledger.cluster.apply_to_node(NodeId(2), NodeAction::Start);
+        ledger.cluster.wait_until("node 2 stops", Duration::from_secs(5), |cluster| {
+            let Some(status) = cluster.get_status(NodeId(2)) else { return true };
+            assert_eq!(status.counters.installed_snapshot_count, 0);
+            false
+        });
         check_divergence_detection(&mut ledger.cluster, NodeId(2));
     });
 }
