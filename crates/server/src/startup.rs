@@ -93,8 +93,8 @@ fn open_archive(url: &ArchiveUrl) -> Result<Archive, ArchiveError> {
 
 fn create_node_options(file: &NodeFile, archive: Option<Archive>) -> NodeOptions {
     let worker_count = file.worker_count.unwrap_or_else(count_available_cores);
-    let mut limits = NodeLimits { worker_count, ..NodeLimits::default() };
-    limits.sequencer.set_core_count(worker_count);
+    let mut limits = NodeLimits::default();
+    limits.set_worker_count(worker_count);
     limits.sequencer.max_rules_version = get_supported_versions().1;
     limits.history.recent_block_count = file.genesis.get_id_window();
     let configured_bytes = file.history_cache_mib.map(|mib| u64::from(mib.get()) << 20);
