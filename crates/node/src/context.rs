@@ -6,7 +6,7 @@ use std::time::Duration;
 use mergeledger_executor::HashSeed;
 use mergeledger_protocol::status::NodeCounters;
 use mergeledger_storage::Store;
-use mergeledger_types::{BlockNumber, MonotonicTime, NodeId};
+use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
 
 use crate::log::LogWriter;
 use crate::outgoing::Outgoing;
@@ -45,7 +45,12 @@ impl Context {
     }
 
     pub fn is_following(&self) -> bool {
-        self.feed.followers.contains(&self.node)
+        self.feed.is_following(self.node)
+    }
+
+    /// Returns whether this node follows, although no majority of `shard` exists without a follower.
+    pub fn is_needed_follower(&self, shard: ShardId) -> bool {
+        self.is_following() && self.feed.routes.needs_follower_votes(&self.feed.config, shard)
     }
 
     /// The reserve is kept for checkpoints and for the entries of siblings.

@@ -1,6 +1,7 @@
 //! Groups the responses of a poll by connection, and adds the header that paces each client.
 
 use mergeledger_protocol::client::ResponseFrame;
+use mergeledger_protocol::flow::LagState;
 use mergeledger_types::Lineage;
 
 use crate::context::Context;
@@ -20,7 +21,11 @@ pub(crate) fn create_response_frames(
     if frames.is_empty() {
         return Vec::new();
     }
-    let progress = replicas.get_progress(context);
+    let mut progress = replicas.get_progress(context);
+    // Its acknowledgements make its siblings late too, and clients must still prefer those.
+    if replicas.iter().any(|replica| context.is_needed_follower(replica.get_shard_id())) {
+        progress.lag = LagState::Lagging;
+    }
     let submit_delay = schedule.get_submit_delay(context.now + credits.get_receive_time());
     let create_frame = |(connection, responses)| {
         let frame = ResponseFrame {

@@ -21,8 +21,6 @@ pub(crate) struct SequencerView {
     pub archive: Arc<ArchiveState>,
     /// Those of the newest cut.
     pub routes: Arc<Routes>,
-    /// The nodes that do not execute under `routes`.
-    pub followers: Vec<NodeId>,
     pub watermark: BlockNumber,
     /// When the watermark last advanced.
     pub watermark_time: MonotonicTime,
@@ -42,7 +40,6 @@ impl SequencerView {
             config: Arc::new(genesis),
             archive: Arc::default(),
             routes: Arc::default(),
-            followers: Vec::new(),
             watermark: BlockNumber(0),
             watermark_time: MonotonicTime::default(),
             report_loss_time: None,
@@ -72,9 +69,7 @@ impl SequencerView {
             (self.watermark, self.watermark_time) = (update.watermark, now);
         }
         self.last_block = update.last_block;
-        if self.can_follow() {
-            self.followers = self.routes.list_followers(&self.config);
-        }
+
         self.cuts.extend(update.cuts.iter().map(|cut| (cut.block, (Arc::clone(cut), now))));
         self.cuts = self.cuts.split_off(&self.watermark.saturating_sub(slack));
         self.idle_blocks.extend(&update.idle_blocks);
@@ -84,6 +79,11 @@ impl SequencerView {
     /// Returns whether every node knows the messages of followers.
     pub fn can_follow(&self) -> bool {
         self.config.get_rules_version(self.last_block + 1) >= RulesVersion::PROTOCOL_3
+    }
+
+    /// Returns whether `node` applies its siblings' effects instead of executing.
+    pub fn is_following(&self, node: NodeId) -> bool {
+        self.routes.is_substituted(node) && self.can_follow()
     }
 
     pub fn is_registered(&self) -> bool {

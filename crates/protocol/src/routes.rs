@@ -21,17 +21,10 @@ impl Routes {
         self.substituted_nodes.contains(&node)
     }
 
-    /// Returns the substituted nodes that apply their siblings' effects instead of executing: those
-    /// without which a majority of each shard still executes.
-    pub fn list_followers(&self, config: &ClusterConfig) -> Vec<NodeId> {
-        let mut followers = self.substituted_nodes.clone();
-        for ShardPlacement { replicas, .. } in &config.shards {
-            let executors = replicas.iter().filter(|&&node| !self.is_substituted(node));
-            if executors.count() < config.get_quorum_size() {
-                followers.retain(|node| !replicas.contains(node));
-            }
-        }
-        followers
+    /// Returns whether the replicas of `shard` that are not substituted are less than a majority.
+    pub fn needs_follower_votes(&self, config: &ClusterConfig, shard: ShardId) -> bool {
+        let replicas = config.get_placement(shard).replicas.iter();
+        replicas.filter(|&&node| !self.is_substituted(node)).count() < config.get_quorum_size()
     }
 
     /// Returns the node that sends the messages of `shard` to `row`: the row's own replica, or its

@@ -201,6 +201,7 @@ impl Leader {
 
     /// Makes the decisions that are due, and hands all proposals to `member` as one batch.
     pub fn poll_decisions(&mut self, context: &mut Context, member: &mut RaftMember) {
+        member.routes = Arc::clone(self.routes.get_routes());
         member.poll_commit_timer(context);
         if member.get_leading_term().is_none() {
             return;

@@ -1,7 +1,7 @@
 //! The leader's judgement of each node's speed: it executes, it follows, or it is silent.
 //!
 //! A node's *delay* is what it adds to a block: its own processing time, or its lag behind the
-//! watermark. It is compared with the siblings that would execute in its place, so a stall or a
+//! watermark. It is compared with the median node and with its siblings, so a stall or a
 //! saturated cluster blames nobody. See `journal/followers.md`.
 
 use std::cmp::Reverse;
@@ -34,6 +34,8 @@ const MAX_BACKOFF: Duration = Duration::from_secs(64);
 pub(crate) struct RoutePlanner {
     routes: Arc<Routes>,
     slow_nodes: BTreeSet<NodeId>,
+    /// Those of `slow_nodes` whose delay has exceeded a control period since they became slow.
+    limiting_nodes: BTreeSet<NodeId>,
     /// The time that each node was slow, less the time that it was not, up to `MIN_SLOW_DURATION`.
     slow_durations: BTreeMap<NodeId, Duration>,
     update_time: MonotonicTime,
@@ -64,6 +66,7 @@ impl RoutePlanner {
         Self {
             routes,
             slow_nodes: BTreeSet::new(),
+            limiting_nodes: BTreeSet::new(),
             slow_durations: BTreeMap::new(),
             update_time: now,
             backoffs,
@@ -107,8 +110,24 @@ impl RoutePlanner {
             }
         };
         self.slow_durations = members.keys().map(|node| (*node, compute_duration(node))).collect();
-        self.slow_nodes =
-            members.keys().copied().filter(|&node| is_slow(node, members, config)).collect();
+        let median_delay = find_lower_median(members.values().filter_map(|member| member.delay));
+        self.slow_nodes = members
+            .keys()
+            .copied()
+            .filter(|&node| is_slow(node, members, median_delay, config))
+            .collect();
+        let control_period = config.get_timing().control_period;
+        let is_limiting = |node: &NodeId| {
+            self.limiting_nodes.contains(node)
+                || members[node]
+                    .delay
+                    .is_none_or(|delay| delay > self.scale_delay(*node, control_period))
+        };
+        self.limiting_nodes = self.slow_nodes.iter().copied().filter(is_limiting).collect();
+    }
+
+    fn scale_delay(&self, node: NodeId, delay: Duration) -> Duration {
+        if self.routes.is_substituted(node) { delay.mul_f64(FOLLOWER_DELAY_FACTOR) } else { delay }
     }
 
     /// A row's nodes wait for each other, so report ages and lags count from the row's median.
@@ -139,15 +158,18 @@ impl RoutePlanner {
             find_lower_median(measurements.values().map(|it| it.1).chain([Duration::ZERO]));
         let create_member = |(node, shards)| {
             let (processing_time, lag) = measurements.get(&node).copied().unwrap_or_default();
-            let factor = if self.routes.is_substituted(node) { FOLLOWER_DELAY_FACTOR } else { 1.0 };
+
             let delay = processing_time.min(MAX_BACKOFF).max(lag.saturating_sub(row_lag));
-            let delay = (get_age(node) <= max_age).then(|| delay.mul_f64(factor));
+            // A new leader has no reports yet, and must not take that for a recovery.
+            let is_unknown = self.routes.is_substituted(node) && !measurements.contains_key(&node);
+            let delay =
+                (get_age(node) <= max_age && !is_unknown).then(|| self.scale_delay(node, delay));
             (node, Member { row, shards, delay })
         };
         shards_by_node.into_iter().map(create_member).collect()
     }
 
-    /// Selects anew for each cut, so that a follower returns at once when its sibling is silent.
+    /// Selects anew for each cut, so that a follower can return at once when its sibling is silent.
     fn select_substituted_nodes(
         &mut self,
         members: &Members,
@@ -177,8 +199,9 @@ impl RoutePlanner {
         let mut free_counts: Vec<_> = (0..config.row_count).map(count_slots).collect();
         let mut selected = BTreeSet::new();
         for (&node, member) in candidates {
-            // The watermark needs a majority that executes. A silent node is no part of it anyway.
-            let min_count = if member.delay.is_some() { config.get_quorum_size() } else { 1 };
+            // Executors check each other's digests, so a majority executes unless that limits the ledger.
+            let min_count =
+                if self.limiting_nodes.contains(&node) { 1 } else { config.get_quorum_size() };
             let is_executing = |&&other: &&NodeId| {
                 other != node && !selected.contains(&other) && members[&other].delay.is_some()
             };
@@ -191,10 +214,10 @@ impl RoutePlanner {
             if *free_count > 0 && member.shards.iter().all(has_executors) {
                 *free_count -= 1;
                 selected.insert(node);
-                if self.slow_nodes.contains(&node) {
-                    self.restart_backoff(node, now);
-                }
             }
+        }
+        for node in &selected & &self.slow_nodes {
+            self.restart_backoff(node, now);
         }
         selected.into_iter().collect()
     }
@@ -211,17 +234,21 @@ impl RoutePlanner {
     }
 }
 
-/// Returns whether `node` is silent, or each of its shards has a much faster majority.
-fn is_slow(node: NodeId, members: &Members, config: &ClusterConfig) -> bool {
+/// Returns whether `node` is silent, or much slower than both the median node and a replica of each
+/// of its shards.
+fn is_slow(
+    node: NodeId,
+    members: &Members,
+    median_delay: Duration,
+    config: &ClusterConfig,
+) -> bool {
     let Some(delay) = members[&node].delay else { return true };
-    let is_faster =
-        |other: &&NodeId| members[other].delay.is_some_and(|it| it * SLOW_RATIO < delay);
-    let has_faster_majority = |&shard: &ShardId| {
-        let replicas = &config.get_placement(shard).replicas;
-        replicas.iter().filter(is_faster).count() >= config.get_quorum_size()
-    };
+    let is_faster = |other: &NodeId| members[other].delay.is_some_and(|it| it * SLOW_RATIO < delay);
+    let has_faster_replica =
+        |&shard: &ShardId| config.get_placement(shard).replicas.iter().any(is_faster);
     delay > config.get_timing().control_period / MIN_DELAY_DIVISOR
-        && members[&node].shards.iter().all(has_faster_majority)
+        && delay > median_delay * SLOW_RATIO
+        && members[&node].shards.iter().all(has_faster_replica)
 }
 
 /// Returns how far the slowest of `shards` is behind the watermark, beyond a follower's normal lag.
@@ -230,15 +257,17 @@ fn compute_lag(report: &NodeReport, shards: &[ShardId], state: &State) -> Durati
     let durable_block = (votes.clone().map(|vote| vote.durable_block).min())
         .filter(|_| votes.count() == shards.len())
         .unwrap_or(BlockNumber(0));
-    let block_count = state.watermark.saturating_sub(durable_block.0).0;
+    // A follower that a majority needs reports blocks that it has not finished.
+    let finished_block = durable_block.min(report.load.last_block.block);
+    let block_count = state.watermark.saturating_sub(finished_block.0).0;
     let lag = state.config.block_interval * u32::try_from(block_count).unwrap_or(u32::MAX);
     lag.saturating_sub(state.config.get_timing().control_period * 2)
 }
 
 fn find_lower_median(values: impl Iterator<Item = Duration>) -> Duration {
     let mut values: Vec<_> = values.collect();
-    let index = (values.len() - 1) / 2;
-    *values.select_nth_unstable(index).1
+    let Some(last_index) = values.len().checked_sub(1) else { return Duration::ZERO };
+    *values.select_nth_unstable(last_index / 2).1
 }
 
 #[cfg(test)]

@@ -203,7 +203,7 @@ fn choose_providers(
     let row_replica = find_row_replica(source, context);
     let replicas = &context.feed.config.get_placement(source).replicas;
     // A follower has messages only after its own timeout.
-    let has_messages = |node| attempt_count > 2 || !context.feed.followers.contains(&node);
+    let has_messages = |node| attempt_count > 2 || !context.feed.is_following(node);
     let providers: Vec<_> = replicas
         .iter()
         .copied()

@@ -114,7 +114,7 @@ impl RowLayout {
         for (shard, row_replica) in iter_row_replicas(config, row) {
             for holder in config.get_placement(shard).iter_holders() {
                 if find_row(holder, context) == Some(row) {
-                    let is_executed = !context.feed.followers.contains(&holder);
+                    let is_executed = !context.feed.is_following(holder);
                     targets.entry(holder).or_default().extend(is_executed.then_some(shard));
                 }
             }

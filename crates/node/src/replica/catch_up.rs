@@ -2,9 +2,11 @@
 //! or below the watermark.
 //!
 //! A follower and a replica that is behind do the same: they subscribe to the effects of new blocks,
-//! and fetch those that no push has supplied.
+//! and fetch those that no push has supplied. If a majority needs such a replica, it also logs
+//! effects above the watermark and votes for them, so that commits do not wait for its ledger.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use mergeledger_protocol::peer::{BlockRequest, CopiedBlock, ReplicaMessage};
@@ -18,9 +20,9 @@ use crate::log::ShardLog;
 #[cfg(feature = "planted-bugs")]
 use crate::planted_bugs::{PlantedBug, is_planted};
 
-/// A joining replica that trails the watermark by more copies effects. Within the execution slack it
-/// could keep pace forever without coming close enough for the sequencer to finish its move.
-const MAX_JOINING_LAG_BLOCK_COUNT: u64 = 2;
+/// A replica that keeps trailing the watermark by more copies effects. Within the execution slack it
+/// could keep pace forever, without coming close enough to finish a move or replace a sibling.
+const MAX_STEADY_LAG_BLOCK_COUNT: u64 = 2;
 
 pub(super) struct CatchUp {
     shard: ShardId,
@@ -29,7 +31,11 @@ pub(super) struct CatchUp {
     /// Copying goes on up to the watermark. A replica that stopped as soon as it was within the
     /// execution slack would lose that block's messages with the next cut, and never catch up.
     pub is_copying: bool,
+    /// Since then, the lag has exceeded `MAX_STEADY_LAG_BLOCK_COUNT`.
+    trailing_time: Option<MonotonicTime>,
     pub subscription: EffectsSubscription,
+    /// Of the last request for blocks above the watermark.
+    vote_request: Option<(BlockNumber, MonotonicTime)>,
     /// Of the first block that the log lacks.
     progress: BlockProgress,
     /// The active replicas whose effects were logged for each block that has not advanced the ledger yet.
@@ -57,6 +63,8 @@ impl CatchUp {
             shard,
             sibling_index: shard.to_index(),
             is_copying: false,
+            trailing_time: None,
+            vote_request: None,
             subscription: EffectsSubscription::new(shard),
             progress: BlockProgress::default(),
             effect_sources: BTreeMap::new(),
@@ -85,6 +93,8 @@ impl CatchUp {
         let is_stalled = is_stalled && !is_planted(PlantedBug::FollowerHasNoTimeout);
         execution.is_following = context.is_following() && !is_stalled;
         self.is_copying &= next_block <= context.feed.watermark;
+        self.trailing_time = (next_block + MAX_STEADY_LAG_BLOCK_COUNT <= context.feed.watermark)
+            .then(|| self.trailing_time.unwrap_or(context.now));
         self.effect_sources.extract_if(..next_block, |_, _| true).for_each(drop);
         if next_block > context.feed.last_block || context.log.is_blocked() {
             return None;
@@ -96,6 +106,7 @@ impl CatchUp {
             self.subscription.renew_subscription(context);
         }
         self.log_pushed_blocks(next_block, log, context);
+        self.request_blocks_for_votes(next_block, log, byte_limit, context);
         let block = self.find_missing_block(next_block, log, context)?;
         if self.progress.block != block {
             if self.progress.has_slow_answer {
@@ -110,14 +121,15 @@ impl CatchUp {
         if block > context.feed.watermark {
             return None;
         }
-        // A replica that lags slightly keeps executing, unless that makes no progress.
+        // A replica that lags slightly keeps executing, unless that does not reduce its lag.
         let overtaken_time = *self.progress.overtaken_time.get_or_insert(context.now);
+        let lag_time = self.trailing_time.map_or(overtaken_time, |time| time.min(overtaken_time));
         let is_joining =
             context.feed.config.get_placement(self.shard).joining == Some(context.node);
         self.is_copying |= is_far_behind
             || execution.is_following
-            || (is_joining && block + MAX_JOINING_LAG_BLOCK_COUNT <= context.feed.watermark)
-            || context.has_elapsed(overtaken_time, context.limits.max_execution_lag);
+            || (is_joining && self.trailing_time.is_some())
+            || context.has_elapsed(lag_time, context.limits.max_execution_lag);
         let is_push_due = self.subscription.is_push_expected(block)
             && !context.has_elapsed(overtaken_time, context.limits.retransmit_timeout);
         if !self.is_copying || is_push_due {
@@ -195,6 +207,35 @@ impl CatchUp {
             .find(|&block| !log.has_block(block))
     }
 
+    fn get_last_loggable_block(&self, context: &Context) -> BlockNumber {
+        let feed = &context.feed;
+        if context.is_needed_follower(self.shard) { feed.last_block } else { feed.watermark }
+    }
+
+    /// Fetches the loggable blocks above the watermark that a failed sibling did not push.
+    fn request_blocks_for_votes(
+        &mut self,
+        next_block: BlockNumber,
+        log: &ShardLog,
+        byte_limit: usize,
+        context: &mut Context,
+    ) {
+        let (first_block, last_block) =
+            (next_block.max(context.feed.watermark + 1), self.get_last_loggable_block(context));
+        let mut blocks = (first_block.0..=last_block.0).map(BlockNumber);
+        if let Some(block) = blocks.find(|&block| !log.has_block(block))
+            && context.feed.get_block_age(block, context.now) >= context.feed.timing.max_read_delay
+            && let Some(source) = self.subscription.get_source()
+            && self.vote_request.is_none_or(|(requested_block, time)| {
+                requested_block != block
+                    || context.has_elapsed(time, context.limits.fetch_timeout / 2)
+            })
+        {
+            self.vote_request = Some((block, context.now));
+            self.send_block_request(source, block..=last_block, log, byte_limit, context);
+        }
+    }
+
     fn log_pushed_blocks(
         &mut self,
         next_block: BlockNumber,
@@ -204,7 +245,9 @@ impl CatchUp {
         let is_ready = |pushed: &CopiedBlock| {
             pushed.block < next_block || log.list_missing_entries(&pushed.ranges).is_empty()
         };
-        for (from, pushed) in self.subscription.take_blocks(context.feed.watermark, is_ready) {
+        for (from, pushed) in
+            self.subscription.take_blocks(self.get_last_loggable_block(context), is_ready)
+        {
             if pushed.block >= next_block {
                 self.log_block(from, pushed, log, context);
             }
@@ -227,7 +270,10 @@ impl CatchUp {
         {
             return;
         }
-        if block > context.feed.watermark || log.has_block(block) || context.log.is_blocked() {
+        if block > self.get_last_loggable_block(context)
+            || log.has_block(block)
+            || context.log.is_blocked()
+        {
             return;
         }
         for entry in entries.into_iter().filter(|entry| entry.id.stream.shard == self.shard) {
@@ -304,22 +350,32 @@ impl CatchUp {
             return progress.snapshot_source.take();
         }
         progress.block_request_time = Some(context.now);
+        let (sibling, block) =
+            (siblings[self.sibling_index.checked_rem(siblings.len())?], progress.block);
+        self.send_block_request(sibling, block..=context.feed.watermark, log, byte_limit, context);
+        None
+    }
+
+    fn send_block_request(
+        &self,
+        sibling: NodeId,
+        blocks: RangeInclusive<BlockNumber>,
+        log: &ShardLog,
+        byte_limit: usize,
+        context: &mut Context,
+    ) {
         let has_entries = |block| {
             let cut = context.feed.find_cut(block);
             cut.is_some_and(|cut| log.find_entries(cut.get_shard_ranges(self.shard)).is_some())
         };
-        let mut first_block_with_entries = progress.block;
+        let (first_block, last_block) = blocks.into_inner();
+        let mut first_block_with_entries = first_block;
         while has_entries(first_block_with_entries) {
             first_block_with_entries = first_block_with_entries + 1;
         }
-        let request = BlockRequest {
-            first_block: progress.block,
-            last_block: context.feed.watermark,
-            first_block_with_entries,
-            byte_limit: u32::try_from(byte_limit).unwrap_or(u32::MAX),
-        };
-        let sibling = siblings[self.sibling_index.checked_rem(siblings.len())?];
+        let byte_limit = u32::try_from(byte_limit).unwrap_or(u32::MAX);
+        let request =
+            BlockRequest { first_block, last_block, first_block_with_entries, byte_limit };
         context.outgoing.send_to_sibling(sibling, self.shard, ReplicaMessage::FetchBlocks(request));
-        None
     }
 }

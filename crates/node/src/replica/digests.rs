@@ -34,12 +34,29 @@ pub(super) struct Digests {
     agreed_blocks: BTreeMap<NodeId, BlockNumber>,
     /// The first block on which active replicas differ without a majority, and when that was found.
     tie: Option<(BlockNumber, MonotonicTime)>,
+    rejection: Option<Rejection>,
+}
+
+/// Effects that did not continue this replica's digest.
+struct Rejection {
+    block: BlockNumber,
+    /// The active replicas that supplied them.
+    sources: Vec<NodeId>,
+    first_time: MonotonicTime,
 }
 
 impl Digests {
     pub fn new(shard: ShardId, checkpoint_block: BlockNumber) -> Self {
-        let (digests, unsent, agreed_blocks, tie) = Default::default();
-        Self { shard, digests, unsent, copied_block: checkpoint_block, agreed_blocks, tie }
+        let (digests, unsent, agreed_blocks, tie, rejection) = Default::default();
+        Self {
+            shard,
+            digests,
+            unsent,
+            copied_block: checkpoint_block,
+            agreed_blocks,
+            tie,
+            rejection,
+        }
     }
 
     pub fn mark_copied(&mut self, block: BlockNumber) {
@@ -99,8 +116,41 @@ impl Digests {
         (!context.has_elapsed(time, context.feed.timing.tie_timeout)).then_some(block)
     }
 
+    /// Stops the node if a voting majority is among the `sources` of the effects of `block`.
+    pub fn record_rejection(
+        &mut self,
+        block: BlockNumber,
+        sources: Vec<NodeId>,
+        context: &mut Context,
+    ) {
+        let vote_count = sources.iter().filter(|&&source| self.is_voting(source)).count();
+        if vote_count >= context.feed.config.get_quorum_size() {
+            context.stop_node(NodeError::Diverged { shard: self.shard, block });
+        }
+        let earlier = self.rejection.take().filter(|earlier| earlier.block == block);
+        let first_time = earlier.map_or(context.now, |earlier| earlier.first_time);
+        self.rejection = (!sources.is_empty()).then_some(Rejection { block, sources, first_time });
+    }
+
+    /// Returns whether a snapshot may replace the state before `next_block`. It would hide a divergence,
+    /// so the node stops instead if a majority votes for the chain whose effects it has rejected.
+    pub fn permit_snapshot(&self, next_block: BlockNumber, context: &mut Context) -> bool {
+        let Some(rejection) = self.rejection.as_ref().filter(|it| it.block == next_block) else {
+            return true;
+        };
+        let is_outvoted = self.digests.range(next_block..).any(|(&block, digests)| {
+            let majority = self.find_majority(block, context);
+            let mut source_digests = rejection.sources.iter().filter_map(|node| digests.get(node));
+            source_digests.any(|digest| Some(digest.value) == majority)
+        });
+        if is_outvoted {
+            context.stop_node(NodeError::Diverged { shard: self.shard, block: next_block });
+        }
+        !is_outvoted && context.has_elapsed(rejection.first_time, context.feed.timing.tie_timeout)
+    }
+
     /// Returns whether the newest digest of `node` was a vote.
-    pub fn is_voting(&self, node: NodeId) -> bool {
+    fn is_voting(&self, node: NodeId) -> bool {
         let mut digests = self.digests.values().rev().filter_map(|digests| digests.get(&node));
         digests.next().is_some_and(|digest| digest.is_vote)
     }

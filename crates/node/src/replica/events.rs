@@ -223,11 +223,7 @@ impl Replica {
                 tracing::warn!(%shard, %block, "effects do not continue the digest; fetching others");
                 self.log.remove_block(block);
                 let sources = open.catch_up.handle_rejected_effects(block, context);
-                if sources.into_iter().filter(|&source| open.digests.is_voting(source)).count()
-                    >= context.feed.config.get_quorum_size()
-                {
-                    context.stop_node(NodeError::Diverged { shard, block });
-                }
+                open.digests.record_rejection(block, sources, context);
             }
             (ShardError::Storage(StorageError::NoSpace), Phase::Open(open)) => {
                 open.maintenance.handle_full_disk(context.now);

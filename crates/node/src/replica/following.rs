@@ -1,7 +1,7 @@
 //! The effects that a replica pushes to a sibling that does not execute, as each block finishes.
 //!
-//! The follower holds them until the watermark passes their block. So a majority has executed every
-//! block, and a follower can still execute any block whose messages another shard may need.
+//! The follower applies them only once the watermark passes their block. So it can still execute any
+//! block whose messages another shard may need.
 
 use std::collections::BTreeMap;
 
@@ -80,6 +80,10 @@ impl EffectsSubscription {
             let message = ReplicaMessage::Follow { last_block: self.last_block, source };
             context.outgoing.send_to_sibling(sibling, self.shard, message);
         }
+    }
+
+    pub fn get_source(&self) -> Option<NodeId> {
+        self.source
     }
 
     pub fn is_push_expected(&self, block: BlockNumber) -> bool {

@@ -95,8 +95,14 @@ impl Replica {
     }
 
     fn handle_block_request(&mut self, from: NodeId, request: BlockRequest, context: &mut Context) {
-        if self.sibling_requests.queue_block_request(from, request, &self.log) {
-            self.log_leases.renew_lease(context.now, from, request.first_block);
+        // Without the first block, the sibling executes it or copies a snapshot, and then needs the rest.
+        self.log_leases.renew_lease(context.now, from, request.first_block);
+        if self.sibling_requests.queue_block_request(
+            from,
+            request,
+            context.feed.watermark,
+            &self.log,
+        ) {
             return;
         }
         let checkpoint_block =

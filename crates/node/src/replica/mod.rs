@@ -235,7 +235,9 @@ impl Replica {
                     byte_limit,
                     context,
                 );
-                if let Some(source) = source.filter(|_| *free_transfer_count > 0) {
+                if let Some(source) = source.filter(|_| *free_transfer_count > 0)
+                    && open.digests.permit_snapshot(open.execution.get_next_block(), context)
+                {
                     *free_transfer_count -= 1;
                     let transfer = SnapshotTransfer::new(self.id, source, open.shard.store.clone());
                     self.enter_phase(Phase::Receiving(transfer), context);
@@ -254,7 +256,7 @@ impl Replica {
 
     /// A replica that is joining reports too, so that the sequencer learns when it has caught up.
     pub fn create_report(&self, context: &Context) -> Option<ReplicaReport> {
-        let durable_block = self.get_open_shard()?.get_reported_block(context);
+        let durable_block = self.get_open_shard()?.get_reported_block(&self.log, context);
         // No move may replace a complete index with an incomplete one.
         let is_joining = context.feed.config.get_placement(self.id).joining == Some(context.node)
             && self.has_complete_index()

@@ -79,13 +79,19 @@ impl OpenShard {
         *entry_count = completed.statistics.max_account_entry_count.max(*entry_count);
     }
 
+    /// A needed follower also reports the blocks above the watermark that it has only logged.
     /// A tie holds the watermark, so that the nodes retain the messages of the tied block.
-    pub fn get_reported_block(&self, context: &Context) -> BlockNumber {
+    pub fn get_reported_block(&self, log: &ShardLog, context: &Context) -> BlockNumber {
+        let is_needed = context.is_needed_follower(self.shard.id);
+        let later_blocks =
+            (self.durable_block.max(context.feed.watermark).0 + 1..).map(BlockNumber);
+        let logged_blocks = later_blocks
+            .take_while(|&block| is_needed && log.has_block(block) && log.is_block_durable(block));
+        let last_block = logged_blocks.last().unwrap_or(self.durable_block);
         let tied_block = self.digests.find_tied_block(context);
         #[cfg(feature = "planted-bugs")]
         let tied_block = tied_block.filter(|_| !is_planted(PlantedBug::TieRetainsNoMessages));
-        tied_block
-            .map_or(self.durable_block, |block| block.saturating_sub(1).min(self.durable_block))
+        tied_block.map_or(last_block, |block| block.saturating_sub(1).min(last_block))
     }
 
     pub fn reject_queries(

@@ -9,7 +9,7 @@ use std::mem;
 use bytes::Bytes;
 use mergeledger_protocol::peer::{BlockRequest, CopiedBlock, EntryId, ReplicaMessage, StreamEntry};
 use mergeledger_storage::{LogReader, ShardStore, StorageError};
-use mergeledger_types::NodeId;
+use mergeledger_types::{BlockNumber, NodeId};
 
 use super::shard::ShardError;
 use super::{ReplicaEvent, Work};
@@ -24,7 +24,8 @@ const MIN_UNCACHED_BLOCK_BYTES: usize = 32 << 10;
 #[derive(Default)]
 pub(super) struct SiblingRequests {
     entries: BTreeMap<NodeId, Vec<EntrySource>>,
-    blocks: BTreeMap<NodeId, Vec<BlockSource>>,
+    /// By sibling, and by whether they start above the watermark.
+    blocks: BTreeMap<(NodeId, bool), Vec<BlockSource>>,
     snapshot_chunks: BTreeMap<NodeId, (ShardStore, Bytes)>,
 }
 
@@ -44,6 +45,7 @@ impl SiblingRequests {
         &mut self,
         from: NodeId,
         request: BlockRequest,
+        watermark: BlockNumber,
         log: &ShardLog,
     ) -> bool {
         let byte_limit = MAX_ANSWER_BYTES.min(request.byte_limit as usize);
@@ -56,7 +58,7 @@ impl SiblingRequests {
         {
             source.entries.clear();
         }
-        self.blocks.insert(from, sources);
+        self.blocks.insert((from, request.first_block > watermark), sources);
         true
     }
 
@@ -98,7 +100,7 @@ impl SiblingRequests {
         for (sibling, sources) in self.entries {
             messages.push((sibling, ReplicaMessage::Entries(load_entries(sources, reader)?)));
         }
-        for (sibling, sources) in self.blocks {
+        for ((sibling, _), sources) in self.blocks {
             let blocks = sources.into_iter().map(|source| load_block(source, reader));
             messages.push((sibling, ReplicaMessage::Blocks(blocks.collect::<Result<_, _>>()?)));
         }

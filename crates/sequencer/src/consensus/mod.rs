@@ -11,9 +11,11 @@ mod links;
 mod storage;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use mergeledger_protocol::decode;
+use mergeledger_protocol::routes::Routes;
 use mergeledger_types::MonotonicTime;
 use protobuf::Message as _;
 use raft::eraftpb::{Message as RaftMessage, MessageType};
@@ -64,6 +66,8 @@ pub(crate) struct RaftMember {
 
     last_transfer_time: Option<MonotonicTime>,
     pub commit_timer: CommitTimer,
+    /// Current only while this member leads.
+    pub routes: Arc<Routes>,
     /// A leader's request to campaign at once, which waits until the log is persisted.
     campaign_request: Option<RaftMessage>,
 }
@@ -116,6 +120,7 @@ impl RaftMember {
 
             last_transfer_time: None,
             commit_timer: CommitTimer::default(),
+            routes: Arc::default(),
             campaign_request: None,
         }
     }
@@ -216,11 +221,18 @@ impl RaftMember {
         }
     }
 
+    /// Prefers a voter whose node is not substituted.
     fn find_successor(&self, context: &Context) -> Option<MemberId> {
         let last_index = self.node.raft.raft_log.last_index();
-        self.list_other_voters().into_iter().find(|&id| {
+        let is_substituted = |&id: &MemberId| {
+            let mut voters =
+                self.get_applied_state().into_iter().flat_map(|it| &it.membership.voters);
+            voters.any(|voter| voter.id == id && self.routes.is_substituted(voter.node))
+        };
+        let candidates = self.list_other_voters().into_iter().filter(|&id| {
             self.links.is_responsive(context, id) && self.get_matched_index(id) == last_index
-        })
+        });
+        candidates.min_by_key(is_substituted)
     }
 
     pub fn handle_message(&mut self, context: &Context, envelope: &RaftEnvelope) {

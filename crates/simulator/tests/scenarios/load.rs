@@ -12,19 +12,27 @@ const DEFAULT_INTERVAL: Duration = Duration::from_millis(200);
 /// The `Peak` payments per second that each node of a row adds to the cluster's capacity.
 const NODE_CAPACITY: f64 = 1.4e6;
 
+fn create_parameters(
+    row_size: usize,
+    payment_scale: f64,
+    block_interval: Duration,
+) -> LoadParameters {
+    LoadParameters {
+        hardware: Hardware { payment_scale, slowdowns: vec![1.0; 3 * row_size] },
+        shard_count: 24,
+        block_interval,
+        rules_version: RulesVersion::LATEST,
+        contended_rate: 0.0,
+    }
+}
+
 fn create_simulation(
     row_size: usize,
     payment_scale: f64,
     block_interval: Duration,
     rate: f64,
 ) -> LoadSimulation {
-    let parameters = LoadParameters {
-        hardware: Hardware { payment_scale, slowdowns: vec![1.0; 3 * row_size] },
-        shard_count: 24,
-        block_interval,
-        rules_version: RulesVersion::LATEST,
-        contended_rate: 0.0,
-    };
+    let parameters = create_parameters(row_size, payment_scale, block_interval);
     let mut simulation = LoadSimulation::new(&parameters, 0);
     simulation.add_caller(&CallerOptions::new(PaymentMix::Peak, rate));
     simulation
@@ -157,4 +165,37 @@ fn many_callers_send_early_enough_for_the_next_cut() {
     simulation.run_step(Duration::from_secs(3));
     let report = simulation.run_step(Duration::from_secs(3)).callers[1];
     assert!(report.p99_latency <= 2 * DEFAULT_INTERVAL, "{report}");
+}
+
+/// Node 6 has the CPU time to follow, but not to execute.
+#[test]
+fn commits_continue_when_the_sibling_of_a_saturated_follower_fails() {
+    const RATE: f64 = 300_000.0;
+    let mut parameters = create_parameters(2, 5.0, DEFAULT_INTERVAL);
+    parameters.hardware.slowdowns[5] = 12.0;
+    let mut simulation = LoadSimulation::new(&parameters, 0);
+    simulation.add_caller(&CallerOptions::new(PaymentMix::Peak, RATE));
+    simulation.run_step(Duration::from_secs(6));
+    check_failure_of_node_5(&mut simulation, RATE);
+}
+
+#[test]
+fn commits_continue_when_the_sibling_of_a_resumed_node_fails() {
+    let mut simulation = create_simulation(2, 40.0, DEFAULT_INTERVAL, NODE_CAPACITY);
+    simulation.run_step(Duration::from_secs(3));
+    for (action, seconds) in [(NodeAction::Pause, 10), (NodeAction::Resume, 2)] {
+        simulation.cluster.apply_to_node(NodeId(6), action);
+        simulation.run_step(Duration::from_secs(seconds));
+    }
+    let status = simulation.cluster.get_status(NodeId(6)).unwrap();
+    assert!(status.finished_block + 15 < status.watermark, "node 6 has caught up: {status:?}");
+    check_failure_of_node_5(&mut simulation, NODE_CAPACITY);
+}
+
+fn check_failure_of_node_5(simulation: &mut LoadSimulation, rate: f64) {
+    simulation.cluster.apply_to_node(NodeId(5), NodeAction::Kill);
+    let report = simulation.run_step(Duration::from_secs(10)).callers[0];
+    assert!(report.max_commit_gap <= NORMAL_LATENCY, "{report}");
+    assert!(report.p99_latency <= 2 * NORMAL_LATENCY, "{report}");
+    assert!(report.committed_rate >= 0.97 * rate, "{report}");
 }
