@@ -70,7 +70,7 @@ impl Default for SequencerLimits {
             max_rules_version: RulesVersion::LATEST,
             initial_admission_limit: 320_000 * PLAIN_PAYMENT_COST,
             heartbeat_interval: Duration::from_millis(110),
-            election_timeout: Duration::from_millis(350),
+            election_timeout: Duration::from_millis(270),
             keepalive_interval: Duration::from_millis(250),
             retry_interval: Duration::from_millis(100),
             recovery_timeout: Duration::from_secs(1),

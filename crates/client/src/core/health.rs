@@ -15,7 +15,10 @@ const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const ROUTINE_PROBE_INTERVAL: Duration = Duration::from_secs(3);
 /// Routine probes are frequent until then, so that one delayed sample cannot shift the flushes.
 const MIN_ROUND_TRIP_SAMPLE_COUNT: u64 = 4;
-const PROBE_TIMEOUT: Duration = Duration::from_millis(250);
+/// Replaces `ROUTINE_PROBE_INTERVAL` for a node with few callers. A reply is not due until its block
+/// ends, so only a probe finds a pause in time to resend for the next cut.
+const FREQUENT_PROBE_INTERVAL: Duration = Duration::from_millis(40);
+const PROBE_TIMEOUT: Duration = Duration::from_millis(150);
 /// Probe timeouts grow by at most this much while most rows answer slowly.
 const MAX_CONGESTION_DELAY: Duration = Duration::from_secs(1);
 const PEAK_ROUND_TRIP_LIFETIME: Duration = Duration::from_secs(3);
@@ -175,8 +178,20 @@ impl Health {
         is_due
     }
 
-    /// Like `start_probe`, for a frame that is sent anyway. It measures the round trip.
-    pub fn start_routine_probe(&mut self, now: MonotonicTime, progress: &ClusterProgress) -> bool {
+    /// Like `start_probe`, for a frame that is sent anyway.
+    pub fn start_routine_probe(
+        &mut self,
+        now: MonotonicTime,
+        has_few_callers: bool,
+        progress: &ClusterProgress,
+    ) -> bool {
+        if has_few_callers
+            && self.is_responsive()
+            && now + PROBE_INTERVAL >= self.next_probe_time + FREQUENT_PROBE_INTERVAL
+        {
+            self.next_probe_time = now;
+            return self.start_probe(now, progress);
+        }
         let needs_sample = progress.round_trip_sample_count < MIN_ROUND_TRIP_SAMPLE_COUNT;
         (needs_sample || now >= self.next_probe_time + ROUTINE_PROBE_INTERVAL)
             && self.start_probe(now, progress)
