@@ -10,7 +10,7 @@ use mergeledger_simulator::{
 };
 use mergeledger_types::{BlockNumber, NodeId};
 
-use crate::ledger::{Ledger, assert_scenario_fails, run_custom_scenario};
+use crate::ledger::{Ledger, OPENING_BALANCE, assert_scenario_fails, run_custom_scenario};
 use crate::routes::{
     SLOW_JOB_DELAY, choose_node, list_replicas, set_job_delay, wait_for_substitution,
 };
@@ -101,6 +101,26 @@ fn one_source_suffices_at_or_below_the_watermark() {
 fn copy_that_needs_all_siblings_fails_the_watermark_check() {
     let bug = PlantedBug::CopyNeedsAllSiblings;
     assert_bug_is_caught(bug, "the watermark stalled", catch_up_from_one_sibling);
+}
+
+/// The only executor loses its disk, so the blocks of the outage survive only in the follower's log.
+#[test]
+fn blocks_that_a_needed_follower_only_logged_survive_the_loss_of_their_executor() {
+    run_custom_scenario(create_parameters, |ledger| {
+        let [follower, failed_node, executor] = create_follower(ledger);
+        set_job_delay(ledger, follower, Duration::from_secs(5));
+        ledger.run_load(Duration::from_secs(3));
+        ledger.cluster.apply_to_node(failed_node, NodeAction::Kill);
+        assert_watermark_advances(ledger, executor);
+        let payment = ledger.create_payment();
+        ledger.commit_operation(&payment);
+        ledger.run_load(Duration::from_millis(600));
+        ledger.cluster.apply_to_node(executor, NodeAction::EmptyDisk);
+        ledger.cluster.apply_to_node(follower, NodeAction::CutPower);
+        ledger.cluster.heal_faults();
+        ledger.cluster.wait_until_healthy();
+        assert_eq!(ledger.read_balance(0), OPENING_BALANCE - 1);
+    });
 }
 
 fn diverge_executor(ledger: &mut Ledger) {

@@ -199,3 +199,18 @@ fn check_failure_of_node_5(simulation: &mut LoadSimulation, rate: f64) {
     assert!(report.p99_latency <= 2 * NORMAL_LATENCY, "{report}");
     assert!(report.committed_rate >= 0.97 * rate, "{report}");
 }
+
+#[test]
+fn pause_of_one_node_in_sixteen_keeps_the_normal_latency() {
+    for phase in [10, 130].map(Duration::from_millis) {
+        let mut parameters =
+            LoadParameters { shard_count: 60, ..create_parameters(5, 100.0, DEFAULT_INTERVAL) };
+        parameters.hardware.slowdowns.push(1.0);
+        let mut simulation = LoadSimulation::new(&parameters, 0);
+        simulation.add_caller(&CallerOptions::new(PaymentMix::Peak, 2.4e6));
+        simulation.run_step(Duration::from_secs(4) + phase);
+        simulation.cluster.apply_to_node(NodeId(8), NodeAction::Pause);
+        let report = simulation.run_step(Duration::from_secs(1)).callers[0];
+        assert!(report.p99_latency <= NORMAL_LATENCY, "phase {phase:?}: {report}");
+    }
+}
