@@ -17,7 +17,8 @@ Unit tests and tests with real processes were not run. "Failed" counts the scena
 | | `ping_interval` | 800 ms | 5 | `idle_node_whose_majority_needs_a_stalled_disk_rejects_the_first_batch` |
 | | `recovering_duration`, after `max_serving_lag` | 3 s | 3 | `new_clients_avoid_a_writer_whose_majority_needs_a_slow_disk` |
 | The exchange's timeout | `bypass_timeout` | 90 ms | 13 | `payments_continue_while_the_leader_is_cut_from_two_siblings` |
-| The client's silence timeout | `PROBE_TIMEOUT` | 150 ms | 2 | `first_read_detects_a_paused_node_before_it_is_late` |
+| The client's silence timeout | `PROBE_TIMEOUT` | 250 ms | 2 | `first_read_detects_a_paused_node_before_it_is_late` |
+| | `FREQUENT_PROBE_INTERVAL`, `FREQUENT_PROBE_TIMEOUT` | 40, 150 ms | | `pause_of_one_node_in_sixteen_keeps_the_normal_latency` |
 | | A late request starts probes | 1.5 intervals + 100 ms | 11 | `batches_that_a_healthy_looking_node_loses_are_resent` |
 | | `MAX_CONGESTION_DELAY` | 1 s | 1 | `delays_that_several_rows_show_cause_no_further_resends` |
 | | `MAX_RECOVERY_PROBE_DELAY` | 100 ms | 2 | `suspected_node_gets_no_traffic_while_its_link_stays_slow` |

@@ -311,9 +311,11 @@ impl Dispatcher {
         let has_operations = !link.get_queue(TaskKind::Batch).is_empty();
         let has_task =
             TaskKind::ALL.iter().any(|&kind| link.find_sendable_task(now, kind).is_some());
-        let has_few_callers = link.pacer.slot_limit.is_some_and(|limit| limit.get() > 1);
+        let queued_cost = link.get_queue(TaskKind::Batch).get_queued_cost();
+        let has_spare_capacity = link.pacer.slot_limit.is_some_and(|limit| limit.get() > 1)
+            && !link.credit.is_exceeded_by(queued_cost);
         if mem::take(&mut link.needs_probe)
-            || has_task && link.health.start_routine_probe(now, has_few_callers, &self.progress)
+            || has_task && link.health.start_routine_probe(now, has_spare_capacity, &self.progress)
         {
             builder.push_request(PROBE_REQUEST_ID, Request::Ping, 0);
             self.statistics.probe_count += 1;

@@ -15,10 +15,11 @@ const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const ROUTINE_PROBE_INTERVAL: Duration = Duration::from_secs(3);
 /// Routine probes are frequent until then, so that one delayed sample cannot shift the flushes.
 const MIN_ROUND_TRIP_SAMPLE_COUNT: u64 = 4;
-/// Replaces `ROUTINE_PROBE_INTERVAL` for a node with few callers. A reply is not due until its block
-/// ends, so only a probe finds a pause in time to resend for the next cut.
+/// Replaces `ROUTINE_PROBE_INTERVAL` for a node with few callers and spare credit. A reply is not due
+/// until its block ends, so only a probe finds a pause in time to resend for the next cut.
 const FREQUENT_PROBE_INTERVAL: Duration = Duration::from_millis(40);
-const PROBE_TIMEOUT: Duration = Duration::from_millis(150);
+const FREQUENT_PROBE_TIMEOUT: Duration = Duration::from_millis(150);
+const PROBE_TIMEOUT: Duration = Duration::from_millis(250);
 /// Probe timeouts grow by at most this much while most rows answer slowly.
 const MAX_CONGESTION_DELAY: Duration = Duration::from_secs(1);
 const PEAK_ROUND_TRIP_LIFETIME: Duration = Duration::from_secs(3);
@@ -73,14 +74,14 @@ impl ClusterProgress {
     }
 
     /// A delay that a majority of rows has shown is congestion, which a resend would only increase.
-    fn get_probe_timeout(&self, now: MonotonicTime) -> Duration {
+    fn get_probe_timeout(&self, now: MonotonicTime, min_timeout: Duration) -> Duration {
         let peaks = (self.peak_round_trips.values())
             .filter_map(|&(peak, time)| (now - time < PEAK_ROUND_TRIP_LIFETIME).then_some(peak));
         let is_common = |peak: &Duration| {
             peaks.clone().filter(|other| other >= peak).count() >= self.quorum_size.max(2)
         };
         let common_peak = peaks.clone().filter(is_common).max().unwrap_or_default();
-        let timeout = PROBE_TIMEOUT + self.get_round_trip();
+        let timeout = min_timeout + self.get_round_trip();
         (common_peak * 3).clamp(timeout, timeout + MAX_CONGESTION_DELAY)
     }
 
@@ -119,6 +120,7 @@ struct Probe {
     reference_block: BlockNumber,
     /// The client had no recent frame from the node, so it routed without knowing the node's state.
     is_first_contact: bool,
+    min_timeout: Duration,
 }
 
 pub struct Health {
@@ -167,6 +169,7 @@ impl Health {
             self.probe = Some(Probe {
                 is_first_contact,
                 send_time: now,
+                min_timeout: PROBE_TIMEOUT,
                 reference_block: progress.finished_block,
             });
             // Many clients probe a node that is catching up, and it needs its CPU.
@@ -182,15 +185,17 @@ impl Health {
     pub fn start_routine_probe(
         &mut self,
         now: MonotonicTime,
-        has_few_callers: bool,
+        has_spare_capacity: bool,
         progress: &ClusterProgress,
     ) -> bool {
-        if has_few_callers
+        if has_spare_capacity
             && self.is_responsive()
             && now + PROBE_INTERVAL >= self.next_probe_time + FREQUENT_PROBE_INTERVAL
         {
             self.next_probe_time = now;
-            return self.start_probe(now, progress);
+            self.start_probe(now, progress);
+            self.probe.as_mut().expect("the probe was due").min_timeout = FREQUENT_PROBE_TIMEOUT;
+            return true;
         }
         let needs_sample = progress.round_trip_sample_count < MIN_ROUND_TRIP_SAMPLE_COUNT;
         (needs_sample || now >= self.next_probe_time + ROUTINE_PROBE_INTERVAL)
@@ -200,7 +205,9 @@ impl Health {
     /// Returns whether a trusted node is slow to answer its probe. A new client's first frame has
     /// a probe, so this finds a dead node long before the client's requests are late.
     pub fn is_probe_late(&self, now: MonotonicTime, progress: &ClusterProgress) -> bool {
-        let is_late = |probe: &Probe| now - probe.send_time > progress.get_probe_timeout(now) / 2;
+        let is_late = |probe: &Probe| {
+            now - probe.send_time > progress.get_probe_timeout(now, probe.min_timeout) / 2
+        };
         self.condition == HealthState::Healthy && self.probe.as_ref().is_some_and(is_late)
     }
 
@@ -274,8 +281,8 @@ impl Health {
     /// Suspects a node whose probe is overdue while another node answers. Returns true if the
     /// caller must drop the connection.
     pub fn check_probe(&mut self, now: MonotonicTime, progress: &ClusterProgress) -> bool {
-        let Some(Probe { send_time, .. }) = self.probe else { return false };
-        let timeout = progress.get_probe_timeout(now);
+        let Some(Probe { send_time, min_timeout, .. }) = self.probe else { return false };
+        let timeout = progress.get_probe_timeout(now, min_timeout);
         // A frame from the second half of the wait shows that this process was not itself paused.
         if now - send_time > timeout && progress.last_frame_time > send_time + timeout / 2 {
             let is_silent = self.is_silent(now, timeout);
@@ -325,8 +332,8 @@ mod tests {
         for (row, round_trip) in [(0, Duration::ZERO), (1, delay * 2), (2, delay * 2)] {
             progress.record_round_trip(now, row, round_trip);
         }
-        assert_eq!(progress.get_probe_timeout(now), PROBE_TIMEOUT);
+        assert_eq!(progress.get_probe_timeout(now, PROBE_TIMEOUT), PROBE_TIMEOUT);
         progress.record_round_trip(now, 3, delay);
-        assert_eq!(progress.get_probe_timeout(now), delay * 3);
+        assert_eq!(progress.get_probe_timeout(now, PROBE_TIMEOUT), delay * 3);
     }
 }
