@@ -29,7 +29,7 @@ impl Discovery {
         }
         self.next_check_time = now + PROBE_INTERVAL;
         let Dispatcher { router, progress, .. } = dispatcher;
-        let has_condition = |node, condition| router.get_health_state(node) == condition;
+        let has_condition = |node, health_state| router.get_health_state(node) == health_state;
         if !router.get_routes().iter().any(|&node| has_condition(node, HealthState::Unreachable)) {
             return;
         }

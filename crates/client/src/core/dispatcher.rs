@@ -187,7 +187,7 @@ impl Dispatcher {
         if rejection == Unavailable {
             // A query may name a block that no node has yet, so there a probe decides.
             match kind {
-                TaskKind::Batch => link.health.degrade_condition(now, HealthState::Failing),
+                TaskKind::Batch => link.health.degrade_state(now, HealthState::Failing),
                 _ => link.request_probe(now, &self.progress),
             }
             if link.health.get_health_state() == HealthState::Failing {
@@ -296,7 +296,7 @@ impl Dispatcher {
         }
     }
 
-    /// Sends the node's queued tasks, as far as its credit and condition allow.
+    /// Sends the node's queued tasks, as far as its credit and health_state allow.
     pub fn flush_link(
         &mut self,
         now: MonotonicTime,
@@ -432,26 +432,32 @@ impl Dispatcher {
         if is_skipped {
             self.router.get_link(attempt.node).health.record_skipped_batch(now);
         }
-        let condition = self.router.get_health_state(attempt.node);
+        let health_state = self.router.get_health_state(attempt.node);
         let alternative = self.router.find_alternative(shard, attempt.node, tracked.attempt_count);
-        let alternative_condition = alternative.map(|node| self.router.get_health_state(node));
-        let has_better_replica = alternative_condition.is_some_and(|other| other < condition);
+        let alternative_state = alternative.map(|node| self.router.get_health_state(node));
+        let has_better_replica = alternative_state.is_some_and(|other| other < health_state);
         // A slow node answers batches from its siblings' decisions, but must run each read itself.
         let is_slow_read = matches!(tracked.task.owner, Owner::Read(..) | Owner::Barrier(_))
             && (has_better_replica
                 || tracked.attempt_count == 1
                     && self.router.is_behind(attempt.node)
                     && alternative.is_some_and(|other| !self.router.is_behind(other))
-                    && alternative_condition == Some(HealthState::Healthy));
+                    && alternative_state == Some(HealthState::Healthy));
         let is_lost = is_timed_out
             || is_slow_read
-            || has_better_replica && (is_skipped || condition >= HealthState::Failing);
+            || has_better_replica && (is_skipped || health_state >= HealthState::Failing);
         // Each of these needs a new failure of a node, which bounds them without a budget.
-        let is_failover = condition >= HealthState::Failing
-            && alternative_condition.is_some_and(|other| other <= HealthState::Recovering);
+        let is_failover = health_state >= HealthState::Failing
+            && alternative_state.is_some_and(|other| other <= HealthState::Recovering);
         let budget = &mut self.retry_budgets[shard.to_index()];
         if is_lost && (!is_batch || is_failover || budget.allow_retry(now, attempt.creation_time)) {
-            tracing::trace!(is_batch, is_timed_out, is_skipped, ?condition, "resending a request");
+            tracing::trace!(
+                is_batch,
+                is_timed_out,
+                is_skipped,
+                ?health_state,
+                "resending a request"
+            );
             self.retry_task(now, id, attempt.node);
         }
     }

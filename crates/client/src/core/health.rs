@@ -46,7 +46,7 @@ pub enum HealthState {
     Unreachable,
 }
 
-/// The condition, and whether a recovering node skipped a batch. Routing prefers the lowest rank.
+/// The state, and whether a recovering node skipped a batch. Routing prefers the lowest rank.
 /// The flag breaks ties, because a node with a stalled disk answers probes as fast as any other.
 pub type RoutingRank = (HealthState, bool);
 
@@ -124,8 +124,8 @@ struct Probe {
 }
 
 pub struct Health {
-    condition: HealthState,
-    condition_time: MonotonicTime,
+    state: HealthState,
+    state_change_time: MonotonicTime,
     recovery_duration: Duration,
     /// Whether the last probe's answer lacked a block that another node had finished.
     is_behind: bool,
@@ -139,8 +139,8 @@ pub struct Health {
 impl Default for Health {
     fn default() -> Self {
         Self {
-            condition: HealthState::Healthy,
-            condition_time: MonotonicTime::default(),
+            state: HealthState::Healthy,
+            state_change_time: MonotonicTime::default(),
             recovery_duration: Duration::ZERO,
             is_behind: false,
             has_skipped_batch: false,
@@ -153,11 +153,11 @@ impl Default for Health {
 
 impl Health {
     pub fn get_health_state(&self) -> HealthState {
-        self.condition
+        self.state
     }
 
     pub fn get_routing_rank(&self) -> RoutingRank {
-        (self.condition, self.has_skipped_batch && self.condition == HealthState::Recovering)
+        (self.state, self.has_skipped_batch && self.state == HealthState::Recovering)
     }
 
     /// Returns true if the caller must send a probe now.
@@ -173,9 +173,9 @@ impl Health {
                 reference_block: progress.finished_block,
             });
             // Many clients probe a node that is catching up, and it needs its CPU.
-            let is_suspected = self.condition != HealthState::Healthy;
+            let is_suspected = self.state != HealthState::Healthy;
             let extra_delay =
-                if is_suspected { (now - self.condition_time) / 4 } else { Duration::ZERO };
+                if is_suspected { (now - self.state_change_time) / 4 } else { Duration::ZERO };
             self.next_probe_time = now + (PROBE_INTERVAL + extra_delay).min(MAX_PROBE_INTERVAL);
         }
         is_due
@@ -208,7 +208,7 @@ impl Health {
         let is_late = |probe: &Probe| {
             now - probe.send_time > progress.get_probe_timeout(now, probe.min_timeout) / 2
         };
-        self.condition == HealthState::Healthy && self.probe.as_ref().is_some_and(is_late)
+        self.state == HealthState::Healthy && self.probe.as_ref().is_some_and(is_late)
     }
 
     pub fn is_behind(&self) -> bool {
@@ -216,14 +216,14 @@ impl Health {
     }
 
     pub fn is_responsive(&self) -> bool {
-        self.condition == HealthState::Healthy && self.probe.is_none()
+        self.state == HealthState::Healthy && self.probe.is_none()
     }
 
     /// Returns whether requests must be resent before they are late. A failing node that is behind
     /// may still answer them, and early resends would add to the load that delays it.
     pub fn is_losing_requests(&self) -> bool {
-        self.condition == HealthState::Unreachable
-            || (self.condition == HealthState::Failing && !self.is_behind)
+        self.state == HealthState::Unreachable
+            || (self.state == HealthState::Failing && !self.is_behind)
     }
 
     pub fn is_silent(&self, now: MonotonicTime, timeout: Duration) -> bool {
@@ -234,7 +234,7 @@ impl Health {
     pub fn record_frame(&mut self, now: MonotonicTime, lag: LagState) {
         self.last_frame_time = now;
         if lag != LagState::Current {
-            self.degrade_condition(now, HealthState::Recovering);
+            self.degrade_state(now, HealthState::Recovering);
         }
     }
 
@@ -261,21 +261,21 @@ impl Health {
             || is_misrouted
             || node.last_cut_block + slack_count <= probe.reference_block
         {
-            return self.set_condition(now, HealthState::Failing);
+            return self.set_state(now, HealthState::Failing);
         }
         // This slack is a time, because a backlog stretches short blocks.
         let slack = max_serving_lag.saturating_sub(config.block_interval);
         progress.record_probe_answer(MonotonicTime(probe.send_time.0.saturating_sub(slack)), node);
-        let condition = match self.condition {
+        let state = match self.state {
             HealthState::Healthy if node.lag == LagState::Current => HealthState::Healthy,
             _ if is_late => HealthState::Slow,
             _ if node.lag == LagState::Recovering => HealthState::Recovering,
-            HealthState::Recovering if now - self.condition_time >= self.recovery_duration => {
+            HealthState::Recovering if now - self.state_change_time >= self.recovery_duration => {
                 HealthState::Healthy
             }
             _ => HealthState::Recovering,
         };
-        self.set_condition(now, condition);
+        self.set_state(now, state);
     }
 
     /// Suspects a node whose probe is overdue while another node answers. Returns true if the
@@ -286,8 +286,8 @@ impl Health {
         // A frame from the second half of the wait shows that this process was not itself paused.
         if now - send_time > timeout && progress.last_frame_time > send_time + timeout / 2 {
             let is_silent = self.is_silent(now, timeout);
-            let condition = if is_silent { HealthState::Unreachable } else { HealthState::Slow };
-            self.degrade_condition(now, condition);
+            let state = if is_silent { HealthState::Unreachable } else { HealthState::Slow };
+            self.degrade_state(now, state);
         }
         now - send_time.max(self.last_frame_time) > RECONNECT_TIMEOUT
             || now - send_time > RECONNECT_TIMEOUT * 4
@@ -295,29 +295,29 @@ impl Health {
 
     pub fn record_disconnect(&mut self, now: MonotonicTime) {
         self.probe = None;
-        self.set_condition(now, HealthState::Unreachable);
+        self.set_state(now, HealthState::Unreachable);
     }
 
     pub fn record_skipped_batch(&mut self, now: MonotonicTime) {
         self.has_skipped_batch = true;
-        self.degrade_condition(now, HealthState::Slow);
+        self.degrade_state(now, HealthState::Slow);
     }
 
-    pub fn degrade_condition(&mut self, now: MonotonicTime, condition: HealthState) {
-        self.set_condition(now, self.condition.max(condition));
+    pub fn degrade_state(&mut self, now: MonotonicTime, state: HealthState) {
+        self.set_state(now, self.state.max(state));
     }
 
-    fn set_condition(&mut self, now: MonotonicTime, condition: HealthState) {
-        if condition == self.condition {
+    fn set_state(&mut self, now: MonotonicTime, state: HealthState) {
+        if state == self.state {
             return;
         }
-        if self.condition == HealthState::Healthy {
-            let is_flapping = now - self.condition_time < MAX_RECOVERY_DURATION;
+        if self.state == HealthState::Healthy {
+            let is_flapping = now - self.state_change_time < MAX_RECOVERY_DURATION;
             let duration = if is_flapping { self.recovery_duration * 2 } else { Duration::ZERO };
             self.recovery_duration = duration.clamp(MIN_RECOVERY_DURATION, MAX_RECOVERY_DURATION);
         }
-        self.has_skipped_batch &= condition != HealthState::Healthy;
-        (self.condition, self.condition_time) = (condition, now);
+        self.has_skipped_batch &= state != HealthState::Healthy;
+        (self.state, self.state_change_time) = (state, now);
     }
 }
 
