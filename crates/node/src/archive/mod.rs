@@ -230,9 +230,14 @@ impl Archiver {
         let byte_limit =
             context.limits.archive.local_history_bytes.map(|bytes| bytes / replica_count);
         let (mut previous_shards, mut steps) = (std::mem::take(&mut self.shards), Vec::new());
+        let is_receiving_snapshot = replicas.iter().any(Replica::is_receiving_snapshot);
         for replica in replicas.iter_mut() {
             let shard = replica.get_shard_id();
             let mut state = previous_shards.remove(&shard).unwrap_or_default();
+            // The filters of a new catalog take several times the bytes of its snapshot to create.
+            if is_receiving_snapshot {
+                state.id_filter_update_time = context.now + context.limits.archive.interval;
+            }
             if context.now >= state.retry_time {
                 let step = self.choose_step(lineage, (replica, &mut state), byte_limit, context);
                 match step.zip(replica.find_history_store().cloned()) {
@@ -256,10 +261,6 @@ impl Archiver {
         byte_limit: Option<u64>,
         context: &Context,
     ) -> Option<MaintenanceStep> {
-        // A snapshot may extend the catalog.
-        if replica.get_store().is_none() {
-            state.id_filter_update_time = context.now;
-        }
         let (shard, store) = (replica.get_shard_id(), replica.find_history_store()?);
         let chain = context.feed.get_recorded_chain(lineage, shard);
         store.take_unreadable_blocks().for_each(|block| state.repairs.request_check(block.into()));
