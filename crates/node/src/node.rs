@@ -440,7 +440,10 @@ impl Node {
         let context = &mut self.context;
         self.next_tick = context.now + context.limits.tick_interval;
         self.requests.control.expire_requests(context);
-        if self.replicas.iter().any(|replica| replica.is_execution_slow(context)) {
+        // A follower finishes every block late, and no client waits for it.
+        if !context.is_following()
+            && self.replicas.iter().any(|replica| replica.is_execution_slow(context))
+        {
             context.snapshot_throttle.record_slow_execution();
         }
         self.replicas.iter_mut().for_each(|replica| replica.handle_tick(context));

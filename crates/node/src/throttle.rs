@@ -1,7 +1,7 @@
 //! Limits snapshot traffic to what the node can spare, so that payments keep their latency.
 //!
 //! The rate halves after an interval in which execution was slow, and otherwise grows steadily.
-//! It stays above half of the rate of the log: a slower transfer would never catch up with history.
+//! It stays above the rate of the log, all of which the receiver must fetch after the transfer.
 
 use std::time::Duration;
 
@@ -55,7 +55,7 @@ impl SnapshotThrottle {
         }
         self.bytes_per_second =
             self.bytes_per_second.clamp(MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND);
-        let min_bytes = (log_bytes - std::mem::replace(&mut self.log_bytes, log_bytes)) / 2;
+        let min_bytes = log_bytes - std::mem::replace(&mut self.log_bytes, log_bytes);
         let interval_bytes = scale_to_interval(self.bytes_per_second).max(min_bytes);
         self.available_bytes = self.available_bytes.min(0) + interval_bytes as i64;
     }
@@ -97,8 +97,8 @@ mod tests {
     }
 
     #[test]
-    fn slow_node_transfers_half_as_fast_as_its_log_grows() {
-        assert!((99..=101).contains(&transfer_greedily(
+    fn slow_node_transfers_as_fast_as_its_log_grows() {
+        assert!((199..=201).contains(&transfer_greedily(
             &mut SnapshotThrottle::default(),
             true,
             200
