@@ -1,7 +1,8 @@
 //! Opens the node, and creates its threads, listeners and signal handlers.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::{io, sync::Arc, time::Instant};
+use std::time::{Duration, Instant};
+use std::{io, path::Path, sync::Arc};
 
 use mergeledger_archive::{Archive, ArchiveError, ArchiveUrl};
 use mergeledger_node::{HashSeed, Node, NodeLimits, NodeOptions};
@@ -36,7 +37,7 @@ pub fn run_node(file: &NodeFile, api: HttpApi) -> Result<(), ServerError> {
     let core_count = file.worker_count.unwrap_or_else(count_available_cores).get();
     tracing::info!(node = %file.id, data_directory = %file.data_directory.display(), core_count, "starting");
     let endpoint = Endpoint::new(&file.credentials, get_supported_versions().0, MAX_FRAME_BYTES)?;
-    let disk = FileDisk::open(&file.data_directory).map_err(|source| {
+    let disk = open_data_directory(&file.data_directory).map_err(|source| {
         ServerError::DataDirectory { path: file.data_directory.clone(), source }
     })?;
     let (inputs, receiver) = create_input_queue();
@@ -79,6 +80,22 @@ pub fn run_node(file: &NodeFile, api: HttpApi) -> Result<(), ServerError> {
     result.expect("the event loop does not panic")?;
     tracing::info!("stopped");
     Ok(())
+}
+
+/// A killed process can release its ports before its lock, so a restart waits for that.
+fn open_data_directory(path: &Path) -> io::Result<FileDisk> {
+    const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+    let deadline = Instant::now() + LOCK_TIMEOUT;
+    loop {
+        match FileDisk::open(path) {
+            Err(error)
+                if error.kind() == io::ErrorKind::ResourceBusy && Instant::now() < deadline =>
+            {
+                std::thread::sleep(LOCK_TIMEOUT / 100)
+            }
+            result => return result,
+        }
+    }
 }
 
 /// The archive's I/O threads inherit the low priority, so that their transfers yield to blocks.
