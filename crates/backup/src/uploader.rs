@@ -8,7 +8,7 @@ use anyhow::Context;
 use mergeledger_archive::Archive;
 use mergeledger_node::{BackupSource, read_ledger_checkpoint};
 use mergeledger_protocol::backup::BackupStatus;
-use mergeledger_storage::check_archive_marker;
+use mergeledger_storage::ExpectedMarkers;
 use mergeledger_types::{BlockNumber, ShardId};
 
 use crate::audit::AuditSchedule;
@@ -177,7 +177,9 @@ impl Uploader {
 
     fn check_marker(objects: BackupObjects, source: &BackupSource) -> anyhow::Result<()> {
         if source.archive.has_advanced() {
-            check_archive_marker(objects.archive, objects.id)?;
+            let recorded_block = source.archive.find_last_object_block();
+            ExpectedMarkers { lineage: objects.id, recorded_block }
+                .check_archive(objects.archive)?;
         }
         Ok(())
     }

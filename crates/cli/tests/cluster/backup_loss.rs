@@ -94,6 +94,32 @@ fn emptied_archive_is_started_again() {
 }
 
 #[test]
+fn outdated_copy_is_extended_once_it_is_recreated() {
+    let cluster = TestCluster::start("--shards 2 --block-interval 20ms --archive archive");
+    let get_block = || parse_block(&cluster.get_health()["block"]);
+    extend_history(&cluster, 1, 20);
+    let copied_block = get_block();
+    cluster.run_json("local stop --directory .");
+    let copy = read_files(get_archive_path(&cluster));
+    cluster.restart_nodes();
+    wait_until("the next progress marker is due", || get_block() > copied_block + 128);
+    extend_history(&cluster, 100, 20);
+    let content = LedgerContent::read(&cluster);
+
+    cluster.run_json("local stop --directory .");
+    remove_archive(&cluster, "current");
+    for (path, bytes) in copy {
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, bytes).unwrap();
+    }
+    cluster.restart_nodes();
+    let text = cluster.run_text("backup create --timeout 5s", 1);
+    assert!(text.contains("is an outdated copy"), "{text}");
+    cluster.run_json("backup recreate");
+    assert_is_restorable(&cluster, &content);
+}
+
+#[test]
 fn archive_with_the_only_copy_is_started_again_after_a_declaration() {
     let (cluster, content) = create_cluster_with_deleted_history(get_archive_path);
     remove_archive(&cluster, "lost");
