@@ -29,12 +29,13 @@ impl Discovery {
         }
         self.next_check_time = now + PROBE_INTERVAL;
         let Dispatcher { router, progress, .. } = dispatcher;
-        let has_condition = |node, health_state| router.get_health_state(node) == health_state;
-        if !router.get_routes().iter().any(|&node| has_condition(node, HealthState::Unreachable)) {
+        let has_health_state = |node, health_state| router.get_health_state(node) == health_state;
+        if !router.get_routes().iter().any(|&node| has_health_state(node, HealthState::Unreachable))
+        {
             return;
         }
         let nodes = router.get_config().nodes.iter().map(|record| record.id);
-        let healthy_nodes = nodes.filter(|&node| has_condition(node, HealthState::Healthy));
+        let healthy_nodes = nodes.filter(|&node| has_health_state(node, HealthState::Healthy));
         if let Some(node) = healthy_nodes.choose(&mut self.random) {
             router.get_link(node).request_probe(now, progress);
         }

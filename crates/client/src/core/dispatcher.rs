@@ -296,7 +296,7 @@ impl Dispatcher {
         }
     }
 
-    /// Sends the node's queued tasks, as far as its credit and health_state allow.
+    /// Sends the node's queued tasks, as far as its credit and health allow.
     pub fn flush_link(
         &mut self,
         now: MonotonicTime,

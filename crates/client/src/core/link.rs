@@ -52,7 +52,7 @@ impl Link {
         &mut self.queues[kind as usize]
     }
 
-    /// Returns the next queued task of a kind, if the node's condition and credit admit it.
+    /// Returns the next queued task of a kind, if the node's health and credit admit it.
     pub fn find_sendable_task(&self, now: MonotonicTime, kind: TaskKind) -> Option<TaskId> {
         let queue = &self.queues[kind as usize];
         if queue.is_empty() {
