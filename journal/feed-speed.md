@@ -36,7 +36,23 @@ the VM's disk did not allow, probably need more. These were tried under a backlo
 | `MALLOC_CONF=oversize_threshold:0` for the server, against its 1.7 cores of system time | 1.85M | 5.3, of which 1.6 in the system |
 | The same, with inserts of 1M rows | 1.6M | 4.2 |
 
-Not tried: overlapping batches, which would allow large inserts without idle cores, and the format Native.
+### The run that fell behind
+
+I had blamed steal time. But on another VM, without any, the lag also grew steadily, to 6.8 s after 53 s, with 95% of the cores busy. Merges took 51%
+of them, and inserts 33%. Both were reduced. Single runs of 50 or 60 s on that VM, with 4M accounts:
+
+| Format | Rows per insert | Batch limit | Highest lag | Indexer's peak memory |
+| --- | --- | --- | --- | --- |
+| RowBinary | 512K | 128 MiB | 6.8 s, growing | |
+| **Native** | 1M | 256 MiB | 2.2 s | 1,068 MiB |
+| Native | 1.5M | 384 MiB | 4.0 s | 1,568 MiB |
+| The same, and the server's allocator never returns memory | 1.5M | 384 MiB | 3.2 s | 1,418 MiB |
+| Native | 2M | 384 MiB | 4.4 s | |
+
+Native alone took the server's time for inserts of 32M synthetic payments from 45 to 34 s, and added 5 s in the indexer. Larger parts need
+fewer merges, but a batch lasts as long as one insert, and the lag is about two batches. Vertical merges saved 7%, within the noise.
+
+Not tried: overlapping batches, which would allow larger inserts at the same lag.
 
 ## Memory
 

@@ -123,14 +123,17 @@ impl EntrySource {
     }
 
     /// Sorted keys name random rows. Copying a group of rows first overlaps their cache misses.
-    pub fn iter_entries(&self, keys: &[EntryKey]) -> impl Iterator<Item = Entry> {
+    pub fn iter_entries(&self, keys: &[EntryKey]) -> impl ExactSizeIterator<Item = Entry> {
         const GROUP_SIZE: usize = 256;
         let get_row = |key: &EntryKey| {
             self.0[key.part_index as usize].operations.get_rows()[key.operation_index as usize]
         };
-        keys.chunks(GROUP_SIZE).flat_map(move |group| {
-            let rows: Vec<_> = group.iter().map(get_row).collect();
-            group.iter().zip(rows).map(|(key, row)| self.create_entry(key, &row))
+        let mut rows = Vec::new();
+        keys.iter().enumerate().map(move |(index, key)| {
+            if index.is_multiple_of(GROUP_SIZE) {
+                rows = keys[index..].iter().take(GROUP_SIZE).map(get_row).collect();
+            }
+            self.create_entry(key, &rows[index % GROUP_SIZE])
         })
     }
 

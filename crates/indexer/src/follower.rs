@@ -12,9 +12,6 @@ use crate::batch::IndexBatch;
 use crate::store::Store;
 use crate::{Indexer, IndexerError};
 
-/// Bounds the ranges that wait for the store, and so the batch that is being written. A larger
-/// range waits alone.
-const MAX_QUEUED_BYTES: usize = 128 << 20;
 /// About 100 MiB.
 const READ_AHEAD_OPERATION_COUNT: usize = 3 << 20;
 /// The longest time between two integrity checks while no block arrives.
@@ -44,11 +41,12 @@ async fn copy_feed(indexer: &Indexer) -> Result<Infallible, IndexerError> {
     let first_block = indexer.load_indexed_block().await? + 1;
     let feed = indexer.client.export_payments(first_block, None);
     let mut feed = feed.with_read_ahead(READ_AHEAD_OPERATION_COUNT);
-    let capacity = Semaphore::new(MAX_QUEUED_BYTES);
+    let max_queued_bytes = indexer.store.get_max_batch_bytes();
+    let capacity = Semaphore::new(max_queued_bytes);
     let (sender, mut receiver) = mpsc::unbounded_channel();
     let fetch_ranges = async {
         loop {
-            match fetch_range(&mut feed, &capacity).await {
+            match fetch_range(&mut feed, &capacity, max_queued_bytes).await {
                 Ok(range) => _ = sender.send(range),
                 Err(error) => {
                     tracing::warn!(%error, "cannot read the feed; retrying");
@@ -63,13 +61,15 @@ async fn copy_feed(indexer: &Indexer) -> Result<Infallible, IndexerError> {
     }
 }
 
+/// A range above `max_queued_bytes` waits for the store alone.
 async fn fetch_range<'a>(
     feed: &mut PaymentFeed,
     capacity: &'a Semaphore,
+    max_queued_bytes: usize,
 ) -> Result<FetchedRange<'a>, ClientError> {
     let blocks = feed.next_range().await?.expect("the feed has no last block");
     let byte_count = IndexBatch::estimate_bytes(&blocks) + size_of::<FetchedRange>();
-    let permit_count = byte_count.min(MAX_QUEUED_BYTES) as u32;
+    let permit_count = byte_count.min(max_queued_bytes) as u32;
     let _permit = capacity.acquire_many(permit_count).await.expect("the semaphore is open");
     Ok(FetchedRange { blocks, last_block: feed.get_next_block().saturating_sub(1), _permit })
 }

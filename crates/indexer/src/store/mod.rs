@@ -57,6 +57,9 @@ pub trait Store: Send + Sync {
     /// [`Self::load_checkpoint`]. Its cost does not depend on the number of rows.
     fn check_integrity(&self) -> Result<(), StoreError>;
 
+    /// Bounds the memory of a batch of several blocks, and of the blocks that wait behind it.
+    fn get_max_batch_bytes(&self) -> usize;
+
     /// `batch` starts with the first non-empty block after the checkpoint.
     fn write_batch(&self, batch: IndexBatch) -> Result<(), StoreError>;
 

@@ -48,6 +48,7 @@ const WRITER_SETTINGS: &str = "
 /// program deletes a row.
 const DELETION_ACTION: &str = "
     DELETE FROM blocks WHERE (timestamp_micros, block) >= (old.timestamp_micros, old.block);";
+const MAX_BATCH_BYTES: usize = 128 << 20;
 
 pub struct SqliteStore {
     path: PathBuf,
@@ -199,6 +200,10 @@ impl Store for SqliteStore {
             return Err(StoreError::Changed(format!("{} was replaced", self.path.display())));
         }
         self.run_reader(|reader| self.check_checkpoint(reader))
+    }
+
+    fn get_max_batch_bytes(&self) -> usize {
+        MAX_BATCH_BYTES
     }
 
     fn write_batch(&self, batch: IndexBatch) -> Result<(), StoreError> {

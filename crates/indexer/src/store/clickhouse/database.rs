@@ -1,15 +1,13 @@
-//! Statements to one ClickHouse database, over HTTP in the format RowBinary.
+//! Statements to one ClickHouse database, over HTTP.
 
-use std::io::{self, Cursor, Read};
 use std::time::Duration;
 
 use ureq::{Agent, AsSendBody, SendBody};
 
-use super::row_binary::RowBinary;
+use super::columns::format_columns;
+use super::native::encode_insert;
+use super::row::Row;
 use crate::store::StoreError;
-
-/// Small enough for the CPU's cache.
-const ENCODED_GROUP_ROW_COUNT: usize = 1024;
 
 pub(super) struct Database {
     /// Needs no escaping.
@@ -52,15 +50,11 @@ impl Database {
         Ok(body)
     }
 
-    pub fn select_rows<T: RowBinary>(
-        &self,
-        columns: &str,
-        source: &str,
-    ) -> Result<Vec<T>, StoreError> {
+    pub fn select_rows<T: Row>(&self, columns: &str, source: &str) -> Result<Vec<T>, StoreError> {
         self.run_query(&format!("SELECT {columns} FROM {}", self.qualify_table(source)))
     }
 
-    pub fn run_query<T: RowBinary>(&self, sql: &str) -> Result<Vec<T>, StoreError> {
+    pub fn run_query<T: Row>(&self, sql: &str) -> Result<Vec<T>, StoreError> {
         let body = self.send_statement(format!("{sql} FORMAT RowBinary"))?;
         let (mut input, mut rows) = (&body[..], Vec::new());
         while !input.is_empty() {
@@ -71,7 +65,7 @@ impl Database {
     }
 
     /// `source` is ordered by its key. With `DISTINCT` or `LIMIT BY`, the server would sort all rows.
-    pub fn select_distinct_rows<T: RowBinary + PartialEq>(
+    pub fn select_distinct_rows<T: Row + PartialEq>(
         &self,
         source: &str,
         limit: usize,
@@ -97,32 +91,13 @@ impl Database {
     pub fn insert_rows(
         &self,
         table: &str,
-        rows: impl IntoIterator<Item: RowBinary>,
+        rows: impl IntoIterator<Item: Row, IntoIter: ExactSizeIterator>,
     ) -> Result<(), StoreError> {
-        let mut rows = rows.into_iter().peekable();
-        if rows.peek().is_none() {
+        let rows = rows.into_iter();
+        if rows.len() == 0 {
             return Ok(());
         }
-        let sql = format!("INSERT INTO {} FORMAT RowBinary\n", self.qualify_table(table));
-        let mut body = InsertBody { rows, buffer: Cursor::new(sql.into_bytes()) };
+        let mut body = encode_insert(&self.qualify_table(table), &format_columns(table), rows);
         self.send_statement(SendBody::from_reader(&mut body)).map(drop)
-    }
-}
-
-/// Encodes rows while they are sent.
-struct InsertBody<I> {
-    rows: I,
-    buffer: Cursor<Vec<u8>>,
-}
-
-impl<I: Iterator<Item: RowBinary>> Read for InsertBody<I> {
-    fn read(&mut self, output: &mut [u8]) -> io::Result<usize> {
-        if self.buffer.position() == self.buffer.get_ref().len() as u64 {
-            self.buffer.set_position(0);
-            let bytes = self.buffer.get_mut();
-            bytes.clear();
-            self.rows.by_ref().take(ENCODED_GROUP_ROW_COUNT).for_each(|row| row.encode_row(bytes));
-        }
-        self.buffer.read(output)
     }
 }

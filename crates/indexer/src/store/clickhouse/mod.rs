@@ -8,8 +8,10 @@
 //! in a table of sampled positions. Samples affect only the speed.
 
 mod audit;
+mod columns;
 mod database;
-mod row_binary;
+mod native;
+mod row;
 mod schema;
 
 use std::{thread, time::Duration};
@@ -21,7 +23,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::audit::AuditedState;
 use self::database::Database;
-use self::row_binary::RowBinary;
+use self::row::Row;
 use self::schema::INDEX_GRANULARITY;
 use super::{Scan, Store, StoreError};
 use crate::batch::{IndexBatch, sort_entry_keys};
@@ -32,7 +34,9 @@ const AUDIT_REQUEST_TIMEOUT: Duration = Duration::from_secs(3600);
 /// An insert takes one thread on each side, so a large batch uses several inserts at once.
 const MAX_CONCURRENT_INSERT_COUNT: usize = 8;
 /// Each insert is a part, and smaller parts take more merges.
-const TARGET_INSERT_ROW_COUNT: usize = 1 << 19;
+const TARGET_INSERT_ROW_COUNT: usize = 1 << 20;
+/// About six such inserts.
+const MAX_BATCH_BYTES: usize = 256 << 20;
 
 pub struct ClickHouseStore {
     database: Database,
@@ -57,7 +61,7 @@ impl ClickHouseStore {
 
     /// Inserts `create_rows` of each chunk of `items`. `get_key` returns a row's first column and
     /// its position.
-    fn insert_with_samples<'a, T: Send, I: Iterator<Item: RowBinary>>(
+    fn insert_with_samples<'a, T: Send, I: ExactSizeIterator<Item: Row>>(
         &self,
         table: &str,
         items: &'a mut [T],
@@ -77,7 +81,7 @@ impl ClickHouseStore {
     }
 
     /// `condition` selects the rows whose first column is `key`.
-    fn scan_rows<T: RowBinary + PartialEq>(
+    fn scan_rows<T: Row + PartialEq>(
         &self,
         table: &str,
         condition: &str,
@@ -144,6 +148,10 @@ impl Store for ClickHouseStore {
         let Some(reason) = state.find_change(&self.database)? else { return Ok(()) };
         self.state.lock().take_if(|current| current.audit_id == state.audit_id);
         Err(StoreError::Changed(reason))
+    }
+
+    fn get_max_batch_bytes(&self) -> usize {
+        MAX_BATCH_BYTES
     }
 
     fn write_batch(&self, mut batch: IndexBatch) -> Result<(), StoreError> {

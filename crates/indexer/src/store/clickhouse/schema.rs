@@ -1,5 +1,6 @@
 //! The tables of the ClickHouse store.
 
+use super::columns::format_columns;
 use super::database::Database;
 use crate::store::StoreError;
 
@@ -8,39 +9,19 @@ pub(super) const INDEX_GRANULARITY: u32 = 1024;
 /// The server's default of 480 keeps several copies of that many seconds of inserts.
 const MERGED_PART_LIFETIME_SECONDS: u32 = 10;
 
-const COMMON_COLUMNS: &str =
-    "block UInt64, row_index UInt32, timestamp_micros UInt64, payment_id FixedString(16)";
-const SAMPLE_COLUMNS: &str = "key FixedString(16), block UInt64, row_index UInt32";
-const ENTRY_COLUMNS: &str = "leg_index UInt8, amount Int64, asset UInt32, \
-    counterparty Nullable(UInt64), code UInt16, reference FixedString(16)";
-/// `previous_block` is the preceding non-empty block, or 0 if there is none or it is unknown.
-const SIZE_COLUMNS: &str =
-    "block UInt64, previous_block UInt64, entry_count UInt64, reference_count UInt64";
 /// Partitioning also gives each part a range of blocks, by which scans skip it.
 const PARTITION_BLOCK_COUNT: u64 = 1 << 22;
 
 pub(super) fn create_missing_tables(database: &Database) -> Result<(), StoreError> {
     database.send_statement(format!("CREATE DATABASE IF NOT EXISTS `{}`", database.name))?;
-    for (table, columns, key) in [
-        (
-            "entries",
-            format!("account UInt64, {COMMON_COLUMNS}, {ENTRY_COLUMNS}"),
-            "account, block, row_index",
-        ),
-        (
-            "payment_references",
-            format!("reference FixedString(16), {COMMON_COLUMNS}"),
-            "reference, block, row_index",
-        ),
-        ("entries_samples", SAMPLE_COLUMNS.to_owned(), "key, block, row_index"),
-        ("payment_references_samples", SAMPLE_COLUMNS.to_owned(), "key, block, row_index"),
-        (
-            "blocks",
-            "block UInt64, timestamp_micros UInt64, lineage UInt64".to_owned(),
-            "timestamp_micros, block",
-        ),
+    for (table, key) in [
+        ("entries", "account, block, row_index"),
+        ("payment_references", "reference, block, row_index"),
+        ("entries_samples", "key, block, row_index"),
+        ("payment_references_samples", "key, block, row_index"),
+        ("blocks", "timestamp_micros, block"),
     ] {
-        create_table(database, table, &columns, key)?;
+        create_table(database, table, key)?;
     }
     if database
         .run_query::<u8>(&format!("EXISTS TABLE {}", database.qualify_table("block_sizes")))?
@@ -49,17 +30,13 @@ pub(super) fn create_missing_tables(database: &Database) -> Result<(), StoreErro
         create_block_sizes(database)?;
     }
     // The server empties this table when it restarts.
-    let table = database.qualify_table("audits");
-    let sql = format!("CREATE TABLE IF NOT EXISTS {table} (id UInt64) ENGINE = Memory");
+    let (table, columns) = (database.qualify_table("audits"), format_columns("audits"));
+    let sql = format!("CREATE TABLE IF NOT EXISTS {table} ({columns}) ENGINE = Memory");
     database.send_statement(sql).map(drop)
 }
 
-fn create_table(
-    database: &Database,
-    table: &str,
-    columns: &str,
-    key: &str,
-) -> Result<(), StoreError> {
+fn create_table(database: &Database, table: &str, key: &str) -> Result<(), StoreError> {
+    let columns = format_columns(table);
     let sql = format!(
         "CREATE TABLE IF NOT EXISTS {} ({columns}) ENGINE = ReplacingMergeTree \
          PARTITION BY intDiv(block, {PARTITION_BLOCK_COUNT}) ORDER BY ({key}) \
@@ -72,7 +49,7 @@ fn create_table(
 
 /// A store of an earlier release has no sizes, so each is derived from its block's last row.
 fn create_block_sizes(database: &Database) -> Result<(), StoreError> {
-    create_table(database, "new_block_sizes", SIZE_COLUMNS, "block")?;
+    create_table(database, "new_block_sizes", "block")?;
     let [new_sizes, sizes, blocks, entries, references] =
         ["new_block_sizes", "block_sizes", "blocks", "entries", "payment_references"]
             .map(|table| database.qualify_table(table));

@@ -1,10 +1,14 @@
-//! ClickHouse's format RowBinary. The order of fields is that of the table's columns.
+//! Rows are written in ClickHouse's format Native, which the server need not parse, and read in
+//! RowBinary. The order of fields is that of the table's columns.
 
 use mergeledger_protocol::index::{Entry, ReferenceRow, RowPosition};
 use mergeledger_types::{AccountId, AssetId, BlockNumber, PaymentId};
 
-pub(super) trait RowBinary: Sized {
-    fn encode_row(&self, output: &mut Vec<u8>);
+/// The buffers that a row's remaining fields go to. A `Nullable` column has two: flags and values.
+type ColumnBuffers<'a> = std::slice::IterMut<'a, Vec<u8>>;
+
+pub(super) trait Row: Sized {
+    fn encode_row(&self, output: &mut ColumnBuffers);
 
     /// Advances `input`, or returns `None` if it ends inside the value.
     fn decode_row(input: &mut &[u8]) -> Option<Self>;
@@ -12,9 +16,9 @@ pub(super) trait RowBinary: Sized {
 
 macro_rules! implement_for_integers {
     ($to_bytes:ident, $from_bytes:ident: $($integer:ty),*) => {$(
-        impl RowBinary for $integer {
-            fn encode_row(&self, output: &mut Vec<u8>) {
-                output.extend_from_slice(&self.$to_bytes());
+        impl Row for $integer {
+            fn encode_row(&self, output: &mut ColumnBuffers) {
+                output.next().expect("each field has a column").extend_from_slice(&self.$to_bytes());
             }
 
             fn decode_row(input: &mut &[u8]) -> Option<Self> {
@@ -32,13 +36,13 @@ implement_for_integers!(to_be_bytes, from_be_bytes: u128);
 
 macro_rules! implement_for_structs {
     ($($name:ident { $($field:tt),* })*) => {$(
-        impl RowBinary for $name {
-            fn encode_row(&self, output: &mut Vec<u8>) {
+        impl Row for $name {
+            fn encode_row(&self, output: &mut ColumnBuffers) {
                 $(self.$field.encode_row(output);)*
             }
 
             fn decode_row(input: &mut &[u8]) -> Option<Self> {
-                Some(Self { $($field: RowBinary::decode_row(input)?),* })
+                Some(Self { $($field: Row::decode_row(input)?),* })
             }
         }
     )*};
@@ -57,8 +61,8 @@ implement_for_structs! {
     }
 }
 
-impl<A: RowBinary, B: RowBinary> RowBinary for (A, B) {
-    fn encode_row(&self, output: &mut Vec<u8>) {
+impl<A: Row, B: Row> Row for (A, B) {
+    fn encode_row(&self, output: &mut ColumnBuffers) {
         self.0.encode_row(output);
         self.1.encode_row(output);
     }
@@ -69,10 +73,10 @@ impl<A: RowBinary, B: RowBinary> RowBinary for (A, B) {
 }
 
 /// A `Nullable` column.
-impl<T: RowBinary> RowBinary for Option<T> {
-    fn encode_row(&self, output: &mut Vec<u8>) {
-        output.push(self.is_none().into());
-        self.iter().for_each(|value| value.encode_row(output));
+impl<T: Row + Copy + Default> Row for Option<T> {
+    fn encode_row(&self, output: &mut ColumnBuffers) {
+        u8::from(self.is_none()).encode_row(output);
+        self.unwrap_or_default().encode_row(output);
     }
 
     fn decode_row(input: &mut &[u8]) -> Option<Self> {
@@ -80,8 +84,8 @@ impl<T: RowBinary> RowBinary for Option<T> {
     }
 }
 
-impl<const COLUMN_COUNT: usize> RowBinary for [u64; COLUMN_COUNT] {
-    fn encode_row(&self, output: &mut Vec<u8>) {
+impl<const COLUMN_COUNT: usize> Row for [u64; COLUMN_COUNT] {
+    fn encode_row(&self, output: &mut ColumnBuffers) {
         self.iter().for_each(|value| value.encode_row(output));
     }
 
