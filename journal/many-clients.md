@@ -32,6 +32,39 @@ Real runs at 2M/s with one node paused for 2 s, one run each. Other work shared 
 | All changes | 99 | 271,000 | 1.38 |
 | All changes | 41 | 78,000 | 1.04 |
 
+## Frames on separate machines
+
+On 16 one-core VMs, 500 clients at 2M/s then had a p99 of 8 s. A node has 167 callers, and so receives 835 frames per second. In a profile,
+its event loop and the VM's tunnel took 40% of the core, and execution 11%. Counters per second showed two multipliers of the frames:
+
+- A node sent up to 2,700 frames per second to those callers: one for the reads, and one for each sibling whose decisions came before its own.
+- When a node followed, or seemed slow to its clients, all 167 left it. Each went to all of its siblings, which then had 335 callers,
+  made them skip intervals, and became late in turn. In a collapse, every node had 300 to 450 callers.
+
+Runs of 15 to 18 s on new processes, with 1M or 4M accounts. The hosts were noisy, so the highest steal time of a node is given, from a sample of 8 s.
+
+| Variant | p99, ms | Steal |
+| --- | --- | --- |
+| Before | 852 | 14% |
+| A: outcomes wait for those of the node's other shards | 713 | 11% |
+| A, and no skipped intervals during congestion | 8,028 | 28% |
+| A and B: a follower keeps its callers | 4,129 | 17% |
+| A and C: a client replaces a node with one other row | 705 | 6% |
+| A, B and C, and no skipped intervals during congestion | 406 | 5% |
+| A, B and C, and callers send 30 ms before the deadline instead of 60 | 1,106 | 13% |
+| A to C, and D: clients suspect a node 500 ms later | 465, 510 | 7%, 4% |
+| **A to D, and E: balances wait for the caller's outcomes** | 367, 360 | 4%, 3% |
+| The same without D | 360 | 3% |
+| The same with D, and 45 ms instead of 60 | 352 | 7% |
+
+With E, a node sends one frame per caller and block, and none between the callers' slot and its report. It raises the p99 of their reads
+from about 270 ms to that of payments. D gained nothing on quiet hosts. I kept it because the clients of the two collapses had scattered within
+seconds, in the first case while no node reported a lag. D as measured made a failover take 1.5 s on the fake cluster,
+so it now exempts a node that has fallen silent.
+
+My first guess was that A alone was the regression. Sending all of a client's shards to one node, which forwards them, would save four fifths
+of the frames, but add a copy of every payment; it was not built.
+
 ## Open
 
 In the run at load 99, the admission limit fell from 20M to its minimum before the pause, and stayed there. With 12 clients at the same

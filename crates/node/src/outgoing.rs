@@ -91,15 +91,17 @@ impl Outgoing {
 
     pub fn take_peer_frames(&mut self, lineage: Option<Lineage>) -> Vec<(NodeId, PeerFrame)> {
         self.peer_messages
-            .take_frames()
+            .take_frames(|_, _| true)
             .map(|(peer, messages)| (peer, PeerFrame { lineage, messages }))
             .collect()
     }
 
+    /// A frame that is neither full nor due stays open, and collects further responses.
     pub fn take_responses(
         &mut self,
-    ) -> impl Iterator<Item = (ConnectionId, Vec<(RequestId, Response)>)> + use<> {
-        self.responses.take_frames()
+        is_due: impl FnMut(ConnectionId, &[(RequestId, Response)]) -> bool,
+    ) -> impl Iterator<Item = (ConnectionId, Vec<(RequestId, Response)>)> {
+        self.responses.take_frames(is_due)
     }
 }
 
@@ -125,8 +127,12 @@ impl<Receiver: Copy + Ord, Item> FrameBuilder<Receiver, Item> {
         *frame_bytes += byte_count;
     }
 
-    fn take_frames(&mut self) -> impl Iterator<Item = (Receiver, Vec<Item>)> + use<Receiver, Item> {
-        let open_frames = mem::take(&mut self.open_frames).into_iter();
+    fn take_frames(
+        &mut self,
+        mut is_due: impl FnMut(Receiver, &[Item]) -> bool,
+    ) -> impl Iterator<Item = (Receiver, Vec<Item>)> {
+        let open_frames =
+            self.open_frames.extract_if(.., move |&receiver, (_, items)| is_due(receiver, items));
         mem::take(&mut self.full_frames)
             .into_iter()
             .chain(open_frames.map(|(receiver, (_, items))| (receiver, items)))

@@ -79,15 +79,18 @@ impl ReplicaSet {
     }
 
     pub fn get_progress(&self, context: &Context) -> NodeProgress {
+        let mut progress = self.get_serving_progress(context);
+        if context.feed.routes.is_substituted(context.node) {
+            progress.lag = progress.lag.max(LagState::Recovering);
+        }
+        progress
+    }
+
+    /// Has only the node's own judgement, and not the leader's judgement of its speed.
+    pub fn get_serving_progress(&self, context: &Context) -> NodeProgress {
         let last_cut_block = context.feed.last_block;
         // A node without replicas still forwards current-block requests and commands.
-        let lag = if !can_report(context) {
-            LagState::Lagging
-        } else if context.feed.routes.is_substituted(context.node) {
-            LagState::Recovering
-        } else {
-            LagState::Current
-        };
+        let lag = if can_report(context) { LagState::Current } else { LagState::Lagging };
         let mut progress = NodeProgress { lag, last_cut_block, finished_block: last_cut_block };
         for replica in self.iter().filter(|replica| replica.is_active()) {
             progress.lag = progress.lag.max(replica.get_lag_state(context));
@@ -107,6 +110,10 @@ impl ReplicaSet {
 
     pub fn get_uncut_cost(&self) -> u64 {
         self.iter().map(Replica::get_uncut_cost).sum()
+    }
+
+    pub fn awaits_decisions(&self) -> bool {
+        self.iter().any(Replica::awaits_decisions)
     }
 
     pub fn is_block_in_window(

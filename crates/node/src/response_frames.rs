@@ -1,6 +1,8 @@
 //! Groups the responses of a poll by connection, and adds the header that paces each client.
 
-use mergeledger_protocol::client::ResponseFrame;
+use std::cell::LazyCell;
+
+use mergeledger_protocol::client::{Response, ResponseFrame};
 use mergeledger_protocol::flow::LagState;
 use mergeledger_types::Lineage;
 
@@ -17,11 +19,20 @@ pub(crate) fn create_response_frames(
     context: &mut Context,
 ) -> Vec<(ConnectionId, ResponseFrame)> {
     credits.divide_credits().into_iter().for_each(|id| context.outgoing.send_header(id));
-    let frames: Vec<_> = context.outgoing.take_responses().collect();
+    let (now, awaits_decisions) = (context.now, LazyCell::new(|| replicas.awaits_decisions()));
+    let is_due = |connection, responses: &[(_, Response)]| {
+        !credits.hold_frame(now, connection, responses, || *awaits_decisions)
+    };
+    let frames: Vec<_> = context.outgoing.take_responses(is_due).collect();
     if frames.is_empty() {
         return Vec::new();
     }
-    let mut progress = replicas.get_progress(context);
+    // Each caller that left a follower would send a frame to each of several siblings instead.
+    let mut progress = if credits.has_many_callers() {
+        replicas.get_serving_progress(context)
+    } else {
+        replicas.get_progress(context)
+    };
     // Its acknowledgements make its siblings late too, and clients must still prefer those.
     if replicas.iter().any(|replica| context.is_needed_follower(replica.get_shard_id())) {
         progress.lag = LagState::Lagging;

@@ -9,9 +9,11 @@ use mergeledger_types::{BlockNumber, NodeId, ShardId};
 
 use crate::{Probe, ProbeCounts};
 
-/// The peer frames that a node has sent.
+/// The frames that a node has sent.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct FrameCounts {
+    /// To clients. All other counts are of peer frames.
+    pub response_count: u64,
     pub total_count: u64,
     /// Frames with a bundle or a subscription.
     pub exchange_count: u64,

@@ -22,6 +22,9 @@ const FREQUENT_PROBE_TIMEOUT: Duration = Duration::from_millis(150);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(250);
 /// Probe timeouts grow by at most this much while most rows answer slowly.
 const MAX_CONGESTION_DELAY: Duration = Duration::from_secs(1);
+/// Among many clients, a node may be this much later with probes and batches. They all judge it alike, and
+/// their handshakes and frames would then make its siblings late too.
+const MANY_CALLER_GRACE_PERIOD: Duration = Duration::from_millis(500);
 const PEAK_ROUND_TRIP_LIFETIME: Duration = Duration::from_secs(3);
 /// A suspected node's probe is good only within this much of the fastest round trip. A batch
 /// crosses a slow link three times, so a delay below `PROBE_TIMEOUT` can already make it late.
@@ -58,6 +61,7 @@ pub struct ClusterProgress {
     pub last_frame_time: MonotonicTime,
     /// A batch that a healthy node got before this time is in a finished block.
     pub settled_time: MonotonicTime,
+    pub has_many_callers: bool,
     /// The minimum over all nodes, because every sample from a slow node is inflated.
     min_round_trip: Option<Duration>,
     round_trip_sample_count: u64,
@@ -71,6 +75,10 @@ pub struct ClusterProgress {
 impl ClusterProgress {
     pub fn get_round_trip(&self) -> Duration {
         self.min_round_trip.unwrap_or_default()
+    }
+
+    fn get_grace_period(&self) -> Duration {
+        MANY_CALLER_GRACE_PERIOD * self.has_many_callers.into()
     }
 
     /// A delay that a majority of rows has shown is congestion, which a resend would only increase.
@@ -264,7 +272,8 @@ impl Health {
             return self.set_state(now, HealthState::Failing);
         }
         // This slack is a time, because a backlog stretches short blocks.
-        let slack = max_serving_lag.saturating_sub(config.block_interval);
+        let slack =
+            max_serving_lag.saturating_sub(config.block_interval) + progress.get_grace_period();
         progress.record_probe_answer(MonotonicTime(probe.send_time.0.saturating_sub(slack)), node);
         let state = match self.state {
             HealthState::Healthy if node.lag == LagState::Current => HealthState::Healthy,
@@ -283,9 +292,12 @@ impl Health {
     pub fn check_probe(&mut self, now: MonotonicTime, progress: &ClusterProgress) -> bool {
         let Some(Probe { send_time, min_timeout, .. }) = self.probe else { return false };
         let timeout = progress.get_probe_timeout(now, min_timeout);
+        // Before its first frame, a node may only be busy with many handshakes.
+        let is_silent = self.is_silent(now, timeout);
+        let has_stopped = is_silent && self.last_frame_time != MonotonicTime::default();
+        let timeout = if has_stopped { timeout } else { timeout + progress.get_grace_period() };
         // A frame from the second half of the wait shows that this process was not itself paused.
         if now - send_time > timeout && progress.last_frame_time > send_time + timeout / 2 {
-            let is_silent = self.is_silent(now, timeout);
             let state = if is_silent { HealthState::Unreachable } else { HealthState::Slow };
             self.degrade_state(now, state);
         }

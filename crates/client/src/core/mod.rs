@@ -150,7 +150,7 @@ impl ClientCore {
             session: Session::new(role, shard_count, options.timeout),
             default_shard,
             dispatcher: Dispatcher::new(
-                Router::new(config, preferred_row),
+                Router::new(config, preferred_row, default_shard.to_index()),
                 options.timeout,
                 Backoff(random),
             ),

@@ -47,9 +47,9 @@ impl Monitor {
         }
         self.next_tick_time = now + TICK_INTERVAL;
         let (mut stuck_nodes, mut probed_nodes) = (Vec::new(), Vec::new());
-        let (mut has_many_callers, mut flush_period) = (false, 1);
+        let (has_many_callers, mut flush_period) = (dispatcher.router.has_many_callers(), 1);
+        dispatcher.progress.has_many_callers = has_many_callers;
         for (node, link) in dispatcher.router.iter_links() {
-            has_many_callers |= link.pacer.slot_limit.is_some_and(|limit| limit.get() == 1);
             flush_period = flush_period.max(link.pacer.get_period());
             if link.health.check_probe(now, &dispatcher.progress) {
                 stuck_nodes.push(node);

@@ -104,6 +104,10 @@ impl Pacer {
         self.slot_time = None;
     }
 
+    pub fn has_many_callers(&self) -> bool {
+        self.slot_limit == Some(NonZeroU32::MIN)
+    }
+
     /// Returns the block intervals per flush.
     pub fn get_period(&self) -> u32 {
         self.skipped_interval_count + 1

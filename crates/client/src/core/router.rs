@@ -14,6 +14,8 @@ use super::link::Link;
 pub struct Router {
     config: Arc<ClusterConfig>,
     preferred_row: usize,
+    /// Varies by client.
+    fallback_offset: usize,
     /// Has every node of the configuration. Removed nodes stay, because tasks may name them.
     links: BTreeMap<NodeId, Link>,
     /// Indexed by shard.
@@ -23,9 +25,10 @@ pub struct Router {
 }
 
 impl Router {
-    pub fn new(config: Arc<ClusterConfig>, preferred_row: u8) -> Self {
+    pub fn new(config: Arc<ClusterConfig>, preferred_row: u8, fallback_offset: usize) -> Self {
         let mut router = Self {
             preferred_row: usize::from(preferred_row % config.row_count),
+            fallback_offset,
             config: config.clone(),
             links: BTreeMap::new(),
             routes: Vec::new(),
@@ -58,6 +61,10 @@ impl Router {
 
     pub fn get_health_state(&self, node: NodeId) -> HealthState {
         self.get_routing_rank(node).0
+    }
+
+    pub fn has_many_callers(&self) -> bool {
+        self.links.values().any(|link| link.pacer.has_many_callers())
     }
 
     pub fn is_behind(&self, node: NodeId) -> bool {
@@ -108,11 +115,13 @@ impl Router {
     }
 
     /// Yields the preferred row's replica, then the others in an order that varies by shard.
+    /// Among many clients it varies by client instead, so that each sends frames to fewer nodes.
     fn iter_replicas(&self, shard: ShardId) -> impl Iterator<Item = NodeId> + Clone {
         let replicas = &self.config.get_placement(shard).replicas;
+        let rotation =
+            if self.has_many_callers() { self.fallback_offset } else { shard.to_index() };
         (0..replicas.len()).map(move |rank| {
-            let offset =
-                if rank == 0 { 0 } else { 1 + (rank + shard.to_index()) % (replicas.len() - 1) };
+            let offset = if rank == 0 { 0 } else { 1 + (rank + rotation) % (replicas.len() - 1) };
             replicas[(self.preferred_row + offset) % replicas.len()]
         })
     }

@@ -210,6 +210,31 @@ fn one_of_many_callers_probes_rarely_in_a_backlog_but_still_fails_over() {
 }
 
 #[test]
+fn one_of_many_callers_stays_at_a_node_that_answers_late() {
+    let receivers = [0, 1].map(|flush_slot_count| {
+        let mut harness = Harness::new(3);
+        harness.cluster.flush_slot_count = flush_slot_count;
+        harness.run_load(2000, PAYMENTS_PER_CALL);
+        harness.link_faults.insert(FIRST_NODE, LinkFault::Delayed(300));
+        harness.run_load(5000, PAYMENTS_PER_CALL);
+        list_batch_receivers(&harness, 0).len()
+    });
+    assert_eq!(receivers, [3, 1]);
+}
+
+#[test]
+fn one_of_many_callers_replaces_a_silent_node_with_one_row() {
+    let mut harness = Harness::new(3);
+    harness.cluster.flush_slot_count = 1;
+    harness.run_load(2000, PAYMENTS_PER_CALL);
+    harness.link_faults.insert(FIRST_NODE, LinkFault::Paused);
+    harness.run_load(5000, PAYMENTS_PER_CALL);
+    assert_eq!(list_batch_receivers(&harness, 4000).len(), 1);
+    let latency_millis = harness.get_max_latency_millis(0);
+    assert!(latency_millis < 1200, "latency_millis is {latency_millis}");
+}
+
+#[test]
 fn flush_period_divides_the_frames_and_loses_no_operation() {
     let [frame_count, reduced_frame_count] = [1, 3].map(|flush_period| {
         let mut harness = start_load(6, 1000);

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
+use mergeledger_protocol::client::{Answer, RequestId, Response};
 use mergeledger_protocol::flow::{CredentialFilter, MIN_CREDIT, compute_fair_share};
 use mergeledger_protocol::timing::Timing;
 use mergeledger_types::{MonotonicTime, Principal};
@@ -61,6 +62,8 @@ struct Caller {
     request_time: MonotonicTime,
     credit: u64,
     announced_credit: u64,
+    awaits_outcomes: bool,
+    hold_start_time: Option<MonotonicTime>,
 }
 
 impl Caller {
@@ -100,6 +103,7 @@ impl Credits {
         });
         self.needs_division |= caller.credit == 0 || caller.backlog_cost == 0 && backlog_cost > 0;
         (caller.backlog_cost, caller.request_time) = (backlog_cost, now);
+        caller.awaits_outcomes = true;
     }
 
     /// The backstop for callers that ignore their credits. It never rejects a credential's first batch.
@@ -193,6 +197,10 @@ impl Credits {
             .clamp(1, u8::MAX.into()) as u8
     }
 
+    pub fn has_many_callers(&self) -> bool {
+        self.get_flush_slot_count() == 1
+    }
+
     /// Returns the block intervals per flush of a caller. A lower credit would not relieve a node
     /// that frames saturate. The period stays below `credit_lifetime`, so callers stay counted.
     pub fn get_flush_period(&self) -> u8 {
@@ -208,7 +216,41 @@ impl Credits {
     /// block arrive at once, and the node could not certify them in time.
     pub fn get_receive_time(&self) -> Duration {
         let receive_time = (self.timing.block_interval / 3).min(MAX_RECEIVE_TIME);
-        if self.get_flush_slot_count() == 1 { receive_time } else { Duration::ZERO }
+        if self.has_many_callers() { receive_time } else { Duration::ZERO }
+    }
+
+    /// Returns whether a caller's open frame waits for more responses. Among many callers, outcomes
+    /// wait for those of the node's other shards, and balances for the caller's next outcomes.
+    pub fn hold_frame(
+        &mut self,
+        now: MonotonicTime,
+        connection: ConnectionId,
+        responses: &[(RequestId, Response)],
+        awaits_decisions: impl Fn() -> bool,
+    ) -> bool {
+        // As long as one more frame per caller would take.
+        let frame_rate = MAX_CONGESTED_FRAME_RATE * self.network_thread_count as f64;
+        let max_hold_time = Duration::from_secs_f64(self.callers.len() as f64 / frame_rate)
+            .min(self.timing.control_period);
+        let is_block_within_hold_time = max_hold_time >= self.timing.block_interval / 2;
+        let has_many_callers = self.has_many_callers();
+        let Some(caller) = self.callers.get_mut(&connection) else { return false };
+        let can_wait = |(_, response): &(_, Response)| match response {
+            Response::Executed { .. } | Response::Resolved { .. } => awaits_decisions(),
+            Response::Answer { answer: Answer::Accounts(_), .. } => {
+                caller.awaits_outcomes && is_block_within_hold_time
+            }
+            _ => false,
+        };
+        let start_time = caller.hold_start_time.unwrap_or(now);
+        let is_held = has_many_callers
+            && now - start_time < max_hold_time
+            && !responses.is_empty()
+            && responses.iter().all(can_wait);
+        caller.hold_start_time = is_held.then_some(start_time);
+        caller.awaits_outcomes &= is_held
+            || !responses.iter().any(|(_, response)| matches!(response, Response::Executed { .. }));
+        is_held
     }
 
     /// Returns the credentials with a connection, and those whose demand exceeds their credit.
@@ -233,7 +275,7 @@ fn compute_share(admission_limit: u64, timing: &Timing) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use mergeledger_types::Role;
+    use mergeledger_types::{BlockNumber, Role};
 
     use super::*;
 
@@ -294,6 +336,24 @@ mod tests {
             })
         };
         assert_eq!([0, 200, 500, 5000].map(list_periods), [[1, 1], [1, 1], [3, 2], [4, 4]]);
+    }
+
+    #[test]
+    fn balances_wait_only_for_the_outcomes_of_one_of_many_callers() {
+        let block = BlockNumber(1);
+        let balances = [(1, Response::Answer { block, answer: Answer::Accounts(Vec::new()) })];
+        let outcomes = [(2, Response::Executed { block, exceptions: Vec::new() })];
+        let mut credits = Credits::new(SHARE, Timing::new(Duration::from_millis(200)), 1);
+        for (caller_count, expected) in [(4, false), (50, false), (150, true)] {
+            (0..caller_count)
+                .for_each(|id| credits.record_frame(NOW, id, &create_principal("a"), 0));
+            assert_eq!(credits.hold_frame(NOW, 0, &balances, || false), expected);
+        }
+        assert!(!credits.hold_frame(NOW + Duration::from_millis(150), 0, &balances, || true));
+        assert!(!credits.hold_frame(NOW, 0, &[(0, Response::Pong)], || true));
+        assert!(credits.hold_frame(NOW, 0, &outcomes, || true));
+        assert!(!credits.hold_frame(NOW, 0, &outcomes, || false));
+        assert!(!credits.hold_frame(NOW, 0, &balances, || false));
     }
 
     #[test]

@@ -97,6 +97,13 @@ impl Replies {
         parts.map(BatchPart::get_outstanding_cost).sum()
     }
 
+    /// Returns whether an entry that is in a cut has an operation without a result.
+    pub fn awaits_decisions(&self) -> bool {
+        self.appended.values().any(|AppendedEntry { is_cut, pending_indices, .. }| {
+            *is_cut && (pending_indices.is_empty() || !pending_indices.iter().all(Vec::is_empty))
+        })
+    }
+
     /// Concatenates the checked `parts`, and has `append_entry` make them stream entries.
     pub fn append_parts(
         &mut self,

@@ -337,6 +337,10 @@ impl Replica {
         self.streams.intake.get_outstanding_cost() + self.streams.replies.get_uncut_cost()
     }
 
+    pub fn awaits_decisions(&self) -> bool {
+        self.streams.replies.awaits_decisions()
+    }
+
     pub fn get_lag_state(&self, context: &Context) -> LagState {
         let has_caught_up =
             self.can_vote() && self.can_check_ids(context) && self.has_complete_index();

@@ -244,6 +244,7 @@ impl Cluster {
             }
         }
         for (id, mut frame) in outputs.response_frames {
+            self.monitor.frame_counts.entry(from).or_default().response_count += 1;
             if id == DIRECT_CONNECTION {
                 // In that version, a query has exactly one response.
                 frame.convert_to_version(2);

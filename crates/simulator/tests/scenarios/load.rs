@@ -214,3 +214,27 @@ fn pause_of_one_node_in_sixteen_keeps_the_normal_latency() {
         assert!(report.p99_latency <= NORMAL_LATENCY, "phase {phase:?}: {report}");
     }
 }
+
+/// A node's siblings are on several other nodes, so a caller that leaves it multiplies its frames.
+#[test]
+fn slow_node_does_not_multiply_the_frames_of_many_callers() {
+    const CALLERS_PER_ROW: u64 = 100;
+    const BLOCK_COUNT: u64 = 20;
+    let mut parameters =
+        LoadParameters { shard_count: 60, ..create_parameters(5, 20.0, DEFAULT_INTERVAL) };
+    parameters.hardware.slowdowns.insert(7, 2.0);
+    let mut simulation = LoadSimulation::new(&parameters, 0);
+    let (options, client_count) =
+        (CallerOptions::new(PaymentMix::Peak, 2e6), 3 * CALLERS_PER_ROW as usize);
+    simulation.add_caller(&CallerOptions { client_count, batch_size: 200, ..options });
+    simulation.run_step(Duration::from_secs(3));
+    simulation.cluster.take_frame_counts();
+    let report = simulation.run_step(DEFAULT_INTERVAL * BLOCK_COUNT as u32).callers[0];
+    let counts = Vec::from_iter(
+        simulation.cluster.take_frame_counts().iter().map(|counts| counts.response_count),
+    );
+    // A sibling gets half of its callers. Probes add a tenth.
+    let max_count = CALLERS_PER_ROW * BLOCK_COUNT * 7 / 4;
+    assert!(counts.iter().all(|&count| count <= max_count), "response frames: {counts:?}");
+    assert!(report.p99_latency <= NORMAL_LATENCY, "{report}");
+}
