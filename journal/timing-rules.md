@@ -14,6 +14,7 @@ the sequencer or the client that passes with every rule on, and fails without th
 | The node's judgement of service | `feed_timeout` | Interval + 1.2 s | `node_without_replicas_rejects_current_block_requests_while_its_reports_are_lost` |
 | | `certification_timeout` | Interval + 300 ms | `idle_node_without_a_majority_rejects_the_first_batch` |
 | | `ping_interval` | 800 ms | `idle_node_whose_majority_needs_a_stalled_disk_rejects_the_first_batch` |
+| | `slow_write_time` | 50 ms | `new_clients_avoid_a_row_of_slow_machines` |
 | | `recovering_duration`, after `max_serving_lag` | 3 s | `new_clients_avoid_a_writer_whose_majority_needs_a_slow_disk` |
 | The exchange's timeout | `bypass_timeout` | 90 ms | `payments_continue_while_the_leader_is_cut_from_two_siblings` |
 | The client's silence timeout | `PROBE_TIMEOUT` | 250 ms | `first_read_detects_a_paused_node_before_it_is_late` |
@@ -78,7 +79,7 @@ new proposals. A leader that proposed in every poll then never had a successor w
 | `MAX_RECEIVE_TIME` | 60 ms | `many_callers_send_early_enough_for_the_next_cut` |
 | `SEQUENCER_DELAY` | 12 ms | `short_and_long_blocks_take_the_offered_load_from_the_start` |
 | `PARTIAL_REPORT_INTERVAL` | 10 ms | `emptied_node_recovers_under_load_with_one_snapshot_per_shard` |
-| The advance flush | Interval / 5 | `peak_overload_keeps_the_capacity` |
+| The advance flush | Interval / 5 | `late_report_delays_only_the_newest_batches` |
 | `credit_lifetime` | 1 s | `backlog_of_a_halt_drains_at_the_capacity` |
 | `shared_block_latency` | 120 ms | `greedy_credential_does_not_delay_steady_traffic` |
 | The client's `MAX_EXTRA_DELAY` | 200 ms | `lookup_flood_during_an_outage_is_held_in_the_client` |
@@ -116,6 +117,7 @@ We expected to delete the five that only lower latency. Each turned out to have 
 | `cut_window_duration` | Blocks of 20 ms continue during a backlog | Cuts stop eight blocks above the watermark |
 
 `cut_window_duration` had a scenario all along. The first pass changed only its default, which that scenario overrides.
+The advance flush lost its scenario when admission changed. With up to 15 ms of disk jitter, it lowers the p99 from 441 to 272 ms.
 
 The periods of ticks, checkpoints, scrubs, archive uploads and the probes of late nodes, the upper bounds of backoffs, and the lifetimes of read pins and
 round-trip samples were not varied.

@@ -238,3 +238,15 @@ fn slow_node_does_not_multiply_the_frames_of_many_callers() {
     assert!(counts.iter().all(|&count| count <= max_count), "response frames: {counts:?}");
     assert!(report.p99_latency <= NORMAL_LATENCY, "{report}");
 }
+
+/// The disk's jitter makes some reports miss their cut. The advance flush has reported the rest.
+#[test]
+fn late_report_delays_only_the_newest_batches() {
+    let mut simulation = create_simulation(1, 20.0, DEFAULT_INTERVAL, 30_000.0);
+    for node in simulation.cluster.list_nodes() {
+        simulation.cluster.apply_to_node(node, NodeAction::SetDiskDelay(Duration::from_millis(15)));
+    }
+    simulation.run_step(Duration::from_secs(3));
+    let report = simulation.run_step(Duration::from_secs(30)).callers[0];
+    assert!(report.p99_latency <= Duration::from_millis(350), "{report}");
+}
