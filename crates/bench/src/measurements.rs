@@ -20,6 +20,7 @@ pub struct Measurements {
     pub unknown_count: u64,
     pub unsent_count: u64,
     pub duplicate_count: u64,
+    pub unknown_duplicate_count: u64,
     pub read_count: u64,
     pub failed_read_count: u64,
     pub latency: LatencyHistogram,
@@ -140,6 +141,7 @@ impl Measurements {
         self.unknown_count += other.unknown_count;
         self.unsent_count += other.unsent_count;
         self.duplicate_count += other.duplicate_count;
+        self.unknown_duplicate_count += other.unknown_duplicate_count;
         self.read_count += other.read_count;
         self.failed_read_count += other.failed_read_count;
         self.operation_count += other.operation_count;

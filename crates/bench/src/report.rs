@@ -50,6 +50,8 @@ pub struct StepReport {
     pub unsent: u64,
     /// Repeated IDs, which are sent in addition to `submitted`.
     pub duplicates: u64,
+    /// The duplicates of `bursts` that timed out, also during the warm-up. They are not resent.
+    pub unknown_duplicates: u64,
     pub duplicate_latency_ms: LatencyReport,
     /// How often each operation was sent, also in the warm-up. Excludes a gateway's own resends.
     pub sends_per_payment: f64,
@@ -132,6 +134,7 @@ impl StepReport {
             unknown: measurements.unknown_count,
             unsent: measurements.unsent_count,
             duplicates: measurements.duplicate_count,
+            unknown_duplicates: measurements.unknown_duplicate_count,
             duplicate_latency_ms: (&measurements.duplicate_latency).into(),
             sends_per_payment: compute_ratio(measurements.send_count, measurements.operation_count),
             max_connection_wait_ms: measurements
@@ -230,7 +233,11 @@ impl fmt::Display for BenchReport {
             writeln!(formatter, "committed   {actual:.2}%; a serial ledger commits {serial:.2}%")?;
         }
         if self.duplicates > 0 {
-            writeln!(formatter, "duplicates  {}, {}", self.duplicates, self.duplicate_latency_ms)?;
+            writeln!(
+                formatter,
+                "duplicates  {}, {} unknown, {}",
+                self.duplicates, self.unknown_duplicates, self.duplicate_latency_ms
+            )?;
         }
         if let Some(GreedyReport { committed_per_second, .. }) = self.greedy {
             writeln!(formatter, "greedy      {committed_per_second} committed/s")?;

@@ -6,13 +6,13 @@ use std::time::Instant;
 
 use mergeledger_checker::HistoryEvent;
 use mergeledger_client::{AccountsAtBlock, SubmitResult};
-use mergeledger_types::{AccountId, BlockNumber, OperationTable, Outcome};
+use mergeledger_types::{AccountId, BlockNumber, OperationTable, Outcome, PaymentId};
 
 use crate::BenchError;
 use crate::accounts::get_account_id;
 use crate::caller::Caller;
 use crate::driver::StepResult;
-use crate::duplicates::Original;
+use crate::duplicates::{DuplicatePolicy, Original};
 use crate::pacing::{BatchSchedule, Pacer};
 use crate::plan::StepPlan;
 use crate::scenario::Scenario;
@@ -112,27 +112,80 @@ impl Tracker {
     ) -> Result<(), BenchError> {
         let (policy, payment_count) = (self.scenario.duplicates, operations.len());
         let originals = self.worker.lock_duplicates().append_duplicates(policy, &mut operations);
+        let mut batch = Batch { caller_index, operations, payment_count, schedule };
+        if policy != DuplicatePolicy::AnyAge || self.worker.batch_size.is_some() {
+            return self.track_payments(batch, originals).await;
+        }
+        let indices = Vec::from_iter(payment_count..batch.operations.len());
+        let operations = select_operations(&batch.operations, &indices);
+        batch.operations.retain_indices(|index| index < payment_count);
+        let duplicates = Batch { operations, payment_count: 0, ..batch };
+        let duplicates = Box::pin(self.track_old_duplicates(duplicates, originals));
+        tokio::try_join!(self.track_payments(batch, Vec::new()), duplicates).map(drop)
+    }
+
+    /// They may wait for the archive, so they have their own call, and do not hold the pacer's window.
+    /// The client still sends them in the same batches as the payments.
+    async fn track_old_duplicates(
+        &self,
+        batch: Batch,
+        originals: Vec<Original>,
+    ) -> Result<(), BenchError> {
+        let (operations, mut indices, mut outcomes) = (&batch.operations, Vec::new(), Vec::new());
+        let check_results = |results: &[(u32, SubmitResult)]| {
+            self.measure_results(&batch, results);
+            for (index, result) in results.iter().map(|(index, result)| (*index as usize, result)) {
+                let Original::Answered(expected) = originals[index] else {
+                    panic!("the original of an old duplicate has an outcome");
+                };
+                if let Some(actual) = convert_result(result)? {
+                    self.check_duplicate(operations.get_rows()[index].id, actual, expected);
+                    indices.push(index);
+                    outcomes.push(actual);
+                }
+            }
+            Ok(())
+        };
+        self.get_caller(batch.caller_index).submit_operations(operations, check_results).await?;
+        let measurements = &mut self.lock_state().result.measurements;
+        measurements.operation_count += operations.len() as u64;
+        measurements.unknown_duplicate_count += (operations.len() - indices.len()) as u64;
+        self.worker.session.record_outcomes(&select_operations(operations, &indices), outcomes)
+    }
+
+    fn check_duplicate(&self, id: PaymentId, actual: Outcome, expected: Outcome) {
+        if actual != expected {
+            self.add_violation(format!(
+                "a duplicate of {id} returned {actual:?}; expected {expected:?}"
+            ));
+        }
+    }
+
+    async fn track_payments(
+        &self,
+        batch: Batch,
+        originals: Vec<Original>,
+    ) -> Result<(), BenchError> {
+        let Batch { ref operations, payment_count, .. } = batch;
         if operations.is_empty() {
             return Ok(());
         }
-        let batch = Batch { caller_index, operations, payment_count, schedule };
         let outcomes = self.collect_outcomes(&batch).await?;
         self.record_outcomes(&batch, &outcomes);
-        let operations = &batch.operations;
         for (index, original) in (payment_count..).zip(originals) {
             let expected = match original {
                 Original::InBatch { index } => outcomes.get_outcome(index),
                 Original::Answered(outcome) => outcome,
             };
-            let (id, actual) = (operations.get_rows()[index].id, outcomes.get_outcome(index));
-            if actual != expected {
-                self.add_violation(format!(
-                    "a duplicate of {id} returned {actual:?}; expected {expected:?}"
-                ));
-            }
+            let id = operations.get_rows()[index].id;
+            self.check_duplicate(id, outcomes.get_outcome(index), expected);
         }
         let get_entry = |index| (operations.get_operation(index), outcomes.get_outcome(index));
-        self.worker.lock_duplicates().add_outcomes(policy, payment_count, get_entry);
+        self.worker.lock_duplicates().add_outcomes(
+            self.scenario.duplicates,
+            payment_count,
+            get_entry,
+        );
         let outcomes = (0..operations.len()).map(|index| outcomes.get_outcome(index));
         self.worker.session.record_outcomes(operations, outcomes)
     }
@@ -185,8 +238,8 @@ impl Tracker {
             payments,
         );
         if schedule.is_measured && duplicate_count > 0 {
-            let latency =
-                arrival_micros.saturating_sub(schedule.get_send_micros(payment_count - 1));
+            let latency = arrival_micros
+                .saturating_sub(schedule.get_send_micros(schedule.payment_count as u32 - 1));
             measurements.duplicate_count += duplicate_count;
             measurements.duplicate_latency.record_micros(latency, duplicate_count);
         }
