@@ -25,6 +25,7 @@ use super::{ClientOutput, ClientStatistics};
 use crate::ClientError;
 
 const MAX_DEFERRAL_BLOCK_COUNT: u64 = 4;
+const MAX_ARCHIVE_MOVE_COUNT: u16 = 3;
 /// More late nodes than this show a backlog of the cluster, which probes to all of them would prolong.
 const MAX_ISOLATED_LATE_NODE_COUNT: usize = 8;
 
@@ -227,10 +228,12 @@ impl Dispatcher {
             TaskState::Queued { .. } => false,
             TaskState::Backoff { until } => now >= until,
             TaskState::InFlight(Attempt { node, is_waiting_for_archive: true, .. }) => {
-                // An ID that proves to be new needs a node that serves.
+                // Each move restarts the read, so only the first few leave a node that still serves.
+                let health_state = self.router.get_health_state(node);
                 silent_nodes.binary_search(&node).is_ok()
-                    || tracked.task.get_kind() == TaskKind::Batch
-                        && self.router.get_health_state(node) >= HealthState::Failing
+                    || health_state >= HealthState::Failing
+                    || health_state != HealthState::Healthy
+                        && tracked.attempt_count <= MAX_ARCHIVE_MOVE_COUNT
             }
             TaskState::InFlight(attempt) => {
                 now - self.get_wait_start_time(attempt) > expected_latency

@@ -131,6 +131,19 @@ fn batch_that_waits_for_the_archive_leaves_a_node_that_stops_serving() {
 }
 
 #[test]
+fn lookup_that_waits_for_the_archive_leaves_a_node_that_reports_a_lag() {
+    let mut harness = start_load(3, 1000);
+    harness.cluster.faults.insert(FIRST_NODE, Fault::ArchiveStuck);
+    let call =
+        harness.core.find_payments(harness.get_time(), &[PaymentId(1)], Consistency::Session);
+    harness.run_for(1000);
+    assert!(!harness.replies.contains_key(&call));
+    harness.cluster.faults.insert(FIRST_NODE, Fault::RecentLag);
+    harness.run_load(600, 1);
+    assert!(harness.replies.get(&call).is_some_and(Result::is_ok));
+}
+
+#[test]
 fn current_block_request_leaves_a_node_that_skipped_a_batch() {
     let mut harness = start_load(3, 1000);
     harness.cluster.faults.insert(FIRST_NODE, Fault::LeaderUnreachable);

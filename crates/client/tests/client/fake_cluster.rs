@@ -37,7 +37,7 @@ pub enum Fault {
     LeaderUnreachable,
     /// Like `IngestStuck`, and receives cuts but stays at this block, with this report.
     ExecutionStuck(BlockNumber, LagState),
-    /// Like `IngestStuck`, but first reports that each operation waits for the archive.
+    /// Like `IngestStuck`, but first reports that each operation or query waits for the archive.
     ArchiveStuck,
     /// Works, but reports that it was behind a moment ago.
     RecentLag,
@@ -163,6 +163,9 @@ impl FakeCluster {
             }
             Request::Submit { shard, batch } => {
                 return self.admit_batch(now, caller, *shard, batch);
+            }
+            Request::Query { .. } if self.faults.get(&node) == Some(&Fault::ArchiveStuck) => {
+                Response::ArchiveRead { state: ArchiveReadState::Queued, indices: Vec::new() }
             }
             Request::Query { shard, block, query } => {
                 match self.run_query(node, *shard, *block, query) {
