@@ -51,3 +51,13 @@ was about a tenth of the demand lane. The executor's admission, which also probe
 added index maintenance.
 
 The heap recycles the copies of recent files only once their 512 MiB are full. Until then it grows by the history that a node writes.
+
+## On eight-core machines
+
+Under a backlog, the demand lane of the slowest node took about 1.9 times as long per payment. The executor's duplicate check rose from 14% to 21% of that lane, and the
+window's search from under 2% to about 15%. The unfinished block's set used linear probing over 4-byte slots, and compared the ID itself for each occupied one.
+It is now a `hashbrown` table, in which a new ID reads only one-byte tags. That change was not timed alone.
+
+**History off the path between two blocks** is the commit "Encode a block's history when a reader first needs it". The next ID check or first demands then encode it.
+Switched on and off during overloaded runs, it changed the committed rate by +1 and -6% on 12 x 8, and by +12, -1 and 0% on 16 x 1. The +12% is against a baseline that was
+itself 11% below the defaults. It was removed: a reader that forgot to complete the history would pay an ID twice.

@@ -59,4 +59,18 @@ With aligned ranges a node replicates over two links, and [one link carries a fr
 | Spread, one connection per peer | 434 | 465 | | |
 
 The cost is that two failures in different rows share a shard with a probability of 4/n instead of 1/n, in rows of n. Rows of fewer than 8 nodes
-therefore stay aligned, as do existing ledgers, and parallel connections stay for them. Moves still assign contiguous runs, so growth realigns most nodes.
+therefore get fewer. Existing ledgers stay aligned, and parallel connections stay for them. Moves still assign contiguous runs, so growth realigns most nodes.
+
+## Two siblings in small rows
+
+Twelve eight-core VMs with aligned ranges once committed only 10M/s. One node followed, and its two siblings certified each other's entries over one link in 155 ms,
+while the other nine nodes were 70% idle. With 64 shards and 21M/s offered, in alternating runs of 20 s:
+
+| Siblings per row | Pairs in different rows that share a shard | p99, ms |
+| --- | --- | --- |
+| 1 | 25% | (13.5M), 758 |
+| **2** | 50% | 528, 502 |
+| 4 | 100% | 557, 770 |
+
+Rows of 4 or 6 now get two. Rows of 5 or 7 cannot form pairs, and up to 68% of their pairs would share a shard. On 16 x 1, four siblings gained nothing:
+3.46 and 3.31M/s committed, against 2.84 and 3.41M/s.
