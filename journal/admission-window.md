@@ -52,7 +52,7 @@ millions per second, in each of three or four turns.
 | **7, 4, 1.3** | | 20.1 to 23.0 | | 1.07 to 1.42, and 0.53 as the load ended |
 
 The last has the shorter queue. The cost is an overloaded block's latency, which rises from about 0.25 s to 0.5 s or more. `peak` on 16 x 1 gains nothing,
-because three slow VMs that were siblings had no idle time. Nor did a cluster that [one slow link](replica-placement.md#two-siblings-in-small-rows) limited: 9.5M/s against 10.9M/s.
+because three slow VMs that were siblings had no idle time. Nor did a cluster that [one slow link](replica-placement.md#two-siblings) limited: 9.5M/s against 10.9M/s.
 
 ## Rejected
 

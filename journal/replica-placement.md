@@ -49,7 +49,7 @@ the other copy. The cluster's `status` was right, because the successor did not 
 ## Spreading the siblings
 
 With aligned ranges a node replicates over two links, and [one link carries a fraction of a machine's bandwidth](bulk-connections.md).
-`init` now gives a node four siblings per row. Single runs of 7 s; cells are the p99 in ms, or in brackets what a saturated cluster committed.
+At first, `init` gave a node four siblings per row. Single runs of 7 s; cells are the p99 in ms, or in brackets what a saturated cluster committed.
 
 | | 48 x 8 cores, 65M/s | 75M/s | 16 x 1 core, 120 shards, 5M/s | `contended`, 1.75M/s |
 | --- | --- | --- | --- | --- |
@@ -59,9 +59,9 @@ With aligned ranges a node replicates over two links, and [one link carries a fr
 | Spread, one connection per peer | 434 | 465 | | |
 
 The cost is that two failures in different rows share a shard with a probability of 4/n instead of 1/n, in rows of n. Rows of fewer than 8 nodes
-therefore get fewer. Existing ledgers stay aligned, and parallel connections stay for them. Moves still assign contiguous runs, so growth realigns most nodes.
+therefore stayed aligned. Existing ledgers stay aligned, and parallel connections stay for them. Moves still assign contiguous runs, so growth realigns most nodes.
 
-## Two siblings in small rows
+## Two siblings
 
 Twelve eight-core VMs with aligned ranges once committed only 10M/s. One node followed, and its two siblings certified each other's entries over one link in 155 ms,
 while the other nine nodes were 70% idle. With 64 shards and 21M/s offered, in alternating runs of 20 s:
@@ -72,5 +72,6 @@ while the other nine nodes were 70% idle. With 64 shards and 21M/s offered, in a
 | **2** | 50% | 528, 502 |
 | 4 | 100% | 557, 770 |
 
-Rows of 4 or 6 now get two. Rows of 5 or 7 cannot form pairs, and up to 68% of their pairs would share a shard. On 16 x 1, four siblings gained nothing:
+On one core, each sibling costs frames. At 8M/s, the median core of 48 x 1 was 54% busy with four siblings per row, and 47% with one. Of 11M/s, they
+committed 9.3M/s and 10.7M/s. `init` cannot see the cores, so all rows now get two, which also halves the chance that two failures share a shard. Rows of 5 or 7 cannot form pairs, and up to 68% of their pairs would share a shard. On 16 x 1, four siblings gained nothing:
 3.46 and 3.31M/s committed, against 2.84 and 3.41M/s.
