@@ -76,8 +76,7 @@ pub(crate) async fn get_payment(
     let OperationId { id, text } = parse_path_id(path)?;
     match gateway.client.find_payments(&[id], consistency).await?.pop().flatten() {
         Some(stored) => {
-            let timestamp_micros = gateway.client.get_outcome_time(&stored).await?;
-            Ok(Json(PaymentResponse::new(Some(text), &stored).with_timestamp(timestamp_micros)))
+            Ok(Json(PaymentResponse::read_details(&gateway.client, text, &stored).await?))
         }
         None => {
             let detail = "the ID has no outcome yet, which is not a refusal; resend or cancel it";

@@ -13,7 +13,12 @@ pub fn format_timestamp(timestamp_micros: u64) -> String {
 /// block is earlier than the result exactly if it is earlier than `text`.
 pub fn parse_timestamp(text: &str) -> Result<u64, String> {
     let duration = parse_epoch_duration(text).ok_or_else(|| {
-        format!("{} is not a time like 2027-01-31T08:00:00Z or 2027-01-31", quote_text(text))
+        let is_unescaped = parse_epoch_duration(&text.replace(' ', "+")).is_some();
+        let advice = if is_unescaped { "; in a URL, write + as %2B" } else { "" };
+        format!(
+            "{} is not a time like 2027-01-31T08:00:00Z or 2027-01-31{advice}",
+            quote_text(text)
+        )
     })?;
     Ok(u128::try_from(duration.as_nanos()).unwrap_or(0).div_ceil(1000) as u64)
 }

@@ -68,8 +68,7 @@ async fn print_payment(
         print_result(options, &response, format!("{name}: no outcome yet; {advice}"))?;
         return Ok(ExitStatus::Unknown);
     };
-    let timestamp_micros = client.get_outcome_time(&stored).await?;
-    let response = PaymentResponse::new(Some(text), &stored).with_timestamp(timestamp_micros);
+    let response = PaymentResponse::read_details(client, text, &stored).await?;
     let mut lines = vec![format!("{name}: {}", format_outcome(&stored.outcome))];
     lines.extend(describe_body(client, &stored));
     lines.extend(
@@ -78,6 +77,7 @@ async fn print_payment(
     lines.extend(response.code.map(|code| format!("code {code}")));
     lines.extend(response.reference.map(|reference| format!("reference {reference}")));
     lines.extend(response.timestamp.as_ref().map(|timestamp| format!("time {timestamp}")));
+    lines.extend(response.settled_payment_id.as_ref().map(|id| format!("settles {id}")));
     lines.extend(response.uuid.as_ref().map(|uuid| format!("stored as {uuid}")));
     print_result(options, &response, lines.join("\n  "))?;
     Ok(ExitStatus::Success)

@@ -271,3 +271,24 @@ fn statement_has_long_identifiers_as_spreadsheet_text() {
     }
     assert_eq!(run_json_lines(&cluster, "account statement 1")[3]["reference"], "1234567890123456");
 }
+
+#[test]
+fn entry_of_a_refund_leads_to_its_payment() {
+    let cluster = TestCluster::start("--nodes 1 --shards 6 --block-interval 20ms --indexer");
+    cluster.import_accounts([(1, 100), (2, 0)]);
+    // With this code, the plain payment also has the form of a settlement.
+    cluster.run_json("pay --from 1 --to 2 --amount 5 --asset 1 --code 1 --reference 42 --id order");
+    let http = HttpClient::new(&cluster, 0);
+    let route = "POST /v1/payments/order/refunds";
+    assert_eq!(http.try_send_request(route, Some("key"), json!({})).unwrap().status, 201);
+    let entries = read_pages(&http, "/v1/accounts/2/entries?limit=5", "entries");
+    assert_eq!(entries.len(), 2);
+    for (entry, expected) in entries.iter().zip([&entries[1]["payment_id"], &Value::Null]) {
+        let id = entry["payment_id"].as_str().unwrap();
+        assert_eq!(
+            &http.get_path(&format!("/v1/payments/{id}")).body["settled_payment_id"],
+            expected
+        );
+        assert_eq!(&cluster.run_json(&format!("payment get {id}"))["settled_payment_id"], expected);
+    }
+}

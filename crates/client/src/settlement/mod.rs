@@ -38,6 +38,16 @@ pub fn find_settled_payment(operation: &Operation) -> Option<PaymentId> {
 }
 
 impl Client {
+    /// Returns the payment that `stored` refunds or captures, or `None` if it is no settlement.
+    pub async fn read_settled_payment(
+        &self,
+        stored: &StoredOperation,
+    ) -> Result<Option<StoredOperation>, ClientError> {
+        let Some(id) = find_settled_payment(&stored.operation) else { return Ok(None) };
+        let consistency = Consistency::AtLeast(stored.outcome.get_block());
+        Ok(self.find_payments(&[id], consistency).await?.pop().flatten())
+    }
+
     /// Refunds or captures part of the committed transfer `payment`. `key` has one outcome among
     /// the settlements of that payment, so a repeat is safe, and an attempt after a refusal needs
     /// a new key.

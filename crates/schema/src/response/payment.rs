@@ -1,5 +1,6 @@
 //! A stored operation with its outcome.
 
+use mergeledger_client::{Client, ClientError};
 use mergeledger_types::{Account, Body, Leg, StoredOperation, SupplyChange};
 use serde::Serialize;
 use smallvec::SmallVec;
@@ -77,6 +78,9 @@ pub struct PaymentResponse {
     /// The block's time in RFC 3339.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub timestamp: Option<String>,
+    /// Only in the lookup of a refund or capture by ID: the UUID of the payment that it settles.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub settled_payment_id: Option<String>,
 }
 
 impl From<&(StoredOperation, u64)> for PaymentResponse {
@@ -115,9 +119,24 @@ impl PaymentResponse {
             code,
             reference,
             timestamp,
+            settled_payment_id: None,
         };
         response.set_body(&operation.body);
         response
+    }
+
+    /// Like `new`, with the fields that need further reads.
+    pub async fn read_details(
+        client: &Client,
+        caller_id: String,
+        stored: &StoredOperation,
+    ) -> Result<Self, ClientError> {
+        let timestamp_micros = client.get_outcome_time(stored).await?;
+        let settled_payment = client.read_settled_payment(stored).await?;
+        Ok(Self {
+            settled_payment_id: settled_payment.map(|payment| payment.operation.id.to_string()),
+            ..Self::new(Some(caller_id), stored).with_timestamp(timestamp_micros)
+        })
     }
 
     pub fn with_timestamp(self, timestamp_micros: u64) -> Self {
