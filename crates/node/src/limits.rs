@@ -78,11 +78,11 @@ pub struct NodeLimits {
 impl NodeLimits {
     /// A node's traffic grows with its cores, and so does what a sibling misses during a pause.
     pub fn set_worker_count(&mut self, worker_count: NonZeroUsize) {
-        let (defaults, factor) = (Self::default(), worker_count.get().min(8));
+        let (defaults, factor) = (Self::default(), worker_count.get().div_ceil(3).min(3));
         self.worker_count = worker_count;
         self.sequencer.set_core_count(worker_count);
         self.catch_up_bytes = defaults.catch_up_bytes * factor;
-        self.retained_log_bytes = defaults.retained_log_bytes * factor.div_ceil(3) as u64;
+        self.retained_log_bytes = defaults.retained_log_bytes * factor as u64;
     }
 
     /// Turns local deletion on. It removes whole segments, so it needs several per replica.

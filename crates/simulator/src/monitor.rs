@@ -21,6 +21,8 @@ pub struct FrameCounts {
     pub exchange_bytes: u64,
     pub subscription_count: u64,
     pub block_request_count: u64,
+    /// In the answers to those requests.
+    pub copied_entry_count: u64,
     /// Stream entries in all frames, including retransmissions.
     pub entry_count: u64,
 }
@@ -62,6 +64,10 @@ impl Monitor {
                 }
                 PeerMessage::Replica { message: ReplicaMessage::Entries(ref entries), .. } => {
                     counts.entry_count += entries.len() as u64;
+                }
+                PeerMessage::Replica { message: ReplicaMessage::Blocks(ref blocks), .. } => {
+                    counts.copied_entry_count +=
+                        blocks.iter().map(|it| it.entries.len() as u64).sum::<u64>()
                 }
                 PeerMessage::Replica { message: ReplicaMessage::FetchBlocks(_), .. } => {
                     counts.block_request_count += 1;

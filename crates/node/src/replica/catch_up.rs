@@ -7,8 +7,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
+use mergeledger_protocol::cut::Cut;
 use mergeledger_protocol::peer::{BlockRequest, CopiedBlock, ReplicaMessage};
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
 
@@ -34,6 +36,8 @@ pub(super) struct CatchUp {
     /// Since then, the lag has exceeded `MAX_STEADY_LAG_BLOCK_COUNT`.
     trailing_time: Option<MonotonicTime>,
     pub subscription: EffectsSubscription,
+    /// Of unfinished blocks. The feed drops a cut soon after the watermark has passed it.
+    cuts: BTreeMap<BlockNumber, Arc<Cut>>,
     /// Of the last request for blocks above the watermark.
     vote_request: Option<(BlockNumber, MonotonicTime)>,
     /// Of the first block that the log lacks.
@@ -64,6 +68,7 @@ impl CatchUp {
             sibling_index: shard.to_index(),
             is_copying: false,
             trailing_time: None,
+            cuts: BTreeMap::new(),
             vote_request: None,
             subscription: EffectsSubscription::new(shard),
             progress: BlockProgress::default(),
@@ -73,6 +78,13 @@ impl CatchUp {
 
     pub fn skip_siblings(&mut self, sibling_count: usize) {
         self.sibling_index += sibling_count;
+    }
+
+    pub fn record_cuts(&mut self, cuts: &[Arc<Cut>], next_block: BlockNumber, context: &Context) {
+        self.cuts = self.cuts.split_off(&next_block);
+        if !context.is_distant(next_block) {
+            self.cuts.extend(cuts.iter().map(|cut| (cut.block, Arc::clone(cut))));
+        }
     }
 
     /// Decides whether `execution` follows, and sends the requests that are due. Returns a sibling if
@@ -356,6 +368,7 @@ impl CatchUp {
         None
     }
 
+    /// Entries are most of a block, so the request excludes those that the log has.
     fn send_block_request(
         &self,
         sibling: NodeId,
@@ -365,7 +378,7 @@ impl CatchUp {
         context: &mut Context,
     ) {
         let has_entries = |block| {
-            let cut = context.feed.find_cut(block);
+            let cut = self.cuts.get(&block).or(context.feed.find_cut(block));
             cut.is_some_and(|cut| log.find_entries(cut.get_shard_ranges(self.shard)).is_some())
         };
         let (first_block, last_block) = blocks.into_inner();
@@ -373,6 +386,11 @@ impl CatchUp {
         while has_entries(first_block_with_entries) {
             first_block_with_entries = first_block_with_entries + 1;
         }
+        let later_blocks = (first_block_with_entries.0 + 1..=last_block.0).map(BlockNumber);
+        let last_block = later_blocks
+            .take(context.get_buffer_window() as usize)
+            .find(|&block| has_entries(block))
+            .map_or(last_block, |block| block.saturating_sub(1));
         let byte_limit = u32::try_from(byte_limit).unwrap_or(u32::MAX);
         let request =
             BlockRequest { first_block, last_block, first_block_with_entries, byte_limit };

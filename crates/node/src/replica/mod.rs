@@ -115,6 +115,9 @@ impl Replica {
         for range in update.cuts.iter().flat_map(|cut| cut.get_shard_ranges(self.id)) {
             self.streams.replies.mark_cut(range);
         }
+        if let Phase::Open(open) = &mut self.phase {
+            open.catch_up.record_cuts(&update.cuts, open.execution.get_next_block(), context);
+        }
         self.streams.update_epoch(context);
         self.streams.writer.mark_cut(update.cut_positions.get(&self.id).copied().unwrap_or(0));
         self.membership.update_placement(self.id, context);

@@ -86,3 +86,14 @@ fn distant_writer_that_accepts_batches_has_them_skipped() {
         assert_ne!(count_skipped_entries_in_long_stall(ledger), 0);
     });
 }
+
+#[test]
+fn late_replica_copies_no_entries_that_it_has_logged() {
+    run_late_node_scenario(|ledger| {
+        ledger.cluster.take_frame_counts();
+        stall_blocks(ledger, Duration::from_secs(5));
+        let counts = ledger.cluster.take_frame_counts();
+        assert!(counts.iter().any(|counts| counts.block_request_count > 0));
+        assert_eq!(counts.iter().map(|counts| counts.copied_entry_count).sum::<u64>(), 0);
+    });
+}
