@@ -90,6 +90,8 @@ fn distant_writer_that_accepts_batches_has_them_skipped() {
 #[test]
 fn late_replica_copies_no_entries_that_it_has_logged() {
     run_late_node_scenario(|ledger| {
+        // Late answers make it repeat requests after the feed has dropped their cuts.
+        ledger.apply_to_all_nodes(NodeAction::SetLaneDelay(Lane::Transfer, Duration::from_secs(3)));
         ledger.cluster.take_frame_counts();
         stall_blocks(ledger, Duration::from_secs(5));
         let counts = ledger.cluster.take_frame_counts();

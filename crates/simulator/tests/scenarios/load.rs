@@ -183,7 +183,7 @@ fn commits_continue_when_the_sibling_of_a_saturated_follower_fails() {
 fn commits_continue_when_the_sibling_of_a_resumed_node_fails() {
     let mut simulation = create_simulation(2, 40.0, DEFAULT_INTERVAL, NODE_CAPACITY);
     simulation.run_step(Duration::from_secs(3));
-    for (action, seconds) in [(NodeAction::Pause, 10), (NodeAction::Resume, 2)] {
+    for (action, seconds) in [(NodeAction::Pause, 20), (NodeAction::Resume, 1)] {
         simulation.cluster.apply_to_node(NodeId(6), action);
         simulation.run_step(Duration::from_secs(seconds));
     }
