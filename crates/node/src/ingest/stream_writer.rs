@@ -144,13 +144,17 @@ impl StreamWriter {
     }
 
     /// A sibling that misses a certified entry fetches it when it is cut, so only the others repeat.
-    /// Only the oldest is resent: a timeout often means that the link is congested, and copies of
-    /// every entry would delay the acknowledgements and the sequencer's heartbeats further.
+    /// A timeout often means that the link is congested, and copies would delay it further. So only
+    /// the oldest entry is resent, and those that a later one with a majority shows to be lost.
     pub fn retransmit_entries(&mut self, context: &mut Context) {
-        let Some(oldest) = self.uncertified.front_mut() else { return };
-        let timeout = context.limits.retransmit_timeout * oldest.send_count.min(8);
-        if context.has_elapsed(oldest.send_time, timeout) {
-            oldest.send_to_siblings(context);
+        let quorum_size = context.feed.config.get_quorum_size();
+        let has_majority = |entry: &UncertifiedEntry| entry.acknowledgers.len() >= quorum_size;
+        let entry_count = self.uncertified.iter().rposition(has_majority).unwrap_or(1);
+        for entry in self.uncertified.iter_mut().take(entry_count) {
+            let timeout = context.limits.retransmit_timeout * entry.send_count.min(8);
+            if !has_majority(entry) && context.has_elapsed(entry.send_time, timeout) {
+                entry.send_to_siblings(context);
+            }
         }
     }
 }
