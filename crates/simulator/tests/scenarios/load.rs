@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_simulator::{
-    CallerOptions, Hardware, LoadParameters, LoadSimulation, NORMAL_LATENCY, NodeAction, PaymentMix,
+    CallerOptions, Hardware, LoadParameters, LoadSimulation, MAX_OUTAGE_LATENCY, NORMAL_LATENCY,
+    NodeAction, PaymentMix,
 };
 use mergeledger_types::NodeId;
 
@@ -196,7 +197,7 @@ fn check_failure_of_node_5(simulation: &mut LoadSimulation, rate: f64) {
     simulation.cluster.apply_to_node(NodeId(5), NodeAction::Kill);
     let report = simulation.run_step(Duration::from_secs(10)).callers[0];
     assert!(report.max_commit_gap <= NORMAL_LATENCY, "{report}");
-    assert!(report.p99_latency <= 2 * NORMAL_LATENCY, "{report}");
+    assert!(report.p99_latency <= MAX_OUTAGE_LATENCY, "{report}");
     assert!(report.committed_rate >= 0.97 * rate, "{report}");
 }
 
