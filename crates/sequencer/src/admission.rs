@@ -208,7 +208,7 @@ mod tests {
                 run_blocks(&mut controller, LoadReport::default(), u64::MAX, |_| Duration::ZERO);
             let rate = loads[50..].iter().map(|load| load.admitted_cost).sum::<u64>() / 10;
             assert!(rate >= CAPACITY * 98 / 100, "rate {rate} from {initial_limit}");
-            assert!(loads[50..].iter().all(|load| load.latency < INTERVAL * 5), "{loads:?}");
+            assert!(loads[50..].iter().all(|load| load.latency < INTERVAL * 9 / 2), "{loads:?}");
         }
     }
 
