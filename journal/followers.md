@@ -11,11 +11,11 @@ machines such replicas stayed 5 to 16 s behind, and a node that was paused for 1
 | Decision | Reason |
 | --- | --- |
 | A sibling pushes effects as it finishes a block | The follower has the entries from their writers. Nothing is read from a disk. |
-| The follower applies them only at or below the watermark | Applying at once would shorten its reads by a block. But if its source then failed, [no replica could produce that block's messages](executing-replicas.md#the-variant). This way a majority has executed every block, and recovery keeps its one rule. |
+| The follower applies them only at or below the watermark | Applying at once would shorten its reads by a block. But if its source then failed, [no replica could produce that block's messages](executing-replicas.md#the-variant). This way recovery keeps its one rule. |
 | A replica that is behind subscribes too, and logs new entries for up to 26 s of lag | Only the gap is fetched, and it no longer grows. The next request overlaps with applying the last answer. |
 | Followers are derived from the substituted nodes | The routes keep their encoding, and a node that resumes follows until it has caught up. |
 | A digest votes against a sibling only if its replica has executed every block since the two agreed | Omitting only the copied blocks' digests is not enough: later executions continue a copied fault. A start counts as a copy. |
-| One delay per node, against a majority of each of its shards | It replaces three kinds of fault, two ratios and the rule for small rows. With three rows, two siblings cannot both be slow. |
+| One delay per node, against the median node and one sibling of each shard | It replaces three kinds of fault, two ratios and the rule for small rows. Against a majority of each shard, two slow siblings hid each other. |
 | A follower reports three times its time for applying | Without an estimate it would return after every backoff, and slow its row for a second each time. |
 
 | Rule | Scenario | Planted bug |
@@ -62,11 +62,59 @@ Each row is one seed, and multiplies the costs of all nodes.
 | 3.5, for 27 s | 100%, 17 blocks | 100% | 12.4 s | 289k/s |
 | 4 | 100%, 25 blocks | 100% | 12.2 s | 349k/s |
 
-The follower waits only in the first second: about 600 ms until the routes change or its timeout expires, and then one bypass timeout. The cut window covers that.
-In every later pause its core is never idle, so no timeout was changed. Its CPU use on the VMs was not measured.
+In every pause after the first second, the follower's core is never idle. On 24 eight-core VMs, a kill 12 s after another node had resumed halted commits for 9.5 s.
+And with 60% steal on one machine per row, they kept 16.7M/s of 35M/s: with spread siblings, two of any three such machines shared a shard.
 
-Not all of that work is necessary. A returning follower is also a substitute for the failed sibling, and the bypass repeats subscriptions without backoff
-(193 at factor 3.5, and 5 at factors 2 and 3). Their shares of its CPU were not measured.
+All three have one cause. The watermark waited for the *ledger* of a replica that was slow or behind, although it only promises that a majority has the block on *disk*.
+
+| Option, in the load model | Cost factor 2.5: p99 of the worst second | Factor 3.5: first second without commits | 24 nodes, three of them 2.5 times slower, 5M/s offered |
+| --- | --- | --- | --- |
+| The follower returns | 4.5 s, rising | 2 s after the kill | About 3.4M/s |
+| It stays substituted, and executes only the shards that need it | 3.1 s | Not run | 5M/s, p99 0.9 to 1.4 s |
+| It also votes for logged blocks that it has not executed within 400 ms | 2.9 s | 5 s | 5M/s, 430 ms |
+| **It goes on following, and votes for logged blocks** | 1.2 s | None in 15 s | 5M/s, 410 ms |
+
+The middle options keep a second executor, but the rounds alone saturate its event loop, and its acknowledgements are then late. At factor 3.5 the entries alone do,
+so p99 still reaches 3.4 s. No rule avoids that: a majority must receive every payment.
+
+A vote for a logged block is safe. The follower still applies it only below the watermark, so it can execute the block if its source fails. Blocks that it lacks at or below the
+watermark already had a majority. `blocks_that_a_needed_follower_only_logged_survive_the_loss_of_their_executor` checks this.
+
+**The cost is that one replica executes those blocks, and no digest checks it.** The follower verifies only the effects' checksum. Two executors could not have outvoted each
+other either, but would have raised an alert. So a needed node follows only once its delay has exceeded a control period, and until it is no longer slow. Deciding anew for
+each cut made it return after 3 s, and saturate again.
+
+A restarted node still cannot vote until it has caught up, so the failure of its sibling halts the ledger until then.
+
+## Catch-up that fed itself
+
+| Finding | Change |
+| --- | --- |
+| A resumed node dropped entries while its log was blocked. Its sibling repaired one per 170 ms, and certified nothing for 2 s. | An acknowledged later entry shows the loss, and all are resent. The worst second fell from 3.0 to 1.4 s in the model. |
+| An eight-core VM with 42% steal fell from 10 to 68 blocks behind after a pause of 2 s. By reading: the feed had dropped the cuts, so each request also fetched entries that were in the log. | A replica keeps the cuts of its unfinished blocks. A scenario copies 0 entries instead of 76. That VM was not measured again. |
+| On eight cores, a request of 8 MiB is less than a block, and 1 GiB of log about 10 s. | Both are tripled. Their separate gains were not measured. |
+| Seed 804191, with 6 ms blocks: a row executed at exactly the others' pace, 63 blocks behind and within its slack. | A steady lag starts copying. That alone did not help, because the siblings had recycled each block. A request that fails now leases the log too. |
+
+## A snapshot hid a divergence
+
+A replica stopped only if both siblings supplied effects that it could not apply. If one had recycled the block, it took a snapshot, and a faulty machine went on unnoticed.
+Digests are chained, so a majority's vote on any later block confirms the one source. The replica now waits for that vote, for at most `tie_timeout`.
+
+## Detecting a pause
+
+A client probed a node only after a request was late, and so left it after about 650 ms. The p99 in ms of the second with the fault, on 16 nodes at 2.4M/s:
+
+| Variant | Load model, six phases | One-core VMs at 2.45M/s, one run each |
+| --- | --- | --- |
+| Probes after lateness | 646 to 722 | 725 to 778, and two pauses within a backlog |
+| A probe in each frame, timeout 250 ms | 318 to 520 | |
+| **Timeout 150 ms** | 281 to 414 | 367 to 471 |
+| Timeout 100 ms | 273 to 321 | |
+| The leader, election timeout 350 ms | 682 to 721 | 737 and 807, with the old probes |
+| **The leader, 270 ms** | 473 to 717, at 250 ms | 514 and 635 |
+
+Offered 7M/s, those VMs committed 3.33 and 3.61M/s with these probes, and 3.48 and 3.92M/s without. So a client probes frequently only while it has spare credit.
+The shorter election timeout caused no election in those runs.
 
 ## What failed
 
