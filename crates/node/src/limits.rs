@@ -18,6 +18,8 @@ pub struct NodeLimits {
     pub history: HistoryOptions,
     pub scrub: ScrubLimits,
     pub archive: ArchiveLimits,
+    /// Account tables beyond this size take their memory from the history index.
+    pub reserved_account_table_bytes: u64,
 
     /// The tasks of one compute job that the driver runs in parallel.
     pub worker_count: NonZeroUsize,
@@ -76,6 +78,14 @@ pub struct NodeLimits {
 }
 
 impl NodeLimits {
+    pub(crate) fn compute_index_memory_bytes(&self, account_table_bytes: u64) -> u64 {
+        /// Without its fences in memory, the index needs several reads per ID.
+        const MIN_MEMORY_DIVISOR: u64 = 8;
+        let max_bytes = self.history.index_memory_bytes;
+        let excess_bytes = account_table_bytes.saturating_sub(self.reserved_account_table_bytes);
+        max_bytes.saturating_sub(excess_bytes).max(max_bytes / MIN_MEMORY_DIVISOR)
+    }
+
     /// A node's traffic grows with its cores, and so does what a sibling misses during a pause.
     pub fn set_worker_count(&mut self, worker_count: NonZeroUsize) {
         let (defaults, factor) = (Self::default(), worker_count.get().div_ceil(3).min(3));
@@ -102,6 +112,7 @@ impl Default for NodeLimits {
             history: HistoryOptions::default(),
             scrub: ScrubLimits::default(),
             archive: ArchiveLimits::default(),
+            reserved_account_table_bytes: u64::MAX,
             worker_count: NonZeroUsize::MIN,
             tick_interval: Duration::from_millis(20),
             early_flush_bytes: 384 << 10,
@@ -153,5 +164,18 @@ impl Default for ArchiveLimits {
             takeover_timeout: Duration::from_secs(5),
             local_history_bytes: None,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn account_tables_beyond_their_reserve_reduce_the_index_memory() {
+        assert_eq!(NodeLimits::default().compute_index_memory_bytes(1 << 40), 512 << 20);
+        let limits = NodeLimits { reserved_account_table_bytes: 100 << 20, ..Default::default() };
+        let compute_mib = |mib: u64| limits.compute_index_memory_bytes(mib << 20) >> 20;
+        assert_eq!([100, 300, 4000].map(compute_mib), [512, 312, 64]);
     }
 }

@@ -447,6 +447,10 @@ impl Node {
             context.snapshot_throttle.record_slow_execution();
         }
         self.replicas.iter_mut().for_each(|replica| replica.handle_tick(context));
+        let table_bytes = self.replicas.iter().map(|it| it.get_account_table_bytes()).sum();
+        context
+            .store
+            .set_index_memory_bytes(context.limits.compute_index_memory_bytes(table_bytes));
         self.archiver.handle_tick(&mut self.replicas, context);
         let waiters: Vec<_> =
             self.replicas.iter().filter_map(|replica| replica.get_waiter(context)).collect();

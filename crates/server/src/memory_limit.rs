@@ -4,6 +4,8 @@ use std::{fs, path::Path};
 
 /// For the accounts, recent history, buffers and the operating system.
 const RESERVED_BYTES: u64 = 1536 << 20;
+/// The part of `RESERVED_BYTES` for about 10 million accounts.
+pub(crate) const RESERVED_ACCOUNT_TABLE_BYTES: u64 = 896 << 20;
 const MIN_INDEX_MEMORY_BYTES: u64 = 128 << 20;
 
 /// Returns `None` if the operating system does not report its memory.

@@ -19,7 +19,7 @@ use crate::driver::Driver;
 use crate::http::{HttpApi, serve_http};
 use crate::input::{Input, InputSender, create_input_queue};
 use crate::listener::{accept_connections, bind_listener};
-use crate::memory_limit::choose_index_memory_bytes;
+use crate::memory_limit::{RESERVED_ACCOUNT_TABLE_BYTES, choose_index_memory_bytes};
 use crate::monitoring::Monitor;
 use crate::peers::{MAX_BULK_CONNECTION_COUNT, PeerLinks};
 use crate::process::{count_available_cores, lower_thread_priority, raise_open_file_limit};
@@ -118,6 +118,9 @@ fn create_node_options(file: &NodeFile, archive: Option<Archive>) -> NodeOptions
     if let Some(byte_count) = configured_bytes.or_else(choose_index_memory_bytes) {
         tracing::info!(history_cache_mib = byte_count >> 20, "sized the history index's memory");
         limits.history.index_memory_bytes = byte_count;
+    }
+    if configured_bytes.is_none() {
+        limits.reserved_account_table_bytes = RESERVED_ACCOUNT_TABLE_BYTES;
     }
     if let Some(history_mib) = file.local_history_mib {
         limits.limit_local_history(u64::from(history_mib.get()) << 20, &file.genesis);

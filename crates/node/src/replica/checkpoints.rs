@@ -25,8 +25,11 @@ impl Replica {
 
     /// Excludes the unflushed history, which the checkpoint also holds.
     pub fn estimate_checkpoint_state_bytes(&self) -> u64 {
-        let table_bytes = self.get_open_shard().map_or(0, |open| open.account_table_bytes);
-        self.checkpoint.byte_count.min(table_bytes)
+        self.checkpoint.byte_count.min(self.get_account_table_bytes())
+    }
+
+    pub fn get_account_table_bytes(&self) -> u64 {
+        self.get_open_shard().map_or(0, |open| open.account_table_bytes)
     }
 
     pub fn find_oldest_needed_segment(&self) -> Option<u64> {

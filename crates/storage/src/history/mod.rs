@@ -147,6 +147,11 @@ impl Store {
         Self { archive, ..self }
     }
 
+    /// Replaces [`HistoryOptions::index_memory_bytes`]. Each shard frees its excess at its next flush.
+    pub fn set_index_memory_bytes(&self, byte_count: u64) {
+        self.index_memory.set_capacity_bytes(byte_count);
+    }
+
     pub fn has_archive(&self) -> bool {
         self.archive.is_some()
     }

@@ -18,14 +18,26 @@ const SMALL_RUN_BITS_PER_KEY: u64 = 28;
 const SMALL_RUN_MEMORY_DIVISOR: u64 = 32;
 
 pub(in crate::history) struct IndexMemory {
-    capacity_bytes: u64,
+    capacity_bytes: AtomicU64,
     used_bytes: AtomicU64,
     shard_count: AtomicU64,
 }
 
 impl IndexMemory {
     pub fn new(capacity_bytes: u64) -> Self {
-        Self { capacity_bytes, used_bytes: AtomicU64::new(0), shard_count: AtomicU64::new(1) }
+        Self {
+            capacity_bytes: AtomicU64::new(capacity_bytes),
+            used_bytes: AtomicU64::new(0),
+            shard_count: AtomicU64::new(1),
+        }
+    }
+
+    pub fn set_capacity_bytes(&self, capacity_bytes: u64) {
+        self.capacity_bytes.store(capacity_bytes, Ordering::Relaxed);
+    }
+
+    fn get_capacity_bytes(&self) -> u64 {
+        self.capacity_bytes.load(Ordering::Relaxed)
     }
 
     pub fn set_shard_count(&self, shard_count: usize) {
@@ -38,7 +50,7 @@ impl IndexMemory {
 
     /// IDs are spread evenly over shards. An eighth is left for the outputs of unfinished merges.
     pub(super) fn get_shard_bytes(&self) -> u64 {
-        self.capacity_bytes / 8 * 7 / self.shard_count.load(Ordering::Relaxed)
+        self.get_capacity_bytes() / 8 * 7 / self.shard_count.load(Ordering::Relaxed)
     }
 
     /// Decides which sections of a shard's `runs` stay in memory, and frees all others.
@@ -76,14 +88,14 @@ impl IndexMemory {
     /// Returns `None` if the node would then use more than its capacity.
     pub(super) fn reserve_bytes(self: &Arc<Self>, byte_count: u64) -> Option<Reservation> {
         let add_bytes =
-            |used: u64| Some(used + byte_count).filter(|&total| total <= self.capacity_bytes);
+            |used: u64| Some(used + byte_count).filter(|&total| total <= self.get_capacity_bytes());
         self.used_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_bytes).ok()?;
         Some(Reservation { memory: Arc::clone(self), byte_count })
     }
 
     /// Whether the output of a merge may take more memory, and still leave some for new runs.
     pub(super) fn has_spare_capacity(&self) -> bool {
-        self.get_used_bytes() < self.capacity_bytes / 16 * 15
+        self.get_used_bytes() < self.get_capacity_bytes() / 16 * 15
     }
 }
 
