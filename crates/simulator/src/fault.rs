@@ -61,6 +61,8 @@ pub enum NodeAction {
     CorruptDisk,
     /// Makes the node's replicas disagree with their siblings, until its disk is replaced.
     Diverge,
+    /// Ends `Diverge`, as if the other nodes had copied this node's chain.
+    EndDivergence,
 }
 
 /// Returns both directions of every link between one of `group` and another of `nodes`.

@@ -99,6 +99,7 @@ impl Cluster {
                 }
             }
             NodeAction::Diverge => machine.is_diverged = true,
+            NodeAction::EndDivergence => machine.is_diverged = false,
             NodeAction::LimitDisk { free_bytes } => machine.limit_disk(free_bytes, environment),
             NodeAction::FailDisk { operation_count } if !machine.disk.has_failed() => {
                 machine.disk.fail_after_operations(operation_count);

@@ -172,6 +172,14 @@ fn copy_from_diverged_executor(ledger: &mut Ledger) {
     ledger.run_load(Duration::from_secs(8));
     assert!(ledger.cluster.get_status(correct_node).unwrap().counters.digest_tie_count > 0);
     assert_watermark_advances(ledger, correct_node);
+    assert!(!ledger.cluster.get_status(correct_node).unwrap().is_serving);
+    // The ledger has continued on the other chain, so the operator makes this node copy that.
+    for node in [executor, follower] {
+        ledger.cluster.apply_to_node(node, NodeAction::EndDivergence);
+    }
+    for action in [NodeAction::EmptyDisk, NodeAction::Start] {
+        ledger.cluster.apply_to_node(correct_node, action);
+    }
 }
 
 #[test]

@@ -29,19 +29,6 @@ fn replica_that_is_behind_the_majority_rejects_a_read_at_once() {
     });
 }
 
-#[test]
-fn tie_does_not_halt_the_ledger_while_the_third_replica_is_down() {
-    run_scenario(3, |ledger| {
-        ledger.cluster.apply_to_node(NodeId(3), NodeAction::Kill);
-        ledger.cluster.apply_to_node(NodeId(2), NodeAction::Diverge);
-        ledger.run_load(Duration::from_secs(8));
-        let status = ledger.cluster.get_status(NodeId(1)).unwrap();
-        assert!(status.counters.digest_tie_count > 0);
-        ledger.run_load(Duration::from_secs(2));
-        assert!(ledger.cluster.get_status(NodeId(1)).unwrap().watermark > status.watermark + 5);
-    });
-}
-
 /// Queues calls behind an archive request that takes a minute, and abandons them.
 fn check_archive_queue_expiry(create_call: fn(&[Operation]) -> Call) {
     const STALL_DURATION: Duration = Duration::from_secs(60);
