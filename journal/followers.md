@@ -22,7 +22,7 @@ machines such replicas stayed 5 to 16 s behind, and a node that was paused for 1
 | --- | --- | --- |
 | One source suffices | `one_source_suffices_at_or_below_the_watermark` | `CopyNeedsAllSiblings` |
 | A follower executes once the watermark has stalled for 600 ms | `follower_executes_on_its_own_timeout` | `FollowerHasNoTimeout` |
-| A tie holds the watermark, for at most 3.2 s | `tie_retains_the_messages_for_a_late_follower` | `TieRetainsNoMessages` |
+| A tie holds the watermark | `tie_retains_the_messages_for_a_late_follower` | `TieRetainsNoMessages` |
 | Copied digests never vote | `copy_of_a_diverged_executor_never_stops_the_correct_node` | `CopiedDigestVotes` |
 
 ## Measurements
@@ -125,5 +125,8 @@ The shorter election timeout caused no election in those runs.
 ## What remains
 
 If two replicas diverge while the third is down for longer than the hold, or before a restarted one has compared a digest, the third may have copied either side.
-Nobody is then outvoted. Both go on, and `mergeledger_digest_ties_total` raises an alert. Before, the copy's vote stopped one of them, and half of the time the correct one.
+Nobody is then outvoted. At first the copy's vote stopped one of them, and half of the time the correct one. Then the hold expired after 3.2 s
+and both went on, which was a lasting fork. An unlimited hold alone does not end it: the third replica joins one side, and the watermark then no longer needs the other.
+So a replica that is still tied after 3.2 s is suspended, and only a chain with a majority continues. Nothing proves that this is the correct chain,
+and both sides answer for the blocks between the fault and the halt, about 12 at the default interval. A suspension is not stored, so a restart repeats that.
 A diverged substitute also sends its wrong messages to a second row, which digests cannot attribute.

@@ -70,7 +70,7 @@ new proposals. A leader that proposed in every poll then never had a successor w
 | `fetch_timeout` | 1 s | `lag_stays_low_also_without_one_replica` |
 | `max_execution_lag` | 600 ms | `follower_executes_on_its_own_timeout` |
 | `tie_timeout`, as zero | Interval + 3 s | `follower_breaks_a_tie_by_executing` |
-| `tie_timeout`, as unlimited | The same | `tie_does_not_halt_the_ledger_while_the_third_replica_is_down` |
+| `tie_timeout`, as unlimited | The same | `undecided_tie_continues_on_one_chain_when_the_third_replica_returns` |
 | `SLOW_EXECUTION_TIME` | 150 ms | `snapshot_transfer_keeps_its_minimum_rate_while_blocks_are_slow` |
 | `LEASE_DURATION` | 30 s | `sibling_retains_the_log_after_a_snapshot_that_it_served` |
 | `query_timeout` | 1 s | `queries_with_extreme_arguments_are_answered_or_rejected` |

@@ -28,7 +28,7 @@ pub struct Timing {
     pub recovering_duration: Duration,
     /// A node rejects batches if no cut has reached it, or no report the leader, for this long.
     pub feed_timeout: Duration,
-    /// Replicas whose digests differ hold the watermark this long, for a third to execute the block.
+    /// Replicas whose digests differ are suspended, unless a third has decided within this time.
     pub tie_timeout: Duration,
 }
 

@@ -2,6 +2,9 @@
 //!
 //! Copied effects repeat their source's faults. So a digest votes against a sibling only if this
 //! replica has itself executed every block since one on which the two agreed.
+//!
+//! A tie that no vote decides must not leave two chains running. So a tied replica holds its report,
+//! and is suspended after `tie_timeout`. The ledger continues only on a chain that a majority has.
 
 use std::collections::BTreeMap;
 
@@ -28,6 +31,8 @@ pub(super) struct Digests {
     /// This node's own digests are among them.
     digests: BTreeMap<BlockNumber, BTreeMap<NodeId, Digest>>,
     unsent: Option<(BlockNumber, u128)>,
+    /// Of the last finished block.
+    newest: Option<(BlockNumber, u128)>,
     /// The newest block that this process did not execute.
     copied_block: BlockNumber,
     /// For each sibling, the newest block for which it had this replica's digest.
@@ -52,6 +57,7 @@ impl Digests {
             shard,
             digests,
             unsent,
+            newest: None,
             copied_block: checkpoint_block,
             agreed_blocks,
             tie,
@@ -71,6 +77,7 @@ impl Digests {
         has_follower: bool,
         context: &mut Context,
     ) {
+        self.newest = Some((block, value));
         let is_urgent = has_follower || self.tie.is_some();
         if is_urgent || block.0.is_multiple_of(COMPARISON_INTERVAL_BLOCK_COUNT) {
             self.unsent = Some((block, value));
@@ -110,10 +117,18 @@ impl Digests {
     }
 
     /// Returns the block that a follower should execute, and whose messages it therefore needs.
-    /// The third replica may be down, so a tie delays the shard only until a timeout.
-    pub fn find_tied_block(&self, context: &Context) -> Option<BlockNumber> {
-        let (block, time) = self.tie?;
-        (!context.has_elapsed(time, context.feed.timing.tie_timeout)).then_some(block)
+    pub fn find_tied_block(&self) -> Option<BlockNumber> {
+        self.tie.map(|(block, _)| block)
+    }
+
+    /// A suspended replica answers no client, and does not keep pace with the watermark.
+    pub fn is_suspended(&self, context: &Context) -> bool {
+        self.tie.is_some_and(|(_, time)| context.has_elapsed(time, context.feed.timing.tie_timeout))
+    }
+
+    /// While the watermark is stalled, all replicas finish the last cut block and compare that.
+    pub fn permits_next_block(&self, context: &Context) -> bool {
+        !self.is_suspended(context) || is_watermark_stalled(context)
     }
 
     /// Stops the node if a voting majority is among the `sources` of the effects of `block`.
@@ -157,6 +172,13 @@ impl Digests {
 
     /// Called at a flush, when frames go to the siblings anyway.
     pub fn send_digest(&mut self, context: &mut Context) {
+        // No further block would replace a digest that was lost, or sent to a node that was down.
+        if let Some((block, value)) = self.newest
+            && is_watermark_stalled(context)
+        {
+            self.record_digest(context.node, block, Digest { value, is_vote: true }, context);
+            self.unsent = self.newest;
+        }
         let Some((block, digest)) = self.unsent.take() else { return };
         for sibling in list_siblings(self.shard, context) {
             let agreed_block = self.agreed_blocks.get(&sibling).copied().unwrap_or_default();
@@ -199,4 +221,8 @@ impl Digests {
         }
         self.tie = tied_block.map(|block| (block, self.tie.map_or(context.now, |tie| tie.1)));
     }
+}
+
+fn is_watermark_stalled(context: &Context) -> bool {
+    context.has_elapsed(context.feed.watermark_time, context.feed.timing.tie_timeout)
 }

@@ -147,6 +147,7 @@ impl Replica {
 
     pub fn queue_query(&mut self, query: PendingQuery, context: &Context) -> Result<(), Rejection> {
         let is_answerable = self.can_vote()
+            && !self.is_suspended(context)
             && (query.get_required_block() <= self.get_finished_block()
                 || self.is_current(context));
         match &mut self.phase {
@@ -189,7 +190,10 @@ impl Replica {
     }
 
     pub fn append_batches(&mut self, context: &mut Context) {
-        if !self.membership.is_active() || context.log.is_blocked() || !self.can_check_ids(context)
+        if !self.membership.is_active()
+            || context.log.is_blocked()
+            || !self.can_check_ids(context)
+            || self.is_suspended(context)
         {
             self.streams.reject_all(context);
         }
@@ -231,6 +235,9 @@ impl Replica {
         context: &mut Context,
     ) {
         match &mut self.phase {
+            Phase::Open(open) if !open.digests.permits_next_block(context) => {
+                open.execution.is_following = true;
+            }
             Phase::Open(open) => {
                 let source = open.catch_up.request_missing_data(
                     &mut open.execution,
@@ -311,6 +318,10 @@ impl Replica {
         self.get_finished_block() >= oldest_block.min(feed.watermark)
     }
 
+    fn is_suspended(&self, context: &Context) -> bool {
+        self.get_open_shard().is_some_and(|open| open.digests.is_suspended(context))
+    }
+
     fn is_live(&self, context: &Context) -> bool {
         self.can_vote() && can_report(context) && !context.log.is_blocked()
     }
@@ -347,7 +358,7 @@ impl Replica {
     pub fn get_lag_state(&self, context: &Context) -> LagState {
         let has_caught_up =
             self.can_vote() && self.can_check_ids(context) && self.has_complete_index();
-        if !has_caught_up {
+        if !has_caught_up || self.is_suspended(context) {
             return LagState::Lagging;
         }
         self.service.get_lag_state(self.find_oldest_request_block(), context)

@@ -88,7 +88,7 @@ impl OpenShard {
         let logged_blocks = later_blocks
             .take_while(|&block| is_needed && log.has_block(block) && log.is_block_durable(block));
         let last_block = logged_blocks.last().unwrap_or(self.durable_block);
-        let tied_block = self.digests.find_tied_block(context);
+        let tied_block = self.digests.find_tied_block();
         #[cfg(feature = "planted-bugs")]
         let tied_block = tied_block.filter(|_| !is_planted(PlantedBug::TieRetainsNoMessages));
         tied_block.map_or(last_block, |block| block.saturating_sub(1).min(last_block))

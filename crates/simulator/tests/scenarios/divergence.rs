@@ -7,7 +7,7 @@ use mergeledger_protocol::peer::{PeerFrame, PeerMessage, ReplicaMessage};
 use mergeledger_simulator::{ClusterParameters, NodeAction, check_divergence_detection};
 use mergeledger_types::{BlockNumber, NodeId, ShardId};
 
-use crate::ledger::{run_custom_scenario, run_scenario};
+use crate::ledger::{Ledger, run_custom_scenario, run_scenario};
 
 #[test]
 fn diverged_replica_stops_while_executing() {
@@ -74,5 +74,52 @@ fn digest_of_a_non_voter_does_not_count_towards_the_majority() {
         }
         cluster.run_for(Duration::from_secs(1));
         assert!(cluster.has_recovered(voters[0]));
+    });
+}
+
+fn halt_ledger_by_tie(ledger: &mut Ledger) {
+    ledger.cluster.apply_to_node(NodeId(3), NodeAction::Kill);
+    ledger.cluster.apply_to_node(NodeId(2), NodeAction::Diverge);
+    ledger.run_load(Duration::from_secs(6));
+    let last_block = ledger.cluster.get_last_cut_block();
+    ledger.run_load(Duration::from_secs(4));
+    assert_eq!(ledger.cluster.get_last_cut_block(), last_block, "two chains continue");
+    for node in [NodeId(1), NodeId(2)] {
+        assert_eq!(ledger.cluster.get_status(node).unwrap().serving_replica_count, 0);
+    }
+}
+
+fn replace_diverged_disk(ledger: &mut Ledger) {
+    ledger.cluster.apply_to_node(NodeId(2), NodeAction::EmptyDisk);
+    ledger.cluster.apply_to_node(NodeId(2), NodeAction::Start);
+}
+
+#[test]
+fn undecided_tie_continues_on_one_chain_when_the_third_replica_returns() {
+    run_scenario(3, |ledger| {
+        halt_ledger_by_tie(ledger);
+        let last_block = ledger.cluster.get_last_cut_block();
+        ledger.cluster.apply_to_node(NodeId(3), NodeAction::Start);
+        for _ in 0..20 {
+            let payment = ledger.create_payment();
+            ledger.commit_operation(&payment);
+        }
+        if let Some(status) = ledger.cluster.get_status(NodeId(2)) {
+            assert_eq!(status.serving_replica_count, 0);
+            assert!(status.finished_block <= last_block, "{status:?}");
+        }
+        replace_diverged_disk(ledger);
+    });
+}
+
+#[test]
+fn emptying_one_of_two_tied_nodes_ends_the_halt() {
+    run_scenario(6, |ledger| {
+        let siblings = ledger.cluster.get_config().get_placement(ShardId(0)).replicas.clone();
+        assert_eq!(siblings, [1, 2, 3].map(NodeId));
+        halt_ledger_by_tie(ledger);
+        replace_diverged_disk(ledger);
+        let payment = ledger.create_payment();
+        ledger.commit_operation(&payment);
     });
 }
