@@ -108,6 +108,13 @@ impl IndexBatch {
     }
 }
 
+pub fn sum_account_entries(account: AccountId, parts: Vec<DecidedBlock>) -> i128 {
+    // Only a store reads the lineage.
+    let IndexBatch { mut entry_keys, entry_source, .. } = IndexBatch::new(Lineage(0), parts);
+    entry_keys.retain(|key| key.account == account);
+    entry_source.iter_entries(&entry_keys).map(|entry| i128::from(entry.amount)).sum()
+}
+
 /// Sorts by account and position, which is the order of both stores.
 pub(crate) fn sort_entry_keys(keys: &mut [EntryKey]) {
     keys.sort_unstable_by_key(|key| {

@@ -18,7 +18,7 @@ use mergeledger_transport::{Endpoint, TransportError};
 use mergeledger_types::{BlockNumber, Lineage};
 use tokio::{net::TcpListener, sync::watch};
 
-pub use crate::batch::IndexBatch;
+pub use crate::batch::{IndexBatch, sum_account_entries};
 pub use crate::queries::answer_query;
 use crate::store::{Store, StoreError};
 

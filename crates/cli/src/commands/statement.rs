@@ -1,13 +1,11 @@
 //! `mergeledger account entries`, `balance` and `statement`, which read from the indexer.
 
 use std::io::{self, BufWriter, Write};
-use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use mergeledger_client::index::{
-    IndexClient, IndexError, IndexRejection, MAX_PAGE_SIZE, Order, PageRequest, Period,
-};
+use mergeledger_client::index::{IndexClient, MAX_PAGE_SIZE, Order, PageRequest, Period};
 use mergeledger_client::{Client, Consistency};
+use mergeledger_indexer::sum_account_entries;
 use mergeledger_schema::response::{BalanceResponse, EntryResponse};
 use mergeledger_schema::{parse_account_id, parse_timestamp};
 use mergeledger_types::{Account, AccountId, AssetId, BlockNumber};
@@ -23,8 +21,6 @@ const STATEMENT_COLUMNS: &str =
 const IDENTIFIER_COLUMNS: [&str; 2] = ["counterparty", "reference"];
 /// A spreadsheet rounds a longer number.
 const MAX_SPREADSHEET_DIGIT_COUNT: usize = 15;
-/// The longest wait for the index to reach the block of the ledger's balance.
-const BALANCE_CHECK_WAIT_TIME: Duration = Duration::from_secs(5);
 
 #[derive(clap::Subcommand)]
 pub enum Arguments {
@@ -117,11 +113,10 @@ pub async fn run_command(
         current.block
     );
     let index = IndexClient::new(client.clone(), client.get_timeout());
-    if !matches!(arguments, Arguments::Entries { .. }) {
-        index.get_indexed_block(Some(last_block)).await?;
-        check_indexed_balance(client, account, current.block, balance).await?;
-    }
     let target = AccountPeriod { index, account, asset, period, min_block: Some(last_block) };
+    if !matches!(arguments, Arguments::Entries { .. }) {
+        check_indexed_balance(client, &target, current.block, balance).await?;
+    }
     match arguments {
         Arguments::Entries { limit, .. } => target.print_entries(options, client, limit).await?,
         Arguments::Statement { .. } => target.print_statement(options.json).await?,
@@ -135,21 +130,23 @@ pub async fn run_command(
     Ok(ExitStatus::Success)
 }
 
-/// The ledger has only current balances, so the check is omitted while the index lags.
+/// The ledger has only current balances, so its feed supplies the blocks that the index lacks.
 async fn check_indexed_balance(
     client: &Client,
-    account: AccountId,
+    AccountPeriod { index, account, min_block, .. }: &AccountPeriod,
     block: BlockNumber,
     expected: i64,
 ) -> anyhow::Result<()> {
-    let index = IndexClient::new(client.clone(), BALANCE_CHECK_WAIT_TIME);
-    let period = Period { last_block: Some(block), ..Period::default() };
-    let actual = match index.get_balance(account, period, Some(block)).await {
-        Err(IndexError::Rejected(IndexRejection::Behind { .. })) => return Ok(()),
-        result => result?.balance,
-    };
+    let indexed_block = index.get_indexed_block(*min_block).await?.min(block);
+    let period = Period { last_block: Some(indexed_block), ..Period::default() };
+    let mut actual =
+        i128::from(index.get_balance(*account, period, Some(indexed_block)).await?.balance);
+    let mut feed = client.export_payments(indexed_block + 1, Some(block));
+    while let Some(parts) = feed.next_blocks().await? {
+        actual += sum_account_entries(*account, parts);
+    }
     ensure!(
-        actual == expected,
+        actual == i128::from(expected),
         "after block {block}, account {account} has the balance {expected} in the ledger, but \
          {actual} in the index; rebuild the index"
     );

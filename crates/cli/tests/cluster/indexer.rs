@@ -14,6 +14,8 @@ use crate::resources::read_peak_resident_kib;
 use crate::statements::run_json_lines;
 
 const CLUSTER_OPTIONS: &str = "--nodes 1 --shards 6 --block-interval 20ms --indexer";
+const FAILING_WRITE_TRIGGER: &str =
+    "CREATE TRIGGER failure BEFORE INSERT ON blocks BEGIN SELECT raise(FAIL, 'test'); END";
 
 /// Mints to account 1, with `amount` as the reference. Returns the block.
 pub fn mint_amount(cluster: &TestCluster, amount: i64) -> Value {
@@ -78,6 +80,21 @@ fn statement_fails_if_the_index_differs_from_the_ledger() {
 }
 
 #[test]
+fn lagging_index_is_compared_with_the_ledger_too() {
+    let cluster = TestCluster::start(CLUSTER_OPTIONS);
+    cluster.import_accounts([(1, 100)]);
+    let command = format!("account balance 1 --at-block {}", mint_amount(&cluster, 5));
+    assert_statement_amounts(&cluster, &[100, 5]);
+    let store = open_file(&cluster, "index.sqlite");
+    store.execute_batch(FAILING_WRITE_TRIGGER).unwrap();
+    mint_amount(&cluster, 7);
+    assert_eq!(cluster.run_json(&command)["balance"], "105");
+    store.execute_batch("UPDATE entries SET running_sum = running_sum - 1").unwrap();
+    let output = cluster.run_command(&command);
+    assert!(get_stderr(&output).contains("112 in the ledger, but 111 in the index"), "{output:?}");
+}
+
+#[test]
 fn file_of_another_program_is_rejected_unchanged() {
     let cluster = TestCluster::start(CLUSTER_OPTIONS);
     for version in 0..3 {
@@ -103,9 +120,7 @@ async fn second_indexer_gets_queries_only_while_it_is_caught_up() {
     let second_path = cluster.get_directory().join("second.sqlite");
     open_file(&cluster, "index.sqlite").backup(MAIN_DB, second_path, None::<fn(_)>).unwrap();
     let second_store = open_file(&cluster, "second.sqlite");
-    let sql =
-        "CREATE TRIGGER failure BEFORE INSERT ON blocks BEGIN SELECT raise(FAIL, 'test'); END";
-    second_store.execute_batch(sql).unwrap();
+    second_store.execute_batch(FAILING_WRITE_TRIGGER).unwrap();
     cluster.import_accounts([(1, 100)]);
     let client = cluster.connect_client().await;
     let get_address = async || client.get_current_config().await.unwrap().indexer_address.clone();
