@@ -17,7 +17,7 @@ pub struct Arguments {
     /// The SQLite file of the index; created if it does not exist
     #[arg(long, value_name = "FILE", default_value = "index.sqlite")]
     sqlite: PathBuf,
-    /// Use a ClickHouse server instead: http://[USER:PASSWORD@]HOST:PORT
+    /// Use a ClickHouse server instead: http[s]://[USER:PASSWORD@]HOST:PORT
     #[arg(long, value_name = "URL", conflicts_with = "sqlite")]
     #[arg(env = "MERGELEDGER_CLICKHOUSE_URL", hide_env_values = true)]
     clickhouse: Option<String>,

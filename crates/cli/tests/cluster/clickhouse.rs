@@ -4,6 +4,8 @@ use std::fs;
 use std::net::TcpListener;
 use std::process::Command;
 
+use mergeledger_client::Profile;
+
 use crate::harness::{BackgroundProcess, TestCluster, get_stderr, wait_until};
 use crate::http_client::HttpClient;
 use crate::indexer::{assert_statement_amounts, mint_amount};
@@ -24,10 +26,15 @@ struct IndexProcesses<'a> {
 
 impl<'a> IndexProcesses<'a> {
     fn start(cluster: &'a TestCluster) -> Self {
+        let mut processes = Self::start_server(cluster);
+        processes.restart_indexer();
+        processes
+    }
+
+    fn start_server(cluster: &'a TestCluster) -> Self {
         let mut processes =
             Self { cluster, server_port: find_free_port(), server: None, indexer: None };
         processes.restart_server();
-        processes.restart_indexer();
         processes
     }
 
@@ -63,7 +70,11 @@ impl<'a> IndexProcesses<'a> {
         if self.indexer.take().is_none() {
             self.cluster.run_json("certificate issue --name indexer --role admin --host 127.0.0.1");
         }
-        self.indexer = Some(BackgroundProcess::spawn(&mut self.create_indexer_command("secret")));
+        self.start_indexer(self.create_indexer_command("secret"));
+    }
+
+    fn start_indexer(&mut self, mut command: Command) {
+        self.indexer = Some(BackgroundProcess::spawn(&mut command));
         let http = HttpClient::new(self.cluster, 0);
         wait_until("the indexer answers", || {
             assert!(self.indexer.as_mut().unwrap().is_running());
@@ -196,4 +207,29 @@ fn store_without_block_sizes_is_not_indexed_again() {
     mint_amount(&cluster, 5);
     assert_statement_amounts(&cluster, &[100, 900, 5]);
     assert_eq!(processes.send_statement("SELECT count() FROM mergeledger.entries").unwrap(), "4\n");
+}
+
+#[test]
+#[ignore = "needs the variables from scripts/unpack-clickhouse"]
+fn https_needs_a_trusted_certificate() {
+    let cluster = TestCluster::start("--nodes 1 --shards 6 --block-interval 20ms");
+    cluster.import_accounts([(1, 100)]);
+    cluster.run_json("certificate issue --name indexer --role admin --host 127.0.0.1");
+    let directory = cluster.get_directory();
+    let credentials = Profile::load(directory.join("indexer.toml")).unwrap().credentials;
+    fs::create_dir(directory.join("clickhouse")).unwrap();
+    let server_pem = credentials.certificate_pem + &credentials.private_key_pem;
+    fs::write(directory.join("clickhouse/server.pem"), server_pem).unwrap();
+    let mut processes = IndexProcesses::start_server(&cluster);
+    let mut command = cluster.create_command(&format!(
+        "indexer --profile indexer.toml --clickhouse https://default:secret@127.0.0.1:{} --listen 127.0.0.1:{}",
+        processes.server_port + 1,
+        find_free_port()
+    ));
+    let output = command.output().unwrap();
+    assert!(get_stderr(&output).contains("UnknownIssuer"), "{output:?}");
+
+    command.env("SSL_CERT_FILE", directory.join("authority.pem"));
+    processes.start_indexer(command);
+    assert_statement_amounts(&cluster, &[100]);
 }

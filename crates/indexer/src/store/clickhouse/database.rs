@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use ureq::tls::{RootCerts, TlsConfig};
 use ureq::{Agent, AsSendBody, SendBody};
 
 use super::columns::format_columns;
@@ -22,10 +23,16 @@ impl Database {
             let message = format!("database {name:?} must consist of letters, digits and _");
             return Err(StoreError::ClickHouse(message));
         }
-        if !url.starts_with("http://") {
-            return Err(StoreError::ClickHouse("the URL must start with http://".to_owned()));
+        if !url.starts_with("http://") && !url.starts_with("https://") {
+            let message = "the URL must start with http:// or https://";
+            return Err(StoreError::ClickHouse(message.to_owned()));
         }
-        let config = Agent::config_builder().http_status_as_error(false).proxy(None);
+        // This fails only if the process already has a provider.
+        #[expect(deprecated, reason = "ring builds with a C compiler alone")]
+        let _ = rustls::crypto::ring::default_provider().install_default();
+        let tls = TlsConfig::builder().root_certs(RootCerts::PlatformVerifier).build();
+        let config =
+            Agent::config_builder().tls_config(tls).http_status_as_error(false).proxy(None);
         // The server closes an idle connection after 3 s.
         let config = config.max_idle_age(Duration::from_secs(1)).timeout_global(Some(timeout));
         Ok(Self { agent: config.build().into(), url: url.to_owned(), name: name.to_owned() })
