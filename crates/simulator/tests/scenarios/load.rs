@@ -177,27 +177,39 @@ fn commits_continue_when_the_sibling_of_a_saturated_follower_fails() {
     let mut simulation = LoadSimulation::new(&parameters, 0);
     simulation.add_caller(&CallerOptions::new(PaymentMix::Peak, RATE));
     simulation.run_step(Duration::from_secs(6));
-    check_failure_of_node_5(&mut simulation, RATE);
+    check_failure_of_node_5(&mut simulation, RATE, 2 * NORMAL_LATENCY);
 }
 
 #[test]
 fn commits_continue_when_the_sibling_of_a_resumed_node_fails() {
+    check_failure_after_pause(10, 2, 2 * NORMAL_LATENCY);
+}
+
+/// The node's log is still blocked by the frames of the pause, so it drops entries.
+#[test]
+fn commits_continue_when_the_sibling_of_a_distant_node_fails() {
+    check_failure_after_pause(20, 1, MAX_OUTAGE_LATENCY);
+}
+
+fn check_failure_after_pause(paused_seconds: u64, resumed_seconds: u64, max_latency: Duration) {
     let mut simulation = create_simulation(2, 40.0, DEFAULT_INTERVAL, NODE_CAPACITY);
     simulation.run_step(Duration::from_secs(3));
-    for (action, seconds) in [(NodeAction::Pause, 20), (NodeAction::Resume, 1)] {
+    for (action, seconds) in
+        [(NodeAction::Pause, paused_seconds), (NodeAction::Resume, resumed_seconds)]
+    {
         simulation.cluster.apply_to_node(NodeId(6), action);
         simulation.run_step(Duration::from_secs(seconds));
     }
     let status = simulation.cluster.get_status(NodeId(6)).unwrap();
     assert!(status.finished_block + 15 < status.watermark, "node 6 has caught up: {status:?}");
-    check_failure_of_node_5(&mut simulation, NODE_CAPACITY);
+    check_failure_of_node_5(&mut simulation, NODE_CAPACITY, max_latency);
 }
 
-fn check_failure_of_node_5(simulation: &mut LoadSimulation, rate: f64) {
+fn check_failure_of_node_5(simulation: &mut LoadSimulation, rate: f64, max_latency: Duration) {
     simulation.cluster.apply_to_node(NodeId(5), NodeAction::Kill);
     let report = simulation.run_step(Duration::from_secs(10)).callers[0];
     assert!(report.max_commit_gap <= NORMAL_LATENCY, "{report}");
-    assert!(report.p99_latency <= MAX_OUTAGE_LATENCY, "{report}");
+    assert!(report.p99_latency <= max_latency, "{report}");
     assert!(report.committed_rate >= 0.97 * rate, "{report}");
 }
 

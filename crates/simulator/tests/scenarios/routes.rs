@@ -169,6 +169,11 @@ fn slow_node_executes_again_when_its_sibling_fails() {
         ledger.cluster.apply_to_node(replicas[1], NodeAction::CutPower);
         if delay < SLOW_JOB_DELAY {
             wait_for_substitution(ledger, &replicas[1..2], Duration::from_secs(2));
+        } else {
+            ledger.run_load(Duration::from_secs(2));
+            let mut nodes = get_routes(&ledger.cluster).substituted_nodes;
+            nodes.retain(|&node| node != replicas[0]);
+            assert_eq!(nodes, [replicas[1]]);
         }
         ledger.run_load(Duration::from_secs(5));
         assert!(ledger.measure_max_latency(first_call) < MAX_OUTAGE_LATENCY);
@@ -185,10 +190,17 @@ fn one_of_two_slow_siblings_executes_and_both_survive_the_third() {
         let first_call = ledger.cluster.get_calls().len();
         ledger.cluster.apply_to_node(replicas[2], NodeAction::Pause);
         ledger.run_load(Duration::from_secs(2));
+        let mut nodes = get_routes(&ledger.cluster).substituted_nodes;
         if delay < SLOW_JOB_DELAY {
-            assert!(followers == replicas[..1] || followers == replicas[1..2], "{followers:?}");
-            assert_eq!(get_routes(&ledger.cluster).substituted_nodes, [replicas[2]]);
+            assert_eq!(followers.len(), 1, "{followers:?}");
+        } else {
+            nodes.retain(|node| !replicas[..2].contains(node));
         }
+        assert_eq!(nodes, [replicas[2]]);
+        assert!(
+            !followers.is_empty() && followers.iter().all(|node| replicas[..2].contains(node)),
+            "{followers:?}"
+        );
         assert!(ledger.measure_max_latency(first_call) < MAX_OUTAGE_LATENCY);
     });
 }
