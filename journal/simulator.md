@@ -216,10 +216,48 @@ not to size a large cluster.
 
 ## Open failures
 
-At `36e37c2`, 8 of 277,000 seeds fail. All are limits on latency or recovery, and no safety check fails. None is diagnosed.
+No seed is known to fail. At `36e37c2`, 8 of 277,000 seeds failed a limit on latency or recovery, as did 17094 with `--archive-loss`.
+Any change reshuffles the seeds, so a seed that passes again proves little. These are the causes. No limit, timing or workload changed.
 
-| Seeds | Failure |
-| --- | --- |
-| 1208494, 1306961, 1904004, 2207467, 2301742 | During an outage of a minority, one call takes 2.05 to 2.7 s. The limit is about 2.02 s. |
-| 612149, 1600739 | Calls still exceed 500 ms 3 s into such an outage. |
-| 804191 | With 6 ms blocks, one row is 63 blocks behind the watermark 60 s after the faults have ended. The ledger commits throughout. |
+| Seeds | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| 1208494, 1306961, 1904004, 2207467, 2301742, 17094 | Node and client converted their timeouts to block counts. A backlog stretches blocks of 5 to 9 ms to 200 ms, so only the attempt timeout of 2 s remained. | Both measure time. | `writer_without_a_majority_is_detected_while_short_blocks_are_stretched` |
+| 612149 | A request for a proxy arrived seconds late, and its answer replaced a working proxy. | A node keeps its proxy until it expires. | `answer_to_a_delayed_request_replaces_only_an_expired_proxy` |
+| 1600739 | A silent node had its row's only substitution, so a slow one reported no lag. | Silent and slow nodes have separate limits. | `slow_node_is_substituted_beside_a_silent_node_of_its_row` |
+| 804191 | A row [kept pace 63 blocks behind](followers.md). | | |
+| 37042 | A [stale upload](archive-repair.md) broke the archive's chain. | | |
+
+### Finding rarer causes
+
+Seven of these seeds had blocks under 10 ms, which are under 1% of all. With `--only outage --only short-blocks`, 10 of 2,048 seeds failed before the
+fixes. And a seed that reaches 70% of a limit (`--warn-above`) has a cause that another seed exceeds it with. About 25 such traces showed these:
+
+| Cause | Fix | Test |
+| --- | --- | --- |
+| A slow node answered part of a batch. The client took that for a deferral, waited four more blocks, and needed a new retry round. This was the most frequent. | Only a healthy node gets that time, counted from the answer's block. | `partial_answer_for_an_old_block_does_not_delay_the_resend` |
+| A failover to a recovering sibling needed the retry budget. | It does not, if the node has failed. | `failover_to_a_recovering_replica_needs_no_retry_budget` |
+| A retried read, a current-block request and a read of the archive stayed at a suspected node. | They move to a better replica. | `retried_read_leaves_a_node_that_reports_a_lag`, and its neighbours |
+| A retry went from one slow node to another. | The first retry avoids a node that is behind. | `first_retry_avoids_a_replica_that_is_behind` |
+| A slow machine beyond the limit on substitutions reported no lag, because no single step took a block interval. | An idle node reports its lag if its log writes are slow too. | `new_clients_avoid_a_row_of_slow_machines` |
+| Under rules version 2, siblings send no decisions, but a late writer kept its clients. | It reports its lag. | `new_clients_avoid_a_late_row_during_an_upgrade` |
+
+The scenario for stretched blocks also found a halt, which no random seed had shown. With blocks under 10 ms and slower log writes, each flush restarted the timer
+of the partial report, so no node reported (`nodes_report_although_log_writes_outlast_the_block_interval`).
+
+Two attempts failed. Exempting failover from a merely slow node from the budget resent a batch too often when every node lost it. And a temporary
+build that ran twelve outages per seed first failed 1 seed in 159, because healing does not end a disk job in flight: the next outage then impaired a majority.
+It waited 4.8 s between outages from then on. A normal run could meet the same overlap after its faults, but no examined trace did.
+
+### Sweeps
+
+"Near" counts the passing seeds above about 70% of a limit. A count with "about" is of a sweep that was stopped early.
+
+| Commit | Kind | Seeds | Failed | Near |
+| --- | --- | --- | --- | --- |
+| `83cbef4` | Outages with short blocks | 2,048 | 10 | 16 |
+| That, with the first two fixes | Outages | About 125,000 | None among the 13,938 of the only finished machine; the others' failures were not collected | 10 |
+| `6c9aef0` | Up to twelve outages each; 786 seeds with short blocks | About 11,000 | 1 | 10 |
+| `84ac992` | `--archive-loss` | 25,000, and three unfinished ranges | 0 | 1 |
+| `3c74797`, `3a7c395`, `615310c` | Plain, `--archive-loss` and short blocks | 19,733 | 1: a read of the archive at a slow node | 0 |
+| `e96700b`, with the last fix | Up to twelve outages each | 5,010 | 0 | 0 |
+| The same | `--archive-loss` | 40,000 | 0 | 0 |
