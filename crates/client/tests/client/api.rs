@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::fake_cluster::Fault;
 use crate::fake_ledger::{
-    ACCOUNT_COUNT, REFUSED_AMOUNT, SHARD_COUNT, create_transfer, create_transfers,
+    ACCOUNT_COUNT, DEFERRED_AMOUNT, REFUSED_AMOUNT, SHARD_COUNT, create_transfer, create_transfers,
 };
 use crate::fake_server::FakeServer;
 
@@ -170,6 +170,21 @@ async fn full_client_sheds_streams_and_delays_batches() {
 }
 
 #[tokio::test]
+async fn only_operations_without_a_result_count_as_pending() {
+    let server = FakeServer::start().await;
+    let options = ClientOptions { max_pending_count: 100, ..Default::default() };
+    let client = Client::connect(&server.create_profile(Role::Pay), options).await.unwrap();
+    let mut operations = create_transfers(1..100);
+    operations.push_operation(create_transfer(0, DEFERRED_AMOUNT));
+    let (mut stream, mut result_count) = (client.submit_streaming(operations), 0);
+    while result_count < 99 {
+        result_count += stream.next_results().await.unwrap().len();
+    }
+    let results = client.submit_streaming(create_transfers(101..200)).next_results().await;
+    assert!(results.unwrap()[0].1.get_outcome().is_some());
+}
+
+#[tokio::test]
 async fn scan_returns_each_account_once_across_a_failover() {
     let server = FakeServer::start().await;
     let mut scan = server.connect_client().await.scan_accounts(Consistency::Session).await.unwrap();
@@ -214,6 +229,24 @@ async fn feed_is_gap_free_and_ordered_by_block_then_shard() {
         assert_eq!(actual, expected);
     }
     assert_eq!(bounded_feed.next_blocks().await, Ok(None));
+}
+
+#[tokio::test]
+async fn feed_times_out_only_if_no_shard_makes_progress() {
+    let server = FakeServer::start().await;
+    server.wait_for_blocks(2).await;
+    let options = ClientOptions { timeout: Duration::from_secs(3), ..Default::default() };
+    let client = Client::connect(&server.create_profile(Role::Read), options).await.unwrap();
+    server.lock_cluster().readable_shard_count = 0;
+    let mut feed = client.export_payments(BlockNumber(1), Some(BlockNumber(1)));
+    assert_eq!(feed.next_blocks().await, Err(ClientError::Timeout));
+    let release_shards = async {
+        for _ in SHARD_COUNT.iter_shards() {
+            sleep(Duration::from_millis(400)).await;
+            server.lock_cluster().readable_shard_count += 1;
+        }
+    };
+    assert_eq!(tokio::join!(feed.next_blocks(), release_shards).0, Ok(None));
 }
 
 #[tokio::test]

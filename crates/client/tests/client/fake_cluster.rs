@@ -64,6 +64,8 @@ pub struct FakeCluster {
     pub flush_period: u8,
     pub finished_block: BlockNumber,
     pub export_count: usize,
+    /// Queries of later shards wait.
+    pub readable_shard_count: u16,
     cut_block: BlockNumber,
     next_cut_time: Duration,
     /// The cost and the operation count of all batches.
@@ -98,6 +100,7 @@ impl FakeCluster {
             flush_period: 1,
             finished_block: BlockNumber(0),
             export_count: 0,
+            readable_shard_count: SHARD_COUNT.0,
             cut_block: BlockNumber(0),
             next_cut_time: block_interval,
             received_totals: (0, 0),
@@ -290,6 +293,9 @@ impl FakeCluster {
         selector: BlockSelector,
         query: &Query,
     ) -> Option<Response> {
+        if shard.0 >= self.readable_shard_count {
+            return None;
+        }
         let newest_block = self.get_node_block(node);
         let block = match selector {
             BlockSelector::AtLeast(minimum) => minimum.max(newest_block),
