@@ -13,7 +13,7 @@
 | --- | --- | --- |
 | Deletion | Every replica reads the objects whole. | One reader: the other two then depend on its disk. |
 | Snapshot | Superseded segments are renamed, and deleted later by the normal rule. | Verifying before the import: a lagging replica could not vote during an outage. Keeping the names: if the catalog is lost, recovery would pair them with an index of another encoding, and call an old ID new. |
-| A move of a node that was down | It applies its log and writes a checkpoint before it verifies. | Only its segments: the log had up to 20 minutes of blocks. Keeping the log: an archive outage would stop its recycling. |
+| A move of a node that was down | It applies its log and writes a checkpoint before it verifies. | Only its segments: the log had up to 20 minutes of blocks. Keeping the log: an archive outage would stop its recycling. Applying it from the history's end: segments extend beyond the checkpoint, so the ledger rejected those effects. |
 | Move | The destination tells the source where its catalog ends, and reports to the sequencer once the source has verified that far, or has been silent for 5 s. The source verifies before its removal in any case. | Only the latter: a removed node stops when its last move ends. Verification by the destination: it does not know which blocks the source has. Verifying everything: without local deletion, each move would read a shard's whole archive. |
 
 ## Repairing a gap

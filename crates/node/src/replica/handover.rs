@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use mergeledger_storage::{ShardStore, StorageError};
-use mergeledger_types::BlockNumber;
+use mergeledger_types::{BlockNumber, MonotonicTime};
 
-use super::{Phase, Replica, ReplicaEvent, Shard, Work};
+use super::{Phase, Replica, ReplicaEvent, Shard, ShardError, Work};
 use crate::context::Context;
 use crate::log::ShardLog;
 
@@ -80,12 +80,9 @@ impl Replica {
         let (epoch, start_block) = self.membership.get_epoch_start();
         let store_blocks = move || {
             let shard = open_shard.map_or_else(|| load_shard().map(|(shard, _)| shard), Ok)?;
-            let sources = log.find_blocks(shard.store.get_last_block() + 1, watermark, usize::MAX);
-            if sources.into_iter().any(|source| shard.apply_block(source, now).is_err()) {
-                tracing::warn!(shard = %shard.id, "the log of a moved replica is corrupt");
-            }
+            let block = apply_logged_blocks(&shard, &log, watermark, now)?;
             let store = shard.store.clone();
-            if store.get_last_block() <= store.get_checkpoint_block().unwrap_or_default() {
+            if block <= store.get_checkpoint_block().unwrap_or_default() {
                 return Ok(store);
             }
             let (extent, bytes) = shard.encode_checkpoint(epoch, start_block);
@@ -100,6 +97,33 @@ impl Replica {
     }
 
     pub(super) fn handle_history_stored(&mut self, store: ShardStore) {
-        (self.phase, self.log) = (Phase::Releasing(Release::Stored(store)), ShardLog::default());
+        // If the checkpoint has failed, only the log has the newest blocks after a restart.
+        let block = store.get_last_block();
+        if store.get_checkpoint_block() >= Some(block) || !self.log.has_block(block) {
+            self.log = ShardLog::default();
+        }
+        self.phase = Phase::Releasing(Release::Stored(store));
     }
+}
+
+/// Returns the ledger's block. No block after a corrupt record can be computed.
+fn apply_logged_blocks(
+    shard: &Shard,
+    log: &ShardLog,
+    watermark: BlockNumber,
+    now: MonotonicTime,
+) -> Result<BlockNumber, ShardError> {
+    // After a restart, the history's segments may extend beyond the ledger's checkpoint.
+    let mut block = shard.lock_state().ledger.get_block();
+    for source in log.find_blocks(block + 1, watermark, usize::MAX) {
+        match shard.apply_block(source, now) {
+            Ok(completed) => block = completed.block,
+            Err(error @ (ShardError::LostRecord(_) | ShardError::RejectedEffects(_))) => {
+                tracing::warn!(shard = %shard.id, %block, ?error, "the log of a moved replica is corrupt after this block");
+                break;
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(block)
 }

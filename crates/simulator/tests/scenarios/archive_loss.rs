@@ -124,15 +124,36 @@ fn removed_node_repairs_the_archive_with_the_last_copy() {
 
 #[test]
 fn node_that_was_down_during_its_move_repairs_the_archive_from_its_log() {
+    assert_moved_log_repairs_archive(8, |_, _| ());
+}
+
+#[test]
+fn moved_replica_with_segments_after_its_checkpoint_repairs_the_archive_from_its_log() {
+    // The last 40 payments stay below this threshold.
+    assert_moved_log_repairs_archive(200, |ledger, holder| {
+        // Within its limit, a node writes segments without a checkpoint.
+        restart_with_limit(&mut ledger.cluster, holder, LARGE_LIMIT);
+        ledger.decide_operations(create_skewed_payments(ledger, 1000, 0));
+        ledger.cluster.run_for(Duration::from_secs(1));
+    });
+}
+
+/// `prepare_holder` gets the node whose log will have the last copy of an object's blocks.
+fn assert_moved_log_repairs_archive(
+    flush_operation_count: usize,
+    prepare_holder: impl Fn(&mut Ledger, NodeId) + Sync,
+) {
     let create_parameters = |seed| {
         let mut parameters = create_unscrubbed_parameters(seed, Some(1));
         parameters.limits.sequencer.rereplication_timeout = Duration::from_secs(5);
+        parameters.limits.history.flush_operation_count = flush_operation_count;
         parameters
     };
     run_custom_scenario(create_parameters, |ledger| {
         ledger.cluster.run_for(Duration::from_secs(10));
-        let (holder, payments) =
-            (NODES[ledger.seed as usize % 3], create_skewed_payments(ledger, 40, 0));
+        let holder = NODES[ledger.seed as usize % 3];
+        prepare_holder(ledger, holder);
+        let payments = create_skewed_payments(ledger, 40, 0);
         ledger.decide_operations(payments);
         ledger.cluster.run_for(Duration::from_millis(300));
         ledger.cluster.apply_to_node(holder, NodeAction::Kill);
@@ -147,7 +168,7 @@ fn node_that_was_down_during_its_move_repairs_the_archive_from_its_log() {
         });
         let nodes = cluster.list_nodes();
         assert!(nodes.iter().all(|&it| has_deleted(cluster, it, id) == (it != holder)));
-        remove_object(cluster, id);
+        let original_bytes = remove_object(cluster, id).unwrap();
 
         // The blocks must also outlast the log, and a restart before the verification.
         cluster.apply_action(STOP_ARCHIVE);
@@ -156,6 +177,18 @@ fn node_that_was_down_during_its_move_repairs_the_archive_from_its_log() {
         restart_with_limit(cluster, holder, Some(1));
         cluster.heal_faults();
         cluster.wait_until("the object is repaired", TIMEOUT, |cluster| is_intact(cluster, id));
+
+        let original = HistoryObject::parse(id, original_bytes.clone()).unwrap();
+        let (objects, last_block) = (get_objects(cluster), original.last_block);
+        let repaired = HistoryObject::read_or_replacement(&objects, id, last_block).unwrap();
+        // The object may end with empty blocks from after the kill, of which no node has a copy.
+        if repaired.last_block < last_block {
+            objects.replace_object(&id.format_name(), Some(original_bytes));
+        }
+        let decode_blocks = |object: HistoryObject| {
+            Vec::from_iter(object.into_blocks(id, id.first_block..=last_block).map(Result::unwrap))
+        };
+        assert_eq!(decode_blocks(repaired), decode_blocks(original));
     });
 }
 

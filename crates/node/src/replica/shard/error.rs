@@ -6,6 +6,7 @@ use mergeledger_types::BlockNumber;
 
 use crate::log::PayloadError;
 
+#[derive(Debug)]
 pub(crate) enum ShardError {
     Storage(StorageError),
     LostRecord(LogLocation),
