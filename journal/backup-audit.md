@@ -17,14 +17,27 @@ With 60 shards and one object per 10 s, history grows by 518,400 objects a day. 
 | Count the objects in the sequencer | 519 listing requests | Existing chains have no count, and a count misses an overwrite. |
 | **Compare listings with a digest per 256 objects** | 519 listing requests | Chosen |
 
-The digest covers names, sizes and modification times. A span whose digest differs is followed again, and its newer objects are read whole.
-A span with a break keeps its old digest: otherwise the next audit would take the corrupt object for a new one, and read only its directory.
+The digest covers names and versions. A span whose digest differs is followed again, and its unverified versions are read whole.
 The digests are in the archive, because a new leader would otherwise read all directories again.
 
 Only the leader audits. Replicas could share the listings, but the restorable block would then be unknown while a node is down.
 
-The audit misses two cases, which the scrub and `backup verify` find: content that changes without a new size or time, and a change to a
-shard's newest object of over 256 KiB before this leader has first seen it.
+## Which version was verified
+
+The audit first read only the directory of an object over 256 KiB, unless the object was newer than its successor or its span. That was a wrong
+guess. On 16 machines, 16 bytes of a shard's newest object were overwritten before its successor existed. Nothing noticed for 7 minutes,
+`backup create` succeeded, and the restore failed. No block was lost, because a deletion reads the whole object first.
+
+| Option | Result |
+| --- | --- |
+| The leader reads every new object | One node would read the history of the whole cluster. |
+| The verifier checks the predecessor again with each successor | It forgets the version in a restart, and the order of times says nothing in a copied archive. |
+| The ETag as a content hash | A directory has none, and S3 does not promise an MD5 for every encryption. |
+| The version in the vote | The sequencer's state would grow with each object until the audit. |
+| **A marker object whose name has the version** | Chosen. Per large object: three `HEAD` requests and one empty `PUT`. |
+
+The verifier gets the version before and after its read. A checkpoint's uploader reads it back for the same purpose; periodic audits used to skip large checkpoints.
+A missing marker only costs a read, so nodes of 0.2.0 and failed requests need no special case. The price is one paced read of an older archive.
 
 ## A lost archive
 
@@ -56,3 +69,5 @@ directory marker `NAME/` as the object `NAME`.
 A bit flip keeps an object's size and modification time, so `backup create` called such an archive restorable. Reading everything takes hours per TB, and
 reading in every audit would only repeat the scrub, on the leader. So a requested audit reads unchanged objects for 5 s, and the next one goes on from there.
 A finding marks its span, and every audit then reads that link until it is intact.
+
+`backup verify` may run without a cluster, so it reports a finding through the archive. Its `.audit` object below `repairs/` changes the span's digest, and a link with such an object is read whole.

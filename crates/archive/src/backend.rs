@@ -3,6 +3,7 @@
 use std::{io, ops::Range};
 
 use bytes::Bytes;
+use mergeledger_storage::ObjectVersion;
 
 use crate::{ObjectEntry, pacing::TransferRate};
 
@@ -28,6 +29,7 @@ pub trait Backend: Send + Sync {
     ) -> io::Result<()>;
     /// Returns fewer bytes than `range` has if the object ends earlier. `range` must not be empty.
     fn read_object(&self, name: &str, range: Option<Range<u64>>) -> io::Result<Bytes>;
+    fn get_object_version(&self, name: &str) -> io::Result<ObjectVersion>;
     fn list_objects(&self, directory: &str) -> io::Result<Vec<ObjectEntry>>;
     fn list_directories(&self, directory: &str) -> io::Result<Vec<String>>;
     fn delete_object(&self, name: &str) -> io::Result<()>;

@@ -3,7 +3,7 @@
 use std::{io, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use mergeledger_storage::ObjectStore;
+use mergeledger_storage::{ObjectStore, ObjectVersion};
 
 use crate::{Archive, ArchiveError};
 
@@ -27,6 +27,10 @@ impl ObjectStore for Archive {
     fn list_object_names(&self, directory: &str) -> io::Result<Vec<String>> {
         let entries = self.list_objects(directory).map_err(convert_error)?;
         Ok(entries.into_iter().map(|entry| entry.name).collect())
+    }
+
+    fn get_object_version(&self, name: &str) -> io::Result<ObjectVersion> {
+        Archive::get_object_version(self, name).map_err(convert_error)
     }
 
     fn create_paced_handle(&self) -> Option<Arc<dyn ObjectStore>> {

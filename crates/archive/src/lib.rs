@@ -11,10 +11,11 @@ mod pacing;
 mod progress;
 mod s3;
 
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant};
 use std::{io, num::NonZeroUsize, ops::Range, sync::Arc, thread};
 
 use bytes::Bytes;
+use mergeledger_storage::ObjectVersion;
 
 use self::backend::{Backend, WriteMode};
 pub use self::location::ArchiveUrl;
@@ -41,8 +42,7 @@ pub enum ArchiveError {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ObjectEntry {
     pub name: String,
-    pub byte_count: u64,
-    pub modification_time: SystemTime,
+    pub version: ObjectVersion,
 }
 
 /// A name is a relative path with `/` as its separator.
@@ -80,6 +80,11 @@ impl Archive {
     pub fn with_pacing(&self) -> Self {
         let core_count = thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
         Self { rate: Some(TransferRate::from_core_count(core_count)), ..self.clone() }
+    }
+
+    /// Returns the minimum duration of a transfer of `byte_count` bytes, which is 0 without pacing.
+    pub fn compute_transfer_duration(&self, byte_count: u64) -> Duration {
+        self.rate.map_or(Duration::ZERO, |rate| rate.compute_delay(Instant::now(), byte_count))
     }
 
     pub fn get_url(&self) -> &ArchiveUrl {
@@ -127,6 +132,11 @@ impl Archive {
             self.convert_result(name, self.backend.read_object(name, Some(range.clone())))?;
         let is_complete = bytes.len() as u64 == range.end - range.start;
         is_complete.then_some(bytes).ok_or_else(|| ArchiveError::Truncated(name.to_owned()))
+    }
+
+    /// Equals the version in a listing.
+    pub fn get_object_version(&self, name: &str) -> Result<ObjectVersion, ArchiveError> {
+        self.convert_result(name, self.backend.get_object_version(name))
     }
 
     /// Returns the objects at any depth below `directory`, sorted by name.

@@ -27,10 +27,22 @@ fn check_objects(archive: &Archive) {
     let expected = ["a/0", "a/b/1"].map(|name| (name.to_owned(), 10));
     let list_sizes = || {
         let entries = archive.list_objects("a").unwrap().into_iter();
-        Vec::from_iter(entries.map(|entry| (entry.name, entry.byte_count)))
+        Vec::from_iter(entries.map(|entry| (entry.name, entry.version.byte_count)))
     };
     assert_eq!(list_sizes(), expected);
     assert_eq!(archive.list_directories("").unwrap(), ["a", "ab"]);
+
+    let get_version = || {
+        let version = archive.get_object_version("ab/2").unwrap();
+        assert_eq!(archive.list_objects("ab").unwrap()[0].version, version);
+        version
+    };
+    let old_version = get_version();
+    // It exceeds the granularity of file times.
+    std::thread::sleep(Duration::from_millis(20));
+    archive.overwrite_object("ab/2", "9876543210".into()).unwrap();
+    assert_ne!(get_version(), old_version);
+    assert!(matches!(archive.get_object_version("ab/3"), Err(ArchiveError::NotFound(_))));
 
     for _ in 0..2 {
         archive.delete_object("a/0").unwrap();

@@ -11,7 +11,9 @@ use mergeledger_protocol::archive::{ArchivePosition, InheritedHistory};
 use mergeledger_protocol::backup::Origin;
 use mergeledger_protocol::config::{Asset, ClusterConfig};
 use mergeledger_protocol::extensible;
-use mergeledger_storage::{FORMAT_VERSION, check_archive_marker, check_format_version};
+use mergeledger_storage::{
+    FORMAT_VERSION, check_archive_marker, check_format_version, record_verification,
+};
 use mergeledger_types::{BlockNumber, Lineage, ShardCount, ShardId};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -195,6 +197,12 @@ impl BackupObjects<'_> {
 
     pub fn read_checkpoint(self, shard: ShardId, block: BlockNumber) -> anyhow::Result<Vec<u8>> {
         self.read_object(&self.format_checkpoint_name(shard, block))
+    }
+
+    /// Saves the leader's audit from reading the checkpoint.
+    pub fn verify_checkpoint(self, shard: ShardId, block: BlockNumber) -> anyhow::Result<()> {
+        let name = self.format_checkpoint_name(shard, block);
+        record_verification(self.archive, &name, || self.read_object(&name).map(drop))
     }
 
     pub fn write_checkpoint(

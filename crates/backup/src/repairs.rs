@@ -1,7 +1,10 @@
 //! The objects below `ID/repairs/`, which describe blocks whose history objects were lost.
 
+use std::time::SystemTime;
+
 use mergeledger_archive::{Archive, ObjectEntry};
 use mergeledger_protocol::archive::ShardBlocks;
+use mergeledger_storage::HistoryObjectId;
 use mergeledger_types::{BlockNumber, ShardId};
 
 use crate::objects::{BackupObjects, RestorePoint, parse_block};
@@ -41,6 +44,17 @@ pub(crate) fn list_repairs(
         blocks.first_block <= blocks.last_block
     });
     Ok(repairs)
+}
+
+/// Makes the next audit read the object whole, as every change below `repairs/` does.
+pub(crate) fn request_object_audit(archive: &Archive, id: HistoryObjectId) {
+    let HistoryObjectId { lineage, shard, first_block } = id;
+    let name = format!("{lineage}/repairs/{shard:05}/{first_block:012}-{first_block:012}.audit");
+    // Each request needs another ETag.
+    let content = format!("{:?}\n", SystemTime::now());
+    if let Err(error) = archive.overwrite_object(&name, content.into()) {
+        tracing::warn!(%error, "cannot request the repair of an archive object");
+    }
 }
 
 /// Returns the blocks that an operator has declared lost.

@@ -232,6 +232,10 @@ impl Uploader {
                 due_log_bytes: log_bytes + period_bytes.max(MIN_LOG_BYTES_PER_CHECKPOINT),
                 known_block: if is_uploaded { newest_block } else { Some(checkpoint.block) },
             };
+            if !is_uploaded {
+                let archive = &self.archive.with_pacing();
+                BackupObjects { archive, ..objects }.verify_checkpoint(shard, checkpoint.block)?;
+            }
             return Ok(true);
         }
         Ok(false)

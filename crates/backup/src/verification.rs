@@ -13,7 +13,9 @@ use crate::history::ShardHistory;
 use crate::objects::{BackupObjects, CorruptObject};
 use crate::parallel::map_in_parallel;
 use crate::plan::{Plan, RestoreTarget, find_restore_point};
-use crate::repairs::{describe_needed_loss, find_needed_loss, list_repairs, select_losses};
+use crate::repairs::{
+    describe_needed_loss, find_needed_loss, list_repairs, request_object_audit, select_losses,
+};
 use crate::restore::replay_outcomes;
 
 /// Each thread holds one object in memory.
@@ -46,11 +48,12 @@ pub fn verify_backup(
         report_progress(read_count.fetch_add(count, Ordering::Relaxed) + count, total_count);
     };
     let failures = map_in_parallel(&shards, THREAD_COUNT, |&shard| {
-        find_unreadable_block(
-            &ShardHistory::open(archive, point, &losses, shard)?,
-            target_block,
-            add_progress,
-        )
+        let history = ShardHistory::open(archive, point, &losses, shard)?;
+        let failure = find_unreadable_block(&history, target_block, add_progress)?;
+        if let Some((block, _)) = failure {
+            request_object_audit(archive, history.walker.get_object_id(block));
+        }
+        Ok(failure)
     })?;
     let mut failures = Vec::from_iter(failures.into_iter().flatten());
 

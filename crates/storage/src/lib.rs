@@ -21,10 +21,10 @@ pub use history::{
     HistoryObjectId, HistoryOptions, LinkCheck, LinkState, MemoryLookup, RecordedChain,
     ScrubPosition, ScrubStep, ShardStore, SnapshotArchiveUse, SnapshotProgress, SnapshotReceiver,
     Store, check_archive_marker, create_archive_marker, create_progress_marker,
-    declare_blocks_lost,
+    declare_blocks_lost, has_verification_marker, record_verification,
 };
 pub use log::{Log, LogLocation, LogOptions, LogReader, LogRecord, LogRecovery};
-pub use object_store::{MemoryObjectStore, ObjectStore};
+pub use object_store::{MemoryObjectStore, ObjectStore, ObjectVersion};
 
 /// The version in every file, which covers its content too. A reader refuses a higher one.
 /// See `docs/formats.md`.

@@ -18,10 +18,21 @@ pub trait ObjectStore: Send + Sync {
     fn read_object_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes>;
     /// Returns the full names of the objects below `directory`.
     fn list_object_names(&self, directory: &str) -> io::Result<Vec<String>>;
+    fn get_object_version(&self, _name: &str) -> io::Result<ObjectVersion> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
     /// Returns a handle that transfers each whole object at a limited rate, if the store has one.
     fn create_paced_handle(&self) -> Option<Arc<dyn ObjectStore>> {
         None
     }
+}
+
+/// Changes when an object is overwritten with other content.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ObjectVersion {
+    pub byte_count: u64,
+    /// Derived from the ETag, or else from the modification time.
+    pub tag: u64,
 }
 
 /// For tests and the simulator. Clones share their objects.

@@ -5,10 +5,11 @@ mod request;
 use std::fs::{self, File, Permissions};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
+use mergeledger_storage::ObjectVersion;
 
 use self::request::{ReportProgress, RequestRunner};
 use crate::ObjectEntry;
@@ -48,6 +49,12 @@ impl Backend for DirectoryBackend {
         self.runner.run_request(0, move |report| read_file(&path, range, report))
     }
 
+    fn get_object_version(&self, name: &str) -> io::Result<ObjectVersion> {
+        let path = self.root.join(name);
+        // NFS refreshes its cached attributes when a file is opened.
+        self.runner.run_request(0, move |_| Ok(get_file_version(&File::open(path)?.metadata()?)))
+    }
+
     fn list_objects(&self, directory: &str) -> io::Result<Vec<ObjectEntry>> {
         let (root, mut directories) = (self.root.clone(), vec![PathBuf::from(directory)]);
         self.runner.run_request(0, move |report| {
@@ -58,8 +65,7 @@ impl Backend for DirectoryBackend {
                         true => directories.push(directory.join(name)),
                         false => entries.push(ObjectEntry {
                             name: directory.join(name).to_string_lossy().into_owned(),
-                            byte_count: metadata.len(),
-                            modification_time: metadata.modified()?,
+                            version: get_file_version(&metadata),
                         }),
                     }
                 }
@@ -78,6 +84,11 @@ impl Backend for DirectoryBackend {
         let path = self.root.join(name);
         self.runner.run_request(0, move |_| fs::remove_file(path))
     }
+}
+
+fn get_file_version(metadata: &fs::Metadata) -> ObjectVersion {
+    let tag = (metadata.mtime() as u64) << 30 | metadata.mtime_nsec() as u64;
+    ObjectVersion { byte_count: metadata.len(), tag }
 }
 
 fn write_file(

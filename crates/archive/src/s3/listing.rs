@@ -27,6 +27,8 @@ struct ListedObject {
     key: String,
     size: u64,
     last_modified: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    e_tag: Option<String>,
 }
 
 #[derive(Deserialize, Serialize)]

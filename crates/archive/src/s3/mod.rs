@@ -9,11 +9,13 @@ use std::{io, ops::Range};
 
 use bytes::Bytes;
 use futures_util::TryStreamExt;
+use mergeledger_storage::ObjectVersion;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode, PutOptions};
+use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutOptions};
 use serde::Deserialize;
 use tokio::runtime::{Builder, Runtime};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::ObjectEntry;
 use crate::backend::{Backend, WriteMode, allocate_buffer};
@@ -89,6 +91,16 @@ impl S3Backend {
     }
 }
 
+/// A listing and a `HEAD` response may differ in the ETag's quotes and in the time's precision.
+fn convert_to_version(metadata: &ObjectMeta) -> ObjectVersion {
+    let etag = metadata.e_tag.as_deref().unwrap_or_default().trim_matches('"');
+    let tag = match etag.is_empty() {
+        true => metadata.last_modified.timestamp() as u64,
+        false => xxh3_64(etag.as_bytes()),
+    };
+    ObjectVersion { byte_count: metadata.size, tag }
+}
+
 impl Drop for S3Backend {
     /// A plain drop of the runtime would panic in an async context.
     fn drop(&mut self) {
@@ -135,12 +147,17 @@ impl Backend for S3Backend {
         })
     }
 
+    fn get_object_version(&self, name: &str) -> io::Result<ObjectVersion> {
+        let metadata =
+            self.run_request(name, |store, path| async move { store.head(&path).await })?;
+        Ok(convert_to_version(&metadata))
+    }
+
     fn list_objects(&self, directory: &str) -> io::Result<Vec<ObjectEntry>> {
         self.run_request(directory, |store, path| {
             let entries = store.list(Some(&path)).map_ok(|metadata| ObjectEntry {
+                version: convert_to_version(&metadata),
                 name: metadata.location.into(),
-                byte_count: metadata.size,
-                modification_time: metadata.last_modified.into(),
             });
             entries.try_collect()
         })

@@ -1,24 +1,23 @@
-//! Finds the first break in one shard's chain, and reads only the objects that are new or changed.
+//! Finds the first break in one shard's chain, and reads only the object versions that no node has verified.
 //!
 //! Corruption that changes no listing is found by reading old objects again, for a bounded time.
 
 use std::collections::BTreeMap;
-use std::time::{Instant, SystemTime};
+use std::time::Instant;
 
 use mergeledger_archive::ObjectEntry;
 use mergeledger_protocol::encode;
-use mergeledger_storage::ChainCursor;
+use mergeledger_storage::{ChainCursor, HistoryObject, StorageError};
 use mergeledger_types::BlockNumber;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::verifier::VersionVerifier;
 use crate::history::ShardHistory;
 use crate::repairs::RepairObject;
 
 /// Bounds the directories that are read again after one object has changed.
 const MAX_SPAN_LINK_COUNT: u32 = 256;
-/// Up to this size, one request for the object costs less than the two for its directory.
-pub(super) const MAX_SMALL_OBJECT_BYTES: u64 = 256 << 10;
 
 /// Consecutive links that were intact. They still are while their listing has the same digest.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -29,7 +28,6 @@ pub(super) struct Span {
     link_block: BlockNumber,
     link_count: u32,
     listing_digest: u64,
-    last_modification_time: SystemTime,
     /// The start of a link that failed when it was read again.
     #[serde(default)]
     corrupt_block: Option<BlockNumber>,
@@ -63,20 +61,22 @@ pub(super) struct ChainAudit<'a> {
     history: ShardHistory<'a>,
     objects: Vec<(BlockNumber, ObjectEntry)>,
     repairs: Vec<&'a RepairObject>,
+    verifier: &'a VersionVerifier,
 }
 
 impl<'a> ChainAudit<'a> {
     pub fn list_chain(
         history: ShardHistory<'a>,
         repairs: &'a [RepairObject],
+        verifier: &'a VersionVerifier,
     ) -> anyhow::Result<Self> {
         let repairs =
             repairs.iter().filter(|repair| repair.blocks.shard == history.shard).collect();
-        Ok(Self { objects: history.list_entries()?, history, repairs })
+        Ok(Self { objects: history.list_entries()?, history, repairs, verifier })
     }
 
-    /// `spans` are those of earlier audits. One that has a break is kept, so that its changed objects
-    /// are read whole until they are intact.
+    /// `spans` are those of earlier audits. One that has a break is kept, so that a link that
+    /// [`Self::reread_links`] has found corrupt is read whole until it is intact.
     pub fn find_break(&self, spans: &mut Vec<Span>) -> anyhow::Result<Option<ChainBreak>> {
         let (mut start, mut index) = (ChainCursor::default(), 0);
         let mut link_block = start.get_next_block();
@@ -97,7 +97,8 @@ impl<'a> ChainAudit<'a> {
                 if old_span.is_none() && (!is_last_span || link_count >= MAX_SPAN_LINK_COUNT) {
                     break;
                 }
-                let result = match self.needs_whole_read(block, old_span) {
+                let is_corrupt = old_span.is_some_and(|span| span.corrupt_block == Some(block));
+                let result = match is_corrupt || self.needs_whole_read(block)? {
                     true => self.history.walker.read_next_object(&mut cursor).map(drop),
                     false => self
                         .history
@@ -155,30 +156,30 @@ impl<'a> ChainAudit<'a> {
         Ok(has_corruption)
     }
 
-    /// Two replicas have verified a new object's content. It precedes its successor unless it changed.
-    fn needs_whole_read(&self, block: BlockNumber, old_span: Option<Span>) -> bool {
-        let successor = self.objects.get(self.objects.partition_point(|object| object.0 <= block));
-        let verified_time = (old_span.map(|span| span.last_modification_time))
-            .or(successor.map(|(_, entry)| entry.modification_time));
-        old_span.is_some_and(|span| span.corrupt_block == Some(block))
-            || self.iter_entries(block, block + 1).any(|entry| {
-                entry.byte_count <= MAX_SMALL_OBJECT_BYTES
-                    || verified_time.is_some_and(|time| time < entry.modification_time)
-            })
+    /// Only the directory is needed if the link is a large original object whose version is intact.
+    fn needs_whole_read(&self, block: BlockNumber) -> Result<bool, StorageError> {
+        let id = self.history.walker.get_object_id(block);
+        let entry = match Vec::from_iter(self.iter_entries(block, block + 1))[..] {
+            [entry] if entry.name == id.format_name() && !entry.version.is_small() => entry,
+            _ => return Ok(true),
+        };
+        match self.verifier.verify_version(entry, |archive| HistoryObject::read(archive, id)) {
+            Err(error) if error.is_object_loss() => Ok(true),
+            result => result.map(|()| false),
+        }
     }
 
     /// The result has no links.
     fn create_span(&self, start: ChainCursor, end: ChainCursor) -> Span {
-        let (mut listing_digest, mut last_modification_time) =
-            (start.get_next_block().0, SystemTime::UNIX_EPOCH);
-        for entry in self.iter_entries(start.get_next_block(), end.get_next_block()) {
-            let time = entry.modification_time.max(SystemTime::UNIX_EPOCH);
-            let bytes = encode(&(&entry.name, entry.byte_count, time));
+        let mut listing_digest = start.get_next_block().0;
+        for ObjectEntry { name, version } in
+            self.iter_entries(start.get_next_block(), end.get_next_block())
+        {
+            let bytes = encode(&(name, version.byte_count, version.tag));
             listing_digest = xxh3_64_with_seed(&bytes, listing_digest);
-            last_modification_time = last_modification_time.max(time);
         }
         let (link_block, link_count, corrupt_block) = Default::default();
-        Span { end, link_block, link_count, listing_digest, last_modification_time, corrupt_block }
+        Span { end, link_block, link_count, listing_digest, corrupt_block }
     }
 
     /// Yields the objects that start in the blocks from `start` to before `end`, and their repairs.

@@ -4,6 +4,7 @@ mod chain;
 mod schedule;
 #[cfg(test)]
 mod tests;
+mod verifier;
 
 use std::collections::BTreeSet;
 use std::sync::{Mutex, MutexGuard};
@@ -12,8 +13,9 @@ use std::time::{Duration, Instant};
 use mergeledger_archive::{Archive, ObjectEntry};
 use mergeledger_types::{BlockNumber, Lineage, ShardId};
 
-use self::chain::{ChainAudit, ChainBreak, MAX_SMALL_OBJECT_BYTES, RereadPosition, Span};
+use self::chain::{ChainAudit, ChainBreak, RereadPosition, Span};
 pub(crate) use self::schedule::AuditSchedule;
+use self::verifier::VersionVerifier;
 use crate::catalog::list_backups;
 use crate::history::ShardHistory;
 use crate::objects::{BackupObjects, CorruptObject, RestorePoint};
@@ -56,12 +58,14 @@ struct Auditor {
     /// The spans are in the archive too, for the next leader.
     saved_span_count: usize,
     verified_checkpoints: BTreeSet<ObjectEntry>,
+    verifier: VersionVerifier,
 }
 
 impl Auditor {
     fn new(archive: Archive, lineage: Lineage) -> Self {
         let (shards, saved_span_count, verified_checkpoints) = Default::default();
-        Self { archive, lineage, shards, saved_span_count, verified_checkpoints }
+        let verifier = VersionVerifier::new(&archive);
+        Self { archive, lineage, shards, saved_span_count, verified_checkpoints, verifier }
     }
 
     fn get_objects(&self) -> BackupObjects<'_> {
@@ -72,7 +76,7 @@ impl Auditor {
         self.shards[index].lock().expect("no holder panics")
     }
 
-    /// `point` must have been written. Only a requested audit reads large checkpoints and unchanged objects.
+    /// `point` must have been written. Only a requested audit reads verified objects again.
     fn audit_point(
         &mut self,
         point: &RestorePoint,
@@ -86,7 +90,7 @@ impl Auditor {
         let deadline = Instant::now() + REREAD_DURATION;
         let breaks = map_in_parallel(&shards, REQUEST_THREAD_COUNT, |&shard| {
             let history = ShardHistory::open(&self.archive, point, losses, shard)?;
-            let chain = ChainAudit::list_chain(history, &repairs)?;
+            let chain = ChainAudit::list_chain(history, &repairs, &self.verifier)?;
             let ShardAudit { spans, reread_position } = &mut *self.lock_shard(shard.to_index());
             // One corrupt object hides the next.
             let is_reread_due = is_requested || spans.iter().any(Span::has_corruption);
@@ -141,15 +145,17 @@ impl Auditor {
         let checkpoints = map_in_parallel(shards, REQUEST_THREAD_COUNT / 4, |&shard| {
             let entries = objects.list_checkpoint_entries(shard)?.into_iter().rev();
             for (checkpoint_block, entry) in entries.filter(|entry| entry.0 <= block) {
-                let is_verified = !is_requested && self.verified_checkpoints.contains(&entry);
-                if !is_verified && !is_requested && entry.byte_count > MAX_SMALL_OBJECT_BYTES {
-                    return Ok((checkpoint_block, None));
-                }
-                if is_verified
-                    || self
-                        .delete_if_corrupt(objects.read_checkpoint(shard, checkpoint_block))?
-                        .is_some()
-                {
+                let read_checkpoint = |archive: &Archive| {
+                    BackupObjects { archive, ..objects }
+                        .read_checkpoint(shard, checkpoint_block)
+                        .map(drop)
+                };
+                let result = match is_requested {
+                    true => read_checkpoint(&self.archive),
+                    false if self.verified_checkpoints.contains(&entry) => Ok(()),
+                    false => self.verifier.verify_version(&entry, read_checkpoint),
+                };
+                if self.delete_if_corrupt(result)?.is_some() {
                     return Ok((checkpoint_block, Some(entry)));
                 }
             }

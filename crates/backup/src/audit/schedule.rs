@@ -16,7 +16,7 @@ const MIN_PAUSE: Duration = Duration::from_secs(8);
 const PAUSE_PER_LISTING: Duration = Duration::from_millis(250);
 /// After a failed audit, the pause is this many times shorter.
 const REPAIR_PAUSE_DIVISOR: u32 = 4;
-/// A new leader waits this long for its first audit, and serves a request up to this age.
+/// A new leader serves a request up to this age.
 const TAKEOVER_DURATION: Duration = Duration::from_secs(60);
 
 struct RunningAudit {
@@ -31,9 +31,10 @@ pub(crate) struct AuditSchedule {
     /// `None` while an audit runs.
     auditor: Option<Auditor>,
     running: Option<RunningAudit>,
-    start_time: Instant,
     due_time: Instant,
     served_block: BlockNumber,
+    /// Also while the request waits for an earlier audit.
+    has_request: bool,
     /// Of the last audit whose requests all got an answer.
     report: Option<AuditReport>,
     error: Option<String>,
@@ -46,9 +47,9 @@ impl AuditSchedule {
         Self {
             auditor: Some(Auditor::new(archive, source.lineage)),
             running: None,
-            start_time: Instant::now(),
             due_time: Instant::now(),
             served_block: source.archive.find_complete_block().saturating_sub(takeover_block_count),
+            has_request: false,
             report: None,
             error: None,
             restorable: PointName::default(),
@@ -65,8 +66,8 @@ impl AuditSchedule {
         let breaks = finished.map(|audit| self.finish_audit(audit, point)).unwrap_or_default();
         // `backup create` returns once its block is restorable, so that block waits for its own audit.
         let is_requested = (self.served_block + 1..=point.get_block()).contains(&requested_block);
-        let has_report = self.report.is_some() || self.start_time.elapsed() >= TAKEOVER_DURATION;
-        if has_report && !is_requested && self.error.is_none() {
+        self.has_request = is_requested;
+        if self.report.is_some() && !is_requested && self.error.is_none() {
             self.publish_block(point, point.get_block());
         }
         if let Some(mut auditor) =
@@ -127,10 +128,8 @@ impl AuditSchedule {
 
     pub fn get_status(&self) -> AuditStatus {
         AuditStatus {
-            is_serving_request: self
-                .running
-                .as_ref()
-                .is_some_and(|audit| audit.requested_block.is_some()),
+            is_serving_request: self.has_request
+                || self.running.as_ref().is_some_and(|audit| audit.requested_block.is_some()),
             served_block: self.served_block,
             broken_shard_count: self.report.as_ref().map_or(0, |report| report.breaks.len()),
             intact_block_count: self.report.as_ref().map_or(0, |report| report.intact_block_count),

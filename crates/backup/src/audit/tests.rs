@@ -1,6 +1,7 @@
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use mergeledger_protocol::archive::ArchivePosition;
 use mergeledger_protocol::config::ClusterConfig;
@@ -10,6 +11,7 @@ use mergeledger_storage::{
 use mergeledger_types::{
     AccountId, AssetId, Body, ClusterId, DecidedBlock, Operation, PaymentId, ShardCount,
 };
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::*;
 
@@ -23,12 +25,17 @@ fn create_archive() -> (tempfile::TempDir, Archive) {
 
 /// Writes one object per block.
 fn write_chain(archive: &Archive, block_count: u64) -> RestorePoint {
-    write_objects(archive, block_count, |_| true)
+    write_objects(archive, (block_count, 1), |_| true)
+}
+
+/// Like [`write_chain`], with objects of over 256 KiB.
+fn write_large_chain(archive: &Archive, block_count: u64) -> RestorePoint {
+    write_objects(archive, (block_count, 30_000), |_| true)
 }
 
 fn write_objects(
     archive: &Archive,
-    block_count: u64,
+    (block_count, block_operation_count): (u64, u64),
     is_object_end: impl Fn(u64) -> bool,
 ) -> RestorePoint {
     create_archive_marker(archive, LINEAGE).unwrap();
@@ -36,8 +43,14 @@ fn write_objects(
     let ((shard, _), mut base) =
         (store.open_shard(ShardId(0)).unwrap(), ArchivePosition::default());
     for block in (1..=block_count).map(BlockNumber) {
-        let body = Body::create_account(AccountId(block.0), AssetId(1));
-        let operations = [Operation { id: PaymentId(block.0.into()), body }].into_iter().collect();
+        let create_operation = |index: u64| {
+            let id = xxh3_64_with_seed(&index.to_le_bytes(), block.0);
+            Operation {
+                id: PaymentId(id.into()),
+                body: Body::create_account(AccountId(id), AssetId(1)),
+            }
+        };
+        let operations = (0..block_operation_count).map(create_operation).collect();
         shard.append_block(DecidedBlock { block, operations, ..DecidedBlock::default() });
         let task = ArchiveTask {
             lineage: LINEAGE,
@@ -48,7 +61,8 @@ fn write_objects(
             object_bytes: u64::MAX,
         };
         if is_object_end(block.0) {
-            base = shard.advance_archive(archive, task).unwrap().unwrap().position;
+            let run_step = |task| shard.advance_archive(archive, task).unwrap().unwrap().position;
+            base = run_step(ArchiveTask { proposed: Some(run_step(task)), ..task });
         }
     }
     let config = ClusterConfig::new(ClusterId(1), Vec::new(), 0, ShardCount(1), Duration::ZERO);
@@ -69,6 +83,82 @@ fn corrupt_silently(path: &Path) -> Vec<u8> {
     fs::write(path, vec![0; bytes.len()]).unwrap();
     File::open(path).unwrap().set_modified(metadata.modified().unwrap()).unwrap();
     bytes
+}
+
+/// The object's directory stays intact. `compute_time` gets the former modification time.
+fn flip_last_bit(path: &Path, compute_time: impl Fn(SystemTime) -> SystemTime) {
+    let (metadata, mut bytes) = (fs::metadata(path).unwrap(), fs::read(path).unwrap());
+    assert!(bytes.len() > 256 << 10, "an audit always reads an object of {} bytes", bytes.len());
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(path, bytes).unwrap();
+    File::open(path).unwrap().set_modified(compute_time(metadata.modified().unwrap())).unwrap();
+}
+
+fn find_periodic_limit(auditor: &mut Auditor, point: &RestorePoint) -> Option<u64> {
+    auditor.audit_point(point, false).unwrap().limit.map(|(block, _)| block.0)
+}
+
+#[test]
+fn object_overwritten_after_its_verification_is_found_with_any_modification_time() {
+    const OFFSET: Duration = Duration::from_micros(1);
+    for compute_time in [|time| time + OFFSET, |time| time - OFFSET] {
+        for (block, was_audited) in [(3, false), (2, false), (3, true), (2, true)] {
+            let (directory, archive) = create_archive();
+            let point = write_large_chain(&archive, 3);
+            let mut auditor = Auditor::new(archive, LINEAGE);
+            if was_audited {
+                assert_eq!(find_periodic_limit(&mut auditor, &point), None);
+            }
+            for expected_limit in [Some(block - 1), None] {
+                flip_last_bit(&get_object_path(directory.path(), block), compute_time);
+                for _ in 0..2 {
+                    assert_eq!(find_periodic_limit(&mut auditor, &point), expected_limit);
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn periodic_audit_reads_only_objects_without_a_verification_marker() {
+    let (directory, archive) = create_archive();
+    let point = write_large_chain(&archive, 3);
+    let find_limit = || find_periodic_limit(&mut Auditor::new(archive.clone(), LINEAGE), &point);
+    let flip_silently = || flip_last_bit(&get_object_path(directory.path(), 2), |time| time);
+    flip_silently();
+    assert_eq!(find_limit(), None, "the replica's marker exists");
+    fs::remove_dir_all(directory.path().join(format!("{LINEAGE}/verified"))).unwrap();
+    assert_eq!(find_limit(), Some(1));
+    flip_silently();
+    assert_eq!(find_limit(), None);
+    flip_silently();
+    assert_eq!(find_limit(), None, "the previous audit's marker exists");
+}
+
+#[test]
+fn object_overwritten_during_its_verification_gets_no_marker() {
+    let (directory, archive) = create_archive();
+    archive.create_object("7/object", vec![0; 1 << 20].into()).unwrap();
+    let result = mergeledger_storage::record_verification(&archive, "7/object", || {
+        flip_last_bit(&directory.path().join("7/object"), |_| SystemTime::UNIX_EPOCH);
+        archive.read_object("7/object")
+    });
+    assert!(result.is_ok());
+    assert_eq!(archive.list_objects("7/verified").unwrap(), []);
+}
+
+#[test]
+fn periodic_audit_deletes_a_large_checkpoint_overwritten_after_its_verification() {
+    let (directory, archive) = create_archive();
+    let point = write_chain(&archive, 3);
+    let (objects, shard) = (BackupObjects { archive: &archive, id: LINEAGE }, ShardId(0));
+    objects.write_checkpoint(shard, BlockNumber(2), vec![0; 1 << 20]).unwrap();
+    objects.verify_checkpoint(shard, BlockNumber(2)).unwrap();
+    let (_, ObjectEntry { name, version }) = &objects.list_checkpoint_entries(shard).unwrap()[0];
+    assert!(mergeledger_storage::has_verification_marker(&archive, name, *version));
+    flip_last_bit(&directory.path().join(name), |_| SystemTime::UNIX_EPOCH);
+    assert_eq!(find_periodic_limit(&mut Auditor::new(archive.clone(), LINEAGE), &point), None);
+    assert_eq!(objects.list_checkpoints(shard).unwrap(), []);
 }
 
 #[test]
@@ -127,9 +217,9 @@ fn saved_spans_that_are_out_of_order_are_discarded() {
 #[test]
 fn break_after_a_delayed_upload_requests_the_repair_of_that_object() {
     let (directory, archive) = create_archive();
-    let point = write_objects(&archive, 9, |block| block % 3 == 0);
+    let point = write_objects(&archive, (9, 1), |block| block % 3 == 0);
     fs::remove_file(get_object_path(directory.path(), 4)).unwrap();
-    write_objects(&archive, 7, |block| [3, 7].contains(&block));
+    write_objects(&archive, (7, 1), |block| [3, 7].contains(&block));
     let report = Auditor::new(archive, LINEAGE).audit_point(&point, false).unwrap();
     assert_eq!(report.breaks, [(ShardId(0), [4, 8].map(BlockNumber))]);
 }

@@ -22,6 +22,7 @@ mod object;
 mod reader;
 mod recovery;
 mod upload;
+mod verification;
 mod walk;
 
 pub(super) use self::catalog::{Catalog, CatalogDirectory, CatalogEntry};
@@ -39,4 +40,5 @@ pub use self::name::HistoryObjectId;
 pub use self::object::{HistoryObject, HistoryObjectHeader};
 pub(super) use self::recovery::{find_unindexed_ranges, open_catalog, open_retained_segments};
 pub use self::upload::{ArchiveStep, ArchiveTask};
+pub use self::verification::{has_verification_marker, record_verification};
 pub use self::walk::ChainWalker;

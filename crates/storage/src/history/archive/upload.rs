@@ -8,6 +8,7 @@ use mergeledger_types::{BlockNumber, Lineage};
 
 use super::name::HistoryObjectId;
 use super::object::{HistoryObject, encode_object};
+use super::verification::record_verification;
 use crate::history::ShardStore;
 use crate::history::block::EncodedBlock;
 use crate::history::export::{estimate_transfer_bytes, read_encoded_blocks};
@@ -54,9 +55,11 @@ impl ShardStore {
             return Ok(None);
         }
         let (name, mut corruption) = (id.to_name(), None);
+        let read_object =
+            || record_verification(archive, &name.0, || HistoryObject::read(archive, id));
         let compare_object = |object| self.compare_object(id, object, base, available_block);
         if proposed.is_some_and(|position| position.object_block > base.object_block) {
-            match HistoryObject::read(archive, id) {
+            match read_object() {
                 Ok(object) => return compare_object(object),
                 Err(error) if !task.may_rewrite_object || !error.is_object_loss() => {
                     return Err(error);
@@ -78,7 +81,7 @@ impl ShardStore {
             _ if corruption.is_some() => {}
             result => {
                 drop(blocks);
-                return result.and_then(|_| compare_object(HistoryObject::read(archive, id)?));
+                return result.and_then(|_| compare_object(read_object()?));
             }
         }
         let (bytes, object_hash) = encode_object(&name, last, base.object_hash, &blocks);
@@ -92,7 +95,7 @@ impl ShardStore {
             None => match archive.create_object(&name.0, bytes) {
                 Ok(()) => Ok(step),
                 Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
-                    compare_object(HistoryObject::read(archive, id)?)
+                    compare_object(read_object()?)
                 }
                 Err(error) => Err(name.create_error(ArchiveFailure::Unavailable(error))),
             },
