@@ -257,7 +257,8 @@ fn bootstrap_continues_an_interrupted_restore() {
     let archive = get_archive_path(&origin);
 
     // A restore blocks when it opens a FIFO, after it has written other shards.
-    let (path, bytes) = read_files(&archive).pop_last().unwrap();
+    let mut files = read_files(&archive).into_iter();
+    let (path, bytes) = files.rfind(|(path, _)| path.iter().any(|name| name == "history")).unwrap();
     fs::remove_file(&path).unwrap();
     assert!(Command::new("mkfifo").arg(&path).status().unwrap().success());
     let cluster = TestCluster::create_directory();
