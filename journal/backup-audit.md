@@ -39,6 +39,9 @@ guess. On 16 machines, 16 bytes of a shard's newest object were overwritten befo
 The verifier gets the version before and after its read. A checkpoint's uploader reads it back for the same purpose; periodic audits used to skip large checkpoints.
 A missing marker only costs a read, so nodes of 0.2.0 and failed requests need no special case. The price is one paced read of an older archive.
 
+Three nodes archived 20,000 payments/s to MinIO, and the newest object (2.7 MB) was overwritten 1 s after it appeared. One run each. Without markers, it was still corrupt and
+called restorable after 35 s. With them, it was repaired after 10 s.
+
 ## A lost archive
 
 A new chain under a new name was the first plan. Every catalog entry and cursor names the old one, and the sequencer's state cannot
