@@ -45,6 +45,8 @@ fn create_store(disk: Arc<dyn Disk>) -> Store {
     let options = HistoryOptions {
         flush_operation_count: 1,
         recent_block_count: 1,
+        // With more memory, a small run gets a larger filter of the same format.
+        index_memory_bytes: 2048,
         ..HistoryOptions::default()
     };
     Store::new(disk, options)
