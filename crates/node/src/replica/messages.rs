@@ -95,8 +95,15 @@ impl Replica {
     }
 
     fn handle_block_request(&mut self, from: NodeId, request: BlockRequest, context: &mut Context) {
-        // Without the first block, the sibling executes it or copies a snapshot, and then needs the rest.
-        self.log_leases.renew_lease(context.now, from, request.first_block);
+        // Without the first block, a sibling within its execution slack executes it, and needs the
+        // rest. Any other copies a snapshot, which has its own lease.
+        let oldest_block = context.feed.watermark.saturating_sub(context.get_execution_slack());
+        let leased_block = if self.log.has_block(request.first_block) {
+            request.first_block
+        } else {
+            request.first_block.max(oldest_block)
+        };
+        self.log_leases.renew_lease(context.now, from, leased_block);
         if self.sibling_requests.queue_block_request(
             from,
             request,

@@ -100,6 +100,29 @@ fn sibling_retains_no_log_beyond_the_lease_limit() {
     });
 }
 
+/// Each shard that waits for its turn to copy a snapshot keeps requesting the first block.
+#[test]
+fn requests_for_recycled_blocks_do_not_stop_log_recycling() {
+    let create_transfer_parameters = |seed| {
+        let mut limits = create_parameters(seed).limits;
+        (limits.leased_log_bytes, limits.max_snapshot_transfer_count) = (4 << 30, 1);
+        ClusterParameters { limits, ..ClusterParameters::new(3, 3, 24, seed) }
+    };
+    run_custom_scenario(create_transfer_parameters, |ledger| {
+        let node = NodeId(3);
+        ledger.cluster.apply_to_node(node, NodeAction::EmptyDisk);
+        ledger.run_load(Duration::from_secs(5));
+        let slow_recovery = NodeAction::SetLaneDelay(Lane::Recovery, Duration::from_secs(1));
+        ledger.cluster.apply_to_node(node, slow_recovery);
+        ledger.cluster.apply_to_node(node, NodeAction::Start);
+        ledger.run_load(Duration::from_secs(8));
+        let first_segment = list_log_segments(&ledger.cluster, WRITER).remove(0);
+        ledger.cluster.wait_until("the log is recycled", Duration::from_secs(45), |cluster| {
+            !list_log_segments(cluster, WRITER).contains(&first_segment)
+        });
+    });
+}
+
 #[test]
 fn full_disk_recycles_its_retained_log_without_a_further_checkpoint() {
     let create_retaining_parameters = |seed| ClusterParameters {
