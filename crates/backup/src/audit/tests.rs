@@ -179,6 +179,20 @@ fn requested_audit_finds_corruption_that_keeps_size_and_modification_time() {
 }
 
 #[test]
+fn failed_verification_makes_the_next_audit_find_silent_corruption() {
+    let (directory, archive) = create_archive();
+    let point = write_large_chain(&archive, 2);
+    let target =
+        crate::RestoreTarget { url: archive.get_url().clone(), lineage: None, block: None };
+    let mut auditor = Auditor::new(archive, LINEAGE);
+    flip_last_bit(&get_object_path(directory.path(), 1), |time| time);
+    assert_eq!(find_periodic_limit(&mut auditor, &point), None);
+    assert_eq!(crate::verify_backup(&target, |_, _| ()).unwrap().errors.len(), 1);
+    let report = auditor.audit_point(&point, false).unwrap();
+    assert_eq!(report.breaks, [(ShardId(0), [BlockNumber(1); 2])]);
+}
+
+#[test]
 fn next_leader_reads_only_the_spans_whose_listing_has_changed() {
     let (directory, archive) = create_archive();
     let point = write_chain(&archive, 520);

@@ -67,19 +67,6 @@ fn backup_repairs_missing_and_corrupt_objects_before_it_succeeds() {
 }
 
 #[test]
-fn failed_verification_causes_the_repair_of_silent_corruption() {
-    let cluster = TestCluster::start("--shards 1 --block-interval 50ms --archive archive");
-    extend_history(&cluster, 1, 20);
-    // Only a requested audit reads an unchanged object, and the scrub has passed this one.
-    let path = &list_objects(&cluster, "history")[0];
-    let (bytes, time) = (fs::read(path).unwrap(), fs::metadata(path).unwrap().modified().unwrap());
-    flip_last_bit(path);
-    fs::File::open(path).unwrap().set_modified(time).unwrap();
-    cluster.run_text("backup verify", 1);
-    wait_until("the object is repaired", || fs::read(path).unwrap() == bytes);
-}
-
-#[test]
 fn emptied_archive_is_started_again() {
     let origin = TestCluster::start(&format!("{SMALL_CLUSTER} --archive archive"));
     extend_history(&origin, 1, 20);

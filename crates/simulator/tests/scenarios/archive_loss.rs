@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use mergeledger_node::NodeLimits;
 use mergeledger_node::planted_bugs::{PlantedBug, plant_bug};
 use mergeledger_protocol::config::AdminCommand;
 use mergeledger_simulator::{
@@ -124,29 +125,33 @@ fn removed_node_repairs_the_archive_with_the_last_copy() {
 
 #[test]
 fn node_that_was_down_during_its_move_repairs_the_archive_from_its_log() {
-    assert_moved_log_repairs_archive(8, |_, _| ());
+    assert_moved_log_repairs_archive(|_| (), |_, _| ());
 }
 
 #[test]
 fn moved_replica_with_segments_after_its_checkpoint_repairs_the_archive_from_its_log() {
-    // The last 40 payments stay below this threshold.
-    assert_moved_log_repairs_archive(200, |ledger, holder| {
+    let set_limits = |limits: &mut NodeLimits| {
+        // The last 40 payments stay below this threshold.
+        limits.history.flush_operation_count = 100;
+        (limits.checkpoint_log_bytes, limits.max_checkpoint_interval) = (1 << 30, TIMEOUT * 2);
+    };
+    assert_moved_log_repairs_archive(set_limits, |ledger, holder| {
         // Within its limit, a node writes segments without a checkpoint.
         restart_with_limit(&mut ledger.cluster, holder, LARGE_LIMIT);
-        ledger.decide_operations(create_skewed_payments(ledger, 1000, 0));
-        ledger.cluster.run_for(Duration::from_secs(1));
+        ledger.decide_operations(create_skewed_payments(ledger, 2000, 0));
+        ledger.cluster.run_for(Duration::from_secs(3));
     });
 }
 
 /// `prepare_holder` gets the node whose log will have the last copy of an object's blocks.
 fn assert_moved_log_repairs_archive(
-    flush_operation_count: usize,
+    set_limits: fn(&mut NodeLimits),
     prepare_holder: impl Fn(&mut Ledger, NodeId) + Sync,
 ) {
     let create_parameters = |seed| {
         let mut parameters = create_unscrubbed_parameters(seed, Some(1));
         parameters.limits.sequencer.rereplication_timeout = Duration::from_secs(5);
-        parameters.limits.history.flush_operation_count = flush_operation_count;
+        set_limits(&mut parameters.limits);
         parameters
     };
     run_custom_scenario(create_parameters, |ledger| {
