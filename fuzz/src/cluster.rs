@@ -92,7 +92,8 @@ impl Cluster {
 
     pub fn send_request_frame(&mut self, role: Role, frame: RequestFrame) {
         let principal = Principal::Client { name: "client".into(), role };
-        self.nodes[0].handle_request_frame(self.now, 0, &principal, frame);
+        // As in the server, a connection has only one principal.
+        self.nodes[0].handle_request_frame(self.now, role as u64, &principal, frame);
     }
 
     fn inject_due_frame(&mut self) {
