@@ -29,3 +29,38 @@ These runs used local processes on an overloaded machine, with clients of 0.2.0,
 With 27 nodes, latency reached seconds, which we first blamed on the missing hubs. Side by side, though, a cluster of 0.2.0 had a
 p50 of 5.3 s and one of 0.3.0 4.6 s, with CPU times within 3%. So these runs say nothing about latency during an upgrade.
 A later run with 27 nodes and less competing load had a p50 of 268 ms. While the first row restarted, one second had a p99 of 1.8 s.
+
+## The release check of 0.3.0
+
+The new build was f0c0c85. After each upgrade the cluster was healthy under rules version 3, and `audit --from-block 1` passed.
+
+**A row at a time.** Six local nodes of 0.2.0 had an archive and local deletion. Their clients, gateway and indexer stayed at 0.2.0. No outcome was unknown, and `check` found no violation.
+
+| Traffic | Order and faults | Payments | Longest commit gap |
+| --- | --- | --- | --- |
+| `contended` | The leader's row first; six pauses of the leader | 500,000 | 641 ms |
+| `random-ids`, through the gateway | The leader's row last | 300,000 | 604 ms |
+| `peak` | The only upgraded row was down for 45 s, so old nodes alone extended the archive | 300,000 | 612 ms |
+
+**All nodes at once, under `contended` load.** The power losses dropped the unsynced writes of three VMs, while a fourth recorded the answers.
+
+| From | Stop | Compared with the new export | Missing or changed |
+| --- | --- | --- | --- |
+| 0.1.0 | Clean, six local nodes | 245,268 rows of an earlier export | 0 |
+| 0.2.0 | The same | 245,102 rows | 0 |
+| 0.1.0 | Power loss | 152,458 recorded answers | 0 |
+| 0.2.0 | Power loss | 383,992 recorded answers | 0 |
+
+In the last run, `check` first reported 15,733 violations. The outage lasted over three minutes, so the `bench` of 0.2.0 gave up, and its history lacked
+711 operations that the restarted ledger decided. With their 463 commits added from the export, there were none. `check` does not notice that a history is incomplete.
+
+**Stored data and programs.**
+
+- A backup of 0.2.0 restored with equal balances and payments. Its SQLite and ClickHouse indexes gave equal statements, and took new payments.
+- Export cursors of both releases resumed, and gave as many payments as a whole export.
+- Their documented commands for accounts, payments, imports, exports, tokens, certificates, statements, traces and node changes ran on the upgraded clusters.
+  So did their `curl` and Python examples, and the recipes, with the old Python clients. `node declare-lost` and a backup from data directories were not run.
+- Their Python test suites pass 18 of 19 and 32 of 33 tests against the new binary. Both failures are OpenAPI fuzzers that reach routes which those releases lacked.
+
+**Fuzzing.** Ten targets ran for three minutes each, with 8,893 inputs (`sequencer_message`) to 8.2M (`batch`), and found no fault in the product.
+The one panic came from the harness, which used a connection with two roles.
