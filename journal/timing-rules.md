@@ -22,6 +22,7 @@ the sequencer or the client that passes with every rule on, and fails without th
 | | A late request starts probes | 1.5 intervals + 100 ms | `batches_that_a_healthy_looking_node_loses_are_resent` |
 | | `ROUTINE_PROBE_INTERVAL` | 3 s | `one_of_many_callers_probes_with_its_first_read_after_an_idle_period` |
 | | `RECONNECT_TIMEOUT` | 3 s | `half_open_connections_are_replaced` |
+| | `MANY_CALLER_GRACE_PERIOD` | 500 ms | `one_of_many_callers_stays_at_a_node_that_answers_late` |
 | | `MAX_CONGESTION_DELAY` | 1 s | `delays_that_several_rows_show_cause_no_further_resends` |
 | | `MAX_RECOVERY_PROBE_DELAY` | 100 ms | `suspected_node_gets_no_traffic_while_its_link_stays_slow` |
 | | `MIN_RECOVERY_DURATION` | 2 s | `node_gets_traffic_again_only_after_steady_probes` |
@@ -80,6 +81,7 @@ new proposals. A leader that proposed in every poll then never had a successor w
 | `SEQUENCER_DELAY` | 12 ms | `short_and_long_blocks_take_the_offered_load_from_the_start` |
 | `PARTIAL_REPORT_INTERVAL` | 10 ms | `emptied_node_recovers_under_load_with_one_snapshot_per_shard` |
 | The advance flush | Interval / 5 | `late_report_delays_only_the_newest_batches` |
+| `max_hold_time` of a response frame | Up to a control period | `slow_node_does_not_multiply_the_frames_of_many_callers` |
 | `credit_lifetime` | 1 s | `backlog_of_a_halt_drains_at_the_capacity` |
 | `shared_block_latency` | 120 ms | `greedy_credential_does_not_delay_steady_traffic` |
 | The client's `MAX_EXTRA_DELAY` | 200 ms | `lookup_flood_during_an_outage_is_held_in_the_client` |
