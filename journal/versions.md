@@ -33,6 +33,7 @@ A later run with 27 nodes and less competing load had a p50 of 268 ms. While the
 ## The release check of 0.3.0
 
 The new build was f0c0c85. After each upgrade the cluster was healthy under rules version 3, and `audit --from-block 1` passed.
+The local upgrades, the restore and the indexes were repeated with 4e007bc, with the same results and a longest commit gap of 791 ms.
 
 **A row at a time.** Six local nodes of 0.2.0 had an archive and local deletion. Their clients, gateway and indexer stayed at 0.2.0. No outcome was unknown, and `check` found no violation.
 
