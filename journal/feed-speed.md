@@ -52,6 +52,16 @@ of them, and inserts 33%. Both were reduced. Single runs of 50 or 60 s on that V
 Native alone took the server's time for inserts of 32M synthetic payments from 45 to 34 s, and added 5 s in the indexer. Larger parts need
 fewer merges, but a batch lasts as long as one insert, and the lag is about two batches. Vertical merges saved 7%, within the noise.
 
+On other VMs, with 40M accounts (`981ab1c`), one of three runs still fell behind, without steal time. The limits are 5 s and 10%.
+
+| Run of 60 s on new processes | 1 | 2 | 3 |
+| --- | --- | --- | --- |
+| Highest lag | **7.6 s**, growing | 3.2 s | 3.4 s |
+| CPU seconds of ClickHouse; of the indexer, with the accounts' creation | 509; 102 | 460; 101 | 446; 101 |
+| The ledger's p99; in the next 40 s without the indexer, ms | **369**; 322 | **455**; 334 | 328; 301 |
+
+So the p99 was 9 to 36% higher with the indexer. It always ran first, and this time there was no control for that order.
+
 Not tried: overlapping batches, which would allow larger inserts at the same lag.
 
 ## Memory

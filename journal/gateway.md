@@ -68,5 +68,8 @@ Payments that wait for the archive would hold a window, and a window depends on 
 It exempts each payment's first leg, so plain payments are not limited. The last row's gain is within the noise. A low priority
 for all HTTP threads gains more, but may delay small requests and health checks on a busy node, which was not measured.
 
+On 16 one-core VMs with 40M accounts (`981ab1c`), with each connection at another node, the p99 went from 242, 256 and 240 ms to 313, 375 and 305 ms.
+The token committed about 105,000 payments per second. The first two runs ended before their verification.
+
 **Open.** Batches of 100,000 plain payments give 569 ms (676 in 0.2.0). A separate gateway does not know the cluster's cores, and
 does not pace. Both need admission to limit a burst after idle blocks.

@@ -65,5 +65,5 @@ then dirties a page of its own; this was not profiled.
 
 ## Not measured
 
-Cold reads. The SQL without samples and audits was also run on the engine of ClickHouse 26.12, but only 18.16 was tested as a server.
+Cold reads. `measure_clickhouse`, with its inserts and audit, was also run on the engine of ClickHouse 26.12, but only 18.16 was tested as a server.
 [Feed speed](feed-speed.md) has the runs on separate machines, and [index integrity](index-integrity.md) the detection of lost rows.

@@ -65,6 +65,24 @@ so it now exempts a node that has fallen silent.
 My first guess was that A alone was the regression. Sending all of a client's shards to one node, which forwards them, would save four fifths
 of the frames, but add a copy of every payment; it was not built.
 
+### On contended hosts
+
+The fix did not hold on the next 16 VMs, with 40M accounts (`981ab1c`), while about 200 VMs were running. Runs of 20 s at 2M/s, on new processes:
+
+| | 1 | 2 | 3 | Release 0.2.0 |
+| --- | --- | --- | --- | --- |
+| 500 clients: p99, ms | 8,094 | 1,130 | 9,830 | 7,930 |
+| Committed per second | 1.59M | 1.98M | 1.72M | 1.69M |
+| Highest steal time of a node | 26% | 14% | 21% | 19% |
+| Then 2,000 HTTPS connections: p99, ms | 1,475 | 1,991 | 367 | Not finished |
+| Their longest wait for a free connection, ms | 1,271 | 1,876 | 483 | |
+
+So the collapse is no regression. In both tables it happened exactly in the runs with a steal time of 17% or more, but a busier VM may also show more
+steal time. These runs also had more accounts, a larger admission window and the narrower D, and I did not separate those causes.
+
+The connections sent batches of 300 to three gateways, each on its generator's 8-core VM. They carry 2M/s only while the mean latency is under 300 ms,
+so they hardly drain a backlog. On the earlier VMs, with 4M accounts, they had 311 ms.
+
 ## Open
 
 In the run at load 99, the admission limit fell from 20M to its minimum before the pause, and stayed there. With 12 clients at the same
