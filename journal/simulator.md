@@ -225,6 +225,7 @@ Any change reshuffles the seeds, so a seed that passes again proves little. Thes
 | 612149 | A request for a proxy arrived seconds late, and its answer replaced a working proxy. | A node keeps its proxy until it expires. | `answer_to_a_delayed_request_replaces_only_an_expired_proxy` |
 | 1600739 | A silent node had its row's only substitution, so a slow one reported no lag. | Silent and slow nodes have separate limits. | `slow_node_is_substituted_beside_a_silent_node_of_its_row` |
 | 804191 | A row [kept pace 63 blocks behind](followers.md). | | |
+| 84694, at `f0c0c85` | The fix of 804191 let a new replica's request for the first block lease the whole log, so a series of moves stopped recycling. | Such a lease covers only the execution slack. | `requests_for_recycled_blocks_do_not_stop_log_recycling` |
 | 37042 | A [stale upload](archive-repair.md) broke the archive's chain. | | |
 
 ### Finding rarer causes
@@ -246,7 +247,17 @@ of the partial report, so no node reported (`nodes_report_although_log_writes_ou
 
 Two attempts failed. Exempting failover from a merely slow node from the budget resent a batch too often when every node lost it. And a temporary
 build that ran twelve outages per seed first failed 1 seed in 159, because healing does not end a disk job in flight: the next outage then impaired a majority.
-It waited 4.8 s between outages from then on. A normal run could meet the same overlap after its faults, but no examined trace did.
+It waited 4.8 s between outages from then on.
+
+### Causes that remain
+
+No seed is known to fail by these, but each can exceed a limit.
+
+| Seed | Of the limit | Cause |
+| --- | --- | --- |
+| 97557 with `--archive-loss`, at `4ebdc3d` | 97% | A machine that is 3,871 times slower holds the rest of a batch, which waits for the archive. The client moves such a batch only if its node stops serving. |
+| 39081, likewise | 73% | An archive read that began under a fault outlasts the healing, and holds its lane during the outage. |
+| 40109408, 40342540, 42147291, just before `ee3f4a8` | 67 to 89% | Raft messages that were delayed by up to 5 s count as signs of life, and postpone an election. Ignoring overtaken appends brought two of these to 10%, and is not committed. The third probably needs the same for responses. |
 
 ### Sweeps
 
@@ -259,5 +270,10 @@ It waited 4.8 s between outages from then on. A normal run could meet the same o
 | `6c9aef0` | Up to twelve outages each; 786 seeds with short blocks | About 11,000 | 1 | 10 |
 | `84ac992` | `--archive-loss` | 25,000, and three unfinished ranges | 0 | 1 |
 | `3c74797`, `3a7c395`, `615310c` | Plain, `--archive-loss` and short blocks | 19,733 | 1: a read of the archive at a slow node | 0 |
-| `e96700b`, with the last fix | Up to twelve outages each | 5,010 | 0 | 0 |
+| `e96700b`, with `057d85d` | Up to twelve outages each | 5,010 | 0 | 0 |
 | The same | `--archive-loss` | 40,000 | 0 | 0 |
+| `f0c0c85` | 100,000 plain, and 50,000 with `--archive-loss` | 150,000 | 1: 84694 | 1 |
+| The same | `--archive-loss` with short blocks | 3,429 | 0 | 3 |
+| Just before `ee3f4a8` | Outages with short blocks, after delays of up to 5 s | 617 | 0 | 3 |
+| **`4ebdc3d`** | **Plain, from 0** | **200,000** | **0** | 0 |
+| **`4ebdc3d`** | **`--archive-loss`, 0 to 100,000 without 66,666 to 77,777** | **88,889** | **0** | 2 |
