@@ -116,6 +116,35 @@ A client probed a node only after a request was late, and so left it after about
 Offered 7M/s, those VMs committed 3.33 and 3.61M/s with these probes, and 3.48 and 3.92M/s without. So a client probes frequently only while it has spare credit.
 The shorter election timeout caused no election in those runs.
 
+## Faults on separate machines
+
+`981ab1c` on 16 one-core VMs, `peak` with 40M accounts, on new processes. Every run was verified. These VMs were slower than those above: offered 3.33M/s, they committed
+2.34, 2.60 and 2.79M/s. So 2.45M/s was about 95% of their capacity, and 1.82M/s about 70%. Cells are the worst second's p99 in ms, for payments / reads.
+
+| Fault | 1.82M/s, two runs | 2.45M/s, three runs |
+| --- | --- | --- |
+| A node is paused for 10 s | 365 / 176; 365 / 163 | Overloaded before; 5,407 / 639 after it resumed; 516 / 264 |
+| It serves again after | 3.7 s; 3.1 s | 3.9 s; 6.0 s; 5.4 s |
+| Its sibling is killed 12 to 15 s after it resumed | 471 / 451; 463 / 365 | 647 / 545; 518 / 836; 483 / 379 |
+| Then the leader is paused | 487 / 193; 504 / 179 | 627 / 444; 565 / 578; 618 / 229 |
+| Then the leader is killed | 455 / 110; 418 / 134 | 655 / 167; 524 / 276; 655 / 132 |
+| A node is isolated for 3 s | Not run | 1,647 / 967; not run; 451 / 455 |
+| The leader is isolated | Not run | Only during the overload |
+
+At 2.47M/s without a fault, p99 was 346 and 362 ms, and no replica was more than 4 blocks behind. With 60% steal on one node, 3M/s offered committed 2.01, 2.02 and 2.97M/s,
+the last at a p99 of 872 ms. On the faster VMs an earlier build, with 4M accounts, held it at 545 ms. There is no comparison with 0.2.0 on these machines.
+
+Under overload, three slow siblings took turns as followers every second or two, because a follower counts as the faster sibling. In one seed of the load model
+with such siblings, 2.96M/s commit, and 3.12M/s if two siblings must be faster. That is open.
+
+24 eight-core VMs ran only a build before the last catch-up changes, with four siblings per row, once each:
+
+| Run | Result |
+| --- | --- |
+| 28M/s, 10M accounts, 60% steal on one node per row | Held, at a p99 of 428 ms. The capacity of these VMs was not measured. |
+| 23M/s, 40M accounts: a pause of 2 s; the leader's; a pause of 10 s | Worst second 684; 330; 348 ms. The last node served 3.2 s after it resumed. |
+| The same run: a kill 12 s later | **Commits paused for up to 3.7 s**, and p99 reached 13.8 s. The VM with 42% steal was 60 blocks behind, and was probably needed. |
+
 ## What failed
 
 - **A rule in the follower to execute a disputed block.** Its planted bug went undetected: the held watermark already triggers the follower's timeout. The rule was deleted.
