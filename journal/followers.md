@@ -118,7 +118,8 @@ The shorter election timeout caused no election in those runs.
 
 ## Faults on separate machines
 
-`981ab1c` on 16 one-core VMs, `peak` with 40M accounts, on new processes. Every run was verified. These VMs were slower than those above: offered 3.33M/s, they committed
+`981ab1c` on 16 one-core VMs, `peak` with 40M accounts, on new processes. The listed runs were verified. A third run at 1.82M/s is void: the script of the next run started early,
+and deleted its data directories. These VMs were slower than those above: offered 3.33M/s, they committed
 2.34, 2.60 and 2.79M/s. So 2.45M/s was about 95% of their capacity, and 1.82M/s about 70%. Cells are the worst second's p99 in ms, for payments / reads.
 
 | Fault | 1.82M/s, two runs | 2.45M/s, three runs |
