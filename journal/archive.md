@@ -114,9 +114,70 @@ A submission's timeout stays exact, because a gateway's limits depend on it. `im
 Rejected: a heartbeat per waiting batch, which would be about 400,000 batches after 30 s of an outage at 2M/s. And an immediate `unknown`, because a sibling
 may still have the blocks.
 
+## Pacing
+
+Uploads, verifications and the reads before a deletion transferred whole objects in bursts, on the core that also decides blocks.
+They are now paced at 24 MiB/s per core, and read ranges of 1 MiB. A node runs one deletion at a time, until its history is 1.5 times the limit.
+
+One running cluster at 2M/s alternated between the variants every 40 s. Later rounds include deletions.
+
+| Median of the per-second p99, in ms | Round 1 | 2 | 3 | 4 |
+| --- | --- | --- | --- | --- |
+| Unpaced | 319 | 358 | 455 | 408 |
+| Paced | 303 | 336 | 367 | 324 |
+| Paced, and background threads at niceness 19 | 307 | 328 | 340 | 338 |
+
+Niceness 19 was inconclusive with `random-ids` too, and was not adopted. Pacing has a cost: deletion falls behind if the archive is slow.
+
+Related changes: small index runs have filters of 28 bits per ID, ID filters are deferred during a snapshot transfer, and the snapshot throttle
+does not fall below the log's rate.
+
+## Second long runs
+
+Commit `981ab1c`, one run each. 16 one-core VMs, 40M accounts, 2 GiB of local history, and MinIO on six or seven two-core VMs. 150 to 208 VMs shared the hosts.
+Steal time reached 16% on nodes, and 44% of a core on MinIO, which was nearly saturated. **Both rates are below those of the
+[first runs](#long-runs-on-16-machines). The runs do not separate that contention from a regression.**
+
+| | Target | Measured |
+| --- | --- | --- |
+| `peak` for 30 minutes | 2M/s, p99 400 ms | **1.86M/s, and a p99 of 137 s** from the backlog. No violation or unknown outcome. The first five minutes held 2M/s, with a median per-second p99 of 328 to 360 ms. |
+| Memory, disk and files per node | Flat | 2.3 GiB. **From 3.0–3.4 to 3.9–4.9 GiB, and from 122–157 to 197–264 files.** |
+| The first minute, afterwards | Exact | An identical export of 120M rows in 89 s (60 s from local history). 600,000 sampled IDs replayed exactly in 88 s. |
+| The archive's cost | 10% of capacity | **Not compared.** Profiles suggest 15% of the CPU time. |
+| A restart afterwards | 10 s under load | 9.3 s, **without load** |
+| An empty disk afterwards, at 1.98M/s | 60 s | **Not shown.** The sequencer routed to the node after 45 s, and substituted it intermittently for 53 s more. A `/readyz` probe recorded no success within 4 minutes, in which further moves began. The cause is not established. |
+| Both with a tenth of the history; growth from 12 to 24 | | **Not run.** The preceding shrink to 12 was unfinished after 3 minutes, beside the export and the replay. |
+| `random-ids` for 25 minutes | 2M/s | **1.38M/s,** with 236,997 unknown outcomes. Its verification was interrupted. |
+| All nodes destroyed at 1M/s, and restored into 12 | 180 s | **190 s,** with nodes 65% idle. It lost the last 12 s. The export, all 40M balances and 132,591 replayed IDs were exact. |
+
+During `peak`, nodes were 25 to 45% idle, the process took 20 to 30% and the kernel 30 to 35%. Three or four nodes were substituted at a time.
+The archive was about 22 of a node's 48 MB/s of traffic. Next: repeat on otherwise idle hosts, share one replica's verification before a deletion, and run more
+paced deletions at once.
+
+Earlier builds, with 9 to 13 minutes of history, served 62 s after an empty disk, and grew from 12 to 24 nodes in 56 s at 1.1M/s.
+
+**Past the filters' memory.** Three one-core VMs whose 16 MiB hold about 10M IDs. Closed loop, 4M accounts, no archive, no violation:
+
+| Random IDs, in millions | 10 | 20 | 30 | 40 | 60 | 80 | 100 | 120 | 150 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Thousands per second, over the preceding 10M | 714 | 435 | 303 | 256 | 213 | 189 | 141 | 137 | 102 |
+
+The rate does not level off. Disk reads rose from 2,300 to 9,000 per second as the index left the page cache, and merges from 9 to about 20% of the CPU time.
+At the end, 300,000 time-ordered IDs per second had a p99 of 492 ms beside 58,000 random ones, and 100,000 had 285 ms.
+
+**A faulty archive,** on one machine:
+
+| Fault | Old payments | New payments |
+| --- | --- | --- |
+| 0.5 s per request | An identical export of 2M rows in 108 s, and 3,333 exact replays in 115 s | p99 237 ms at 50,000/s |
+| Half of the requests get 503 | Exact too, in 92 s and 64 s | p99 230 ms |
+| Stopped for 120 s under `bursts` at 200,000/s | 572,000 of 2.3M repeats were unknown. No violation. | All 44M were sent, with a p99 of 594 ms. The lag fell to 10 s within 20 s. |
+
+Opening a day's history, 18,060 files, took 1.1 s in a debug build.
+
 ## Long runs on 16 machines
 
-16 one-core VMs, 40M accounts, 2 GiB of local history each. The archive was MinIO on five or six two-core VMs, which were saturated. One run each. The
+These first runs preceded the changes above. 16 one-core VMs, 40M accounts, 2 GiB of local history each. The archive was MinIO on five or six two-core VMs, which were saturated. One run each. The
 build still moved replicas away from slow nodes, and its allocator's first arena added 1 GiB of resident memory.
 
 **`peak` at 2M/s for 30 minutes** committed 1.98M/s, with no violation and no unknown outcome, and archived 114 GB.
