@@ -190,43 +190,71 @@ Use [gateways](../docs/api.md) for more than about 300 callers.
 
 ## Release 0.3.0
 
-[The performance page](../docs/performance.md#separate-machines) has the method and every run of 60 s at `10bdb22`. A target of capacity is met only if each
-of three runs sustains it. Most rates were offered 2 to 10% above their target, and the target itself was not then run.
-(a) marks an earlier build on 24 x 8 with 192 shards. No later commit than `10bdb22` was timed at capacity.
+[The performance page](../docs/performance.md#separate-machines) has the method and every run of 60 s at `981ab1c`. A target of capacity is met only if each
+of three runs sustains it. (a) marks an earlier build.
 
 | Target | Figure | Result |
 | --- | --- | --- |
-| 16 x 1, `peak` 5M/s | 3.5M/s in two runs; 4M/s for 12 s; 4.59M/s committed of 5M/s | Missed |
-| 16 x 1, `contended` 1.75M/s | 1.25M/s in one of two runs; 1.5M/s for 12 s | Missed |
-| `contended` under 3x the cost of `peak` | 3.1x | Missed |
-| 16 x 1, `checkout`, `pools`, `bursts`, `random-ids` 2.5M/s | p99 289 to 336 ms | Met in one run of 12 s each |
-| 12 x 8, 20M/s and 7M/s | 12.8 to 15.2M/s committed; 6M/s sustained once | Both missed |
-| 24 x 8, 35M/s and 12M/s | 36M/s in one of three runs; 13M/s in two of three | Both missed |
-| 48 x 8, 60M/s and 22M/s | 66M/s in two of three runs; 22.0M/s committed at 590 ms in one of two | Both missed |
-| 96 x 8, 100M/s and 36M/s | 98.9 to 100.9M/s committed at 502 to 1,909 ms; 27.9M/s at 545 ms for 12 s | Both missed |
-| 48 x 1, 192 x 1, 576 x 1; online growth from 12 to 48 | | Not run |
-| 1.6x per doubling, by the best runs | `peak` 2.3x, 1.8x, 1.5x; `contended` 2.0x, 1.8x, 1.3x | Missed from 48 to 96 |
+| 16 x 1, `peak` 5M/s and `contended` 1.75M/s | 3.1M/s and 0.92M/s, twice each | Both missed |
+| `contended` under 3x the cost of `peak` | 2.7x on nine local nodes; 3.4x by saturated rates on 16 x 1 | Missed on 16 x 1 |
+| 16 x 1, `checkout`, `pools`, `bursts`, `random-ids` 2.5M/s | Sustained in 2 of 3, 2 of 3, 0 of 2 and 1 of 2 runs | Missed |
+| 12 x 8, 20M/s and 7M/s | 11.5M/s at 610 ms; 4.8M/s at 1,409 ms. On other VMs (a): 21M/s at 502 ms for 20 s; 7.05M/s at 397 ms for 12 s | Both missed |
+| 24 x 8, 35M/s and 12M/s | 22.8M/s and 7.9M/s, twice each | Both missed |
+| 48 x 8, 60M/s and 22M/s | 39.9M/s and 14.4M/s, once each | Both missed |
+| 96 x 8, 100M/s and 36M/s | 100.4M/s at 1,180 ms; 20.3M/s at 492 ms | Both missed |
+| 48 x 1, 11M/s and 4M/s | 8M/s for 10 s (a). A run of 60 s at 8M/s had no result when it was stopped after 96 s. `contended` committed 1.31M/s of 2.1M/s, and 0.4% of its outcomes were unknown | Both missed |
+| 192 x 1, 24M/s and 7M/s | 12M/s for 15 s; 1.7M/s and 2.1M/s, saturated | Both missed, and no better than 0.2.0 |
+| 576 x 1 | | Not run |
+| 1.6x per doubling, by the medians | `peak` 2.0x, 1.8x, 2.1x; `contended` 1.5x, 1.8x, 1.4x | Met for `peak` only |
 | `single-hot` and `pools` from 24 to 48 | On 24, 45M/s and 36M/s for 7 s (a) | Not run on 48 |
+| Growth from 12 to 48 at 800 ms, to 80% of a new cluster | 485 ms; then 47.2M/s at 598 ms for 12 s | Met in one run |
 | Busiest node's exchange bytes at most 2x the median's | 1.02x and 1.03x, in the simulator | Met |
-| 95% of capacity at 2x overload, at most 1.05 sends | 16 x 1: 3.62M/s and 1.30M/s, above the sustained rates. 24 x 8 (a): 96% and 94%. At most 1.03 sends | Met in single runs, except the 94% |
-| From idle to 90% of capacity, 500 ms from the third second | | Not run without a warm-up |
-| 16 x 1 hold 3M/s with 60% of one machine stolen | p99 463 ms, on an earlier build | Met |
-| 24 x 8 keep 85% with one such machine per row | 16.7M/s of 35.6M/s (a). Two of the three were siblings | Missed |
-| Pause, kill, isolate a node: 500 ms | 643, 426 and 668 ms, on 16 x 1 with 4M accounts | Two missed |
-| The same for the leader: 750 ms | 635, 578 and 958 ms | One missed |
-| A paused node serves within 10 s | 5.1 s | Met |
-| No replica over 2 s behind at 95% of capacity | | Not run |
-| An HTTP flood at most doubles the p99 | 422, 494 and 434 ms against a limit of 471 ms | Missed in one of three runs |
-| 500 Rust clients at 2M/s, 450 ms | 16 x 1: 8,126 ms. 24 x 8 (a): 383 ms | Missed on 16 x 1 |
-| 2,000 HTTP connections at 2M/s, 450 ms | 24 x 8: 643 ms | Missed |
-| 2M/s for 30 minutes with [the archive](archive.md), 500 ms | 1.98M/s at 537 ms | Missed |
-| `random-ids` with the archive | 1.71M/s | Missed |
-| The indexer keeps up | Lags of 1.4, 11.4, 2.8 and 2.8 s | Missed in one of four runs |
-| 15x TigerBeetle | 10 to 12x by CPU time, on an overloaded machine | Missed |
+| 95% of capacity at 2x overload, at most 1.05 sends | 16 x 1: 3.53, 3.33, 2.57M/s with 1.015, 1.029, 1.052 sends; `contended` 1.02 to 1.14M/s with at most 1.023. 24 x 8, once: 19.8M/s with 1.099; `contended` 10.6M/s with 1.021 | Missed for `peak` in two of four runs |
+| From idle to 90% of capacity, 500 ms from the third second | 16 x 1: 352, 360, 346 ms. 24 x 8: 366 ms | Met; one run on 24 x 8 |
+| 16 x 1 hold 3M/s with 60% of one machine stolen | 2.01, 2.02, 2.97M/s, on VMs that committed 2.3 to 2.8M/s without it | Missed |
+| 24 x 8 keep 85% with one such machine per row | 28M/s at 428 ms, with 10M accounts (a) | Not run on the final code |
+| [Pause, kill, isolate](followers.md#faults-on-separate-machines) a node: 500 ms | 16 x 1: 365 and 471 ms at most, in two runs. Isolation only at 95% of capacity: 1,647 and 451 ms | Two met; not run on 24 x 8 |
+| The same for the leader: 750 ms | 504 and 455 ms at most | Two met; isolation not run |
+| A paused node serves within 10 s | 3.1 to 6.0 s | Met |
+| No replica over 2 s behind at 95% of capacity | 4 blocks on 16 x 1 | Met; not run on 24 x 8 |
+| An HTTP flood at most doubles the p99 | 16 x 1: from about 245 ms to 313, 375 and 305 ms. 24 x 8: 274 ms | Met |
+| 500 Rust clients at 2M/s, 450 ms | 16 x 1: 8,094, 1,130, 9,830 ms. 24 x 8: 315 ms | Missed on 16 x 1 |
+| 2,000 HTTP connections at 2M/s, 450 ms | 16 x 1: 1,475, 1,991, 367 ms. 24 x 8: 289 ms | Missed on 16 x 1 |
+| 2M/s for 30 minutes with [the archive](archive.md), 400 ms | About 340 ms for five minutes; 1.86M/s overall | Missed |
+| Afterwards, a restart within 10 s and an empty disk within 60 s | 9.3 s; not serving after 4.5 minutes | Met; missed |
+| `random-ids` with the archive, 2M/s | 1.38M/s | Missed |
+| The indexer keeps up, at a cost of 10% in p99 | Lags of 7.6, 3.2 and 3.4 s; 15%, 36% and 9% | Missed in two of three runs |
+| 15x TigerBeetle | 11 to 12x by rate, and 9 to 10x by CPU time | Missed |
 
-On 24 x 8 at 25M/s, I paused one node for 10 s, and killed a node of another row 12 s after the first had resumed. Commits stopped for 9.5 s,
-and the backlog then drained below capacity. The timing fits a shard whose majority needed the follower that was still catching up
-([followers](followers.md)). I did not keep the nodes' logs, so that is an inference. [Spread siblings](replica-placement.md) make such a pair four times as likely.
+The first rates saturated every cluster but one. On 48 x 8, three siblings were among the slowest VMs, and took turns as the follower
+([next steps](scaling.md#eight-core-machines)).
 
-The saturated runs matter more than the good ones: on the same VMs, 24 x 8 committed 35.6M/s and then 27.1M/s. Other clusters were running
-on the hosts, but I have no steal times for those runs, so a slower state of the ledger itself is not excluded.
+### Other machines
+
+`10bdb22` ran by the same method on other VMs, for 60 s unless stated.
+
+| Machines x cores | Workload | Offered/s | Committed/s in each run | p99 in each run, ms |
+| --- | --- | --- | --- | --- |
+| 16 x 1 | `peak` | 3.5M | 3.46M, 3.46M | 352, 315 |
+| | `contended` | 1.25M | 1.05M, 1.20M | **12,780**, 315 |
+| 12 x 8 | `peak` | 16M; 20.3M | 12.8M; 15.2M | Saturated |
+| | `contended` | 6M; 7.4M | 5.7M; 6.1M | 369; saturated |
+| 24 x 8 | `peak` | 36M | 35.6M, 27.1M, 28.4M | 401, **19,792**, **17,957** |
+| | `contended` | 13M | 12.4M, 12.3M, 10.4M | 367, 483, **15,991** |
+| 48 x 8 | `peak` | 66M | 65.3M, 65.3M, 55.4M | 426, 461, **17,170** |
+| | `contended` | 23.2M | 22.0M, 18.0M | **590**, **16,646** |
+| 96 x 8 | `peak` | 102M | 100.9M, 98.9M, 100.6M | **502**, **1,909**, **655** |
+| | `contended`, 12 s | 30M; 37M | 27.9M; 20.4M | **545**; saturated |
+
+There, 0.2.0 committed 3.03M/s and 0.90M/s on 16 x 1, and 39.5M/s and 7.0M/s on 48 x 8.
+
+The later, lower figures could also be a regression. So I alternated the builds on the same machines:
+
+| Machines and load | `10bdb22` | `4e007bc` |
+| --- | --- | --- |
+| 16 x 1, `peak` 3.8M/s for 30 s: committed, M/s | 3.34, 3.76 | 3.60, 3.26 |
+| 16 x 1, `contended` 1.8M/s for 40 s | 1.14, 1.22 | 1.31, 1.16 |
+| Nine local nodes, `peak` 3M/s: CPU-s/M | 2.06, 2.00, 2.20 | 1.99, 2.04, 1.93 |
+| The same: p99, ms | 655, 586, 1,008 | 639, 774, 627 |
+
+They do not differ there. These two were not compared on eight-core machines.

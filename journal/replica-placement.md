@@ -75,3 +75,5 @@ while the other nine nodes were 70% idle. With 64 shards and 21M/s offered, in a
 On one core, each sibling costs frames. At 8M/s, the median core of 48 x 1 was 54% busy with four siblings per row, and 47% with one. Of 11M/s, they
 committed 9.3M/s and 10.7M/s. `init` cannot see the cores, so all rows now get two, which also halves the chance that two failures share a shard. Rows of 5 or 7 cannot form pairs, and up to 68% of their pairs would share a shard. On 16 x 1, four siblings gained nothing:
 3.46 and 3.31M/s committed, against 2.84 and 3.41M/s.
+
+On 48 x 8 with slow VMs, in single saturated runs, two siblings committed 43.8M/s of `peak` and 14.9M/s of `contended`. Four committed 36.4M/s and 16.1M/s.

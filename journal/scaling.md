@@ -144,9 +144,10 @@ Each mechanism was switched off alone on 48 eight-core VMs, with 240 shards and 
 The first step followed the start of the nodes, and includes the population of their heaps and the ramp of the [admission window](admission-window.md).
 Bulk connections and spread siblings remove the same limit, so the former gain nothing in a spread row. Rows under eight nodes are aligned.
 
-On 96 machines, the slowest node of a block takes twice the median's time for round 0. Next:
+On 96 machines, the slowest node of a block takes twice the median's time for round 0, and the median core is 48% busy. The hosts took up to 38%
+of single VMs' CPU time. On 48 machines, three such VMs were siblings, and took turns as the follower. Next:
 
-1. Record steal time beside the trace, and find out why the same VMs saturate in one run and not in the next.
-2. Build history off the execution path. It still runs between blocks.
-3. Let clients spill to a sibling when a node has no credit.
-4. Try more shards and spread siblings on 12 machines, which commit less per core than 24.
+1. Decide per shard who follows, so that slow siblings each shed part of their load and stop swapping the role.
+2. Cut fewer, larger blocks when a block's rounds outlast the interval. That limits `contended` on 96 machines.
+3. Let a lagging row replay the rounds that the fastest row has retained.
+4. Open the admission window faster. Its ramp raised the p99 at 100M/s from about 650 ms to 1,180 ms.
