@@ -511,3 +511,49 @@ the first fault. The shares of the device, the archive and the recorder's conten
 | `6c2ad1f` | A planted bug must match a shorter message. | Slightly weaker. |
 | `2f8b23f` | A planted bug must skip an entry in any seed, instead of in every seed. | **Weaker**, and the commit message does not say so. |
 | `d3db72b` | A diverged node need not stop if it installs more than ten snapshots. | **Weaker.** The fault models a persistent divergence, such as a faulty CPU, and that node now copies snapshots without ever stopping. |
+
+## Tenth round: incomplete
+
+**Only one fault run on separate machines took place, on `ff78805`, before the last fixes.** The runs of `peak`, `contended` and `pools`,
+the overload and the 48 machines are missing. So the votes of needed followers, the faster failover and the fixes below have had no such check.
+
+A model that wrote none of the code extended the ninth round's recorder by payments and reads through new Rust clients, balance exports and
+a restore. Its checker rejected 10 of 10 falsified records. The plan gained an outdated copy of the archive, and a partition of one row from the clients and the archive.
+
+The run had 16 one-core VMs, 4M accounts, `local_history_mib = 256`, and MinIO on six cores. In steps of 10 s, they sustained `bursts` at 2.19M/s, but
+not at 2.38M/s. The offered load was 70% of that. **It committed under 150,000/s after the first 80 s**, so the later faults met little load.
+
+| Record | Count |
+| --- | --- |
+| Faults during the 260 s; old objects deleted afterwards | 29; 10 |
+| Operation IDs; holds | 402,144; 968 |
+| Reads of 51 accounts; lookups; exported blocks | 21,232; 6,511; 50 |
+| Payments of `bench` | Not verified |
+| Violations of P1 to P6, F1 and the settlement limit; failed audits; panics | 0 |
+| Violations of the backup's promises | 2 |
+
+### Findings
+
+| Finding | Change, not checked again |
+| --- | --- |
+| An object was overwritten with 16 wrong bytes before its successor existed. `backup create` and `status` called later blocks restorable, but the restore and `backup verify` failed. The replicas still had the blocks. | `9af85c8` |
+| A restore point and two checkpoints were written into the outdated copy of the archive. | `261001b` |
+| After a power loss during a move, the source called its intact log corrupt. | `9ae8ef9` |
+| Once `bursts` repeated deleted IDs, the cluster checked only 300 to 780 of them per second, with MinIO at up to 85% CPU. `bench` then stalled and aborted. | `219b20f` keeps `bench` sending. Whether the client also stalls is unknown. |
+| The sibling of a very slow node was killed, and the ledger was `unavailable`, as in the ninth round. | `2f44a1b` |
+
+### Changed tests from `83cbef4` to `602b101`
+
+| Commits | Change | Assessment |
+| --- | --- | --- |
+| `0dc47f2` | Reverts `d3db72b`. | Identical to the original. |
+| `307d6d1` | Restores the assertion of `2f8b23f` for every seed. The stall must now exceed the ID window, and no snapshot ends it. | As strict. |
+| `a53b7f9`, `c98a269`, `02598f4`, `7b97cba`, `aca8311` | More cases, or a precondition that now holds. | Stricter. |
+| `5df9b18`, `8cd7a95`, `ec2048d`, `f49d3cd`, `91db010`, `8fc726e`, `8560333`, `9af85c8`, `ba692a2` | Inputs and expected values follow a new default or interface. | As strict. After `ba692a2`, the format's digest does not cover the larger filter. |
+| `2f77c8c` | Removes the test that two tied replicas continue. | Justified: it required a fork. |
+| `f2d35c0`, `5225754` | A limit rose from 1 s to 2 s, and route checks were dropped. | `b58892d` restores both, except that slow nodes may now be substituted too. |
+| `ff78805`, `981ab1c` | An overloaded block may take 4.5 intervals instead of 3. | **Weaker**, for the larger admission window. |
+| `219b20f` | `bench` does not resolve or compare the duplicates of `bursts` that time out. | **Weaker.** Its balance checksum still finds a double payment. |
+| `a9809b0` | The simulator walks the archive with the product's own code. | Less independent. It still compares every operation. |
+| `9ae8ef9` | Compares the repaired blocks, but puts the original object back if the repair ends earlier. | Stricter on content. Later checks no longer see missing empty blocks. |
+| `4e007bc` | An audit test replaces a new cluster test that passed without its fix. | Justified. The repair after a failed `backup verify` loses its cluster test. |
