@@ -221,7 +221,10 @@ of three runs sustains it. (a) marks an earlier build.
 | 500 Rust clients at 2M/s, 450 ms | 16 x 1: 8,094, 1,130, 9,830 ms. 24 x 8: 315 ms | Missed on 16 x 1 |
 | 2,000 HTTP connections at 2M/s, 450 ms | 16 x 1: 1,475, 1,991, 367 ms. 24 x 8: 289 ms | Missed on 16 x 1 |
 | 2M/s for 30 minutes with [the archive](archive.md), 400 ms | About 340 ms for five minutes; 1.86M/s overall | Missed |
-| Afterwards, a restart within 10 s and an empty disk within 60 s | 9.3 s; not serving after 4.5 minutes | Met; missed |
+| Afterwards, a restart within 10 s and an empty disk within 60 s | 9.3 s without load; not ready after 4 minutes | Not shown; missed |
+| Growth from 12 to 24 in 90 s; the archive costs 10% | 56 s (a) | Not run on the final code |
+| A restore of 40M accounts in 3 minutes | 190 s | Missed |
+| The same rate of random IDs at 3x and 10x the filters' memory | 280k/s and 141k/s | Missed |
 | `random-ids` with the archive, 2M/s | 1.38M/s | Missed |
 | The indexer keeps up, at a cost of 10% in p99 | Lags of 7.6, 3.2 and 3.4 s; 15%, 36% and 9% | Missed in two of three runs |
 | 15x TigerBeetle | 11 to 12x by rate, and 9 to 10x by CPU time | Missed |
