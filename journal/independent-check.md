@@ -557,3 +557,12 @@ not at 2.38M/s. The offered load was 70% of that. **It committed under 150,000/s
 | `a9809b0` | The simulator walks the archive with the product's own code. | Less independent. It still compares every operation. |
 | `9ae8ef9` | Compares the repaired blocks, but puts the original object back if the repair ends earlier. | Stricter on content. Later checks no longer see missing empty blocks. |
 | `4e007bc` | An audit test replaces a new cluster test that passed without its fix. | Justified. The repair after a failed `backup verify` loses its cluster test. |
+
+## Local check of `4e007bc`
+
+Another checker ran the same recorder for 120 s on nine local nodes, with a directory archive and 64 MiB of local history, beside `contended` at 200,000/s.
+The ten faults were three pauses, three kills, a rolled-back and an emptied disk, and a deleted and a corrupted object.
+
+There was no violation in 24M payments and 1.2M reads of `bench`, nor in the record of 234,825 IDs, 12,852 reads and 60,487 resent operations.
+`audit`, `backup create` and `backup verify` passed, and the emptied node was ready after 13 s. Both objects were repaired byte for byte,
+but only one of three replicas had the blocks of the deleted one. Partitions, power loss, S3, moves and a restore were not run.

@@ -259,5 +259,8 @@ The later, lower figures could also be a regression. So I alternated the builds 
 | 16 x 1, `contended` 1.8M/s for 40 s | 1.14, 1.22 | 1.31, 1.16 |
 | Nine local nodes, `peak` 3M/s: CPU-s/M | 2.06, 2.00, 2.20 | 1.99, 2.04, 1.93 |
 | The same: p99, ms | 655, 586, 1,008 | 639, 774, 627 |
+| Three local nodes, 10M accounts, overloaded by 2M/s for 30 s: committed, M/s | 1.53, 1.52, 1.58 | **0.79, 1.04, 1.25** |
+| The same: longest commit gap, s | 0.6, 1.0, 1.3 | **10.5, 8.6, 6.7** |
 
-They do not differ there. These two were not compared on eight-core machines.
+The last two rows are an open regression. `ff78805` already has it (1.28M/s and 4.1 s, once). I suspect the wider [admission window](admission-window.md),
+but did not isolate it. The two builds were not compared on eight-core machines, so it may also explain their saturated runs.

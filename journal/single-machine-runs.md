@@ -177,4 +177,4 @@ performance page omits these runs.
 
 On an idle VM, `9a57310` sustained 2M/s on three nodes in three runs of 60 s, at 330 to 346 ms and 1.10 to 1.13 CPU-s/M. On nine nodes, `peak` took
 1.25 to 1.52 CPU-s/M, against 1.37 to 1.50 under `e72dacc`. In the runs of the performance page, the unchanged `e72dacc` and `9972fa1` took 20% and 40% more
-CPU time than then, so the machine was slower.
+CPU time than then, so the machine was slower. But overload has [also regressed](performance-runs.md#other-machines).
