@@ -262,5 +262,5 @@ The later, lower figures could also be a regression. So I alternated the builds 
 | Three local nodes, 10M accounts, overloaded by 2M/s for 30 s: committed, M/s | 1.53, 1.52, 1.58 | **0.79, 1.04, 1.25** |
 | The same: longest commit gap, s | 0.6, 1.0, 1.3 | **10.5, 8.6, 6.7** |
 
-The last two rows are an open regression. `ff78805` already has it (1.28M/s and 4.1 s, once). I suspect the wider [admission window](admission-window.md),
-but did not isolate it. The two builds were not compared on eight-core machines, so it may also explain their saturated runs.
+The last two rows are an open regression. `ff78805` already has it (1.28M/s and 4.1 s, once). With only the wider [admission window](admission-window.md) (`f1ddecf`) undone,
+two runs committed 1.62M/s and 1.94M/s, with gaps of 2.2 and 0.3 s. A wider window gained 22% on 12 x 8, so it should depend on idle cores, or be reverted. The two builds were not compared on eight-core machines, so it may also explain their saturated runs.
