@@ -14,7 +14,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, timeout_at};
 
 use crate::connection::run_connection;
-use crate::core::{CallId, ClientCore, ClientOutput, Reply};
+use crate::core::{CallId, CallerId, ClientCore, ClientOutput, Reply};
 use crate::{ClientError, SubmitResult};
 
 pub struct Driver {
@@ -90,6 +90,15 @@ impl Driver {
                 self.poll_core(state);
             }
         });
+    }
+
+    pub fn cancel_submissions(&self, caller: CallerId) {
+        self.update_state(|state, now| state.core.cancel_submissions(now, caller));
+    }
+
+    pub fn set_submission_lease(&self, expiry_time: Instant) {
+        let expiry_time = MonotonicTime(expiry_time.saturating_duration_since(self.start_time));
+        self.update_state(|state, now| state.core.set_submission_lease(now, expiry_time));
     }
 
     pub fn read_core<T>(&self, read: impl FnOnce(&ClientCore) -> T) -> T {

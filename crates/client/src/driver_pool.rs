@@ -12,7 +12,7 @@ use mergeledger_transport::Endpoint;
 use mergeledger_types::{BlockNumber, Role};
 use tokio::{runtime, time::Instant};
 
-use crate::core::ClientCore;
+use crate::core::{CallerId, ClientCore};
 use crate::driver::Driver;
 use crate::{ClientOptions, ClientStatistics};
 
@@ -31,6 +31,8 @@ pub struct DriverPool {
     sample_cost: AtomicUsize,
     sample_start_time: Mutex<Instant>,
     is_closed: AtomicBool,
+    /// Of the submission lease, for drivers that are spawned later.
+    lease_expiry_time: Mutex<Option<Instant>>,
     runtime: runtime::Handle,
     endpoint: Endpoint,
     role: Role,
@@ -49,6 +51,7 @@ impl DriverPool {
             sample_cost: AtomicUsize::new(0),
             sample_start_time: Mutex::new(Instant::now()),
             is_closed: AtomicBool::new(false),
+            lease_expiry_time: Mutex::new(None),
             runtime: runtime::Handle::current(),
             endpoint,
             role,
@@ -105,6 +108,15 @@ impl DriverPool {
         total
     }
 
+    pub fn cancel_submissions(&self, caller: CallerId) {
+        self.iter_drivers().for_each(|driver| driver.cancel_submissions(caller));
+    }
+
+    pub fn set_submission_lease(&self, expiry_time: Instant) {
+        *self.lease_expiry_time.lock().expect("no holder panics") = Some(expiry_time);
+        self.iter_drivers().for_each(|driver| driver.set_submission_lease(expiry_time));
+    }
+
     pub fn close(&self) {
         self.is_closed.swap(true, Ordering::AcqRel);
         self.iter_drivers().for_each(Driver::close);
@@ -136,6 +148,10 @@ impl DriverPool {
         });
         // `submit_streaming` can be called outside the runtime.
         let _guard = self.runtime.enter();
-        Driver::spawn(self.endpoint.clone(), core)
+        let driver = Driver::spawn(self.endpoint.clone(), core);
+        if let Some(expiry_time) = *self.lease_expiry_time.lock().expect("no holder panics") {
+            driver.set_submission_lease(expiry_time);
+        }
+        driver
     }
 }

@@ -29,13 +29,41 @@ pub(crate) async fn authenticate_request(
             if let Some(AuthenticationHook(record_use)) = request.extensions().get() {
                 record_use();
             }
+            let secret_hash = caller.secret_hash;
             request.extensions_mut().insert(caller);
-            next.run(request).await
+            if request.method().is_safe() {
+                run_read(&gateway.tokens, secret_hash, next.run(request)).await
+            } else {
+                run_write(&gateway.tokens, next.run(request)).await
+            }
         }
         Err(problem) => {
             discard_body(request);
             problem.into_response()
         }
+    }
+}
+
+/// Withholds the answer if the token was revoked during any wait of `handler`.
+async fn run_read(
+    tokens: &TokenCache,
+    secret_hash: [u8; 32],
+    handler: impl Future<Output = Response>,
+) -> Response {
+    let response = handler.await;
+    if response.status().is_server_error() {
+        return response;
+    }
+    verify_token(tokens, secret_hash).await.map(|_| response).into_response()
+}
+
+/// The client sends operations only under the lease, and drops those of a revoked token. Their result
+/// is then unknown, not 401, because an earlier attempt may commit.
+async fn run_write(tokens: &TokenCache, handler: impl Future<Output = Response>) -> Response {
+    tokio::select! {
+        biased;
+        response = handler => response,
+        never = tokens.maintain_lease() => match never {},
     }
 }
 

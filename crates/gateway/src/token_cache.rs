@@ -3,29 +3,38 @@
 //! Tokens are part of the cluster configuration. The gateway trusts a copy of them for one
 //! [`TOKEN_LEASE`], which bounds the delay of a revocation, and fails closed without a fresh copy.
 //! It fetches on demand, so an idle gateway sends nothing.
+//!
+//! The client's queue is under the same lease. So wherever an operation has waited, it is sent only
+//! while a fresh copy has its token.
 
 use std::collections::HashMap;
+use std::convert::Infallible;
 use std::num::NonZeroUsize;
 use std::sync::{Arc, RwLock, RwLockReadGuard};
 use std::time::{Duration, Instant};
 
 use mergeledger_client::{Client, ClientError};
 use mergeledger_types::Role;
-use tokio::{sync::Mutex, time::timeout};
+use tokio::sync::{Mutex, OwnedMutexGuard};
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
 
 use crate::{limits::TOKEN_LEASE, pacer::BatchPacer};
 
 /// Bounds the load that requests with unknown tokens can put on the cluster.
 const MIN_FETCH_INTERVAL: Duration = Duration::from_millis(50);
 
-const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+/// Operations are sent for this long after a slow fetch, so that a slow cluster still gets them. Such a
+/// fetch waits for its barrier and reads the tokens last, so they are about as recent as its end.
+const MIN_SUBMISSION_LEASE: Duration = Duration::from_millis(750);
 
 /// A token, and the state that its requests share.
 #[derive(Clone)]
 pub(crate) struct Caller {
     pub role: Role,
     pub secret_hash: [u8; 32],
-    /// Has its own queue, and a fair share of the gateway's credit.
+    /// Has the token's role, its own queue, and a fair share of the gateway's credit. It is closed
+    /// when the token is revoked.
     pub client: Client,
     pub pacer: Arc<BatchPacer>,
 }
@@ -37,6 +46,8 @@ pub(crate) struct TokenCache {
     snapshot: Arc<RwLock<TokenSnapshot>>,
     /// Held during a fetch, so that concurrent requests share it.
     fetch_lock: Arc<Mutex<()>>,
+    /// Held by the one pending write that renews the lease for all.
+    renewal_lock: Arc<Mutex<()>>,
 }
 
 #[derive(Default)]
@@ -48,7 +59,8 @@ struct TokenSnapshot {
 
 impl TokenCache {
     pub fn new(client: Client, node_core_count: Option<NonZeroUsize>) -> Self {
-        Self { client, node_core_count, snapshot: Arc::default(), fetch_lock: Arc::default() }
+        let (snapshot, fetch_lock, renewal_lock) = Default::default();
+        Self { client, node_core_count, snapshot, fetch_lock, renewal_lock }
     }
 
     pub async fn find_caller(&self, secret_hash: &[u8; 32]) -> Result<Option<Caller>, ClientError> {
@@ -56,14 +68,12 @@ impl TokenCache {
         if let (Some(fetch_time), Some(caller)) = self.read_snapshot(secret_hash) {
             let age = arrival_time.saturating_duration_since(fetch_time);
             if age < TOKEN_LEASE {
-                if age > TOKEN_LEASE / 2 {
-                    self.renew_in_background();
-                }
+                self.renew_in_background();
                 return Ok(Some(caller));
             }
         }
         // The token may be newer than the snapshot, so only a later fetch can reject it.
-        let fetch = timeout(FETCH_TIMEOUT, self.fetch_after(arrival_time));
+        let fetch = timeout(self.client.get_timeout(), self.fetch_after(arrival_time));
         fetch.await.map_err(|_| ClientError::Timeout)??;
         Ok(self.read_snapshot(secret_hash).1)
     }
@@ -77,6 +87,15 @@ impl TokenCache {
         self.fetch_after(Instant::now()).await
     }
 
+    /// Renews the lease until the future is dropped.
+    pub async fn maintain_lease(&self) -> Infallible {
+        let _guard = self.renewal_lock.lock().await;
+        loop {
+            sleep(MIN_FETCH_INTERVAL).await;
+            self.renew_in_background();
+        }
+    }
+
     fn read_snapshot(&self, secret_hash: &[u8; 32]) -> (Option<Instant>, Option<Caller>) {
         let snapshot = self.lock_snapshot();
         (snapshot.fetch_time, snapshot.callers.get(secret_hash).cloned())
@@ -86,32 +105,41 @@ impl TokenCache {
         self.snapshot.read().expect("no holder of the lock panics")
     }
 
+    /// Starts a fetch if half of the lease has passed.
     fn renew_in_background(&self) {
-        if let Ok(guard) = self.fetch_lock.clone().try_lock_owned() {
-            let cache = self.clone();
-            tokio::spawn(async move {
-                // After a failure the lease expires, and the next request reports the error.
-                let _ = timeout(TOKEN_LEASE / 2, cache.fetch_snapshot()).await;
-                drop(guard);
-            });
+        let fetch_time = self.lock_snapshot().fetch_time;
+        if fetch_time.is_none_or(|time| time.elapsed() > TOKEN_LEASE / 2)
+            && let Ok(guard) = self.fetch_lock.clone().try_lock_owned()
+        {
+            // After a failure the lease expires, and the next request reports the error.
+            self.spawn_fetch(guard);
         }
     }
 
+    /// The fetch outlives the request that started it, so that later requests benefit from it.
+    fn spawn_fetch(&self, guard: OwnedMutexGuard<()>) -> JoinHandle<Result<(), ClientError>> {
+        let cache = self.clone();
+        tokio::spawn(async move {
+            let _guard = guard;
+            cache.fetch_snapshot().await
+        })
+    }
+
     async fn fetch_after(&self, earliest_time: Instant) -> Result<(), ClientError> {
-        let _guard = self.fetch_lock.lock().await;
+        let guard = self.fetch_lock.clone().lock_owned().await;
         let last_fetch_time = self.lock_snapshot().fetch_time;
         match last_fetch_time {
             Some(fetch_time) if fetch_time >= earliest_time => return Ok(()),
             Some(fetch_time) => {
-                tokio::time::sleep(MIN_FETCH_INTERVAL.saturating_sub(fetch_time.elapsed())).await;
+                sleep(MIN_FETCH_INTERVAL.saturating_sub(fetch_time.elapsed())).await;
             }
             None => {}
         }
-        self.fetch_snapshot().await
+        self.spawn_fetch(guard).await.unwrap_or(Err(ClientError::Closed))
     }
 
     async fn fetch_snapshot(&self) -> Result<(), ClientError> {
-        let fetch_time = Some(Instant::now());
+        let fetch_time = Instant::now();
         // With `get_config`, a lagging or isolated node could renew the lease with old tokens.
         let config = self.client.get_current_config().await?;
         let mut snapshot = self.snapshot.write().expect("no holder of the lock panics");
@@ -119,13 +147,20 @@ impl TokenCache {
             let (role, secret_hash) = (token.role, token.secret_hash);
             let (client, pacer) = match snapshot.callers.remove(&secret_hash) {
                 Some(caller) => (caller.client, caller.pacer),
-                None => {
-                    (self.client.create_caller(), Arc::new(BatchPacer::new(self.node_core_count)))
-                }
+                None => (
+                    self.client.create_caller_with_role(role),
+                    Arc::new(BatchPacer::new(self.node_core_count)),
+                ),
             };
             (secret_hash, Caller { role, secret_hash, client, pacer })
         });
-        *snapshot = TokenSnapshot { fetch_time, callers: callers.collect() };
+        let new_snapshot =
+            TokenSnapshot { fetch_time: Some(fetch_time), callers: callers.collect() };
+        let revoked_callers = std::mem::replace(&mut *snapshot, new_snapshot).callers;
+        revoked_callers.values().for_each(|caller| caller.client.close_caller());
+        self.client.set_submission_lease(
+            (fetch_time + TOKEN_LEASE).max(Instant::now() + MIN_SUBMISSION_LEASE),
+        );
         Ok(())
     }
 }

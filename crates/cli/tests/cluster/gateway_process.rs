@@ -3,9 +3,11 @@
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::{thread, time::Duration};
 
 use mergeledger_client::Profile;
 use mergeledger_transport::create_https_connector;
+use mergeledger_types::NodeId;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -74,6 +76,24 @@ fn gateway_enforces_roles_and_counts_requests() {
     ] {
         assert!(metrics.contains(&format!("\nmergeledger_http_{expected}\n")), "{metrics}");
     }
+}
+
+#[test]
+fn payment_outlasts_a_token_check_of_six_seconds() {
+    let cluster = TestCluster::start("--nodes 1 --shards 6");
+    cluster.run_json("account create 1 --asset 1");
+    let gateway = GatewayProcess::start(&cluster, "--timeout 100s");
+    gateway.wait_for_status("/readyz", 200);
+    cluster.signal_node(NodeId(1), Signal::STOP);
+    thread::sleep(mergeledger_gateway::limits::TOKEN_LEASE);
+    let mint = json!({"id": "a", "type": "mint", "to": 1, "amount": 5, "asset": 1});
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            thread::sleep(Duration::from_secs(6));
+            cluster.signal_node(NodeId(1), Signal::CONT);
+        });
+        gateway.http.send_request("POST /v1/payments", None, mint).expect_status(201);
+    });
 }
 
 #[test]

@@ -2,7 +2,8 @@
 
 use std::io::{Read, Write};
 
-use mergeledger_client::{Client, ClientOptions, Profile};
+use mergeledger_client::{Client, ClientOptions, Profile, find_settled_payment};
+use mergeledger_types::{AccountId, AssetId, Body, Leg, Operation, PaymentId};
 use serde_json::json;
 
 use crate::harness::TestCluster;
@@ -60,6 +61,44 @@ fn body_that_arrives_after_the_revocation_of_its_token_is_rejected() {
     let mut status_line = [0; 12];
     stream.read_exact(&mut status_line).unwrap();
     assert_eq!(&status_line, b"HTTP/1.1 401");
+}
+
+#[test]
+fn long_poll_of_a_revoked_token_reveals_no_later_payment() {
+    let (cluster, http) = start_cluster();
+    let token = cluster.run_json("token create --name reader --role read")["token"].take();
+    let token = token.as_str().unwrap();
+    let block = http.with_token(token).get_path("/v1/accounts/1").body["block"].as_u64().unwrap();
+    let mut stream = http.send_bytes(&format!(
+        "GET /v1/feed?from_block={}&wait=25 HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n",
+        block + 1
+    ));
+    cluster.run_json("token revoke reader");
+    cluster.run_json("mint --to 1 --amount 5");
+    let mut status_line = [0; 12];
+    stream.read_exact(&mut status_line).unwrap();
+    assert_eq!(&status_line, b"HTTP/1.1 401");
+}
+
+#[test]
+fn settlement_of_a_pay_token_cannot_use_the_id_of_an_account_import() {
+    let (cluster, http) = start_cluster();
+    cluster.run_json("account create 2 --asset 1");
+    cluster.run_json("mint --to 1 --amount 5");
+    let token = cluster.run_json("token create --name shop --role pay")["token"].take();
+    let http = http.with_token(token.as_str().unwrap());
+    let import_id = PaymentId::from_import_step(AccountId(100), 1);
+    let leg = Leg { from: AccountId(2), to: AccountId(1), amount: 5, asset: AssetId(1) };
+    let body = Body::Transfer { legs: [leg].into_iter().collect(), code: 1, reference: 0 };
+    let payment_id = find_settled_payment(&Operation { id: import_id, body }).unwrap().to_string();
+    let transfer = json!({"from": 1, "to": 2, "amount": 5, "asset": 1});
+    http.send_request("POST /v1/payments", Some(&payment_id), transfer).expect_status(201);
+
+    for (route, body) in [("refunds", json!({})), ("captures", json!({"to": 1}))] {
+        let route = format!("POST /v1/payments/{payment_id}/{route}");
+        http.send_request(&route, Some("a"), body).assert_problem(403, "forbidden");
+    }
+    http.get_path(&format!("/v1/payments/{import_id}")).expect_status(404);
 }
 
 #[tokio::test]

@@ -51,6 +51,10 @@ impl CallerCapacity {
         self.semaphore.close();
     }
 
+    pub fn is_closed(&self) -> bool {
+        self.semaphore.is_closed()
+    }
+
     /// A call above the limit takes every permit, and so runs alone.
     fn get_permit_count(&self, item_count: usize) -> u32 {
         item_count.min(self.max_permit_count) as u32

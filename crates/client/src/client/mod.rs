@@ -7,7 +7,7 @@ mod submissions;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use mergeledger_protocol::client::{Answer, BlockSelector, Query, Request, Response};
 use mergeledger_protocol::{MAX_FRAME_BYTES, PROTOCOL_VERSIONS};
@@ -34,6 +34,8 @@ pub(crate) const NODE_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct Client {
     handle: Arc<Handle>,
     caller: CallerId,
+    /// Limits submissions further than the certificate's role does.
+    max_role: Role,
     capacity: CallerCapacity,
 }
 
@@ -78,19 +80,38 @@ impl Client {
             max_pending_count,
             feed_cache: FeedCache::new(),
         };
-        Ok(Self::from_handle(Arc::new(handle)))
+        Ok(Self::from_handle(Arc::new(handle), role))
     }
 
     /// Returns a clone with its own queue of operations, and its own
     /// [`ClientOptions::max_pending_count`]. Under overload, such callers share the client's
     /// throughput max-min fairly, so one's backlog does not delay another.
     pub fn create_caller(&self) -> Self {
-        Self::from_handle(Arc::clone(&self.handle))
+        self.create_caller_with_role(self.max_role)
     }
 
-    fn from_handle(handle: Arc<Handle>) -> Self {
+    /// Like [`Self::create_caller`]. Each operation that needs more than `role` is forbidden, also one
+    /// that a settlement derives.
+    pub fn create_caller_with_role(&self, role: Role) -> Self {
+        Self::from_handle(Arc::clone(&self.handle), role.min(self.max_role))
+    }
+
+    /// Ends the pending submissions and the future calls of this caller only, as [`Self::close`]
+    /// does. An operation that was already sent may still commit.
+    pub fn close_caller(&self) {
+        self.capacity.close();
+        self.handle.drivers.cancel_submissions(self.caller);
+    }
+
+    /// From `expiry_time` on, the operations of all callers stay queued until a later call renews the
+    /// lease. For a proxy whose knowledge of its callers' authority expires.
+    pub fn set_submission_lease(&self, expiry_time: Instant) {
+        self.handle.drivers.set_submission_lease(expiry_time.into());
+    }
+
+    fn from_handle(handle: Arc<Handle>, max_role: Role) -> Self {
         let caller = CallerId(handle.next_caller.fetch_add(1, Ordering::Relaxed));
-        Self { caller, capacity: CallerCapacity::new(handle.max_pending_count), handle }
+        Self { caller, max_role, capacity: CallerCapacity::new(handle.max_pending_count), handle }
     }
 
     /// Returns the newest block in any outcome or answer so far.

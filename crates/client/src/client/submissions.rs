@@ -87,7 +87,12 @@ impl Client {
                 let driver = self.handle.drivers.select_submission_driver(operations.len());
                 let waiter = Waiter::Results { sender, pending_count: operations.len() };
                 driver.start_call(waiter, Some(permit), |core, now| {
-                    core.submit_for_caller(now, self.caller, &operations)
+                    let call = core.submit_for_caller(now, self.caller, self.max_role, &operations);
+                    // `close_caller` may have passed this driver since `permit` was acquired.
+                    if self.capacity.is_closed() {
+                        core.cancel_submissions(now, self.caller);
+                    }
+                    call
                 })
             }
             Err(error) => {

@@ -21,7 +21,7 @@ use super::task::{
     Attempt, AttemptHistory, Owner, Target, Task, TaskId, TaskKind, TaskState, TrackedTask,
     join_request_id,
 };
-use super::{ClientOutput, ClientStatistics};
+use super::{CallerId, ClientOutput, ClientStatistics};
 use crate::ClientError;
 
 const MAX_DEFERRAL_BLOCK_COUNT: u64 = 4;
@@ -36,6 +36,8 @@ pub struct Dispatcher {
     pub statistics: ClientStatistics,
     /// Tasks that ended without a response, for their owners.
     pub failures: Vec<(Task, ClientError)>,
+    /// If present, batches are sent only before this time.
+    pub lease_expiry_time: Option<MonotonicTime>,
     tasks: BTreeMap<TaskId, TrackedTask>,
     last_task_id: TaskId,
     /// Indexed by shard.
@@ -55,6 +57,7 @@ impl Dispatcher {
             progress: ClusterProgress::default(),
             statistics: ClientStatistics::default(),
             failures: Vec::new(),
+            lease_expiry_time: None,
             tasks: BTreeMap::new(),
             last_task_id: 0,
             backoff,
@@ -64,6 +67,10 @@ impl Dispatcher {
 
     pub fn has_tasks(&self) -> bool {
         !self.tasks.is_empty()
+    }
+
+    pub fn has_submission_lease(&self, now: MonotonicTime) -> bool {
+        self.lease_expiry_time.is_none_or(|time| now < time)
     }
 
     pub fn get_task(&self, id: TaskId) -> Option<&TrackedTask> {
@@ -100,6 +107,14 @@ impl Dispatcher {
 
     pub fn fail_all_tasks(&mut self, error: &ClientError) {
         while let Some((&id, _)) = self.tasks.first_key_value() {
+            self.fail_task(id, error.clone());
+        }
+    }
+
+    pub fn fail_batches(&mut self, caller: CallerId, error: &ClientError) {
+        for id in self.list_tasks(|TrackedTask { task, .. }| {
+            task.get_kind() == TaskKind::Batch && task.get_caller() == caller
+        }) {
             self.fail_task(id, error.clone());
         }
     }
@@ -308,12 +323,13 @@ impl Dispatcher {
         outputs: &mut Vec<ClientOutput>,
     ) {
         let mut builder = FrameBuilder::default();
+        let has_lease = self.has_submission_lease(now);
+        let kinds = TaskKind::ALL.into_iter().filter(|&kind| has_lease || kind != TaskKind::Batch);
         let link = self.router.get_link(node);
         link.is_urgent = false;
         // Held work counts for pacing too, or a blocked client would seal a task per call.
         let has_operations = !link.get_queue(TaskKind::Batch).is_empty();
-        let has_task =
-            TaskKind::ALL.iter().any(|&kind| link.find_sendable_task(now, kind).is_some());
+        let has_task = kinds.clone().any(|kind| link.find_sendable_task(now, kind).is_some());
         let queued_cost = link.get_queue(TaskKind::Batch).get_queued_cost();
         let has_spare_capacity = link.pacer.slot_limit.is_some_and(|limit| limit.get() > 1)
             && !link.credit.is_exceeded_by(queued_cost);
@@ -324,7 +340,7 @@ impl Dispatcher {
             self.statistics.probe_count += 1;
         }
         let mut read_key_count = 0;
-        for kind in TaskKind::ALL {
+        for kind in kinds {
             while let Some(id) = self.router.get_link(node).find_sendable_task(now, kind) {
                 let item_count = self.start_attempt(now, node, id, &mut builder);
                 read_key_count += if kind == TaskKind::Read { item_count } else { 0 };
@@ -440,7 +456,11 @@ impl Dispatcher {
         let alternative_state = alternative.map(|node| self.router.get_health_state(node));
         let has_better_replica = alternative_state.is_some_and(|other| other < health_state);
         // A slow node answers batches from its siblings' decisions, but must run each read itself.
-        let is_slow_read = matches!(tracked.task.owner, Owner::Read(..) | Owner::Barrier(_))
+        let is_slow_read = (matches!(tracked.task.owner, Owner::Read(..))
+            || matches!(
+                tracked.task.request,
+                Request::GetCurrentBlock | Request::GetConfig | Request::GetStatus
+            ))
             && (has_better_replica
                 || tracked.attempt_count == 1
                     && self.router.is_behind(attempt.node)

@@ -181,21 +181,46 @@ impl ClientCore {
 
     /// The driver provides back-pressure: the core accepts every call.
     pub fn submit(&mut self, now: MonotonicTime, operations: &OperationTable) -> CallId {
-        self.submit_for_caller(now, CallerId::default(), operations)
+        self.submit_for_caller(now, CallerId::default(), Role::Admin, operations)
     }
 
+    /// An operation that needs more than `max_role`, or than the certificate's role, is forbidden.
     pub fn submit_for_caller(
         &mut self,
         now: MonotonicTime,
         caller: CallerId,
+        max_role: Role,
         operations: &OperationTable,
     ) -> CallId {
         let (call, deadline) = self.begin_call(now, self.options.timeout);
         let send_batch = |task| self.dispatcher.add_task(task);
-        if self.session.submissions.add_call(caller, call, deadline, operations, send_batch) {
+        if self.session.submissions.add_call(
+            (caller, max_role),
+            call,
+            deadline,
+            operations,
+            send_batch,
+        ) {
             self.request_poll(now);
         }
         call
+    }
+
+    /// Gives `Unknown` to the pending operations of `caller`, and never sends them again.
+    pub fn cancel_submissions(&mut self, now: MonotonicTime, caller: CallerId) {
+        self.session.submissions.seal_caller_batches(caller, |task| self.dispatcher.add_task(task));
+        self.dispatcher.fail_batches(caller, &ClientError::Closed);
+        self.request_poll(now);
+    }
+
+    /// From `expiry_time` on, operations are neither sent nor resent until a later call renews the lease.
+    pub fn set_submission_lease(&mut self, now: MonotonicTime, expiry_time: MonotonicTime) {
+        if !self.dispatcher.has_submission_lease(now) {
+            // The new lease can end before the next flush slot.
+            self.dispatcher.router.iter_links().for_each(|(_, link)| link.is_urgent = true);
+            self.request_poll(now);
+        }
+        self.dispatcher.lease_expiry_time = Some(expiry_time);
     }
 
     /// Reads all accounts at one block.
@@ -405,9 +430,11 @@ impl ClientCore {
             }
         }
         let round_trip = self.dispatcher.progress.get_round_trip();
+        let has_lease = self.dispatcher.has_submission_lease(now);
         let (mut due_nodes, mut next_time) = (Vec::new(), None);
         for (node, link) in self.dispatcher.router.iter_links() {
-            let can_send_batch = link.find_sendable_task(now, TaskKind::Batch).is_some();
+            let can_send_batch =
+                has_lease && link.find_sendable_task(now, TaskKind::Batch).is_some();
             let can_send_read = link.find_sendable_task(now, TaskKind::Read).is_some();
             let time = if link.is_urgent || link.needs_probe {
                 now

@@ -68,7 +68,7 @@ impl Submissions {
     /// true if the call needs a poll before the next scheduled one.
     pub fn add_call(
         &mut self,
-        caller: CallerId,
+        (caller, max_role): (CallerId, Role),
         id: CallId,
         deadline: MonotonicTime,
         operations: &OperationTable,
@@ -87,10 +87,10 @@ impl Submissions {
         if operations.is_empty() {
             self.ready_slots.push(slot);
         }
-        let mut has_new_stage = false;
+        let (role, mut has_new_stage) = (self.role.min(max_role), false);
         for (index, row) in operations.get_rows().iter().enumerate() {
             let origin = Origin { slot, index: index as u32 };
-            if let Err(result) = check_operation(self.role, operations, row) {
+            if let Err(result) = check_operation(role, operations, row) {
                 self.record_results(&[origin], || result.clone());
                 continue;
             }
@@ -127,6 +127,17 @@ impl Submissions {
             if held_callers.contains(&stage.caller) {
                 self.is_staged[shard.to_index()] = true;
             } else {
+                send_batch(stage.seal_batch(shard));
+            }
+        }
+    }
+
+    /// Seals the staged operations of `caller`, in all shards.
+    pub fn seal_caller_batches(&mut self, caller: CallerId, mut send_batch: impl FnMut(Task)) {
+        for (shard, stages) in self.shard_count.iter_shards().zip(&mut self.stages) {
+            for stage in
+                stages.iter_mut().filter(|it| it.caller == caller && !it.origins.is_empty())
+            {
                 send_batch(stage.seal_batch(shard));
             }
         }

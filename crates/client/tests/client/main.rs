@@ -3,6 +3,7 @@
 
 mod api;
 mod batching;
+mod callers;
 mod configuration;
 mod failover;
 mod fake_cluster;

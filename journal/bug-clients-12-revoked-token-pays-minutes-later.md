@@ -1,0 +1,29 @@
+# clients-12: A revoked token's payment is submitted 67 s after `token revoke` returned
+
+Status: fixed
+
+**Found by** the tester `clients`, a model acting as a tester.
+
+**How it showed.** Abandoned batches filled a token's pacer. A later payment of that token waited behind them, and committed
+66 s after the revocation.
+
+**Cause.** The gateway checked a token last when the body had arrived. The pacer, the lock of large batches, the loop of a
+settlement, and the client's capacity, queue and retries all wait after that.
+
+**Fix.** A check after each of those waits would have missed the next one, so the check is where operations leave the process.
+
+- Each fetch of the tokens closes the callers of revoked ones (`Client::close_caller`). Their pending and later operations end as unknown.
+- The client sends and resends operations only under a lease, which each fetch renews (`Client::set_submission_lease`). So a gateway that was
+  cut off during the revocation sends nothing before it has learned of it. Pending writes keep the lease renewed.
+
+The result is unknown and not 401, because an earlier attempt may commit.
+
+**Tests.** The three in `client/tests/client/callers.rs`.
+
+**Scripts.** `reproduce` fails on 0.3.0, and passes now.
+
+**Cost.** While a fetch takes over 0.5 s, the lease can have gaps in which payments wait. They are sent for at least 750 ms after each fetch.
+
+**Not built.** Ending all pending operations when the lease expires is simpler, but every slow election would have made them unknown.
+
+**Outside the fix.** A node does not know tokens, so an operation that was sent before the revocation may commit after it.
