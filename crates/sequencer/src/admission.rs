@@ -212,6 +212,17 @@ mod tests {
         }
     }
 
+    /// known-14
+    #[test]
+    #[should_panic(expected = "overloaded blocks take")]
+    fn known_bug_overloaded_blocks_take_under_three_intervals() {
+        let mut controller = AdmissionController::new(CAPACITY, CAPACITY);
+        let loads =
+            run_blocks(&mut controller, LoadReport::default(), u64::MAX, |_| Duration::ZERO);
+        let latency = loads[50..].iter().map(|load| load.latency).max().unwrap();
+        assert!(latency < INTERVAL * 3, "overloaded blocks take {latency:?}");
+    }
+
     #[test]
     fn node_with_a_backlog_gets_what_the_others_leave() {
         let divide = |demands: [u64; 4]| {

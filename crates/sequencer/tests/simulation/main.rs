@@ -7,6 +7,7 @@ mod checker;
 mod clocks;
 mod cluster;
 mod failover;
+mod known_bugs;
 mod placement;
 mod process;
 mod proxies;

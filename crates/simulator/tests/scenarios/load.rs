@@ -9,11 +9,11 @@ use mergeledger_simulator::{
 };
 use mergeledger_types::NodeId;
 
-const DEFAULT_INTERVAL: Duration = Duration::from_millis(200);
+pub const DEFAULT_INTERVAL: Duration = Duration::from_millis(200);
 /// The `Peak` payments per second that each node of a row adds to the cluster's capacity.
 const NODE_CAPACITY: f64 = 1.4e6;
 
-fn create_parameters(
+pub fn create_parameters(
     row_size: usize,
     payment_scale: f64,
     block_interval: Duration,

@@ -17,6 +17,7 @@ mod fastest_row;
 mod followers;
 mod id_check;
 mod idle_nodes;
+mod known_bugs;
 mod late_writers;
 mod load;
 mod local_deletion;

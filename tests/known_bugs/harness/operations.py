@@ -1,0 +1,43 @@
+"""Builds operations of the HTTP API, all of asset 1."""
+
+import random
+import time
+import uuid
+from collections.abc import Iterable
+from typing import Any
+
+Operation = dict[str, Any]
+
+
+def format_id(value: int) -> str:
+    return str(uuid.UUID(int=value))
+
+
+def create_uuid7() -> str:
+    random_bits = random.getrandbits(12) << 64 | random.getrandbits(62)
+    return format_id(int(time.time() * 1000) << 80 | 7 << 76 | 2 << 62 | random_bits)
+
+
+def build_operation(operation_type: str, **fields: object) -> Operation:
+    return {"id": create_uuid7(), "type": operation_type, **fields}
+
+
+def build_accounts(accounts: Iterable[int], **fields: object) -> list[Operation]:
+    return [
+        build_operation("create_account", account=str(account), asset=1, **fields)
+        for account in accounts
+    ]
+
+
+def build_mint(account: int, amount: int, **fields: object) -> Operation:
+    return build_operation("mint", to=account, amount=amount, asset=1, **fields)
+
+
+def build_transfer(source: int, destination: int, **fields: object) -> Operation:
+    leg = {"from": str(source), "to": str(destination), "amount": "1", "asset": 1}
+    return build_operation("transfer", **leg, **fields)
+
+
+def build_incompressible_mints(mint_count: int) -> list[Operation]:
+    """Returns mints to account 1 whose random references make history grow."""
+    return [build_mint(1, 5, reference=str(random.getrandbits(120))) for _ in range(mint_count)]

@@ -1,0 +1,137 @@
+"""Deployment commands, host names and logging."""
+
+import contextlib
+import os
+import socket
+import struct
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.checks import check_promise, check_success, require_condition, wait_until
+from harness.deployment import Deployment
+from harness.disks import format_fsync_delay_prefix
+from harness.network import bind_file
+from harness.programs import resolve_path, run_command, run_program, start_thread
+
+
+@pytest.mark.known_bug("operator-4")
+def test_repeated_init_keeps_the_lineage_file():
+    cluster = Deployment([{}] * 3, shard_count=6)
+    cluster.bootstrap_ledger()
+    lineage_file = cluster.directory / "lineage.json"
+    expected = lineage_file.read_text()
+    cluster.get_profile("authority").rename("authority.toml")
+    run_command("init", cluster.topology_file, "--output-directory", cluster.directory, check=False)
+    actual = lineage_file.read_text()
+    check_promise(actual == expected, f"lineage.json: expected {expected}, got {actual}")
+
+
+@pytest.mark.known_bug("review-3")
+@pytest.mark.timing_dependent
+@pytest.mark.resources(seconds=220, core_share=1)
+def test_revocations_make_room_for_new_certificates():
+    cluster = Deployment([{}], shard_count=1)
+    cluster.bootstrap_ledger()
+
+    def issue_certificate(name, **options):
+        profile = resolve_path(f"{name}.toml")
+        arguments = ["certificate", "issue", "--name", name, "--role", "pay", "--output", profile]
+        return cluster.run_command(*arguments, **options)
+
+    # `init` has issued four certificates.
+    names = [f"c{index}" for index in range(9996)]
+    with ThreadPoolExecutor(6) as pool:
+        list(pool.map(issue_certificate, names))
+    for name in names[:20]:
+        cluster.run_command("certificate", "revoke", name)
+    check_success(issue_certificate("replacement", check=False), "maximum")
+
+
+class NameServer:
+    """Answers every A query with 127.0.0.1, and other queries with no record."""
+
+    def __init__(self, address):
+        self.socket, self.is_responsive = socket.socket(type=socket.SOCK_DGRAM), True
+        self.socket.bind((address, 53))
+        start_thread(self.answer_queries)
+
+    def answer_queries(self):
+        record = struct.pack("!HHHIH", 0xC00C, 1, 1, 30, 4) + socket.inet_aton("127.0.0.1")
+        while True:
+            query, sender = self.socket.recvfrom(512)
+            question = query[12 : query.index(0, 12) + 5]
+            answer_count = int(question[-4:-2] == b"\0\1")
+            header = query[:2] + struct.pack("!5H", 0x8180, 1, answer_count, 0, 0)
+            if self.is_responsive:
+                self.socket.sendto(header + question + record * answer_count, sender)
+
+
+@pytest.mark.known_bug("reports-1")
+@pytest.mark.timing_dependent
+@pytest.mark.resources(seconds=80, core_share=0.125)
+def test_rust_client_connects_while_one_of_two_name_servers_is_silent():
+    primary_server, _ = NameServer("127.0.0.61"), NameServer("127.0.0.62")
+    bind_file("/etc/resolv.conf", "nameserver 127.0.0.61\nnameserver 127.0.0.62\n")
+    cluster = Deployment([{"host": f"ledger-{node}.test"} for node in (1, 2, 3)])
+    for path in map(cluster.get_node_file, cluster.ports):
+        # A loopback `listen_address` avoids HTTPS.
+        path.write_text(path.read_text().replace('"0.0.0.0:', '"127.0.0.1:'))
+    cluster.bootstrap_ledger()
+    cluster.create_accounts(7)
+    primary_server.is_responsive = False
+    # The C library's resolver fails over.
+    socket.create_connection(("ledger-1.test", cluster.http_ports[1])).close()
+    cluster.restart_node(3)
+    wait_until(lambda: cluster.is_ok("/readyz", 3), 40, "node 3 to be ready")
+    with ThreadPoolExecutor() as pool:
+        commits = pool.map(lambda node: cluster.poll_for_commit([node], 60, 10), (1, 2, 3))
+        check_success(cluster.try_mint(7, "--timeout", "60s"), "unknown outcome")
+    check_promise(all(commits), "a node's gateway commits nothing within 60 s")
+
+
+@pytest.mark.known_bug("reports-2")
+@pytest.mark.timing_dependent
+@pytest.mark.resources(seconds=55, core_share=0.125)
+def test_blocked_stderr_on_the_leader_does_not_halt_the_ledger():
+    cluster = Deployment([{}] * 3)
+    read_descriptor, write_descriptor = os.pipe()
+    os.set_blocking(read_descriptor, False)
+    cluster.start_nodes(1, stderr=write_descriptor)
+    cluster.bootstrap_ledger()
+    time.sleep(2)
+    with contextlib.suppress(BlockingIOError):
+        os.read(read_descriptor, 1 << 20)
+    # The state of a 64 KiB pipe whose reader has stopped reading.
+    os.write(write_descriptor, b"\n" * 65536)
+    time.sleep(2)
+    require_condition(cluster.get_status()["leader"] == 1, "node 1 does not lead")
+    cluster.stop_nodes(3)
+    time.sleep(2)
+    cluster.start_nodes(3)
+    check_promise(cluster.poll_for_commit([1, 2, 3], 40), "no commit within 40 s of the restart")
+
+
+@pytest.mark.known_bug("reports-4")
+def test_node_whose_name_has_only_an_ipv6_address_is_reachable():
+    run_program("ip", "address", "add", "fd00:10::10", "dev", "lo")
+    bind_file("/etc/hosts", "127.0.0.1 localhost\nfd00:10::10 ledger-1.test\n")
+    cluster = Deployment([{"host": "ledger-1.test"}])
+    cluster.start_nodes(1)
+    wait_until(lambda: "listening" in cluster.read_log(1), 60, "node 1 to listen")
+    check_success(
+        cluster.run_command("bootstrap", "--timeout", "10s", check=False), "Connection refused"
+    )
+
+
+@pytest.mark.known_bug("known-29")
+@pytest.mark.timing_dependent
+def test_bootstrap_waits_for_live_nodes_that_are_starting():
+    """Slow fsyncs prolong the start of node 3."""
+    cluster = Deployment([{}] * 3)
+    cluster.node_prefixes[3] = format_fsync_delay_prefix(1000)
+    cluster.start_nodes(1, 2, 3)
+    wait_until(lambda: all(cluster.is_ok("/livez", node) for node in (1, 2, 3)), 60, "/livez", 0.01)
+    bootstrap = cluster.run_command("bootstrap", "--timeout", "60s", check=False)
+    check_success(bootstrap, "must be running")

@@ -1,0 +1,329 @@
+"""Indexers, their stores, and statements."""
+
+import contextlib
+import datetime
+import json
+import random
+import shutil
+import sqlite3
+import subprocess
+import threading
+import time
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from harness.checks import check_promise, check_success, poll_until, require_condition, wait_until
+from harness.indexers import ClickHouse, Indexer, is_index_current, wait_for_index
+from harness.local_cluster import start_local_cluster
+from harness.network import forward_data, reject_connections, start_proxy
+from harness.operations import build_mint
+from harness.programs import TARGET_DIRECTORY, read_log, start_program, start_thread
+
+INDEX_READER = TARGET_DIRECTORY / "debug/examples/index_reader"
+SINGLE_NODE_OPTIONS = ["--nodes", 1, "--workers", 1]
+
+
+def fund_account(cluster, amount):
+    """Creates account 7, and returns the block of its mint."""
+    cluster.create_accounts(7)
+    return cluster.commit_operations([build_mint(7, amount)])[0]["block"]
+
+
+def read_indexed_balance(cluster):
+    wait_for_index(cluster)
+    return cluster.fetch_json("/v1/accounts/7/balance")["balance"]
+
+
+@pytest.mark.known_bug("connectors-1")
+@pytest.mark.timing_dependent
+@pytest.mark.resources(core_share=0.5)
+def test_sqlite_index_restored_from_a_snapshot_gives_correct_balances():
+    cluster = start_local_cluster(*SINGLE_NODE_OPTIONS, "--block-interval", "20ms")
+    indexer, accounts, generator = Indexer(cluster), range(1, 50_001), random.Random(1)
+    log_path = Path("index.sqlite-wal")
+    cluster.import_accounts(accounts, opening_balance=100)
+    wait_for_index(cluster)
+    with (
+        contextlib.closing(sqlite3.connect("index.sqlite")) as source,
+        contextlib.closing(sqlite3.connect("snapshot.sqlite")) as snapshot,
+    ):
+        source.backup(snapshot)
+
+    def index_batch():
+        sample = generator.sample(accounts, 1000)
+        cluster.commit_operations([build_mint(to, 1, id=str(uuid.uuid4())) for to in sample])
+        wait_for_index(cluster)
+
+    def read_checkpoint_number():
+        with log_path.open("rb") as file:
+            return file.read(16)[12:]
+
+    initial_number = read_checkpoint_number()
+    for _ in range(300):
+        if read_checkpoint_number() != initial_number:
+            break
+        index_batch()
+    # Whether a stop leaves the log behind depends on timing.
+    indexer.stop_process()
+    for _ in range(9):
+        if log_path.exists():
+            break
+        indexer.start_process()
+        index_batch()
+        indexer.stop_process()
+    shutil.copyfile("snapshot.sqlite", "index.sqlite")
+    indexer.start_process()
+    time.sleep(5)
+    wait_for_index(cluster)
+    for account in generator.sample(accounts, 300):
+        expected = cluster.fetch_json(f"/v1/accounts/{account}")["balance"]
+        status, reply = cluster.send_request(f"/v1/accounts/{account}/balance")
+        message = f"account {account}: expected the balance {expected}, got {status} {reply}"
+        check_promise(status == 200 and reply["balance"] == expected, message)
+
+
+@pytest.mark.known_bug("connectors-4")
+@pytest.mark.timing_dependent
+def test_indexers_of_two_ledgers_do_not_share_a_database():
+    clickhouse = ClickHouse()
+    production = start_local_cluster(*SINGLE_NODE_OPTIONS, name="production")
+    staging = start_local_cluster(*SINGLE_NODE_OPTIONS, name="staging")
+    Indexer(production, clickhouse.port)
+    wait_for_index(production)
+    process = Indexer(staging, clickhouse.port).process
+
+    def wait_for_staging_indexer():
+        wait_until(lambda: process.poll() or is_index_current(staging), 60, "the second indexer")
+
+    wait_for_staging_indexer()
+    for cluster, amount in [(staging, 5000), (production, 100)]:
+        fund_account(cluster, amount)
+        wait_for_staging_indexer()
+    time.sleep(3)
+    status, reply = production.send_request("/v1/accounts/7/balance")
+    check_promise(status != 200 or reply["balance"] == "100", f"expected 100, got {reply}")
+
+
+def start_statement_cluster():
+    clickhouse, cluster = ClickHouse(), start_local_cluster("--workers", 1)
+    Indexer(cluster, clickhouse.port)
+    cluster.create_accounts(7)
+    wait_for_index(cluster)
+    return cluster
+
+
+def format_time(offset_seconds=0):
+    moment = datetime.datetime.now(datetime.UTC) + datetime.timedelta(seconds=offset_seconds)
+    return moment.strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+
+
+@pytest.mark.known_bug("connectors-5")
+@pytest.mark.timing_dependent
+def test_statement_with_a_future_start_has_no_earlier_entry():
+    cluster, from_time = start_statement_cluster(), format_time(3600)
+
+    def submit_mints():
+        for _ in range(10_000):
+            cluster.send_request("/v1/payments", build_mint(7, 1))
+
+    start_thread(submit_mints)
+    for _ in range(100):
+        arguments = ["account", "statement", 7, "--json", "--from-time", from_time]
+        result = cluster.run_command(*arguments, check=False)
+        for row in map(json.loads, result.stdout.splitlines() if result.returncode == 0 else []):
+            message = f"a statement from {from_time} has the entry {row}"
+            check_promise(row.get("timestamp", from_time) >= from_time, message)
+
+
+@pytest.mark.known_bug("connectors-5")
+@pytest.mark.timing_dependent
+def test_statement_accepts_a_period_without_operations():
+    cluster = start_statement_cluster()
+    cluster.commit_operations([build_mint(7, 1)])
+    time.sleep(1)
+    closing_row = cluster.run_command("account", "statement", 7, "--json").stdout.splitlines()[-1]
+    time.sleep(2)
+    period = ["--from-block", json.loads(closing_row)["block"] + 1, "--to-time", format_time()]
+    check_success(
+        cluster.run_command("account", "statement", 7, *period, check=False), "the period starts"
+    )
+
+
+@pytest.mark.known_bug("connectors-7")
+@pytest.mark.timing_dependent
+@pytest.mark.resources(seconds=45)
+def test_rust_index_client_follows_a_failover():
+    clickhouse, cluster = ClickHouse(), start_local_cluster("--workers", 1)
+    fund_account(cluster, 100)
+    first_indexer = Indexer(cluster)
+    wait_until(first_indexer.is_registered, 60, "the first indexer")
+    wait_until(Indexer(cluster, clickhouse.port).is_registered, 60, "the second indexer")
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    reader = start_program(INDEX_READER, cluster.get_profile("read"), **pipes)
+
+    def read_balance(min_block):
+        print(min_block, file=reader.stdin, flush=True)
+        return reader.stdout.readline().strip()
+
+    require_condition(read_balance("current") == "100", "the first read failed")
+    time.sleep(2)
+    clickhouse.process.kill()
+    wait_until(first_indexer.is_registered, 60, "the first indexer to take over")
+    time.sleep(2)
+    require_condition(read_indexed_balance(cluster) == "100", "HTTP reads fail after the failover")
+    for _ in range(40):
+        reply = read_balance(0)
+        time.sleep(0.5)
+    check_promise(reply == "100", f"the 40th read after the failover gave {reply}")
+
+
+@pytest.mark.known_bug("connectors-8")
+@pytest.mark.timing_dependent
+@pytest.mark.background
+@pytest.mark.resources(seconds=320)
+def test_indexer_recovers_from_a_lost_reply_during_an_audit():
+    clickhouse, is_armed, silent_connections = ClickHouse(), threading.Event(), []
+
+    def forward_request(source, destination, data):
+        if is_armed.is_set() and b"AS index_sum" in data:
+            is_armed.clear()
+            silent_connections.append(source)
+        return forward_data(source, destination, data)
+
+    def forward_reply(source, destination, data):
+        if destination in silent_connections:
+            # The connection stays open, as when the server's host loses power.
+            threading.Event().wait()
+        return forward_data(source, destination, data)
+
+    cluster = start_local_cluster(*SINGLE_NODE_OPTIONS)
+    Indexer(cluster, start_proxy(clickhouse.port, forward_request, forward_reply))
+    cluster.create_accounts(7)
+    wait_for_index(cluster)
+    clickhouse.process.kill()
+    clickhouse.process.wait()
+    is_armed.set()
+    clickhouse.start_server()
+    cluster.commit_operations([build_mint(7, 100)])
+    wait_until(lambda: silent_connections, 60, "the audit's query")
+    is_current = poll_until(lambda: is_index_current(cluster), 300, 1)
+    check_promise(is_current, "the index is behind 300 s after the lost reply")
+
+
+@pytest.mark.known_bug("connectors-12")
+def test_index_has_the_reference_of_an_opening_balance():
+    cluster = start_local_cluster(*SINGLE_NODE_OPTIONS, "--indexer")
+    cluster.import_accounts([7], opening_balance=100, reference=42)
+    wait_for_index(cluster)
+    mint = cluster.fetch_json("/v1/feed")["operations"][-1]
+    expected_ids = [mint["id"]] if (mint["type"], mint.get("reference")) == ("mint", "42") else []
+    ids = [row["id"] for row in cluster.fetch_json("/v1/payments?reference=42")["payments"]]
+    check_promise(ids == expected_ids, f"the feed has {expected_ids}, and the search finds {ids}")
+
+
+def index_two_mints():
+    """Mints 100 and then 900 to account 7. The last result is the block of the first mint."""
+    clickhouse, cluster = ClickHouse(), start_local_cluster(*SINGLE_NODE_OPTIONS)
+    indexer = Indexer(cluster, clickhouse.port)
+    block = fund_account(cluster, 100)
+    cluster.commit_operations([build_mint(7, 900)])
+    require_condition(read_indexed_balance(cluster) == "1000", "wrong balance before the upgrade")
+    return clickhouse, cluster, indexer, block
+
+
+def restart_as_old_store(clickhouse, indexer):
+    """A store of 0.2.0 differs only in lacking the table `block_sizes`."""
+    indexer.stop_process()
+    clickhouse.run_statement("DROP TABLE mergeledger.block_sizes")
+    indexer.start_process()
+
+
+def delete_blocks(clickhouse, condition):
+    for table in ["block_sizes", "blocks", "payment_references", "entries"]:
+        clickhouse.run_statement(f"ALTER TABLE mergeledger.{table} DELETE WHERE {condition}")
+
+
+@pytest.mark.known_bug("connectors-13")
+@pytest.mark.timing_dependent
+def test_upgraded_clickhouse_index_notices_deleted_blocks():
+    clickhouse, cluster, indexer, block = index_two_mints()
+    restart_as_old_store(clickhouse, indexer)
+    cluster.commit_operations([build_mint(7, 5)])
+    require_condition(read_indexed_balance(cluster) == "1005", "wrong balance after the upgrade")
+    delete_blocks(clickhouse, f"block <= {block}")
+    time.sleep(15)
+    balance = read_indexed_balance(cluster)
+    check_promise(balance == "1005", f"expected the balance 1005, got {balance} with status 200")
+
+
+@pytest.mark.known_bug("connectors-15")
+@pytest.mark.timing_dependent
+@pytest.mark.resources(seconds=70, core_share=0.125)
+def test_read_with_min_block_0_does_not_wait_for_a_lagging_index():
+    clickhouse, insert_permission = ClickHouse(), threading.Event()
+    insert_permission.set()
+    cluster = start_local_cluster(*SINGLE_NODE_OPTIONS)
+    Indexer(cluster, clickhouse.start_insert_proxy(insert_permission))
+    fund_account(cluster, 100)
+    wait_for_index(cluster)
+    insert_permission.clear()
+    cluster.commit_operations([build_mint(7, 5)])
+    path, futures = "/v1/accounts/7/entries", []
+    with ThreadPoolExecutor(35) as pool:
+        for _ in range(35):
+            futures.append(pool.submit(cluster.measure_request, f"{path}?min_block=0"))
+            for _ in range(20):
+                time.sleep(1 / 20)
+                start_thread(cluster.send_request, path)
+    seconds = max(future.result()[1] for future in futures)
+    check_promise(seconds <= 5, f"a read with min_block=0 took {seconds:.0f} s")
+
+
+@pytest.mark.known_bug("connectors-18")
+@pytest.mark.timing_dependent
+def test_empty_indexer_does_not_replace_one_that_restarts():
+    clickhouse, cluster = ClickHouse(), start_local_cluster(*SINGLE_NODE_OPTIONS)
+    first_indexer, path = Indexer(cluster), "/v1/accounts/7/entries"
+    fund_account(cluster, 100)
+    wait_for_index(cluster)
+    # The delayed INSERTs stand for a long rebuild.
+    Indexer(cluster, clickhouse.start_insert_proxy(threading.Event()))
+    time.sleep(3)
+    require_condition(cluster.fetch_json(f"{path}?min_block=0")["entries"], "no entry at first")
+    first_indexer.stop_process()
+    time.sleep(1.5)
+    first_indexer.start_process()
+    time.sleep(2)
+    for query in ["?min_block=0", ""]:
+        status, reply = cluster.send_request(path + query)
+        check_promise(len(reply.get("entries", [])) == 1, f"expected 1 entry, got {status} {reply}")
+
+
+@pytest.mark.known_bug("known-9")
+@pytest.mark.timing_dependent
+def test_block_that_an_old_store_lost_gives_no_wrong_balance():
+    clickhouse, cluster, indexer, block = index_two_mints()
+    indexer.stop_process()
+    delete_blocks(clickhouse, f"block = {block}")
+    time.sleep(2)
+    restart_as_old_store(clickhouse, indexer)
+    wait_for_index(cluster)
+    status, reply = cluster.send_request("/v1/accounts/7/balance")
+    check_promise(status != 200 or reply["balance"] == "1000", f"expected 1000, got {reply}")
+
+
+@pytest.mark.known_bug("known-25")
+@pytest.mark.timing_dependent
+def test_indexers_that_cannot_reach_each_other_do_not_alternate():
+    clickhouse, cluster = ClickHouse(), start_local_cluster(*SINGLE_NODE_OPTIONS)
+    # The group ID selects the indexers' own connections, so the node still reaches both.
+    indexers = [Indexer(cluster, port, group=2000) for port in (None, clickhouse.port)]
+    wait_until(lambda: read_log("indexer").count("registered") >= 2, 60, "both registrations")
+    reject_connections(2000, [indexer.port for indexer in indexers])
+    initial_count = read_log("indexer").count("registered")
+    time.sleep(25)
+    replacement_count = read_log("indexer").count("registered") - initial_count
+    check_promise(replacement_count <= 1, f"{replacement_count} replacements in 25 s")

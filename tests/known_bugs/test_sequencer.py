@@ -1,0 +1,326 @@
+"""The sequencer: recovery, leadership, routes and block time."""
+
+import contextlib
+import signal
+import socket
+import time
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
+from pathlib import Path
+
+import pytest
+
+from harness.checks import check_promise, poll_until, require_condition, wait_until
+from harness.deployment import Deployment, create_row_deployment
+from harness.disks import fill_tmpfs, format_fsync_delay_prefix, format_strace_options, mount_tmpfs
+from harness.network import Firewall, start_distant_host
+from harness.operations import build_accounts, build_mint
+from harness.programs import start_program, start_thread
+
+
+def check_commits_resume(cluster, nodes, timeout):
+    has_commit = cluster.poll_for_commit(nodes, timeout)
+    reasons = cluster.get_status()["waiting_for"]
+    check_promise(has_commit, f"no commit within {timeout} s; status waits for {reasons}")
+
+
+@pytest.mark.known_bug("replication-1")
+@pytest.mark.timing_dependent
+@pytest.mark.resources(seconds=40, core_share=0.75, memory_gib=3)
+def test_failed_row_is_substituted_beside_a_slow_follower():
+    """Node 2 runs for 9% of the time, so it can follow, but can barely execute."""
+    cluster = create_row_deployment([0, 1, 2], shard_count=12)
+    cluster.bootstrap_ledger()
+    load = ["--accounts", "100k", "--rate", "300k", "--duration", "30s", "--clients", 2]
+    cluster.start_command("bench", *load)
+
+    def throttle_node():
+        while True:
+            cluster.signal_nodes(signal.SIGSTOP, 2)
+            time.sleep(0.02 * 0.91)
+            cluster.signal_nodes(signal.SIGCONT, 2)
+            time.sleep(0.02 * 0.09)
+
+    time.sleep(3)
+    start_thread(throttle_node)
+    time.sleep(6)
+    status = cluster.get_status()
+    require_condition(status["substituted_nodes"] == [2], "node 2 is not substituted")
+    cluster.kill_nodes(3)
+    time.sleep(20)
+    block_count = cluster.get_status()["block"] - status["block"]
+    check_promise(block_count >= 80, f"{block_count} of 100 blocks were cut after the kill")
+
+
+@pytest.mark.known_bug("replication-2")
+@pytest.mark.timing_dependent
+@pytest.mark.resources(seconds=60, core_share=0.125)
+def test_voter_restarts_beside_a_voter_with_a_full_disk():
+    cluster = create_row_deployment([0, 1, 2])
+    mount_tmpfs(cluster.get_data_directory(3), "2g")
+    cluster.bootstrap_ledger()
+    fill_tmpfs(cluster.get_data_directory(3))
+    time.sleep(12)
+    require_condition(cluster.poll_for_commit([1, 2], 5), "no commit before the restart")
+    cluster.restart_node(2)
+    check_commits_resume(cluster, [1, 2], 40)
+
+
+@pytest.mark.known_bug("replication-3")
+@pytest.mark.timing_dependent
+@pytest.mark.resources(seconds=70, core_share=0.125)
+def test_routes_apply_after_an_aborted_leadership_transfer():
+    """One fsync of the leader takes 0.6 s, and its successor restarts at that time."""
+    cluster = create_row_deployment([0, 1, 2] * 2, block_interval="1s")
+    cluster.bootstrap_ledger()
+    time.sleep(40)
+    status = cluster.get_status()
+    leader = status["leader"]
+    successor = next(node for node in status["voters"] if node != leader)
+    # Cuts fall on multiples of the block interval in Unix time.
+    cut_time = int(time.time()) + 2
+    time.sleep(cut_time - 0.5 - time.time())
+    options = format_strace_options("fsync,fdatasync", "delay_exit=600000:when=1")
+    tracer = start_program("strace", *options, "-p", cluster.processes[leader].pid)
+    time.sleep(cut_time + 0.3 - time.time())
+    cluster.kill_nodes(successor)
+    time.sleep(0.5)
+    tracer.terminate()
+    time.sleep(2)
+    cluster.start_nodes(successor)
+    cluster.wait_for_healthy_state()
+    time.sleep(6)
+    paused_node = max(set(cluster.ports) - {leader, successor})
+    cluster.signal_nodes(signal.SIGSTOP, paused_node)
+    time.sleep(10)
+    statuses = [node["status"] for node in cluster.get_status()["nodes"] if node["status"]]
+    views = [status["routes"]["substituted_nodes"] for status in statuses]
+    message = f"node {paused_node} is paused, but the nodes substitute {views}"
+    check_promise(all(paused_node in view for view in views), message)
+
+
+@pytest.mark.known_bug("replication-4")
+@pytest.mark.timing_dependent
+@pytest.mark.resources(seconds=60, core_share=0.125)
+def test_voter_restarts_beside_one_failed_link():
+    cluster = create_row_deployment([0, 1, 2])
+    firewall = Firewall(cluster)
+    cluster.bootstrap_ledger()
+    if (leader := cluster.get_status()["leader"]) != 3:
+        # Only node 3 has the newest log, and so wins the election.
+        firewall.cut_links(1, [2])
+        time.sleep(1)
+        cluster.signal_nodes(signal.SIGSTOP, leader)
+        time.sleep(1.5)
+        firewall.restore_links()
+        cluster.signal_nodes(signal.SIGCONT, leader)
+        time.sleep(4)
+    cluster.wait_for_healthy_state()
+    firewall.cut_links(1, [3])
+    time.sleep(4)
+    require_condition(cluster.poll_for_commit([2, 3], 5), "no commit before the restart")
+    require_condition(cluster.get_status()["leader"] == 3, "node 3 does not lead")
+    cluster.restart_node(2)
+    check_commits_resume(cluster, [2, 3], 40)
+
+
+@pytest.mark.known_bug("replication-7")
+@pytest.mark.timing_dependent
+@pytest.mark.resources(seconds=55, core_share=0.125)
+def test_voter_that_restarts_during_its_removal_votes_again():
+    cluster = create_row_deployment([0, 1, 2])
+    cluster.bootstrap_ledger()
+    # The new node does not run, so the removal stays pending.
+    cluster.add_node(row=2)
+    cluster.run_command("node", "remove", 3, "--no-wait")
+    cluster.restart_node(3)
+    time.sleep(20)
+    require_condition(cluster.try_commit(3), "no commit before the kill")
+    cluster.kill_nodes(1)
+    check_commits_resume(cluster, [2], 30)
+
+
+@pytest.mark.known_bug("replication-8")
+@pytest.mark.timing_dependent
+@pytest.mark.resources(seconds=140)
+def test_only_submission_of_an_id_is_not_marked_as_replayed():
+    """Node 1 receives nothing for 0.3 s around a cut, and its sibling restarts meanwhile."""
+    node_settings = [{}] * 5 + [{"sequencer_only": True}] * 5
+    cluster = create_row_deployment([0, 1, 2, 3, 4] * 2, node_settings, shard_count=1)
+    firewall, pool = Firewall(cluster), ThreadPoolExecutor()
+    cluster.bootstrap_ledger()
+    for account in range(30):
+        cluster.try_commit(1)
+        operations = build_accounts([account], id=str(uuid.uuid4()))
+        future = pool.submit(cluster.submit_operations, operations, timeout=30)
+        # Cuts fall on multiples of the block interval in Unix time.
+        time.sleep((0.16 - time.time()) % 0.2)
+        firewall.block_packets((node, 1) for node in range(2, 11))
+        time.sleep(0.1)
+        cluster.kill_nodes(2)
+        cluster.start_nodes(2)
+        time.sleep(0.2)
+        firewall.restore_links()
+        (result,) = future.result()
+        check_promise(not result.get("replayed"), f"the only submission gave {result}")
+        time.sleep(4)
+
+
+@pytest.mark.known_bug("reports-3")
+@pytest.mark.timing_dependent
+@pytest.mark.resources(seconds=50, core_share=0.125)
+def test_block_time_advances_with_one_voter_down_and_one_clock_behind():
+    library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+    cluster = Deployment([{}] * 3)
+    variables = [f"LD_PRELOAD={library}", "FAKETIME=-10m", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
+    cluster.node_prefixes[2] = ["env", *variables]
+    cluster.bootstrap_ledger()
+    cluster.create_accounts(7)
+
+    def measure_timestamp_error():
+        (result,) = cluster.commit_operations([build_mint(7, 1)])
+        commit_time = time.time()
+        timestamp = cluster.fetch_json(f"/v1/payments/{result['id']}")["timestamp"]
+        return commit_time - datetime.fromisoformat(timestamp).timestamp()
+
+    require_condition(abs(measure_timestamp_error()) <= 2, "wrong timestamp while all voters run")
+    cluster.stop_nodes(3)
+    time.sleep(45)
+    seconds = measure_timestamp_error()
+    check_promise(seconds <= 5, f"a payment's timestamp is {seconds:.0f} s early")
+
+
+@pytest.mark.known_bug("review-1")
+@pytest.mark.timing_dependent
+@pytest.mark.resources(seconds=70, core_share=1)
+def test_reads_do_not_keep_a_restarted_distant_voter_out():
+    cluster = Deployment([{}] * 3, shard_count=6)
+    near_ports, distant_ports = [cluster.ports[1], cluster.ports[2]], [cluster.ports[3]]
+    cluster.node_prefixes[3] = start_distant_host(near_ports, distant_ports, 0.06)
+    cluster.bootstrap_ledger()
+    cluster.create_accounts(7)
+    for node in [1, 2] * 8:
+        start_thread(read_continuously, cluster, node)
+    cluster.stop_nodes(3)
+    time.sleep(2)
+    cluster.start_nodes(3)
+    poll_until(lambda: cluster.get_status()["state"] == "healthy", 30)
+    victim = 2 if cluster.get_status()["leader"] == 1 else 1
+    cluster.kill_nodes(victim)
+    check_commits_resume(cluster, [3 - victim], 30)
+
+
+def read_continuously(cluster, node):
+    """Uses a plain socket, because `http.client` would limit the rate."""
+    request = (
+        f"GET /v1/accounts/7 HTTP/1.1\r\nHost: ledger\r\nAuthorization: Bearer {cluster.token}"
+    )
+    address = ("127.0.0.1", cluster.http_ports[node])
+    with contextlib.suppress(OSError), socket.create_connection(address) as connection:
+        response = b"}"
+        while response:
+            if response.endswith(b"}"):
+                connection.sendall(f"{request}\r\n\r\n".encode())
+            response = connection.recv(1 << 16)
+
+
+@pytest.mark.known_bug("leads-2")
+@pytest.mark.timing_dependent
+@pytest.mark.resources(seconds=40)
+def test_briefly_paused_non_voter_does_not_abort_a_recovery():
+    """Node 4 resumes while the voters write their promises, which slow fsyncs prolong."""
+    cluster = create_row_deployment([0, 1, 2, 2], shard_count=2)
+
+    def get_log_versions():
+        paths = cluster.get_data_directory(1).glob("sequencer-log-*")
+        return {path: path.stat().st_mtime_ns for path in paths}
+
+    cluster.bootstrap_ledger()
+    require_condition(cluster.get_status()["voters"] == [1, 2, 3], "expected voters 1, 2 and 3")
+    cluster.kill_nodes(3)
+    time.sleep(2)
+    require_condition(cluster.poll_for_commit([1], 4), "no commit without node 3")
+    cluster.signal_nodes(signal.SIGSTOP, 4)
+    time.sleep(0.3)
+    cluster.stop_nodes(2)
+    time.sleep(1)
+    versions = get_log_versions()
+    cluster.node_prefixes[2] = format_fsync_delay_prefix(50)
+    cluster.start_nodes(2)
+    wait_until(lambda: get_log_versions() != versions, 20, "the promise of node 1", 0.0002)
+    cluster.signal_nodes(signal.SIGCONT, 4)
+    check_commits_resume(cluster, [1], 30)
+
+
+def start_cluster_with_slow_disk():
+    """Each fsync of node 1 takes 1.5 s."""
+    cluster = create_row_deployment([0, 1, 2], shard_count=2)
+    cluster.bootstrap_ledger()
+    cluster.create_accounts(1)
+    cluster.kill_nodes(1, 2, 3)
+    cluster.node_prefixes[1] = format_fsync_delay_prefix(1500)
+    cluster.start_nodes(1, 2, 3)
+    cluster.wait_for_healthy_state()
+    return cluster
+
+
+def mint_over_both_protocols(cluster, node, duration):
+    """Returns the HTTP statuses from `node`, and the exit codes of `mint`."""
+
+    def repeat_call(call):
+        deadline, results = time.monotonic() + duration, []
+        while time.monotonic() < deadline:
+            results.append(call())
+            time.sleep(0.5)
+        return results
+
+    def mint_over_http():
+        return cluster.send_request("/v1/payments", build_mint(1, 1), node=node, timeout=60)[0]
+
+    with ThreadPoolExecutor() as pool:
+        return list(pool.map(repeat_call, [mint_over_http, lambda: cluster.try_mint(1).returncode]))
+
+
+@pytest.mark.known_bug("leads-5")
+@pytest.mark.timing_dependent
+@pytest.mark.resources(seconds=110, core_share=0.125)
+def test_http_payments_commit_while_the_ledger_is_slow():
+    cluster = start_cluster_with_slow_disk()
+    cluster.start_gateway("--timeout", "60s")
+    cluster.kill_nodes(3)
+    time.sleep(15)
+    statuses, exit_codes = mint_over_both_protocols(cluster, "gateway", 40)
+    require_condition(not any(exit_codes), f"`mint` exited with {exit_codes}")
+    check_promise(set(statuses) != {503}, f"`mint` commits, but HTTP gives {statuses}")
+
+
+@pytest.mark.known_bug("leads-6")
+@pytest.mark.timing_dependent
+@pytest.mark.resources(seconds=140, core_share=0.125)
+def test_leadership_is_stable_with_one_voter_down_and_one_slow():
+    cluster = start_cluster_with_slow_disk()
+
+    def count_transfers():
+        return sum(cluster.read_log(node).count("transfers the leadership") for node in (1, 2))
+
+    time.sleep(5)
+    cluster.kill_nodes(3)
+    time.sleep(15)
+    initial_count = count_transfers()
+    mint_over_both_protocols(cluster, 2, 70)
+    transfer_count = count_transfers() - initial_count
+    check_promise(transfer_count <= 4, f"{transfer_count} leadership transfers in 70 s")
+
+
+@pytest.mark.known_bug("known-21")
+@pytest.mark.timing_dependent
+@pytest.mark.resources(seconds=40, core_share=0.125)
+def test_crashed_voter_rejoins_while_another_voter_is_down():
+    cluster = create_row_deployment([0, 1, 2])
+    cluster.bootstrap_ledger()
+    cluster.kill_nodes(3)
+    require_condition(cluster.poll_for_commit([1], 10), "no commit without node 3")
+    cluster.kill_nodes(2)
+    cluster.start_nodes(2)
+    check_commits_resume(cluster, [1, 2], 30)
