@@ -292,7 +292,7 @@ def test_http_payments_commit_while_the_ledger_is_slow():
     time.sleep(15)
     statuses, exit_codes = mint_over_both_protocols(cluster, "gateway", 40)
     require_condition(not any(exit_codes), f"`mint` exited with {exit_codes}")
-    check_promise(set(statuses) != {503}, f"`mint` commits, but HTTP gives {statuses}")
+    check_promise(201 in statuses, f"`mint` commits, but HTTP gives {statuses}")
 
 
 @pytest.mark.known_bug("leads-6")

@@ -1,0 +1,19 @@
+# connectors-1: A SQLite index that is restored from a snapshot gives wrong balances with status 200
+
+Status: not reached
+
+**Found by** the tester `connectors`, a model acting as a tester. **Promise:** X8, X2, X5.
+
+**How it shows.** A SQLite index is restored from a snapshot while its `-wal` file remains: it gives wrong balances with status 200.
+
+**Suspected cause,** from reading the code. The old `index.sqlite-wal` is applied to the snapshot. That log has only the pages written since the last checkpoint. The last page of `blocks` is
+among them, so the indexer's checkpoint looks current, while the other pages of `entries` are those of the snapshot.
+
+- `crates/cli/src/commands/mod.rs`, `execute_command`, ends with `runtime.shutdown_background()`, and nothing closes the store before that. So
+  a clean stop often leaves `-wal` behind, which a closed SQLite database does not. Other stops remove it, so an operator's procedure can pass a rehearsal.
+  No document says that `-wal` and `-shm` must be removed.
+- `crates/indexer/src/store/sqlite.rs`, `load_checkpoint`, sees a new inode, and calls `OpenFile::open` while the previous inode's `-wal` and `-shm`
+  still have their names.
+- `check_checkpoint` compares only the last row of `blocks`, and `SQLITE_CORRUPT` from a query causes no rebuild.
+
+**Test.** [`test_sqlite_index_restored_from_a_snapshot_gives_correct_balances`](../tests/known_bugs/test_index.py), an expected failure.

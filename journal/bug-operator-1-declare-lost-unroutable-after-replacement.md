@@ -1,0 +1,18 @@
+# operator-1: `node declare-lost` never reaches a cluster whose original nodes were replaced, so the ledger stays halted
+
+Status: not reached
+
+**Found by** the tester `operator`, a model acting as a tester. **Promise:** F10.
+
+**How it shows.** All original nodes were replaced, and the sequencer then loses its quorum: `node declare-lost` does not reach the cluster, which stays halted.
+
+**Suspected cause,** from reading the code. `Client::administer` (`crates/client/src/client/administration.rs`) calls `ClientCore::send_request`
+(`crates/client/src/core/mod.rs`), which addresses a request "to any node" as `Target::Shard(self.default_shard)`.
+`Router::refresh_routes` and `Router::find_alternative` (`core/router.rs`) choose only among that shard's replicas.
+
+During a recovery, a seed answers `GetConfig` with the `genesis` of its node file. `add_node`
+(`crates/cli/src/commands/node/mod.rs`) writes that file before any replica has moved, so its placements name only nodes 1 to 3.
+The command is therefore sent only to removed nodes. `Discovery` does not help, because no node has a newer configuration
+before it is registered. `status` works because it uses `Target::Node` for every listed node.
+
+**Test.** [`test_declare_lost_reaches_a_cluster_whose_original_nodes_were_replaced`](../tests/known_bugs/test_membership.py), an expected failure.
