@@ -16,6 +16,10 @@ impl ObjectStore for Archive {
         Archive::overwrite_object(self, name, bytes).map_err(convert_error)
     }
 
+    fn create_top_directory(&self, name: &str) -> io::Result<()> {
+        Archive::create_top_directory(self, name).map_err(convert_error)
+    }
+
     fn read_object(&self, name: &str) -> io::Result<Bytes> {
         Archive::read_object(self, name).map_err(convert_error)
     }

@@ -96,6 +96,13 @@ impl Archive {
         self.monitor.get_slow_transfer_count()
     }
 
+    /// Must precede the first write below `name`, which is one path component. A write creates
+    /// neither that directory nor the archive's, so it fails while the archive is not mounted.
+    pub fn create_top_directory(&self, name: &str) -> Result<(), ArchiveError> {
+        (self.backend.create_top_directory(name))
+            .map_err(|error| self.create_unavailable_error(format!("{name}/"), error))
+    }
+
     /// Never replaces an object. Succeeds if an identical one exists, because an attempt that
     /// failed or was retried may have created it. S3 limits `bytes` to 5 GiB.
     pub fn create_object(&self, name: &str, bytes: Bytes) -> Result<(), ArchiveError> {

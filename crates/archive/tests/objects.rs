@@ -12,6 +12,9 @@ fn check_objects(archive: &Archive) {
     assert!(matches!(archive.read_object("a/b/1"), Err(ArchiveError::NotFound(_))));
 
     let content = Bytes::from("0123456789");
+    for name in ["a", "a", "ab"] {
+        archive.create_top_directory(name).unwrap();
+    }
     for name in ["a/b/1", "a/b/1", "a/0", "ab/2"] {
         archive.create_object(name, content.clone()).unwrap();
     }
@@ -62,6 +65,7 @@ fn check_concurrent_creation(archive: &Archive) {
 
 fn check_paced_transfers(archive: &Archive) {
     let paced_archive = archive.with_pacing();
+    archive.create_top_directory("paced").unwrap();
     let range_bytes = std::thread::available_parallelism().unwrap().get() << 20;
     for byte_count in [0, 1, range_bytes, range_bytes + 1] {
         let (name, start_time) = (format!("paced/{byte_count}"), Instant::now());
@@ -82,6 +86,21 @@ fn directory_stores_objects() {
     check_concurrent_creation(&archive);
     check_paced_transfers(&archive);
     assert!(directory.path().join("new archive/a/b/1").is_file());
+}
+
+#[test]
+fn write_creates_neither_the_archive_nor_a_top_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    for path in [directory.path().join("unmounted"), directory.path().to_owned()] {
+        let archive = Archive::open(&path.to_str().unwrap().parse().unwrap()).unwrap();
+        for name in ["a/1", "a/b/c/1"] {
+            for write_object in [Archive::create_object, Archive::overwrite_object] {
+                let result = write_object(&archive, name, "content".into());
+                assert!(matches!(result, Err(ArchiveError::Unavailable { .. })), "{result:?}");
+            }
+        }
+        assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+    }
 }
 
 #[test]

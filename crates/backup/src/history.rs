@@ -130,6 +130,6 @@ fn open_walker<'a>(
     shard: ShardId,
     end: ArchivePosition,
 ) -> Result<ChainWalker<'a>, StorageError> {
-    let chain = RecordedChain { lineage: point.id, end };
+    let chain = RecordedChain { lineage: point.id, end, progress_block: None };
     ChainWalker::open(archive, (shard, chain), &point.inherited, losses)
 }

@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use mergeledger_archive::Archive;
 use mergeledger_node::{ArchiveLimits, HashSeed, StoppedNode};
 use mergeledger_protocol::archive::ArchivePosition;
-use mergeledger_storage::{ArchiveTask, FileDisk};
+use mergeledger_storage::{ArchiveTask, FileDisk, create_lineage_directory};
 use mergeledger_types::{BlockNumber, Lineage, ShardCount, ShardId};
 
 use crate::objects::{BackupObjects, RestorePoint};
@@ -48,6 +48,7 @@ pub fn back_up_directories(
     );
 
     let objects = BackupObjects { archive, id: Lineage(rand::random()) };
+    create_lineage_directory(archive, objects.id)?;
     let finished_count = AtomicU64::new(0);
     let positions = map_in_parallel(&replicas, THREAD_COUNT, |&(shard, node, _)| {
         let position = upload_shard(objects, node, (shard, shard_count), block)

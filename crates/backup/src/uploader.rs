@@ -82,6 +82,10 @@ impl Uploader {
 
     /// Uploads at most one restore point and one checkpoint. Returns whether more may be due.
     pub fn run_step(&mut self, source: &BackupSource) -> bool {
+        // The marker may not exist yet.
+        if !source.archive.has_vote() {
+            return false;
+        }
         let point = self.upload_point(source);
         let checkpoint =
             self.find_lost_checkpoints(source).and_then(|()| self.upload_due_checkpoint(source));
@@ -176,12 +180,8 @@ impl Uploader {
     }
 
     fn check_marker(objects: BackupObjects, source: &BackupSource) -> anyhow::Result<()> {
-        if source.archive.has_advanced() {
-            let recorded_block = source.archive.find_last_object_block();
-            ExpectedMarkers { lineage: objects.id, recorded_block }
-                .check_archive(objects.archive)?;
-        }
-        Ok(())
+        let markers = ExpectedMarkers::new(objects.id, &source.archive, &source.config);
+        Ok(markers.check_archive(objects.archive)?)
     }
 
     /// Returns whether every shard has a checkpoint from which outcomes lead to `block`.

@@ -2,7 +2,8 @@
 
 use std::{collections::BTreeMap, fmt};
 
-use mergeledger_client::NodeStatus;
+use mergeledger_client::{ClusterConfig, NodeStatus};
+use mergeledger_protocol::archive::{NO_ARCHIVE_SETTING, ShardBlocks};
 use mergeledger_types::{BlockNumber, NodeId};
 use serde::Serialize;
 
@@ -21,7 +22,7 @@ pub struct ArchiveHealth {
 }
 
 impl ArchiveHealth {
-    /// Returns `None` if no node has an archive.
+    /// Returns `None` if neither the ledger nor a node has an archive.
     pub fn from_statuses<'a>(
         statuses: impl Iterator<Item = &'a NodeStatus> + Clone,
     ) -> Option<Self> {
@@ -29,7 +30,7 @@ impl ArchiveHealth {
         let newest = archiving.max_by_key(|status| status.last_cut_block)?.archive.as_ref()?;
         let describe_error = |status: &NodeStatus| match &status.archive {
             Some(archive) => Some((status.node, archive.error.clone()?)),
-            None => Some((status.node, "its node file names no archive".to_owned())),
+            None => Some((status.node, NO_ARCHIVE_SETTING.to_owned())),
         };
         Some(Self {
             archived_block: newest.archived_block,
@@ -55,6 +56,22 @@ impl fmt::Display for ArchiveHealth {
             count => writeln!(output, "            {count} more node(s) have errors"),
         }
     }
+}
+
+/// Returns the blocks that every holder of their shard reports as lost. One that is down may have them.
+pub fn find_common_losses(config: &ClusterConfig, statuses: &[NodeStatus]) -> Vec<ShardBlocks> {
+    let find_common_loss = |shard| {
+        let mut losses = config.get_placement(shard).iter_holders().map(|node| {
+            let archive = statuses.iter().find(|status| status.node == node)?.archive.as_ref()?;
+            archive.losses.iter().copied().find(|loss| loss.shard == shard)
+        });
+        let first_loss = losses.next()??;
+        losses.try_fold(first_loss, |common, loss| {
+            let loss = loss.filter(|loss| loss.first_block == common.first_block)?;
+            Some(ShardBlocks { last_block: common.last_block.min(loss.last_block), ..common })
+        })
+    };
+    config.get_shard_count().iter_shards().filter_map(find_common_loss).collect()
 }
 
 /// Combines the leader's audit with the losses that only a read of an object's content has found.

@@ -11,7 +11,7 @@ use mergeledger_protocol::routes::Routes;
 use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_protocol::timing::Timing;
 use mergeledger_sequencer::FeedUpdate;
-use mergeledger_storage::{DeletionTask, RecordedChain};
+use mergeledger_storage::{DeletionTask, ExpectedMarkers, RecordedChain};
 use mergeledger_types::{AssetId, BlockNumber, Lineage, MonotonicTime, NodeId, ShardId};
 
 pub(crate) struct SequencerView {
@@ -110,7 +110,9 @@ impl SequencerView {
     }
 
     pub fn get_recorded_chain(&self, lineage: Lineage, shard: ShardId) -> RecordedChain {
-        RecordedChain { lineage, end: self.archive.get_position(shard) }
+        let markers = ExpectedMarkers::new(lineage, &self.archive, &self.config);
+        let end = self.archive.get_position(shard);
+        RecordedChain { lineage, end, progress_block: markers.progress_block }
     }
 
     pub fn create_deletion_task(&self, chain: RecordedChain) -> Option<DeletionTask> {

@@ -5,6 +5,9 @@ use std::fmt;
 use mergeledger_types::{BlockNumber, Lineage, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
+/// The archive error of a node without the key `archive`, in a ledger that has an archive.
+pub const NO_ARCHIVE_SETTING: &str = "its node file names no archive";
+
 /// The end of a shard's chain of history objects.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ArchivePosition {
@@ -95,12 +98,20 @@ impl ArchiveState {
         self.get_shard(shard).recorded
     }
 
-    /// Returns whether a position was recorded since the ledger was founded.
-    pub fn has_advanced(&self) -> bool {
+    /// Returns the highest block of the positions that were recorded since the ledger was founded.
+    pub fn find_last_recorded_block(&self) -> Option<BlockNumber> {
         let inherited_blocks = self.inherited.last().map_or(&[][..], |last| &last.last_blocks);
-        self.shards.iter().enumerate().any(|(index, shard)| {
-            shard.recorded.block > inherited_blocks.get(index).copied().unwrap_or_default()
-        })
+        let blocks = self.shards.iter().enumerate().filter_map(|(index, shard)| {
+            let inherited_block = inherited_blocks.get(index).copied().unwrap_or_default();
+            Some(shard.recorded.block).filter(|&block| block > inherited_block)
+        });
+        blocks.max()
+    }
+
+    /// Returns whether a replica has voted since the ledger was founded. The archive's marker then exists.
+    pub fn has_vote(&self) -> bool {
+        self.shards.iter().any(|shard| shard.proposed.is_some())
+            || self.find_last_recorded_block().is_some()
     }
 
     pub fn find_last_object_block(&self) -> BlockNumber {

@@ -153,6 +153,13 @@ mod tests {
     }
 
     #[test]
+    fn setting_after_the_last_table_header_is_an_error() {
+        let text = toml::to_string(&NodeFile { local_history_mib: None, ..create_node_file() });
+        let message = NodeFile::parse_text(&(text.unwrap() + "local_history_mib = 1\n"));
+        assert!(message.unwrap_err().contains("unknown field `local_history_mib`"));
+    }
+
+    #[test]
     fn invalid_rereplication_timeout_names_key_and_value() {
         for value in ["999ms", "300", "-5m", ""] {
             let text = format!("id = 1\nrereplication_timeout = {value:?}");

@@ -13,6 +13,10 @@ pub trait ObjectStore: Send + Sync {
     fn create_object(&self, name: &str, bytes: Bytes) -> io::Result<()>;
     /// Atomic and durable. Only repairs use it.
     fn overwrite_object(&self, name: &str, bytes: Bytes) -> io::Result<()>;
+    /// Must precede the first write below `name`, which is one path component. It is idempotent.
+    fn create_top_directory(&self, _name: &str) -> io::Result<()> {
+        Ok(())
+    }
     fn read_object(&self, name: &str) -> io::Result<Bytes>;
     /// Fails if `range` exceeds the object.
     fn read_object_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes>;

@@ -106,7 +106,7 @@ fn archive_sample_files(path: &Path) -> (ShardStore, MemoryObjectStore, Recorded
         object_bytes: u64::MAX,
     };
     let end = history.advance_archive(&archive, task).unwrap().unwrap().position;
-    (history, archive, RecordedChain { lineage, end })
+    (history, archive, RecordedChain { lineage, end, progress_block: None })
 }
 
 /// The archive outlives every release that writes to it.
@@ -144,7 +144,14 @@ fn repair_objects_and_id_filter_have_fixed_names_and_bytes() {
     // Block 1 is lost, and the checkpoint still has block 2.
     let check = history.check_archive_link(chain, BlockNumber(1).into()).unwrap();
     history.check_archive_link(chain, check.next_cursor.into()).unwrap();
-    declare_blocks_lost(&archive, OBJECT_NAME.parse().unwrap(), BlockNumber(1), None).unwrap();
+    declare_blocks_lost(
+        &archive,
+        OBJECT_NAME.parse().unwrap(),
+        BlockNumber(1),
+        chain.end.object_block,
+        None,
+    )
+    .unwrap();
 
     let read_repair =
         |name| archive.read_object(&format!("0000000000000005/repairs/00003/{name}")).unwrap();

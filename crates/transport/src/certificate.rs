@@ -16,6 +16,8 @@ pub(crate) const NODE_SERVER_NAME: &str = "node.mergeledger.invalid";
 
 /// One principal's certificate and key, and the authority that it trusts.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+// It is the last table of its TOML files, so a setting that is appended to one lands here.
+#[serde(deny_unknown_fields)]
 pub struct Credentials {
     #[serde(with = "cluster_id_text")]
     pub cluster_id: ClusterId,

@@ -39,7 +39,7 @@ static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
         object_bytes: u64::MAX,
     };
     let end = history.advance_archive(&archive, task).unwrap().unwrap().position;
-    let chain = RecordedChain { lineage: LINEAGE, end };
+    let chain = RecordedChain { lineage: LINEAGE, end, progress_block: None };
     let deletion =
         DeletionTask { chain, is_paced: false, retained_block_count: 0, time_micros: 1 << 55 };
     while history.delete_oldest_segment(&deletion).unwrap() > 0 {}

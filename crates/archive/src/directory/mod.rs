@@ -33,6 +33,11 @@ impl DirectoryBackend {
 }
 
 impl Backend for DirectoryBackend {
+    fn create_top_directory(&self, name: &str) -> io::Result<()> {
+        let path = self.root.join(name);
+        self.runner.run_request(0, move |_| create_directories(&path, None))
+    }
+
     fn write_object(
         &self,
         name: &str,
@@ -41,7 +46,14 @@ impl Backend for DirectoryBackend {
         _rate: Option<TransferRate>,
     ) -> io::Result<()> {
         let path = self.root.join(name);
-        self.runner.run_request(bytes.len(), move |report| write_file(&path, &bytes, mode, report))
+        let top_directory = self.root.join(name.split_once('/').unwrap_or_default().0);
+        self.runner.run_request(bytes.len(), move |report| {
+            write_file(&path, &top_directory, &bytes, mode, report).map_err(|error| {
+                let message = "its directory does not exist; check that the archive is mounted";
+                let is_missing = error.kind() == io::ErrorKind::NotFound;
+                if is_missing { io::Error::other(message) } else { error }
+            })
+        })
     }
 
     fn read_object(&self, name: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
@@ -93,12 +105,13 @@ fn get_file_version(metadata: &fs::Metadata) -> ObjectVersion {
 
 fn write_file(
     path: &Path,
+    top_directory: &Path,
     bytes: &[u8],
     mode: WriteMode,
     report_progress: ReportProgress,
 ) -> io::Result<()> {
     let directory = path.parent().expect("an object has a name");
-    create_directories(directory)?;
+    create_directories(directory, Some(top_directory))?;
     // The umask decides, as for any other file.
     let permissions = Permissions::from_mode(0o666);
     let mut file = tempfile::Builder::new().permissions(permissions).tempfile_in(directory)?;
@@ -114,10 +127,11 @@ fn write_file(
     File::open(directory)?.sync_all()
 }
 
-/// Unlike `create_dir_all`, makes each new directory durable.
-fn create_directories(path: &Path) -> io::Result<()> {
-    let Some(parent) = path.parent().filter(|_| !path.exists()) else { return Ok(()) };
-    create_directories(parent)?;
+/// Unlike `create_dir_all`, makes each new directory durable. Creates only those below `base`.
+fn create_directories(path: &Path, base: Option<&Path>) -> io::Result<()> {
+    let is_needed = Some(path) != base && !path.exists();
+    let Some(parent) = path.parent().filter(|_| is_needed) else { return Ok(()) };
+    create_directories(parent, base)?;
     match fs::create_dir(path) {
         Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
         _ => File::open(parent)?.sync_all(),

@@ -138,6 +138,7 @@ fn periodic_audit_reads_only_objects_without_a_verification_marker() {
 #[test]
 fn object_overwritten_during_its_verification_gets_no_marker() {
     let (directory, archive) = create_archive();
+    archive.create_top_directory("7").unwrap();
     archive.create_object("7/object", vec![0; 1 << 20].into()).unwrap();
     let result = mergeledger_storage::record_verification(&archive, "7/object", || {
         flip_last_bit(&directory.path().join("7/object"), |_| SystemTime::UNIX_EPOCH);

@@ -127,7 +127,7 @@ impl Command {
             Self::Gateway(arguments) => gateway::run_command(options, arguments).await,
             Self::Indexer(arguments) => indexer::run_command(options, arguments).await,
             Self::Bootstrap(arguments) => bootstrap::run_command(options, arguments).await,
-            Self::Archive(arguments) => archive::run_command(options, arguments),
+            Self::Archive(arguments) => archive::run_command(options, arguments).await,
             Self::Backup(arguments) => backup::run_command(options, arguments).await,
             Self::Status(arguments) => status::run_command(options, arguments).await,
             Self::Trace(arguments) => trace::run_command(options, arguments).await,

@@ -117,8 +117,10 @@ fn no_object_is_recorded_if_the_nodes_do_not_share_the_archive() {
     }
     cluster.restart_nodes();
     cluster.run_text("backup create --timeout 8s", 1);
-    wait_until("a verifier reports a missing object", || {
-        cluster.run_text("status", 0).contains("is missing")
+    // A node whose first step follows the first vote creates no marker in its directory.
+    wait_until("a verifier reports a missing object or marker", || {
+        let text = cluster.run_text("status", 0);
+        text.contains("is missing") || text.contains("archive-marker is unavailable: it does not")
     });
     assert_eq!(cluster.get_health()["archive"]["archived_block"], 0);
 }

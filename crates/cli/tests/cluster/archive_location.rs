@@ -4,8 +4,10 @@ use std::fs;
 use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
 
+use mergeledger_types::NodeId;
+
 use crate::backup::{SMALL_CLUSTER, create_backup, read_files};
-use crate::harness::{TestCluster, get_stderr};
+use crate::harness::{TestCluster, get_stderr, wait_until};
 
 #[test]
 fn relative_path_and_file_url_name_the_intended_directory() {
@@ -30,6 +32,37 @@ fn unusable_archive_is_not_saved() {
     }
     assert!(!cluster.get_directory().join("new").exists());
     cluster.run_json("local start --directory . --archive archive");
+}
+
+#[test]
+fn new_node_gets_the_archive_of_the_running_nodes() {
+    let cluster = TestCluster::start(&format!("{SMALL_CLUSTER} --archive archive"));
+    create_backup(&cluster);
+    let (path, text) =
+        (cluster.get_directory().join("node-1.toml"), cluster.read_file("node-1.toml"));
+    fs::remove_file(path).unwrap();
+    cluster.run_json("node add --host 127.0.0.1 --port 1 --http-port 2 --sequencer-only");
+    cluster.write_file("node-1.toml", &text);
+    let archive_line = text.lines().find(|line| line.starts_with("archive = ")).unwrap();
+    assert!(cluster.read_file("node-2.toml").contains(archive_line));
+}
+
+#[test]
+fn ledger_that_had_an_archive_is_degraded_without_one() {
+    let cluster = TestCluster::start(&format!("{SMALL_CLUSTER} --archive archive"));
+    create_backup(&cluster);
+    cluster.run_json("local stop --directory .");
+    cluster
+        .write_file("node-1.toml", cluster.read_file("node-1.toml").replace("\narchive =", "\n#"));
+    cluster.restart_nodes();
+    wait_until("the node reports the setting", || {
+        cluster.run_text("status", 0).contains("its node file names no archive")
+    });
+    assert_eq!(cluster.get_health()["state"], "degraded");
+    let metrics = cluster.send_http_get(NodeId(1), "/metrics").1;
+    assert!(metrics.contains("mergeledger_archive_error 1"), "{metrics}");
+    let text = cluster.run_text("node add --host 127.0.0.1 --port 1 --http-port 2", 1);
+    assert!(text.contains("this ledger has an archive"), "{text}");
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use mergeledger_types::NodeId;
 
 use crate::backup::{create_backup, get_archive_path, restore_cluster};
-use crate::harness::{TestCluster, wait_until};
+use crate::harness::{TestCluster, get_stderr, wait_until};
 use crate::ledger_content::LedgerContent;
 
 const OPTIONS: &str = "--shards 1 --block-interval 50ms --local-history-mib 1";
@@ -45,6 +45,44 @@ fn gap_of_several_objects_is_repaired_and_restores() {
         let (restored, _) = restore_cluster(&archive, &format!("--nodes 1 {options}"));
         LedgerContent::read(&restored).assert_equal(&content);
     }
+}
+
+#[test]
+fn only_recorded_blocks_that_are_lost_can_be_declared() {
+    let (cluster, paths) = start_cluster_with_objects(1);
+    let parse_block = |path: &PathBuf| path.file_name()?.to_str()?.parse::<u64>().ok();
+    let [.., third_block, fourth_block] = Vec::from_iter(paths.iter().flat_map(parse_block))[..]
+    else {
+        panic!("expected four objects, got {paths:?}")
+    };
+    let directory = paths[0].parent().unwrap().strip_prefix(get_archive_path(&cluster)).unwrap();
+    cluster.write_file("ids.csv", "id,block\n");
+    let format_arguments = |first_block: u64, last_block: u64| {
+        let name = format!("{}/{first_block:012}", directory.display());
+        format!(
+            "archive declare-lost {name} --last-block {last_block} --archive archive --ids ids.csv"
+        )
+    };
+    cluster.run_json("local stop --directory .");
+    let declare_offline = |first_block, last_block| {
+        let mut command = cluster.create_command(&format_arguments(first_block, last_block));
+        let output = command.env_remove("MERGELEDGER_PROFILE").output().unwrap();
+        (output.status.code(), get_stderr(&output))
+    };
+    let (code, text) = declare_offline(fourth_block - 1, fourth_block - 1);
+    assert!(code == Some(1) && text.contains("is intact in the archive"), "{text}");
+    let last_path = paths.last().unwrap();
+    let bytes = fs::read(last_path).unwrap();
+    fs::remove_file(last_path).unwrap();
+    let (code, text) = declare_offline(fourth_block, fourth_block + 1_000_000);
+    assert!(code == Some(1) && text.contains("is the last one that is known"), "{text}");
+    assert_eq!(declare_offline(fourth_block, fourth_block).0, Some(0));
+    fs::write(last_path, bytes).unwrap();
+
+    // The node has these blocks, whether or not it has repaired the object yet.
+    cluster.restart_nodes();
+    fs::remove_file(&paths[paths.len() - 2]).unwrap();
+    cluster.run_text(&format_arguments(third_block, fourth_block - 1), 1);
 }
 
 #[test]

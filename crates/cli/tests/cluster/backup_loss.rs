@@ -89,7 +89,10 @@ fn emptied_archive_is_started_again() {
     remove_archive(&cluster, "second");
     fs::create_dir_all(marker[0].parent().unwrap()).unwrap();
     fs::write(&marker[0], "").unwrap();
+    let text = cluster.run_text("backup create --timeout 3s", 1);
+    assert!(text.contains("is an outdated copy, which has no progress marker"), "{text}");
     cluster.kill_node(cluster.find_leader());
+    cluster.run_json("backup recreate");
     assert_is_restorable(&cluster, &content);
 }
 

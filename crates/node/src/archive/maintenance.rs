@@ -47,6 +47,9 @@ impl MaintenanceStep {
     pub fn run_step(self, store: &ShardStore) -> Result<StepResult, StorageError> {
         Ok(match self {
             Self::CheckLink(reason, chain, position) => {
+                if reason == CheckReason::Handover {
+                    store.check_archive_markers(chain)?;
+                }
                 let check = store.check_archive_link(chain, position)?;
                 StepResult::CheckedLink(reason, position.block, check)
             }
@@ -55,6 +58,7 @@ impl MaintenanceStep {
             }
             Self::ExtendIndex => store.index_archived_blocks().map(|()| StepResult::Completed)?,
             Self::DeleteSegment { task, .. } => {
+                store.check_archive_markers(task.chain)?;
                 StepResult::DeletedBytes(store.delete_oldest_segment(&task)?)
             }
             Self::UpdateIdFilters { time_micros } => StepResult::UpdatedIdFilters {

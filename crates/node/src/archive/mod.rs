@@ -13,9 +13,12 @@ mod upload;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use mergeledger_protocol::archive::{ArchiveMessage, ArchivePosition, ArchiveVote};
+use mergeledger_protocol::archive::{
+    ArchiveMessage, ArchivePosition, ArchiveVote, NO_ARCHIVE_SETTING,
+};
 use mergeledger_protocol::status::ArchiveStatus;
 use mergeledger_storage::{
     ArchiveStep, ArchiveTask, Disk, LinkCheck, ObjectStore, ShardStore, StorageError,
@@ -64,6 +67,7 @@ pub(crate) struct Archiver {
     /// Known from the first search for work on.
     lineage: Option<Lineage>,
     archive: Option<Arc<dyn ObjectStore>>,
+    has_created_marker: Arc<AtomicBool>,
     schedules: BTreeMap<ShardId, UploadSchedule>,
     /// From the time at which the last successful upload or verification became due until its end.
     step_latency: Duration,
@@ -88,6 +92,7 @@ impl Archiver {
         Ok(Self {
             lineage: None,
             archive,
+            has_created_marker: Arc::default(),
             schedules,
             step_latency: Duration::ZERO,
             shards,
@@ -107,7 +112,9 @@ impl Archiver {
     pub fn get_status(&self, feed: &SequencerView) -> Option<ArchiveStatus> {
         let archived_block = feed.archive.find_complete_block();
         let lag_block_count = feed.last_block.0.saturating_sub(archived_block.0);
-        let error = self.errors.find_message();
+        let lacks_setting = self.archive.is_none() && !feed.archive.shards.is_empty();
+        let error = (self.errors.find_message())
+            .or_else(|| lacks_setting.then(|| NO_ARCHIVE_SETTING.to_owned()));
         (self.archive.is_some() || error.is_some()).then(|| ArchiveStatus {
             archived_block,
             lag_millis: lag_block_count * feed.config.block_interval.as_millis() as u64,
@@ -211,7 +218,7 @@ impl Archiver {
             let archive = (archive.create_paced_handle())
                 .filter(|_| !is_archive_behind(task.base, context))
                 .unwrap_or_else(|| Arc::clone(&archive));
-            let upload = Upload::new(task, &context.feed);
+            let upload = Upload::new(task, &context.feed, Arc::clone(&self.has_created_marker));
             create_task(shard, move || {
                 ArchiveEvent::Advanced(task.base, start_time, upload.run_step(&store, &*archive))
             })
@@ -330,7 +337,7 @@ impl Archiver {
                     None => state.retry_time = retry_time,
                     Some(StepResult::CheckedLink(reason, block, check)) => {
                         if reason == CheckReason::Handover {
-                            self.handovers.record_progress(shard, check.next_cursor.into());
+                            self.handovers.record_check((shard, block), &check, retry_time);
                         }
                         self.record_link_check(shard, block, check, context);
                     }

@@ -1,30 +1,42 @@
 //! One step that extends a shard's archive, between the checks that it is the ledger's archive.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_storage::{
     ArchiveStep, ArchiveTask, ExpectedMarkers, ObjectStore, ShardStore, StorageError,
     check_archive_marker, create_archive_marker,
 };
+use mergeledger_types::BlockNumber;
 
 use crate::sequencer_view::SequencerView;
 
 pub(super) struct Upload {
     task: ArchiveTask,
     markers: ExpectedMarkers,
-    is_new_archive: bool,
-    /// Under earlier rules, nodes that write no progress marker could make the archive look outdated.
-    marks_progress: bool,
+    has_vote: bool,
+    /// Shared by the steps of this process. It covers the time until the sequencer has a vote.
+    has_created_marker: Arc<AtomicBool>,
+    /// The first block of the current rules, whose marker covers the objects of earlier releases.
+    /// `None` while nodes that write no marker could make the archive look outdated.
+    min_progress_block: Option<BlockNumber>,
 }
 
 impl Upload {
-    pub fn new(task: ArchiveTask, feed: &SequencerView) -> Self {
-        let recorded_block = feed.archive.find_last_object_block();
+    pub fn new(
+        task: ArchiveTask,
+        feed: &SequencerView,
+        has_created_marker: Arc<AtomicBool>,
+    ) -> Self {
+        let rules = feed.config.rules.iter().rfind(|rules| rules.first_block <= task.watermark);
         Self {
             task,
-            markers: ExpectedMarkers { lineage: task.lineage, recorded_block },
-            is_new_archive: !feed.archive.has_advanced(),
-            marks_progress: feed.config.get_rules_version(task.watermark)
-                >= RulesVersion::PROTOCOL_3,
+            markers: ExpectedMarkers::new(task.lineage, &feed.archive, &feed.config),
+            has_vote: feed.archive.has_vote(),
+            has_created_marker,
+            min_progress_block: (rules.filter(|rules| rules.version >= RulesVersion::PROTOCOL_3))
+                .map(|rules| rules.first_block),
         }
     }
 
@@ -33,25 +45,21 @@ impl Upload {
         store: &ShardStore,
         archive: &dyn ObjectStore,
     ) -> Result<Option<ArchiveStep>, StorageError> {
-        let Self { task, markers, is_new_archive, marks_progress } = self;
+        let Self { task, markers, has_vote, has_created_marker, min_progress_block } = self;
         // A node that has not received the sequencer's state yet has the watermark 0.
         if task.watermark <= task.base.block {
             return Ok(None);
         }
-        match is_new_archive {
-            true => create_archive_marker(archive, task.lineage)?,
-            false => markers.check_archive(archive)?,
+        if !has_vote && !has_created_marker.load(Ordering::Relaxed) {
+            create_archive_marker(archive, task.lineage)?;
+            has_created_marker.store(true, Ordering::Relaxed);
         }
+        markers.check_archive(archive)?;
         let step = store.advance_archive(archive, task)?;
         // This withholds the vote if the mount was lost during the step.
         check_archive_marker(archive, task.lineage)?;
-        let object_block = step.map_or(task.base, |step| step.position).object_block;
-        if marks_progress && object_block > task.base.object_block {
-            // The first marker must not precede an object that was recorded under earlier rules.
-            markers.mark_progress(archive, task.watermark)?;
-            if object_block < task.watermark {
-                markers.mark_progress(archive, object_block)?;
-            }
+        if let Some((step, min_block)) = step.zip(min_progress_block) {
+            markers.mark_progress(archive, step.position.object_block.max(min_block))?;
         }
         Ok(step)
     }

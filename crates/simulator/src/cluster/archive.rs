@@ -93,7 +93,11 @@ impl Cluster {
         let mut statuses = self.list_nodes().into_iter().filter_map(|node| self.get_status(node));
         let lineage =
             statuses.find_map(|status| status.sequencer.lineage).expect("a ledger exists");
-        let chain = RecordedChain { lineage, end: archive.get_recorded_position(shard) };
+        let chain = RecordedChain {
+            lineage,
+            end: archive.get_recorded_position(shard),
+            progress_block: None,
+        };
         let blocks: Vec<_> = ChainWalker::open(&archive.objects, (shard, chain), &[], &[])
             .and_then(|it| {
                 it.into_blocks(ChainCursor::default(), BlockNumber(1)..=last_block).collect()

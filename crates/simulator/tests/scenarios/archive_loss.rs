@@ -4,9 +4,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use mergeledger_node::NodeLimits;
 use mergeledger_node::planted_bugs::{PlantedBug, plant_bug};
+use mergeledger_node::{Lane, NodeLimits};
 use mergeledger_protocol::config::AdminCommand;
+use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_simulator::{
     Action, ArchiveAction, Call, Cluster, ClusterParameters, NORMAL_LATENCY, NodeAction,
 };
@@ -16,7 +17,7 @@ use mergeledger_storage::{
 use mergeledger_types::{BlockNumber, NodeId, ShardId};
 
 use crate::archive::list_archive_errors;
-use crate::ledger::{Ledger, assert_scenario_fails, run_custom_scenario};
+use crate::ledger::{Ledger, assert_scenario_fails, run_custom_scenario, run_scenario};
 use crate::local_deletion::{
     STOP_ARCHIVE, TIMEOUT, create_deleted_payments, create_deletion_parameters, create_payments,
     create_skewed_payments, find_deleted_block, run_payments,
@@ -220,6 +221,116 @@ fn outdated_copy_of_the_archive_is_neither_extended_nor_repaired() {
     });
 }
 
+/// Replaces the archive with the objects of `names`, and asserts that it is an outage.
+fn assert_copy_is_refused(ledger: &mut Ledger, names: &[String], expected_error: &str) {
+    let objects = get_objects(&ledger.cluster);
+    let other_names = objects.list_objects().into_iter().filter(|name| !names.contains(name));
+    let removed = Vec::from_iter(other_names.map(|it| (objects.replace_object(&it, None), it)));
+    let deleted_blocks = NODES.map(|node| ledger.cluster.find_deleted_blocks(node));
+    NODES.into_iter().for_each(|node| restart_with_limit(&mut ledger.cluster, node, Some(1)));
+    run_payments(ledger, 10);
+    assert_eq!(objects.list_objects(), names, "the nodes have written to the copy");
+    assert_eq!(NODES.map(|node| ledger.cluster.find_deleted_blocks(node)), deleted_blocks);
+    let errors = list_archive_errors(&ledger.cluster);
+    assert!(errors.iter().any(|error| error.contains(expected_error)), "{errors:?}");
+    removed.into_iter().for_each(|(bytes, name)| _ = objects.replace_object(&name, bytes));
+}
+
+#[test]
+fn copy_that_lacks_one_upload_or_all_progress_markers_is_refused() {
+    run_unscrubbed_scenario(LARGE_LIMIT, |ledger| {
+        ledger.cluster.wait_until("a range of 64 blocks starts", TIMEOUT, |cluster| {
+            cluster.get_last_cut_block().0 % 64 < 8
+        });
+        archive_payments(ledger);
+        let mut names = get_objects(&ledger.cluster).list_objects();
+        names.retain(|name| ledger.seed.is_multiple_of(2) || !name.contains("/progress"));
+        archive_payments(ledger);
+        assert_copy_is_refused(ledger, &names, "is an outdated copy");
+    });
+}
+
+/// See `journal/bug-known-1-outdated-archive-copy-accepted.md`.
+#[test]
+#[should_panic(expected = "the nodes have written to the copy")]
+fn known_bug_copy_made_during_concurrent_uploads_is_accepted() {
+    run_unscrubbed_scenario(LARGE_LIMIT, |ledger| {
+        archive_payments(ledger);
+        let objects = get_objects(&ledger.cluster);
+        let mut names = objects.list_objects();
+        let find_last_object = |shard| {
+            let mut ids = names.iter().filter_map(|name| name.parse().ok());
+            let id = ids.rfind(|id: &HistoryObjectId| id.shard == shard).unwrap();
+            (HistoryObject::read_header(&objects, id).unwrap().last_block, id.format_name())
+        };
+        let (_, slow_upload) = find_last_object(ShardId(0)).min(find_last_object(ShardId(1)));
+        names.retain(|name| *name != slow_upload);
+        assert_copy_is_refused(ledger, &names, "is an outdated copy");
+    });
+}
+
+#[test]
+fn copy_from_before_the_upgrade_of_an_idle_ledger_is_refused() {
+    let create_parameters = |seed| {
+        let mut parameters = create_unscrubbed_parameters(seed, LARGE_LIMIT);
+        parameters.genesis.rules[0].version = RulesVersion::NETTING;
+        parameters
+    };
+    run_custom_scenario(create_parameters, |ledger| {
+        archive_payments(ledger);
+        let names = get_objects(&ledger.cluster).list_objects();
+        archive_payments(ledger);
+        restart_with_limit(&mut ledger.cluster, NodeId(1), LARGE_LIMIT);
+        ledger.cluster.wait_until_archived(ledger.cluster.get_last_cut_block());
+        assert_copy_is_refused(ledger, &names, "is an outdated copy");
+    });
+}
+
+#[test]
+fn mount_that_is_lost_after_the_first_row_has_the_archive_stays_empty() {
+    run_scenario(3, |ledger| {
+        ledger.run_load(Duration::from_secs(1));
+        ledger.cluster.create_archive();
+        restart_with_limit(&mut ledger.cluster, NodeId(1), None);
+        ledger.cluster.run_for(Duration::from_secs(20));
+        let objects = get_objects(&ledger.cluster);
+        let remove_object = |name: String| (objects.replace_object(&name, None), name);
+        let removed = Vec::from_iter(objects.list_objects().into_iter().map(remove_object));
+        assert!(!removed.is_empty());
+        NODES.into_iter().for_each(|node| restart_with_limit(&mut ledger.cluster, node, None));
+        assert_eq!(objects.list_objects(), [""; 0]);
+        removed.into_iter().for_each(|(bytes, name)| _ = objects.replace_object(&name, bytes));
+    });
+}
+
+#[test]
+fn removal_during_an_upgrade_from_rules_version_2_waits_for_a_slow_repair() {
+    let create_parameters = |seed| {
+        let mut parameters = create_unscrubbed_parameters(seed, Some(1));
+        parameters.genesis.rules[0].version = RulesVersion::NETTING;
+        parameters
+    };
+    run_custom_scenario(create_parameters, |ledger| {
+        // Node 1 keeps the rules version until it restarts.
+        let holder = NodeId(2);
+        restart_with_limit(&mut ledger.cluster, holder, LARGE_LIMIT);
+        ledger.cluster.wait_until_archived(ledger.cluster.get_last_cut_block());
+        ledger.decide_operations(create_skewed_payments(ledger, 40, 0));
+        ledger.cluster.wait_until_archived(ledger.cluster.get_last_cut_block());
+        let id = list_shard_objects(&ledger.cluster).pop().unwrap();
+        run_payments(ledger, 20);
+        assert!(NODES.iter().all(|&it| has_deleted(&ledger.cluster, it, id) == (it != holder)));
+        // The destination needs no filter for these IDs, so it does not read their objects.
+        ledger.cluster.run_for(Duration::from_secs(125));
+        let action = NodeAction::SetLaneDelay(Lane::ArchiveMaintenance, Duration::from_secs(10));
+        ledger.cluster.apply_to_node(holder, action);
+        corrupt_last_page(&ledger.cluster, id);
+        replace_node(ledger, holder);
+        assert_eq!(ledger.cluster.get_config().rules.len(), 1);
+        assert!(is_intact(&ledger.cluster, id));
+    });
+}
+
 /// Moves one of two replicas away from the only node with old blocks, after objects were lost.
 fn move_last_copies(ledger: &mut Ledger) {
     // Its row scrubs neither shard.
@@ -336,7 +447,7 @@ fn lost_object_holds_up_only_its_own_ids_after_every_disk_is_replaced() {
         let expected = format!("{} is missing, and this replica lacks", id.format_name());
         assert!(list_archive_errors(&ledger.cluster).iter().any(|it| it.contains(&expected)));
 
-        declare_blocks_lost(&objects, id, last_block, None).unwrap();
+        declare_blocks_lost(&objects, id, last_block, last_block, None).unwrap();
         ledger.cluster.wait_until("no error is reported", TIMEOUT, |cluster| {
             list_archive_errors(cluster).is_empty()
         });

@@ -50,7 +50,7 @@ pub fn create_sibling(replica: &Replica, seed: u64, options: HistoryOptions) -> 
 pub fn create_deletion(end: ArchivePosition) -> DeletionTask {
     DeletionTask {
         is_paced: false,
-        chain: RecordedChain { lineage: LINEAGE, end },
+        chain: RecordedChain { lineage: LINEAGE, end, progress_block: None },
         retained_block_count: 2,
         time_micros: 1 << 55,
     }

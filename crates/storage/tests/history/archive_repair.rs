@@ -1,8 +1,9 @@
 //! Repairs of the archive, and blocks that nothing can repair.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
-use mergeledger_protocol::archive::ArchivePosition;
+use mergeledger_protocol::archive::{ArchivePosition, ShardBlocks};
 use mergeledger_storage::*;
 use mergeledger_types::{BlockNumber, PaymentId};
 use proptest::prelude::*;
@@ -232,16 +233,33 @@ fn loss_that_no_replica_can_list_is_declared_only_with_saved_ids() {
     assert_eq!(run_scrub_pass(&target, recorded).unwrap().len(), 1);
 
     let saved_ids = list_block_ids(&chain);
-    let result = declare_blocks_lost(archive, id, last_block, None);
+    let result = declare_blocks_lost(archive, id, last_block, BlockNumber(0), None);
     assert!(matches!(result, Err(DeclarationError::UnknownIds { .. })), "{result:?}");
-    let result = declare_blocks_lost(archive, id, last_block + 1, Some(&saved_ids));
+    let result = declare_blocks_lost(archive, id, last_block + 1, BlockNumber(0), Some(&saved_ids));
     assert!(matches!(result, Err(DeclarationError::IntactBlock(_))), "{result:?}");
-    declare_blocks_lost(archive, id, last_block, Some(&saved_ids)).unwrap();
+    declare_blocks_lost(archive, id, last_block, BlockNumber(0), Some(&saved_ids)).unwrap();
     complete_index(&target);
     assert_eq!(run_scrub_pass(&target, recorded).unwrap(), [""; 0]);
     let mut lost_blocks = Vec::from_iter(saved_ids.iter().map(|(_, block)| *block));
     lost_blocks.retain(|block| (id.first_block..=last_block).contains(block));
     assert_eq!(list_unresolved_blocks(&target, &chain), lost_blocks);
+}
+
+/// Release 0.3.0 accepted a declaration of any range, and a node may repair a declared object.
+#[test]
+fn walk_reads_the_intact_objects_of_a_declared_range() {
+    let (chain, replica, recorded) = create_archived_replica(&MIXED_IDS);
+    let archive = &replica.archive;
+    let id: HistoryObjectId = archive.list_objects()[3].parse().unwrap();
+    let lost_blocks = id.first_block..=HistoryObject::read_header(archive, id).unwrap().last_block;
+    archive.replace_object(&id.format_name(), None);
+    let (first_block, last_block) = (id.first_block, recorded.block + 100);
+    let losses = [ShardBlocks { lineage: LINEAGE, shard: SHARD, first_block, last_block }];
+    let walker = ChainWalker::open(archive, (SHARD, create_deletion(recorded).chain), &[], &losses);
+    let blocks = walker.unwrap().into_blocks(ChainCursor::default(), BlockNumber(1)..=last_block);
+    let ids = Vec::from_iter(blocks.flat_map(|block| list_ids(&block.unwrap())));
+    let kept_ids = list_block_ids(&chain).into_iter().filter(|it| !lost_blocks.contains(&it.1));
+    assert_eq!(BTreeSet::from_iter(ids), BTreeSet::from_iter(kept_ids.map(|it| it.0)));
 }
 
 #[test]

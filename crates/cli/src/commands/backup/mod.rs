@@ -103,7 +103,7 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
     Ok(ExitStatus::Success)
 }
 
-async fn get_statuses(client: &Client) -> Vec<NodeStatus> {
+pub async fn get_statuses(client: &Client) -> Vec<NodeStatus> {
     client.get_node_statuses().await.into_iter().filter_map(|(_, status)| status.ok()).collect()
 }
 

@@ -3,16 +3,17 @@
 use std::collections::HashSet;
 
 use mergeledger_archive::Archive;
-use mergeledger_client::{ClusterConfig, NodeStatus};
+use mergeledger_client::NodeStatus;
 use mergeledger_protocol::archive::ShardBlocks;
 use mergeledger_storage::{
-    DeclarationError, HistoryObjectId, create_archive_marker, create_progress_marker,
-    declare_blocks_lost,
+    DeclarationError, HistoryObjectId, create_archive_marker, create_lineage_directory,
+    create_progress_marker, declare_blocks_lost,
 };
 use tokio::task::block_in_place;
 
 use super::create::{create_online_backup, request_backup};
 use super::{find_archive_url, get_statuses};
+use crate::archive_health::find_common_losses;
 use crate::options::GlobalOptions;
 
 pub async fn recreate_archive(
@@ -25,6 +26,7 @@ pub async fn recreate_archive(
     request_backup(&client).await?;
     let lineage = client.get_lineage().await?;
     let block = client.get_current_block().await?;
+    block_in_place(|| create_lineage_directory(&archive, lineage))?;
     block_in_place(|| create_progress_marker(&archive, lineage, block))?;
     block_in_place(|| create_archive_marker(&archive, lineage))?;
     let mut declared_losses = HashSet::new();
@@ -43,22 +45,6 @@ pub async fn recreate_archive(
     create_online_backup(options, &client, declare_losses).await
 }
 
-/// Returns the blocks that every holder of their shard reports as lost. One that is down may have them.
-fn find_common_losses(config: &ClusterConfig, statuses: &[NodeStatus]) -> Vec<ShardBlocks> {
-    let find_common_loss = |shard| {
-        let mut losses = config.get_placement(shard).iter_holders().map(|node| {
-            let archive = statuses.iter().find(|status| status.node == node)?.archive.as_ref()?;
-            archive.losses.iter().copied().find(|loss| loss.shard == shard)
-        });
-        let first_loss = losses.next()??;
-        losses.try_fold(first_loss, |common, loss| {
-            let loss = loss.filter(|loss| loss.first_block == common.first_block)?;
-            Some(ShardBlocks { last_block: common.last_block.min(loss.last_block), ..common })
-        })
-    };
-    config.get_shard_count().iter_shards().filter_map(find_common_loss).collect()
-}
-
 /// Returns false if a repair has made the nodes' reports obsolete.
 fn try_declare_loss(archive: &Archive, loss: ShardBlocks) -> anyhow::Result<bool> {
     let ShardBlocks { lineage, shard, first_block, last_block } = loss;
@@ -67,6 +53,7 @@ fn try_declare_loss(archive: &Archive, loss: ShardBlocks) -> anyhow::Result<bool
     match declare_blocks_lost(
         archive,
         HistoryObjectId { lineage, shard, first_block },
+        last_block,
         last_block,
         None,
     ) {

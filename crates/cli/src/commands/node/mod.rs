@@ -2,11 +2,15 @@
 
 mod wait;
 
+use std::collections::BTreeMap;
+
 use anyhow::ensure;
+use mergeledger_archive::ArchiveUrl;
 use mergeledger_client::{AdminCommand, Client, ClusterConfig, NodeRecord};
 use mergeledger_types::NodeId;
 use serde_json::json;
 
+use super::backup::get_statuses;
 use crate::deployment::{Deployment, DeploymentOption, NodeSpecification};
 use crate::exit::{CommandResult, ExitStatus};
 use crate::health::ClusterHealth;
@@ -92,7 +96,7 @@ async fn add_node(
     let (config, deployment) =
         (client.get_current_config().await?, arguments.deployment.resolve_deployment(options));
     let authority = deployment.load_authority(config.cluster_id)?;
-    let archive = deployment.find_archive(&config);
+    let archive = find_archive(client, &deployment, &config).await?;
     arguments.node.validate_local_history(archive.as_ref())?;
     let record = create_record(&config, &deployment, &arguments);
     let (id, row, path) = (record.id, record.row, deployment.get_node_file_path(record.id));
@@ -109,6 +113,36 @@ async fn add_node(
         arguments.node.host,
     );
     print_result(options, &json!({"id": id, "row": row, "node_file": path}), text)
+}
+
+/// Returns the archive that most nodes use without an error. The deployment directory may lack
+/// their node files or have outdated ones, so it only supplies a setting that is not in effect yet.
+async fn find_archive(
+    client: &Client,
+    deployment: &Deployment,
+    config: &ClusterConfig,
+) -> anyhow::Result<Option<ArchiveUrl>> {
+    let (statuses, mut node_counts) = (get_statuses(client).await, BTreeMap::new());
+    ensure!(
+        !statuses.is_empty(),
+        "no node has answered with its archive setting; repeat this command"
+    );
+    for status in &statuses {
+        let Some(backup) = &status.backup else { continue };
+        let (working_count, count) = node_counts.entry(&backup.archive_url).or_insert((0, 0));
+        *working_count += u32::from(status.archive.as_ref().is_some_and(|it| it.error.is_none()));
+        *count += 1;
+    }
+    if let Some((url, _)) = node_counts.into_iter().max_by_key(|&(_, counts)| counts) {
+        return Ok(Some(url.parse()?));
+    }
+    let archive = deployment.find_archive(config);
+    ensure!(
+        archive.is_some() || statuses.iter().all(|status| status.archive.is_none()),
+        "this ledger has an archive, but no reachable node names it; set `archive` in the node \
+         files, and restart the nodes"
+    );
+    Ok(archive)
 }
 
 fn create_record(

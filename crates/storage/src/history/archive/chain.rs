@@ -28,6 +28,8 @@ const MAX_REPAIR_BYTES: u64 = 48 << 20;
 pub struct RecordedChain {
     pub lineage: Lineage,
     pub end: ArchivePosition,
+    /// See [`ExpectedMarkers::progress_block`].
+    pub progress_block: Option<BlockNumber>,
 }
 
 /// The start of a link. The default is the start of the chain.
@@ -161,14 +163,15 @@ impl<'a> ChainReader<'a> {
         }
     }
 
-    fn check_markers(&self) -> Result<(), StorageError> {
-        let RecordedChain { lineage, end } = self.chain;
-        ExpectedMarkers { lineage, recorded_block: end.object_block }.check_archive(self.archive)
+    pub fn check_markers(&self) -> Result<(), StorageError> {
+        let RecordedChain { lineage, end, progress_block } = self.chain;
+        ExpectedMarkers { lineage, recorded_block: end.object_block, progress_block }
+            .check_archive(self.archive)
     }
 
     /// A restored shard's catalog may start with objects of other lineages.
     fn find_expected_object(&self, cursor: ChainCursor) -> Result<ExpectedObject, StorageError> {
-        let (RecordedChain { lineage, end }, first_block) = (self.chain, cursor.block + 1);
+        let (RecordedChain { lineage, end, .. }, first_block) = (self.chain, cursor.block + 1);
         let mut expected = ExpectedObject {
             id: HistoryObjectId { lineage, shard: self.store.get_files().shard, first_block },
             previous_hash: cursor.hash,

@@ -46,6 +46,12 @@ pub struct LinkCheck {
 }
 
 impl ShardStore {
+    /// Fails unless the archive is the ledger's current one. An intact object in a copy must not
+    /// release the blocks that could repair the original.
+    pub fn check_archive_markers(&self, chain: RecordedChain) -> Result<(), StorageError> {
+        ChainReader::new(self, chain)?.check_markers()
+    }
+
     /// Verifies the whole link at `position`, whose block must be in a recorded object.
     pub fn check_archive_link(
         &self,

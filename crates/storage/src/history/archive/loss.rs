@@ -134,15 +134,57 @@ pub(super) fn find_undeclared_block(
 pub enum DeclarationError {
     #[error(transparent)]
     Storage(#[from] StorageError),
-    #[error("the last block must be from {first_block} to {MAX_BLOCK}, but it is {last_block}")]
+    #[error(
+        "blocks {first_block} to {last_block} are not an ascending range within 1 to {MAX_BLOCK}"
+    )]
     InvalidRange { first_block: BlockNumber, last_block: BlockNumber },
     #[error("block {0} is intact in the archive")]
     IntactBlock(BlockNumber),
+    #[error(
+        "the last block is {last_block}, but block {recorded_block} is the last one that is known \
+         to have been in an object of that shard; pass the block that `mergeledger status` names"
+    )]
+    UnrecordedBlock { last_block: BlockNumber, recorded_block: BlockNumber },
     #[error("no replica has listed the IDs of blocks {first_block} to {last_block}")]
     UnknownIds { first_block: BlockNumber, last_block: BlockNumber },
 }
 
+/// Fails if the archive has one of the blocks from `id` through `last_block`.
+pub fn check_blocks_are_missing(
+    archive: &dyn ObjectStore,
+    id: HistoryObjectId,
+    last_block: BlockNumber,
+) -> Result<(), DeclarationError> {
+    let range = BlockRange { first: id.first_block, last: last_block };
+    if range.first.0 == 0 || !(range.first..=MAX_BLOCK).contains(&last_block) {
+        return Err(DeclarationError::InvalidRange { first_block: range.first, last_block });
+    }
+    check_archive_marker(archive, id.lineage)?;
+    let has_block = |first_block, block| {
+        let id = HistoryObjectId { first_block, ..id };
+        match HistoryObject::read_or_replacement(archive, id, last_block) {
+            Err(error) if error.is_object_loss() => Ok(false),
+            result => result.map(|object| object.last_block >= block),
+        }
+    };
+    let mut first_blocks = id.list_first_blocks(archive)?;
+    let previous_block = first_blocks.iter().copied().filter(|&it| it < range.first).max();
+    let listing = RepairListing::read(archive, id)?;
+    first_blocks.extend(listing.iter_ranges(RepairKind::Replacement).map(|range| range.first));
+    first_blocks.retain(|&first_block| range.contains_block(first_block));
+    for first_block in previous_block.into_iter().chain([range.first]).chain(first_blocks) {
+        let block = first_block.max(range.first);
+        if has_block(first_block, block)? {
+            return Err(DeclarationError::IntactBlock(block));
+        }
+    }
+    Ok(())
+}
+
 /// Records that the blocks from `id` through `last_block` are lost, so that nodes stop reporting them.
+///
+/// The shard's objects are known to be recorded through `recorded_block`, or up to the start of its
+/// last one. A later block may get an object and IDs after the declaration, so it is refused.
 ///
 /// `saved_ids` are used for the blocks that have no ID list. An ID of those blocks that they omit
 /// becomes new again, unless it is in a dense range.
@@ -150,24 +192,17 @@ pub fn declare_blocks_lost(
     archive: &dyn ObjectStore,
     id: HistoryObjectId,
     last_block: BlockNumber,
+    recorded_block: BlockNumber,
     saved_ids: Option<&[(PaymentId, BlockNumber)]>,
 ) -> Result<(), DeclarationError> {
+    check_blocks_are_missing(archive, id, last_block)?;
+    let object_ends = id.list_first_blocks(archive)?.into_iter().map(|it| it.saturating_sub(1));
+    let recorded_block = object_ends.fold(recorded_block, Ord::max);
+    if last_block > recorded_block {
+        return Err(DeclarationError::UnrecordedBlock { last_block, recorded_block });
+    }
     let range = BlockRange { first: id.first_block, last: last_block };
-    if !(range.first..=MAX_BLOCK).contains(&last_block) {
-        return Err(DeclarationError::InvalidRange { first_block: range.first, last_block });
-    }
-    check_archive_marker(archive, id.lineage)?;
     let listing = RepairListing::read(archive, id)?;
-    let replacements = listing.iter_ranges(RepairKind::Replacement).map(|range| range.first);
-    let first_blocks = id.list_first_blocks(archive)?.into_iter().chain(replacements);
-    for first_block in first_blocks.chain([range.first]).filter(|&it| range.contains_block(it)) {
-        let id = HistoryObjectId { first_block, ..id };
-        match HistoryObject::read_or_replacement(archive, id, last_block) {
-            Ok(_) => return Err(DeclarationError::IntactBlock(first_block)),
-            Err(error) if error.is_object_loss() => {}
-            Err(error) => return Err(error.into()),
-        }
-    }
     let mut remainder = range;
     while let Some(blocks) = find_unlisted_blocks(archive, &listing, remainder)? {
         let (first_block, last_block) = (blocks.first, blocks.last);

@@ -14,6 +14,7 @@ use super::name::{HistoryObjectId, RepairKind, RepairListing};
 use super::object::{
     HistoryObject, HistoryObjectHeader, ObjectContent, ReadDepth, is_hash_compatible,
 };
+use crate::history::files::BlockRange;
 use crate::{ObjectStore, StorageError};
 
 pub struct ChainWalker<'a> {
@@ -25,10 +26,10 @@ pub struct ChainWalker<'a> {
 }
 
 impl<'a> ChainWalker<'a> {
-    /// Lists the shard's repairs. `losses` are the declared ones that the walk skips, of any shard.
+    /// Lists the shard's repairs. `losses` are the declared ones, of any shard.
     pub fn open(
         archive: &'a dyn ObjectStore,
-        (shard, RecordedChain { lineage, end }): (ShardId, RecordedChain),
+        (shard, RecordedChain { lineage, end, .. }): (ShardId, RecordedChain),
         inherited: &[InheritedHistory],
         losses: &[ShardBlocks],
     ) -> Result<Self, StorageError> {
@@ -61,7 +62,7 @@ impl<'a> ChainWalker<'a> {
         })
     }
 
-    /// Advances `cursor` past one object, or past a declared loss, for which it returns `None`.
+    /// Advances `cursor` past one object, or past lost blocks that are declared, for which it returns `None`.
     pub fn read_next_object(
         &self,
         cursor: &mut ChainCursor,
@@ -107,12 +108,27 @@ impl<'a> ChainWalker<'a> {
         cursor: &mut ChainCursor,
         read_link: impl FnOnce(BlockNumber) -> Result<ObjectContent, StorageError>,
     ) -> Result<Option<(HistoryObjectId, ObjectContent)>, StorageError> {
-        let (block, end) = (cursor.get_next_block(), self.end);
+        let block = cursor.get_next_block();
         let has_block = |it: &&ShardBlocks| (it.first_block..=it.last_block).contains(&block);
-        if let Some(loss) = self.losses.iter().find(has_block) {
-            *cursor = ChainCursor::new(loss.last_block + 1);
-            return Ok(None);
+        match (self.pass_intact_link(cursor, read_link), self.losses.iter().find(has_block)) {
+            // A declaration never hides an intact object, whose IDs its list may lack.
+            (Err(error), Some(loss)) if error.is_object_loss() => {
+                let listing = &self.get_lineage(block).1;
+                let mut range = BlockRange { first: block, last: loss.last_block };
+                range.last = range.find_prefix_end(listing.id.list_first_blocks(self.archive)?);
+                *cursor = ChainCursor::new(listing.find_gap_end(range) + 1);
+                Ok(None)
+            }
+            (result, _) => result.map(Some),
         }
+    }
+
+    fn pass_intact_link(
+        &self,
+        cursor: &mut ChainCursor,
+        read_link: impl FnOnce(BlockNumber) -> Result<ObjectContent, StorageError>,
+    ) -> Result<(HistoryObjectId, ObjectContent), StorageError> {
+        let (block, end) = (cursor.get_next_block(), self.end);
         let (id, (header, blocks)) = (self.get_object_id(block), read_link(block)?);
         let is_last = header.last_block >= end.object_block;
         if !is_hash_compatible(header.previous_hash, cursor.hash)
@@ -122,7 +138,7 @@ impl<'a> ChainWalker<'a> {
             return Err(id.to_name().create_corruption_error(reason));
         }
         *cursor = ChainCursor { block: header.last_block, hash: header.hash };
-        Ok(Some((id, (header, blocks))))
+        Ok((id, (header, blocks)))
     }
 
     fn read_link(

@@ -1,0 +1,39 @@
+# known-1: An outdated copy of the archive is accepted
+
+Status: partly fixed
+
+**Found by** the developers of 0.3.0, which are models, as a limit in [archive-repair.md](archive-repair.md#an-outdated-copy). A model acting as a tester wrote its script.
+
+**How it showed.** A copy from the same range of 64 blocks, or one without `ID/progress/`, took the archive's place under `healthy`. Nodes wrote to it and deleted those blocks.
+With the original back, the lookup of a confirmed payment timed out.
+
+**Cause.** A progress marker covered 64 blocks, and an archive without any counted as one of 0.2.0. Deletions and moves checked no marker unless an object was missing.
+
+**Fix.**
+
+- Each block with which an object ends gets a marker, below `ID/progress-blocks/`, before the first vote for that object.
+- The first step under rules version 4 marks that version's first block, also in an idle ledger. Once such a step is recorded, the sequencer's state
+  names one exact marker that must exist, unless a later one does. So a copy that an earlier release wrote last is recognized too.
+- A local deletion and a move's verification check the markers first. An object that is intact only in a copy no longer releases its blocks.
+
+The range markers stay. Nodes of 0.3.0 read them during an upgrade, and they select the one directory that is listed if the expected marker is missing.
+
+| Rejected | Reason |
+| --- | --- |
+| Exact markers directly in `ID/progress/` | The listing would grow by up to 430,000 names per day, and nodes need not have the permission to delete. |
+| Checking every shard's last marker | The requests of one upload interval would be quadratic in the shard count. |
+| Deleting only blocks that every shard has passed | One shard's corrupt object would fill every disk. |
+
+**Tests.** `copy_that_lacks_one_upload_or_all_progress_markers_is_refused` and `copy_from_before_the_upgrade_of_an_idle_ledger_is_refused` (simulator). Both failed without the fix.
+
+**Changed test.** `emptied_archive_is_started_again` expected that nodes fill a directory in which only `archive-marker` was created by hand. That is this bug.
+It now requires the refusal, runs `backup recreate`, and makes the same checks.
+
+**Script.** It shows the bug on be566a7, and passes now, also with `--without-progress`; one run each.
+
+**Cost.** Up to one more small object per history object, and two more small reads per deleted segment. An archive whose newest progress markers were deleted needs `backup recreate`.
+
+**What remains.** Shards upload concurrently. A copy that is made meanwhile can have the newest marker and lack another shard's object that ends no later. If it takes the archive's
+place before any later object is recorded, it is accepted. Its content is that of an archive that has lost an object, which nodes must repair or report, and then extend.
+So they do, and later objects exist only in the copy until the operator copies them back. `known_bug_copy_made_during_concurrent_uploads_is_accepted` (simulator) shows it.
+Before rules version 4, the check is that of 0.3.0, because its nodes write no exact markers.
