@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::disk::{SequentialWriter, read_whole_file};
 use crate::error::check_format_version;
-use crate::{Disk, FORMAT_VERSION, StorageError};
+use crate::{Disk, FORMAT_VERSION, FileReader, StorageError};
 
 pub(crate) const TEMPORARY_SUFFIX: &str = ".tmp";
 const HEADER_BYTES: usize = 28;
@@ -34,17 +34,25 @@ pub fn write_atomic_file(disk: &dyn Disk, name: &str, bytes: &[u8]) -> Result<()
 pub fn read_atomic_file(disk: &dyn Disk, name: &str) -> Result<Option<Vec<u8>>, StorageError> {
     let reader = match disk.open_reader(name) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        result => result?,
+        result => result.map_err(|error| StorageError::from_read_error(name, error))?,
     };
+    let bytes = read_atomic_content(&*reader, name)?;
+    // The writer may have been killed between its rename and its directory sync.
+    disk.sync_directory()?;
+    Ok(Some(bytes))
+}
+
+pub(crate) fn read_atomic_content(
+    reader: &dyn FileReader,
+    name: &str,
+) -> Result<Vec<u8>, StorageError> {
     let mut bytes = Vec::new();
-    read_whole_file(&*reader, &mut bytes)
+    read_whole_file(reader, &mut bytes)
         .map_err(|error| StorageError::from_read_error(name, error))?;
     let length = verify_content(name, &bytes)?;
     bytes.truncate(HEADER_BYTES + length);
     bytes.drain(..HEADER_BYTES);
-    // The writer may have been killed between its rename and its directory sync.
-    disk.sync_directory()?;
-    Ok(Some(bytes))
+    Ok(bytes)
 }
 
 /// Writes and syncs the file that the caller then renames to `name`, and returns its temporary

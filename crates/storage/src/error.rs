@@ -81,7 +81,18 @@ impl StorageError {
     /// A missing, truncated or unreadable file is corrupt. Unlike a failed write, a failed read
     /// leaves the state of all other data known.
     pub(crate) fn from_read_error(file_name: &str, error: io::Error) -> Self {
-        let is_corrupt = Errno::from_io_error(&error) == Some(Errno::IO)
+        // Direct I/O reports a medium error as ENODATA, and a failed device checksum as EILSEQ.
+        // ext4 and XFS report corrupt metadata as EBADMSG and EUCLEAN.
+        const CORRUPTION_ERRORS: &[Errno] = &[
+            Errno::IO,
+            Errno::NODATA,
+            Errno::ILSEQ,
+            Errno::BADMSG,
+            #[cfg(target_os = "linux")]
+            Errno::UCLEAN,
+        ];
+        let is_corrupt = Errno::from_io_error(&error)
+            .is_some_and(|it| CORRUPTION_ERRORS.contains(&it))
             || matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof);
         if is_corrupt { Self::new_corrupt(file_name, error) } else { error.into() }
     }
@@ -103,4 +114,18 @@ pub fn check_format_version(file_name: &str, version: u32) -> Result<(), Storage
         return Err(StorageError::NewerFormat { file_name: file_name.to_owned(), version });
     }
     Ok(())
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn read_error_of_a_bad_sector_or_of_corrupt_metadata_is_corruption() {
+        let classify_error = |errno: Errno| StorageError::from_read_error("file", errno.into());
+        for errno in [Errno::IO, Errno::NODATA, Errno::ILSEQ, Errno::BADMSG, Errno::UCLEAN] {
+            assert!(matches!(classify_error(errno), StorageError::Corrupt { .. }), "{errno}");
+        }
+        assert!(matches!(classify_error(Errno::MFILE), StorageError::Io(_)));
+    }
 }

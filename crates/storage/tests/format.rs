@@ -10,6 +10,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const LOG_OPTIONS: LogOptions = LogOptions { name_prefix: "log", segment_bytes: 1 << 20 };
 const LOG_NAME: &str = "log-000000000001-0000000000000000.log";
+const LOG_CHECKSUM_SEED: u64 = 1 << 40;
+const MANIFEST_NAME: &str = "shard-00003-manifest";
 const CHECKPOINT_NAME: &str = "shard-00003-checkpoint";
 const INDEX_NAME: &str = "shard-00003-000000000001-000000000001.index";
 const SEGMENT_NAME: &str = "shard-00003-000000000001-000000000001.segment";
@@ -52,11 +54,24 @@ fn create_store(disk: Arc<dyn Disk>) -> Store {
     Store::new(disk, options)
 }
 
+/// Returns the first group of a log, with one record, as it is at `offset` of a segment.
+fn encode_log_group(seed: u64, offset: u64, version: u32, payload: &[u8]) -> Vec<u8> {
+    let prepend_checksum = |bytes: Vec<u8>, offset: u64| {
+        [&xxh3_64_with_seed(&bytes, seed ^ offset).to_le_bytes()[..], &bytes].concat()
+    };
+    let lengths = [6, payload.len() as u32].map(u32::to_le_bytes).concat();
+    let record = prepend_checksum([&lengths[..], b"header", payload].concat(), offset + 44);
+    let fields = [1, 0, record.len() as u64, xxh3_64(&record[..8])].map(u64::to_le_bytes).concat();
+    let header = prepend_checksum([&version.to_le_bytes()[..], &fields].concat(), offset);
+    let mut group = [header, record].concat();
+    group.resize(group.len().next_multiple_of(PAGE_BYTES), 0);
+    group
+}
+
 fn write_sample_files(path: &Path) {
     let disk = Arc::new(FileDisk::open(path).unwrap());
     write_atomic_file(&*disk, "state", b"content").unwrap();
-    let (mut log, _) = Log::open(disk.clone(), LOG_OPTIONS, |_, _, _| Ok(())).unwrap();
-    log.append(&[LogRecord { header: b"header".to_vec(), payload: "payload".into() }]).unwrap();
+    fs::write(path.join(LOG_NAME), encode_log_group(LOG_CHECKSUM_SEED, 0, 2, b"payload")).unwrap();
     let (history, _) = create_store(disk).open_shard(ShardId(3)).unwrap();
     (1..=2).for_each(|block| history.append_block(create_block(block)));
     history.write_checkpoint(BlockNumber(2), b"ledger").unwrap();
@@ -84,6 +99,7 @@ fn files_have_fixed_bytes() {
         (INDEX_NAME, 0x54c3_a3d4_80d4_acf6),
         (SEGMENT_NAME, 0xff35_f99d_de82_479b),
         (CHECKPOINT_NAME, 0x5a79_1ed6_5c56_f4a3),
+        (MANIFEST_NAME, 0xc20f_22d0_f862_359d),
         ("state", 0xc136_38f0_2cd1_24a0),
     ];
     assert_eq!(digests, BTreeMap::from(expected));
@@ -220,13 +236,13 @@ fn snapshot_messages_match_fixtures() {
 
 #[test]
 fn newer_format_is_refused_and_kept() {
-    for name in ["state", LOG_NAME, CHECKPOINT_NAME, INDEX_NAME, SEGMENT_NAME] {
+    for name in ["state", LOG_NAME, MANIFEST_NAME, CHECKPOINT_NAME, INDEX_NAME, SEGMENT_NAME] {
         let directory = tempfile::tempdir().unwrap();
         write_sample_files(directory.path());
         let path = directory.path().join(name);
         let mut bytes = fs::read(&path).unwrap();
         let (header_range, seed) = match name {
-            "state" => (0..28, 0),
+            "state" | MANIFEST_NAME => (0..28, 0),
             LOG_NAME => (0..44, 1 << 40),
             _ => (bytes.len() - 32..bytes.len(), 0),
         };
@@ -257,6 +273,50 @@ fn log_continues_after_the_maximum_sequence_number() {
         let (mut log, recovery) = Log::open(disk.clone(), LOG_OPTIONS, |_, _, _| Ok(())).unwrap();
         assert_eq!(recovery.record_count, expected_count);
         log.append(&[LogRecord { header: Vec::new(), payload: "payload".into() }]).unwrap();
+    }
+}
+
+#[test]
+fn each_log_has_a_random_salt_and_the_fixed_layout() {
+    let salts = [(); 2].map(|()| {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = Arc::new(FileDisk::open(directory.path()).unwrap());
+        let (mut log, _) = Log::open(disk.clone(), LOG_OPTIONS, |_, _, _| Ok(())).unwrap();
+        log.append(&[LogRecord { header: b"header".to_vec(), payload: "payload".into() }]).unwrap();
+        let name = disk.list_files("").unwrap().remove(0);
+        let salt = u64::from_str_radix(&name["log-000000000001-".len()..][..16], 16).unwrap();
+        let expected = encode_log_group(LOG_CHECKSUM_SEED ^ salt, 0, FORMAT_VERSION, b"payload");
+        assert_eq!(fs::read(directory.path().join(name)).unwrap(), expected);
+        salt
+    });
+    assert_ne!(salts[0], salts[1]);
+}
+
+/// Releases up to 0.3.0 gave the first segment salt 0.
+#[test]
+fn group_inside_a_torn_append_of_a_log_without_salt_is_not_recovered() {
+    for (version, is_header_lost) in [(2, false), (99, false), (2, true), (99, true)] {
+        let page_bytes = PAGE_BYTES as u64;
+        let mut bytes = encode_log_group(LOG_CHECKSUM_SEED, 0, 2, b"real");
+        let forged = encode_log_group(LOG_CHECKSUM_SEED, 2 * page_bytes, version, b"forged");
+        let payload = [vec![1; PAGE_BYTES - 66], forged, vec![1; PAGE_BYTES]].concat();
+        bytes.extend(
+            &encode_log_group(LOG_CHECKSUM_SEED, page_bytes, 2, &payload)[..2 * PAGE_BYTES],
+        );
+        if is_header_lost {
+            bytes[PAGE_BYTES..2 * PAGE_BYTES].fill(0);
+        }
+        let directory = tempfile::tempdir().unwrap();
+        fs::write(directory.path().join(LOG_NAME), bytes).unwrap();
+
+        let (disk, mut payloads) = (FileDisk::open(directory.path()).unwrap(), Vec::new());
+        let (_, recovery) = Log::open(Arc::new(disk), LOG_OPTIONS, |_, _, payload| {
+            payloads.push(payload.to_vec());
+            Ok(())
+        })
+        .unwrap();
+        assert_eq!(payloads, [b"real"]);
+        assert_eq!(recovery.has_corruption, is_header_lost);
     }
 }
 

@@ -16,6 +16,8 @@ const TRAILER_BYTES: usize = 32;
 static FILES: LazyLock<Vec<(String, Vec<u8>)>> = LazyLock::new(|| {
     let disk = MemoryDisk::new(0);
     write_history(&disk);
+    // With a manifest, no changed list of parts would reach its decoder.
+    disk.remove_file("shard-00000-manifest").unwrap();
     let names = disk.list_files("").unwrap();
     names.iter().map(|name| (name.clone(), read_file(&disk, name))).collect()
 });

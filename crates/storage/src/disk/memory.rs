@@ -22,6 +22,8 @@ type SharedInode = Arc<Mutex<Inode>>;
 
 struct DiskState {
     random: SmallRng,
+    /// Separate from `random`, so that the faults of a seed do not depend on the number of salts.
+    salt_random: SmallRng,
     files: BTreeMap<String, SharedInode>,
     durable_files: BTreeMap<String, SharedInode>,
     unsynced_changes: Vec<DirectoryChange>,
@@ -116,6 +118,7 @@ impl MemoryDisk {
     pub fn new(seed: u64) -> Self {
         Self(Arc::new(Mutex::new(DiskState {
             random: SmallRng::seed_from_u64(seed),
+            salt_random: SmallRng::seed_from_u64(!seed),
             files: BTreeMap::new(),
             durable_files: BTreeMap::new(),
             unsynced_changes: Vec::new(),
@@ -279,6 +282,10 @@ impl Disk for MemoryDisk {
 
     fn get_free_bytes(&self) -> io::Result<u64> {
         Ok(self.begin_operation()?.get_free_bytes())
+    }
+
+    fn generate_salt(&self) -> u64 {
+        self.0.lock().salt_random.random()
     }
 }
 

@@ -57,6 +57,10 @@ pub trait Disk: Send + Sync {
     fn link_file(&self, name: &str, link_name: &str) -> io::Result<()>;
     fn sync_directory(&self) -> Result<(), StorageError>;
     fn get_free_bytes(&self) -> io::Result<u64>;
+    /// Returns bits that no caller of the ledger can predict. Only a simulated disk overrides it.
+    fn generate_salt(&self) -> u64 {
+        rand::random()
+    }
 }
 
 pub trait FileWriter: Send {

@@ -129,6 +129,10 @@ impl Disk for RecentFileCache {
     fn get_free_bytes(&self) -> io::Result<u64> {
         self.disk.get_free_bytes()
     }
+
+    fn generate_salt(&self) -> u64 {
+        self.disk.generate_salt()
+    }
 }
 
 impl RecentFiles {

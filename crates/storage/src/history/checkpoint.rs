@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::block::MemoryBlock;
-use super::container::{Extent, write_directory, write_section};
+use super::container::{Directory, Extent, find_contiguous_end, write_directory, write_section};
 use super::files::{FileKind, ShardFiles};
-use super::part::{BlockDirectory, write_blocks};
+use super::part::{BlockDirectory, iter_block_sections, write_blocks};
 use super::state::View;
 use crate::StorageError;
 
@@ -43,6 +43,16 @@ pub(super) struct CheckpointDirectory {
     /// The checkpoint is usable only if the segments reach this block.
     segment_block: BlockNumber,
     pub tail: BlockDirectory,
+}
+
+impl Directory for CheckpointDirectory {
+    fn list_sections(&self) -> Option<Vec<Extent>> {
+        let sections = self.chunks.iter().copied().chain(iter_block_sections(&self.tail));
+        Some(Vec::from_iter(sections)).filter(|sections| {
+            find_contiguous_end(0, &self.chunks) == Some(self.id.length)
+                && find_contiguous_end(0, sections).is_some()
+        })
+    }
 }
 
 pub(super) struct LoadedCheckpoint {

@@ -7,6 +7,10 @@
 //!
 //! The directory's checksum is seeded with the file's name, which binds the content to its shard
 //! and its block range.
+//!
+//! Sections hold callers' bytes, and all checksums are predictable. So the end of a torn or truncated
+//! file can imitate a trailer. A segment's end is therefore in the [`manifest`](super::manifest), and
+//! the [`Directory`] of another file must account for the bytes before it.
 
 use std::{cell::OnceCell, io, sync::Arc};
 
@@ -41,7 +45,7 @@ impl Extent {
     }
 
     pub fn add_offset(self, base_offset: u64) -> Self {
-        Self { offset: self.offset + base_offset, ..self }
+        Self { offset: self.offset.saturating_add(base_offset), ..self }
     }
 
     /// Returns the section if it is intact in `span`, which holds the bytes from `span_offset` on.
@@ -50,6 +54,42 @@ impl Extent {
         let bytes = span.get(start..)?.get(..self.length as usize)?;
         (xxh3_64(bytes).to_le_bytes() == self.checksum).then_some(bytes)
     }
+}
+
+/// Returns the end of `sections`, if they follow each other from `start` on without a gap.
+pub(super) fn find_contiguous_end(start: u64, sections: &[Extent]) -> Option<u64> {
+    (sections.iter())
+        .try_fold(start, |end, extent| (extent.offset == end).then(|| extent.get_end()))
+}
+
+/// The directory of a file that is written once, and ends with its trailer.
+pub(super) trait Directory: DeserializeOwned {
+    /// Returns the sections that it names, in file order; `None` if no writer lays them out so.
+    fn list_sections(&self) -> Option<Vec<Extent>>;
+}
+
+/// The directory of a file with one section.
+impl Directory for Extent {
+    fn list_sections(&self) -> Option<Vec<Extent>> {
+        (self.offset == 0).then(|| vec![*self])
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Trailer {
+    /// May be a caller's bytes, until the trailer is known to be the writer's.
+    pub version: u32,
+    /// Has the seeded checksum.
+    pub directory: Extent,
+    pub location: TrailerLocation,
+}
+
+/// Identifies one trailer of a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct TrailerLocation {
+    /// The length of the file through the trailer.
+    pub file_bytes: u64,
+    pub directory_checksum: u64,
 }
 
 pub(super) fn write_section(
@@ -61,28 +101,29 @@ pub(super) fn write_section(
     Ok(extent)
 }
 
-/// Ends the file that will be named `name`, and returns its length.
+/// Ends the file that will be named `name`.
 pub(super) fn write_directory(
     writer: &mut SequentialWriter,
     name: &str,
     directory: &impl Serialize,
-) -> Result<u64, StorageError> {
+) -> Result<TrailerLocation, StorageError> {
     let bytes = encode(directory);
     let mut fields = Vec::with_capacity(TRAILER_BYTES);
     fields.put_u32_le(FORMAT_VERSION);
     fields.put_u64_le(writer.get_offset());
     fields.put_u32_le(u32::try_from(bytes.len()).expect("a directory is below 4 GiB"));
-    fields.put_u64_le(compute_directory_checksum(name, &bytes));
+    let directory_checksum = compute_directory_checksum(name, &bytes);
+    fields.put_u64_le(directory_checksum);
     writer.append_bytes(&bytes)?;
     let padding_bytes = (writer.get_offset() as usize + TRAILER_BYTES).wrapping_neg() % PAGE_BYTES;
     writer.append_bytes(&[0; PAGE_BYTES][..padding_bytes])?;
     writer.append_bytes(&xxh3_64(&fields).to_le_bytes())?;
     writer.append_bytes(&fields)?;
-    Ok(writer.get_offset())
+    Ok(TrailerLocation { file_bytes: writer.get_offset(), directory_checksum })
 }
 
 /// A segment keeps its checksum when it is retained.
-fn compute_directory_checksum(name: &str, bytes: &[u8]) -> u64 {
+pub(super) fn compute_directory_checksum(name: &str, bytes: &[u8]) -> u64 {
     xxh3_64_with_seed(bytes, xxh3_64(name.trim_end_matches("-retained").as_bytes()))
 }
 
@@ -121,51 +162,67 @@ impl<'a> ContainerReader<'a> {
         self.open_file()?.get_length().map_err(|error| self.classify_error(error))
     }
 
-    /// Verifies the trailer and the format version, and returns the directory's extent.
-    pub fn read_trailer(&self) -> Result<Extent, StorageError> {
-        let trailer_offset = self.get_length()?.saturating_sub(TRAILER_BYTES as u64);
+    /// Reads the trailer that ends at `file_bytes`. Its directory must directly precede it.
+    pub fn read_trailer(&self, file_bytes: u64) -> Result<Trailer, StorageError> {
+        let trailer_offset = file_bytes.saturating_sub(TRAILER_BYTES as u64);
         let mut trailer = &self.read_span(trailer_offset, TRAILER_BYTES as u64)?[..];
         if trailer.get_u64_le() != xxh3_64(trailer) {
             return Err(self.create_corruption_error("trailer checksum mismatch"));
         }
-        check_format_version(&self.name, trailer.get_u32_le())?;
-        let (offset, length) = (trailer.get_u64_le(), u64::from(trailer.get_u32_le()));
-        let checksum = trailer.get_u64_le().to_le_bytes();
-        Ok(Extent { offset, length: length.min(trailer_offset) as u32, checksum })
+        let (version, offset, length, directory_checksum) = (
+            trailer.get_u32_le(),
+            trailer.get_u64_le(),
+            trailer.get_u32_le(),
+            trailer.get_u64_le(),
+        );
+        let directory = Extent { offset, length, checksum: directory_checksum.to_le_bytes() };
+        let padding_bytes = trailer_offset.checked_sub(directory.get_end());
+        if padding_bytes.is_none_or(|byte_count| byte_count >= PAGE_BYTES as u64) {
+            return Err(self.create_corruption_error("the trailer does not follow its directory"));
+        }
+        let location = TrailerLocation { file_bytes, directory_checksum };
+        Ok(Trailer { version, directory, location })
     }
 
-    pub fn read_directory<T: DeserializeOwned>(&self) -> Result<T, StorageError> {
-        decode(&self.read_directory_bytes()?.1).map_err(|error| self.create_corruption_error(error))
+    pub fn read_last_trailer(&self) -> Result<Trailer, StorageError> {
+        self.read_trailer(self.get_length()?)
+    }
+
+    pub fn check_version(&self, trailer: Trailer) -> Result<(), StorageError> {
+        check_format_version(&self.name, trailer.version)
+    }
+
+    pub fn read_directory<T: Directory>(&self) -> Result<T, StorageError> {
+        let trailer = self.read_last_trailer()?;
+        let directory: T = decode(&self.read_directory_bytes(trailer)?.1)
+            .map_err(|error| self.create_corruption_error(error))?;
+        // A merge of runs pads the output of each step to a whole page.
+        let ends_at_directory = |sections: &Vec<Extent>| {
+            let (end, offset) =
+                (sections.last().map_or(0, |it| it.get_end()), trailer.directory.offset);
+            end <= offset && offset <= end.next_multiple_of(PAGE_BYTES as u64)
+        };
+        let Some(sections) = directory.list_sections().filter(ends_at_directory) else {
+            return Err(self.create_corruption_error("the sections do not cover the file"));
+        };
+        if let Err(error) = self.check_version(trailer) {
+            sections.iter().try_for_each(|&section| self.read_section(section).map(drop))?;
+            return Err(error);
+        }
+        Ok(directory)
     }
 
     /// Also returns an extent with which the directory can be read as a section.
-    pub fn read_directory_bytes(&self) -> Result<(Extent, Vec<u8>), StorageError> {
-        let Extent { offset, length, checksum } = self.read_trailer()?;
+    pub fn read_directory_bytes(
+        &self,
+        trailer: Trailer,
+    ) -> Result<(Extent, Vec<u8>), StorageError> {
+        let Extent { offset, length, .. } = trailer.directory;
         let bytes = self.read_span(offset, length.into())?;
-        if checksum != compute_directory_checksum(&self.name, &bytes).to_le_bytes() {
+        if trailer.location.directory_checksum != compute_directory_checksum(&self.name, &bytes) {
             return Err(self.create_corruption_error("directory checksum mismatch"));
         }
         Ok((Extent::new(offset, &bytes), bytes))
-    }
-
-    /// Like [`Self::read_directory_bytes`], but skips the pages of an interrupted append, and
-    /// excludes them from the length.
-    pub fn find_committed_directory(&mut self) -> Result<(Extent, Vec<u8>), StorageError> {
-        let file_bytes = self.get_length()?;
-        self.committed_bytes = Some(file_bytes);
-        let error = match self.read_directory_bytes() {
-            Err(error @ StorageError::Corrupt { .. }) => error,
-            result => return result,
-        };
-        for page_count in (1..file_bytes.div_ceil(PAGE_BYTES as u64)).rev() {
-            self.committed_bytes = Some(page_count * PAGE_BYTES as u64);
-            match self.read_directory_bytes() {
-                // Stored operations may resemble a trailer of any version.
-                Err(StorageError::Corrupt { .. } | StorageError::NewerFormat { .. }) => {}
-                result => return result,
-            }
-        }
-        Err(error)
     }
 
     pub fn read_section(&self, extent: Extent) -> Result<Vec<u8>, StorageError> {

@@ -9,6 +9,7 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
 use super::index::IndexMemory;
+use super::manifest::Manifest;
 use super::segment_merge::MergeThrottle;
 use super::{HistoryOptions, cache::Cache, container::ContainerReader};
 use crate::{Disk, ObjectStore, StorageError};
@@ -75,6 +76,14 @@ pub(super) enum FileKind {
 }
 
 impl FileKind {
+    /// Returns the range of a segment, whether or not it is retained.
+    pub fn get_segment_range(self) -> Option<BlockRange> {
+        match self {
+            Self::Segment(range) | Self::RetainedSegment(range) => Some(range),
+            _ => None,
+        }
+    }
+
     fn parse_suffix(suffix: &str) -> Option<Self> {
         if suffix == "checkpoint" {
             return Some(Self::Checkpoint);
@@ -99,6 +108,7 @@ pub(super) struct ShardFiles {
     pub index_memory: Arc<IndexMemory>,
     pub merge_throttle: Arc<MergeThrottle>,
     pub options: HistoryOptions,
+    pub manifest: Manifest,
     /// Answers the first listing, if no file of the shard has changed since the node's start.
     pub startup_names: Mutex<Option<Vec<String>>>,
     /// The files in which a read has failed since the shard was opened, until they are replaced.
@@ -148,7 +158,7 @@ impl ShardFiles {
         ContainerReader::new(&*self.disk, self.format_name(kind))
     }
 
-    fn format_prefix(&self) -> String {
+    pub fn format_prefix(&self) -> String {
         format!("{SHARD_PREFIX}{:05}-", self.shard)
     }
 }
@@ -156,25 +166,6 @@ impl ShardFiles {
 /// Returns whether lookups read the file, which may still have its temporary name.
 pub(super) fn is_searched_file(name: &str) -> bool {
     name.contains(".segment") || name.contains(".index")
-}
-
-/// Reads only each shard's checkpoint, last segment and last run, so that the time does not grow
-/// with history. Recovery checks the other files, and handles corruption.
-pub(super) fn check_format_versions(
-    disk: &dyn Disk,
-    names: &ShardFileNames,
-) -> Result<(), StorageError> {
-    let last_names = BTreeMap::from_iter(names.values().flatten().filter_map(|name| {
-        let (shard, suffix) = name[SHARD_PREFIX.len()..].split_once('-')?;
-        FileKind::parse_suffix(suffix).map(|_| ((shard, suffix.rsplit('.').next()), name))
-    }));
-    for name in last_names.into_values() {
-        match ContainerReader::new(disk, name.clone()).read_trailer() {
-            Ok(_) | Err(StorageError::Corrupt { .. }) => {}
-            Err(error) => return Err(error),
-        }
-    }
-    Ok(())
 }
 
 /// Sorted.

@@ -273,6 +273,12 @@ impl<'a> CandidateResolver<'a> {
         candidates: &[Candidate],
     ) -> Result<(), StorageError> {
         let (directory, reader) = (reader.load_directory(part)?, &reader.file);
+        let is_stored =
+            |block| directory.binary_search_by_key(&block, |it| it.header.block).is_ok();
+        if let Some(Candidate { block, .. }) = candidates.iter().find(|it| !is_stored(it.block)) {
+            let reason = format!("it lacks block {block}, in which the index has an ID");
+            return Err(reader.create_corruption_error(reason));
+        }
         let (pages, page_candidates) = select_pages(&directory, candidates);
         reader.visit_sections(&pages, |index, page| {
             let (format, group) = page_candidates[index];

@@ -25,6 +25,7 @@ mod index_rebuild;
 mod key;
 mod lookup;
 mod maintenance;
+mod manifest;
 mod page;
 mod part;
 mod quarantine;
@@ -40,6 +41,8 @@ mod shard;
 mod snapshot;
 mod sort;
 mod state;
+mod trailer_search;
+mod version_check;
 mod window_filter;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -194,7 +197,9 @@ impl Store {
     pub fn check_format_versions(&self) -> Result<(), StorageError> {
         assert!(self.open_shards.lock().is_empty(), "format versions are checked before any open");
         let names = files::list_shard_files(&*self.disk)?;
-        files::check_format_versions(&*self.disk, &names)?;
+        for (&shard, names) in &names {
+            version_check::check_format_versions(&self.get_shard_files(shard), names)?;
+        }
         *self.startup_names.lock() = names;
         Ok(())
     }
@@ -244,6 +249,7 @@ impl Store {
             cache,
             index_memory,
             merge_throttle,
+            manifest: manifest::Manifest::default(),
             startup_names,
             corrupt_files,
             unreadable_blocks: Mutex::default(),

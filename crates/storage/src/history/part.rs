@@ -71,6 +71,13 @@ impl StoredBlock {
 /// In ascending block order.
 pub(super) type BlockDirectory = Vec<StoredBlock>;
 
+pub(super) fn iter_block_sections(directory: &[StoredBlock]) -> impl Iterator<Item = Extent> {
+    directory.iter().flat_map(|block| {
+        let sections = [&block.header.filter].into_iter().chain(&block.header.pages);
+        sections.map(|section| section.add_offset(block.body_offset))
+    })
+}
+
 impl CacheValue for BlockDirectory {
     fn get_memory_bytes(&self) -> usize {
         let page_count: usize = self.iter().map(|block| block.header.pages.capacity()).sum();

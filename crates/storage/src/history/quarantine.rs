@@ -104,6 +104,7 @@ impl ShardFiles {
             self.create_quarantine_link(&name)?;
         }
         self.disk.remove_file(&name)?;
+        kind.get_segment_range().inspect(|&range| self.manifest.remove_entries(range));
         if let FileKind::Segment(BlockRange { first, last }) = kind {
             self.grown_segments.lock().extract_if(first..=first, |_, end| *end == last).count();
         }

@@ -67,6 +67,9 @@ impl FoundFiles {
         let (mut found, mut catalog_ranges) = (Self::default(), Vec::new());
         let (mut retained_ranges, mut id_filters) = (BTreeSet::new(), Vec::new());
         let names = files.list_files()?;
+        let ranges = names.iter().filter_map(|(_, kind)| (*kind)?.get_segment_range());
+        let segment_ranges = BTreeSet::from_iter(ranges);
+        files.manifest.read_file(files, |range| segment_ranges.contains(&range))?;
         let mut later_names = names.iter().skip(1);
         later_names
             .by_ref()
@@ -76,7 +79,8 @@ impl FoundFiles {
             later_names.next().inspect(|(name, _)| prefetch_trailer(files, name));
             let result = match kind {
                 Some(FileKind::Segment(range)) => {
-                    Segment::open(files, range).map(|segment| found.segments.push(segment))
+                    let next_range = segment_ranges.range(range..).nth(1).copied();
+                    Segment::open(files, range, next_range).map(|it| found.segments.push(it))
                 }
                 Some(FileKind::IndexRun(range)) => {
                     Run::open(files, range).map(|run| found.runs.push_back(run))
@@ -116,6 +120,11 @@ impl FoundFiles {
         found.remove_overlapping_segments(files)?;
         found.chain_end = found.find_chain_end().min(last_usable_block);
         found.remove_unusable_runs(files, found.chain_end)?;
+        match files.manifest.write_file(files) {
+            // The next start searches for the trailers again.
+            Ok(()) | Err(StorageError::NoSpace) => {}
+            Err(error) => return Err(error),
+        }
         // The removals must be durable before new files cover the same blocks.
         files.disk.sync_directory()?;
         Ok(found)

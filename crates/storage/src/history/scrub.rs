@@ -14,14 +14,14 @@ use super::checkpoint::CheckpointDirectory;
 use super::container::{ContainerReader, Extent};
 use super::files::{BlockRange, FileKind, ShardFiles};
 use super::index::{Fence, Partition};
-use super::part::BlockDirectory;
+use super::part::iter_block_sections;
 use super::segment::{Segment, read_directory};
 use super::state::View;
 use crate::{PAGE_BYTES, StorageError};
 
 /// The next byte to verify in a shard. The default is the start of a pass.
 ///
-/// A pass visits the checkpoint, the index runs, the segments and the catalog. Each goes from newest
+/// A pass visits the manifest, the checkpoint, the index runs, the segments and the catalog. Each goes from newest
 /// to oldest, so a pass ends even if history grows faster than it is verified.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ScrubPosition {
@@ -53,7 +53,11 @@ impl ShardStore {
         byte_limit: u64,
     ) -> Result<ScrubStep, StorageError> {
         let has_checkpoint = self.get_checkpoint_block().is_some();
-        self.read_view(|files, view| {
+        let mut corrupt_manifest_name = None;
+        if position == ScrubPosition::default() {
+            corrupt_manifest_name = self.get_files().manifest.verify_file(self.get_files())?;
+        }
+        let step = self.read_view(|files, view| {
             let current_file = match position.file {
                 FileKind::Checkpoint => has_checkpoint.then_some(position.file),
                 FileKind::IndexRun(range) => {
@@ -78,6 +82,10 @@ impl ShardStore {
                 return Ok(ScrubStep::default());
             };
             scrub_window(files, view, file, offset..offset.saturating_add(byte_limit))
+        })?;
+        Ok(ScrubStep {
+            corrupt_file_name: step.corrupt_file_name.or(corrupt_manifest_name),
+            ..step
         })
     }
 }
@@ -162,13 +170,6 @@ fn verify_window(
     let section_bytes: u64 = sections.iter().map(|section| u64::from(section.length)).sum();
     let directory_bytes = reader.get_length()?.saturating_sub(sections_end);
     Ok((section_bytes + directory_bytes, window.end < sections_end))
-}
-
-fn iter_block_sections(directory: &BlockDirectory) -> impl Iterator<Item = Extent> {
-    directory.iter().flat_map(|block| {
-        let sections = [&block.header.filter].into_iter().chain(&block.header.pages);
-        sections.map(|section| section.add_offset(block.body_offset))
-    })
 }
 
 /// Lists all directories, but only the blocks of parts that overlap `window`.

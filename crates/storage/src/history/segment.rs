@@ -2,8 +2,8 @@
 //!
 //! A segment is a sequence of [`Part`]s, and its directory lists them. It grows by appending parts
 //! and a new directory, so no stored byte is ever overwritten. The rename to the longer block range
-//! commits an append: a directory is valid only under its name, so recovery can tell an interrupted
-//! append from corruption.
+//! commits an append. The [`manifest`](super::manifest) has the trailer of each range, so recovery
+//! reads no byte of an interrupted append.
 //!
 //! Only an 80-byte summary of each segment stays in memory. Directories are read on demand.
 //! See `journal/segment-growth.md`.
@@ -14,10 +14,11 @@ use mergeledger_protocol::{DecodeError, decode};
 
 use super::block::{MemoryBlock, OPERATION_BYTES};
 use super::cache::{CacheKey, FileId};
-use super::container::{ContainerReader, Extent, write_directory};
+use super::container::{ContainerReader, Trailer, write_directory};
 use super::files::{BlockRange, FileKind, ShardFiles};
 use super::key::{IndexEntry, KeyRange};
 use super::part::{BlockDirectory, Part};
+use super::trailer_search::search_trailer;
 use crate::{StorageError, disk::SequentialWriter};
 
 /// Precedes the list of parts. In disk format 1 a segment has one part, whose block directory is
@@ -46,16 +47,21 @@ impl Segment {
         range: BlockRange,
         blocks: &[Arc<MemoryBlock>],
     ) -> Result<Self, StorageError> {
-        files.replace_file(FileKind::Segment(range), |writer, name| {
+        files.replace_file(FileKind::Segment(range), |writer, _| {
             let parts = write_parts(files, writer, range, blocks)?;
-            let file_bytes = write_directory(writer, name, &(PART_LIST_MARKER, &parts))?;
+            let file_bytes = write_part_list(files, writer, range, &parts)?;
             Ok(Self::summarize_parts(range, &parts, file_bytes, files.cache.allocate_file_id()))
         })
     }
 
     /// Verifies only the list of parts. Other sections are verified whenever they are read.
-    pub fn open(files: &ShardFiles, range: BlockRange) -> Result<Self, StorageError> {
-        Self::open_file(files, FileKind::Segment(range), range)
+    /// `next_range` is that of the shard's next segment file.
+    pub fn open(
+        files: &ShardFiles,
+        range: BlockRange,
+        next_range: Option<BlockRange>,
+    ) -> Result<Self, StorageError> {
+        Self::open_with_successor(files, FileKind::Segment(range), range, next_range)
     }
 
     pub fn open_file(
@@ -63,10 +69,24 @@ impl Segment {
         kind: FileKind,
         range: BlockRange,
     ) -> Result<Self, StorageError> {
-        let mut reader = files.create_reader(kind);
-        let (extent, bytes) = reader.find_committed_directory()?;
-        let parts = parse_parts(&reader, range, extent, &bytes)?;
-        let (file_bytes, file_id) = (reader.get_length()?, files.cache.allocate_file_id());
+        Self::open_with_successor(files, kind, range, None)
+    }
+
+    fn open_with_successor(
+        files: &ShardFiles,
+        kind: FileKind,
+        range: BlockRange,
+        next_range: Option<BlockRange>,
+    ) -> Result<Self, StorageError> {
+        let reader = files.create_reader(kind);
+        let trailer = match files.manifest.read_trailer(&reader, range)? {
+            Some(trailer) => trailer,
+            None => search_trailer(files, &reader, range, next_range)?,
+        };
+        reader.check_version(trailer)?;
+        let parts = read_part_list(&reader, range, trailer)?;
+        files.manifest.insert_entry(range, trailer.location);
+        let (file_bytes, file_id) = (trailer.location.file_bytes, files.cache.allocate_file_id());
         let is_retained = kind == FileKind::RetainedSegment(range);
         Ok(Self { is_retained, ..Self::summarize_parts(range, &parts, file_bytes, file_id) })
     }
@@ -92,14 +112,17 @@ impl Segment {
             let mut writer = SequentialWriter::resume(&*files.disk, &name, self.file_bytes)?;
             parts.extend(write_parts(&mut writer)?);
             let blocks = BlockRange { last: parts[parts.len() - 1].blocks.last, ..self.blocks };
-            let new_name = files.format_name(FileKind::Segment(blocks));
-            write_directory(&mut writer, &new_name, &(PART_LIST_MARKER, &parts))?;
+            write_part_list(files, &mut writer, blocks, &parts)?;
             let file_bytes = writer.finish()?;
             files.rename_segment(self.blocks, blocks)?;
             Ok(Self::summarize_parts(blocks, &parts, file_bytes, self.file_id))
         };
         match append_and_rename() {
-            Ok(segment) => files.disk.sync_directory().map(|()| segment),
+            Ok(segment) => {
+                files.disk.sync_directory()?;
+                files.manifest.remove_entries(self.blocks);
+                Ok(segment)
+            }
             // The file may have either name, and the node stops.
             Err(error @ StorageError::Io(_)) => Err(error),
             Err(error) => {
@@ -136,8 +159,7 @@ impl Segment {
     }
 
     pub fn read_parts(&self, reader: &ContainerReader) -> Result<Vec<Part>, StorageError> {
-        let (extent, bytes) = reader.read_directory_bytes()?;
-        parse_parts(reader, self.blocks, extent, &bytes)
+        read_part_list(reader, self.blocks, reader.read_last_trailer()?)
     }
 
     /// Caches the sections that rule out a late time-ordered ID in the blocks of `range`.
@@ -263,16 +285,29 @@ pub(super) fn write_parts(
     }
 }
 
-/// `bytes` is the directory of the file, which is at `extent`.
-fn parse_parts(
+/// Ends the file that will be the segment of `range`, and returns its length.
+fn write_part_list(
+    files: &ShardFiles,
+    writer: &mut SequentialWriter,
+    range: BlockRange,
+    parts: &[Part],
+) -> Result<u64, StorageError> {
+    let name = files.format_name(FileKind::Segment(range));
+    let location = write_directory(writer, &name, &(PART_LIST_MARKER, parts))?;
+    files.manifest.insert_entry(range, location);
+    files.manifest.write_file(files)?;
+    Ok(location.file_bytes)
+}
+
+pub(super) fn read_part_list(
     reader: &ContainerReader,
     range: BlockRange,
-    extent: Extent,
-    bytes: &[u8],
+    trailer: Trailer,
 ) -> Result<Vec<Part>, StorageError> {
-    let parts = match bytes {
+    let (extent, bytes) = reader.read_directory_bytes(trailer)?;
+    let parts = match &bytes[..] {
         [PART_LIST_MARKER, list @ ..] if !list.is_empty() => decode(list),
-        _ => parse_directory(bytes, range, extent.offset)
+        _ => parse_directory(&bytes, range, extent.offset)
             .map(|directory| vec![Part::new(range, &directory, extent)]),
     };
     let parts: Vec<Part> = parts.map_err(|error| reader.create_corruption_error(error))?;

@@ -17,7 +17,7 @@ use super::state::HistoryState;
 use crate::{StorageError, disk::SequentialWriter};
 
 /// Bounds the inputs of one step, and so also the size of a segment that counts as small.
-const MAX_STEP_BYTES: u64 = 8 << 20;
+pub(super) const MAX_STEP_BYTES: u64 = 8 << 20;
 
 /// Allows one step per block over all shards of a node, which leaves the disk to new history.
 #[derive(Default)]

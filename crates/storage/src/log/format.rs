@@ -6,7 +6,7 @@
 //!   group (8), length of the records (8), digest of the records' checksums (8), the records.
 //! - Record: checksum (8), header length (4), payload length (4), header, payload.
 //!
-//! Every checksum is seeded with the segment's salt and its own offset, so neither the stale
+//! Every checksum is seeded with the segment's random salt and its own offset, so neither the stale
 //! content of a recycled file nor a payload that imitates a group is ever accepted.
 
 use bytes::{Buf, BufMut};
@@ -19,16 +19,29 @@ use crate::disk::PageBuffer;
 pub(super) const GROUP_HEADER_BYTES: usize = 44;
 const RECORD_HEADER_BYTES: usize = 16;
 const CHECKSUM_BYTES: usize = 8;
+/// The upper 16 bits of a random salt.
+const RANDOM_SALT_TAG: u64 = 0x5a17;
+const RANDOM_BIT_COUNT: u32 = 48;
 
 /// What a segment's file name encodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct SegmentId {
     pub number: u64,
-    /// The digest of the preceding group, which a client can neither choose nor observe.
     pub salt: u64,
 }
 
 impl SegmentId {
+    pub fn new(number: u64, random_bits: u64) -> Self {
+        let random_bits = random_bits >> (u64::BITS - RANDOM_BIT_COUNT);
+        Self { number, salt: RANDOM_SALT_TAG << RANDOM_BIT_COUNT | random_bits }
+    }
+
+    /// Up to release 0.3.0, the salt is the digest of `preceding_group`, or 0 in a new log. A caller
+    /// can compute that, and so the checksums of the segment.
+    pub fn has_random_salt(self, preceding_group: LogTail) -> bool {
+        self.salt >> RANDOM_BIT_COUNT == RANDOM_SALT_TAG && self.salt != preceding_group.digest
+    }
+
     pub fn format_file_name(self, prefix: &str) -> String {
         format!("{prefix}-{:012}-{:016x}.log", self.number, self.salt)
     }

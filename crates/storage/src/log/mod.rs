@@ -179,7 +179,7 @@ impl Log {
             return Ok(segment);
         }
         let number = newest.map_or(1, |segment| segment.id.number + 1);
-        let segment = Segment { id: SegmentId { number, salt: self.tail.digest }, used_bytes: 0 };
+        let segment = Segment { id: SegmentId::new(number, disk.generate_salt()), used_bytes: 0 };
         let name = segment.id.format_file_name(options.name_prefix);
         let mut mode = WriteMode::Create;
         if let Some(spare_name) = self.spare_file_names.pop() {

@@ -44,15 +44,24 @@ impl LogScanner {
     ) -> Result<u64, StorageError> {
         let first_segment = *self.first_segment.get_or_insert(segment.number);
         let unreadable_offset = read_segment(reader, file_name, &mut self.buffer)?;
-        let (bytes, mut end) = (&self.buffer, 0);
+        let has_random_salt = segment.has_random_salt(self.tail);
+        let (bytes, mut end, mut next_group_offset) = (&self.buffer, 0, 0);
         // Groups start at page boundaries, so the scan finds the next one after any corruption.
         for offset in (0..bytes.len()).step_by(PAGE_BYTES) {
             let group = &bytes[offset..];
-            if offset < end {
+            if offset < next_group_offset {
                 continue;
             }
             let Some(header) = decode_group_header(segment, offset as u64, group) else { continue };
+            if offset > next_group_offset && !has_random_salt {
+                // No header leads here, so this may be the payload of an append that lost its header.
+                self.recovery.has_corruption = true;
+                break;
+            }
             check_format_version(file_name, header.version)?;
+            let records_bytes = header.records_bytes.min(bytes.len() as u64) as usize;
+            next_group_offset =
+                (offset + GROUP_HEADER_BYTES + records_bytes).next_multiple_of(PAGE_BYTES);
             let records = decode_group_records(segment, offset as u64, group, &header);
             self.recovery.has_torn_tail = records.is_none();
             let Some(records) = records else { continue };
@@ -72,7 +81,7 @@ impl LogScanner {
                 segment: segment.number,
                 digest: header.digest,
             };
-            end = offset + GROUP_HEADER_BYTES + header.records_bytes as usize;
+            end = next_group_offset;
         }
         if let Some(offset) = unreadable_offset.filter(|&offset| offset >= end) {
             let reason =
@@ -81,7 +90,7 @@ impl LogScanner {
         } else if end > 0 {
             self.tail_error = None;
         }
-        Ok(end.next_multiple_of(PAGE_BYTES) as u64)
+        Ok(end as u64)
     }
 }
 

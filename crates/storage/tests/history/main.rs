@@ -6,6 +6,7 @@ mod chain;
 mod collisions;
 mod costs;
 mod faults;
+mod forgery;
 mod model;
 mod repair;
 mod replica;

@@ -174,6 +174,13 @@ impl Replica {
         names
     }
 
+    pub fn read_file(&self, name: &str) -> Vec<u8> {
+        let reader = self.disk.open_reader(name).unwrap();
+        let mut bytes = vec![0; reader.get_length().unwrap() as usize];
+        reader.read_at(0, &mut bytes).unwrap();
+        bytes
+    }
+
     /// Looks up every ID of the chain at once, and then in lists of other shapes.
     pub fn verify_lookups(&self, chain: &Chain) -> Result<(), StorageError> {
         let records: Vec<StoredOperation> = chain.blocks.iter().flat_map(list_records).collect();

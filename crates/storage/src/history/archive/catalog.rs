@@ -17,7 +17,7 @@ use super::chain::ChainCursor;
 use super::name::HistoryObjectId;
 use crate::StorageError;
 use crate::history::cache::{CacheValue, FileId};
-use crate::history::container::{Extent, write_directory, write_section};
+use crate::history::container::{Directory, Extent, write_directory, write_section};
 use crate::history::files::{BlockRange, FileKind, ShardFiles};
 use crate::history::key::KeyRange;
 
@@ -53,6 +53,12 @@ pub(in crate::history) struct CatalogDirectory {
     pub dense_range: KeyRange,
     /// Contains the outlier blocks of all entries.
     pub outlier_blocks: Option<BlockRange>,
+}
+
+impl Directory for CatalogDirectory {
+    fn list_sections(&self) -> Option<Vec<Extent>> {
+        self.entries.list_sections()
+    }
 }
 
 #[derive(Clone, Copy)]

@@ -16,7 +16,7 @@ use super::memory::ResidentSections;
 use super::reader::RunReader;
 use crate::StorageError;
 use crate::history::cache::FileId;
-use crate::history::container::Extent;
+use crate::history::container::{Directory, Extent};
 use crate::history::files::{BlockRange, FileKind, ShardFiles};
 use crate::history::key::{IndexEntry, KeyRange};
 use crate::history::query::{Query, QueryList};
@@ -37,6 +37,13 @@ impl Partition {
 
     pub(super) fn get_filter_bytes(&self) -> u64 {
         self.filter.length.into()
+    }
+}
+
+impl Directory for Vec<Partition> {
+    fn list_sections(&self) -> Option<Vec<Extent>> {
+        let is_valid = self.iter().all(|it| it.fences.get_end() == it.filter.offset);
+        is_valid.then(|| self.iter().flat_map(|it| [it.fences, it.filter]).collect())
     }
 }
 

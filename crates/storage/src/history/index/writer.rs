@@ -71,7 +71,7 @@ impl RunBuilder {
         writer: &mut SequentialWriter,
     ) -> Result<Run, StorageError> {
         let name = files.format_name(FileKind::IndexRun(self.blocks));
-        let file_bytes = write_directory(writer, &name, &self.partitions)?;
+        let file_bytes = write_directory(writer, &name, &self.partitions)?.file_bytes;
         let (partitions, sections) =
             (std::mem::take(&mut self.partitions), std::mem::take(&mut self.sections));
         Ok(Run::new(files, self.blocks, file_bytes, partitions, sections))

@@ -1,0 +1,142 @@
+//! Callers choose stored bytes, so a torn or truncated file can end with any trailer.
+
+use std::sync::Arc;
+
+use mergeledger_storage::*;
+use mergeledger_types::BlockNumber;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::chain::{Chain, IdKind, list_ids};
+use crate::replica::{GROWING_OPTIONS, Replica, TINY_OPTIONS};
+
+const MANIFEST_NAME: &str = "shard-00007-manifest";
+const CHECKPOINT_NAME: &str = "shard-00007-checkpoint";
+/// The directory of a segment of disk format 1 without blocks, or of a run without entries.
+const EMPTY_DIRECTORY: &[u8] = &[0];
+
+#[repr(align(4096))]
+struct Page([u8; PAGE_BYTES]);
+
+fn generate_chain(seed: u64, kind: IdKind) -> Chain {
+    let mut chain = Chain::new(seed);
+    (0..5).for_each(|_| _ = chain.push_block(50, &[kind]));
+    chain
+}
+
+/// Returns a replica with one grown segment, and that segment's name. Releases up to 0.3.0 wrote
+/// the same files without a manifest.
+fn create_replica(chain: &Chain, has_manifest: bool) -> (Replica, String) {
+    let replica = Replica::create_at_block(chain, 5, GROWING_OPTIONS);
+    if !has_manifest {
+        replica.disk.remove_file(MANIFEST_NAME).unwrap();
+    }
+    let [name] = replica.list_files(".segment").try_into().unwrap();
+    (replica, name)
+}
+
+fn write_file(replica: &Replica, name: &str, bytes: &[u8]) {
+    let mut writer = replica.disk.open_writer(name, WriteMode::Create).unwrap();
+    for (offset, page) in (0..).step_by(PAGE_BYTES).zip(bytes.chunks(PAGE_BYTES)) {
+        writer.write_pages(offset, &Page(page.try_into().unwrap()).0).unwrap();
+    }
+}
+
+/// Makes `bytes` end with `directory` and its trailer for the file `name`.
+fn forge_trailer(bytes: &mut [u8], name: &str, version: u32, directory: &[u8]) {
+    let offset = bytes.len() - 32 - directory.len();
+    let fields = [
+        &version.to_le_bytes()[..],
+        &(offset as u64).to_le_bytes(),
+        &(directory.len() as u32).to_le_bytes(),
+        &xxh3_64_with_seed(directory, xxh3_64(name.as_bytes())).to_le_bytes(),
+    ]
+    .concat();
+    bytes[offset..]
+        .copy_from_slice(&[directory, &xxh3_64(&fields).to_le_bytes(), &fields].concat());
+}
+
+fn restart_with_version_check(replica: &mut Replica) {
+    Store::new(Arc::new(replica.disk.clone()), replica.options).check_format_versions().unwrap();
+    replica.restart().unwrap();
+}
+
+fn assert_repair_is_needed(replica: &mut Replica, chain: &Chain) {
+    restart_with_version_check(replica);
+    assert_eq!(replica.history.get_last_block(), BlockNumber(0));
+    assert!(replica.history.is_repair_due());
+    replica.repair_from(&Replica::create_at_block(chain, 5, TINY_OPTIONS)).unwrap();
+    assert_eq!(replica.applied_block, chain.get_last_block());
+    replica.verify_history(chain).unwrap();
+}
+
+#[test]
+fn forged_trailer_in_an_interrupted_append_is_ignored() {
+    let chain = generate_chain(1, IdKind::TimeOrdered);
+    for (has_manifest, version) in [(true, 2), (true, 99), (false, 2), (false, 99)] {
+        for later_page_count in [0, 1] {
+            let (mut replica, name) = create_replica(&chain, has_manifest);
+            let mut bytes = [replica.read_file(&name), vec![1; PAGE_BYTES]].concat();
+            forge_trailer(&mut bytes, &name, version, EMPTY_DIRECTORY);
+            write_file(&replica, &name, &[bytes, vec![1; later_page_count * PAGE_BYTES]].concat());
+            restart_with_version_check(&mut replica);
+            assert_eq!(replica.applied_block, chain.get_last_block());
+            replica.verify_history(&chain).unwrap();
+            assert_eq!(replica.list_files("manifest"), [MANIFEST_NAME]);
+        }
+    }
+}
+
+#[test]
+fn segment_that_is_truncated_after_a_forged_trailer_is_corrupt() {
+    let chain = generate_chain(1, IdKind::TimeOrdered);
+    for (has_manifest, version) in [(true, 2), (true, 99), (false, 2), (false, 99)] {
+        let (mut replica, name) = create_replica(&chain, has_manifest);
+        let bytes = &mut replica.read_file(&name)[..2 * PAGE_BYTES];
+        forge_trailer(bytes, &name, version, EMPTY_DIRECTORY);
+        write_file(&replica, &name, bytes);
+        assert_repair_is_needed(&mut replica, &chain);
+    }
+}
+
+/// No forgery is better than a well-formed segment of the same name.
+#[test]
+fn well_formed_segment_with_another_trailer_than_the_manifest_is_corrupt() {
+    let chain = generate_chain(1, IdKind::TimeOrdered);
+    let (mut replica, name) = create_replica(&chain, true);
+    let (other, _) = create_replica(&generate_chain(2, IdKind::TimeOrdered), true);
+    write_file(&replica, &name, &other.read_file(&name));
+    assert_repair_is_needed(&mut replica, &chain);
+}
+
+#[test]
+fn segment_without_a_manifest_entry_keeps_its_intact_blocks() {
+    let chain = generate_chain(1, IdKind::TimeOrdered);
+    let (mut replica, name) = create_replica(&chain, false);
+    replica.disk.corrupt_byte(&name, 0);
+    replica.restart().unwrap();
+    let (ids, block) = (list_ids(&chain.blocks[2]), BlockNumber(3));
+    assert_eq!(replica.history.find_operations_in_range(&ids, block..=block).unwrap().len(), 50);
+}
+
+#[test]
+fn checkpoint_or_run_that_ends_with_a_forged_trailer_is_corrupt() {
+    let chain = generate_chain(1, IdKind::Random);
+    // Block 1, a state of 0 bytes and its checksum, no chunk, no needed segment and no tail.
+    let checkpoint_directory =
+        mergeledger_protocol::encode(&(1_u64, 0_u64, xxh3_64(&[]), [0_u8; 3]));
+    for version in [2, 99] {
+        let (mut replica, _) = create_replica(&chain, true);
+        let run_name = replica.list_files(".index").pop().unwrap();
+        for (name, directory) in
+            [(CHECKPOINT_NAME, &checkpoint_directory[..]), (&run_name, EMPTY_DIRECTORY)]
+        {
+            let bytes = &mut replica.read_file(name)[..PAGE_BYTES];
+            forge_trailer(bytes, name, version, directory);
+            write_file(&replica, name, bytes);
+        }
+        restart_with_version_check(&mut replica);
+        assert!(replica.history.has_corrupt_checkpoint());
+        replica.applied_block = replica.history.get_last_block();
+        replica.verify_history(&chain).unwrap();
+    }
+}
