@@ -45,6 +45,18 @@ pub(crate) fn list_gaps(point: &RestorePoint, points: &[RestorePoint]) -> Vec<Ra
     gaps
 }
 
+/// Returns the last block of the ledger of `point`, or of a successor, among `points`, which ascend.
+pub(crate) fn find_last_backup_block(point: &RestorePoint, points: &[RestorePoint]) -> BlockNumber {
+    let (mut lineages, mut block) = (vec![point.lineage], point.get_block());
+    for other in points {
+        if other.origin.is_some_and(|origin| lineages.contains(&origin.lineage)) {
+            lineages.push(other.lineage);
+            block = block.max(other.get_block());
+        }
+    }
+    block
+}
+
 /// Chooses among `points`, which ascend. Without `lineage`, the choice must not be a guess: one
 /// ledger has to be the successor of all others that have `block`.
 pub(crate) fn select_point(

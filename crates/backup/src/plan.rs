@@ -13,7 +13,7 @@ use mergeledger_types::{BlockNumber, Lineage, ShardId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::catalog::{list_backups, list_gaps, select_point};
+use crate::catalog::{find_last_backup_block, list_backups, list_gaps, select_point};
 use crate::history::ShardHistory;
 use crate::objects::{BackupObjects, RestorePoint};
 use crate::parallel::{REQUEST_THREAD_COUNT, map_in_parallel};
@@ -23,7 +23,7 @@ use crate::repairs::{describe_needed_loss, find_needed_loss, list_repairs, selec
 const CLOCK_MARGIN: Duration = Duration::from_secs(3600);
 
 /// Rounding makes a repeated restore choose the same base, so that nodes keep a complete one.
-const BASE_BLOCK_MULTIPLE: u64 = 1_000_000;
+pub(crate) const BASE_BLOCK_MULTIPLE: u64 = 1_000_000;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RestoreTarget {
@@ -131,13 +131,22 @@ pub fn plan_restore(
         plan.get_history(&archive, shard)?.find_fork(restored_block)
     })?;
     let archive_state = create_archive_state(point, &plan.forks);
+    let mut earlier_gaps = list_gaps(point, points);
+    earlier_gaps.retain(|gap| gap.start <= restored_block);
+    let origin_details = OriginDetails {
+        shard_count: point.get_shard_count(),
+        earlier_gaps,
+        last_backup_block: find_last_backup_block(point, points),
+        replay_start_block: point.replay_start_block,
+        // The other half of the margin is for the clocks.
+        min_skipped_block_count: convert_to_block_count(point, CLOCK_MARGIN / 2),
+        losses: plan.losses.clone(),
+    };
     let plan = extensible::encode(&plan);
 
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     let base_blocks = points.iter().map(|point| compute_base_block(point, now));
     let base_block = base_blocks.max().expect("a point is selected");
-    let mut earlier_gaps = list_gaps(point, points);
-    earlier_gaps.retain(|gap| gap.start <= restored_block);
     let origin = Origin {
         lineage: point.lineage,
         restored_block,
@@ -148,7 +157,7 @@ pub fn plan_restore(
     };
     Ok(RestoreRequest {
         origin,
-        origin_details: Some(OriginDetails { shard_count: point.get_shard_count(), earlier_gaps }),
+        origin_details: Some(origin_details),
         assets: point.assets.clone(),
         archive: archive_state,
         plan: plan.into(),
@@ -179,6 +188,10 @@ fn create_archive_state(point: &RestorePoint, forks: &[ArchivePosition]) -> Arch
 /// Returns a block that the ledger of `point` cannot have reached, even if it ran until `now`.
 fn compute_base_block(point: &RestorePoint, now: Duration) -> BlockNumber {
     let duration = now.saturating_sub(Duration::from_micros(point.last_cut_micros)) + CLOCK_MARGIN;
-    let block_count = duration.as_micros().div_ceil(point.block_interval.as_micros().max(1));
-    BlockNumber((point.last_cut_block.0 + block_count as u64).next_multiple_of(BASE_BLOCK_MULTIPLE))
+    let block_count = convert_to_block_count(point, duration);
+    BlockNumber((point.last_cut_block.0 + block_count).next_multiple_of(BASE_BLOCK_MULTIPLE))
+}
+
+fn convert_to_block_count(point: &RestorePoint, duration: Duration) -> u64 {
+    duration.as_micros().div_ceil(point.block_interval.as_micros().max(1)) as u64
 }

@@ -13,6 +13,7 @@ mod indexer_health;
 mod local_cluster;
 mod options;
 mod output;
+mod replay_lock;
 mod stop_signal;
 mod submission;
 

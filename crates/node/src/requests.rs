@@ -7,6 +7,7 @@ use mergeledger_protocol::backup::BackupStatus;
 use mergeledger_protocol::client::{Rejection, Request, RequestFrame, Response};
 use mergeledger_protocol::config::AdminCommand;
 use mergeledger_protocol::flow::compute_batch_cost;
+use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_sequencer::Sequencer;
 use mergeledger_types::{Principal, Role, ShardId};
 
@@ -77,9 +78,10 @@ impl RequestHandler {
         roles: &mut Roles<'_>,
         context: &mut Context,
     ) {
-        if frame.requests.iter().any(|(_, request)| matches!(request, Request::Submit { .. }))
-            || frame.backlog_cost > 0
-        {
+        let is_batch = |request: &Request| {
+            matches!(request, Request::Submit { .. } | Request::SubmitReplay { .. })
+        };
+        if frame.requests.iter().any(|(_, request)| is_batch(request)) || frame.backlog_cost > 0 {
             self.credits.record_frame(context.now, connection, principal, frame.backlog_cost);
         }
         for (request_id, request) in frame.requests {
@@ -104,6 +106,10 @@ impl RequestHandler {
         if *unmetered_count >= MAX_UNMETERED_REQUEST_COUNT {
             return Err(Rejection::Overloaded);
         }
+        let replay_lock_holder = match request {
+            Request::SubmitReplay { holder, .. } => Some(holder),
+            _ => None,
+        };
         match request {
             Request::Ping => context.outgoing.send_response(address, Response::Pong),
             Request::GetStatus => {
@@ -124,7 +130,10 @@ impl RequestHandler {
                 let traces = roles.trace.list_traces(first_block);
                 context.outgoing.send_response(address, Response::Trace(traces));
             }
-            Request::Administer(_) | Request::PermitFounding | Request::Restore(_)
+            Request::Administer(_)
+            | Request::PermitFounding
+            | Request::Restore(_)
+            | Request::SubmitReplay { .. }
                 if role < Role::Admin =>
             {
                 return Err(Rejection::Forbidden { required_role: Role::Admin });
@@ -171,12 +180,12 @@ impl RequestHandler {
                 };
                 find_active_replica(roles.replicas, shard)?.queue_query(query, context)?;
             }
-            Request::Submit { shard, batch } => {
+            Request::Submit { shard, batch } | Request::SubmitReplay { shard, batch, .. } => {
                 self.accept_batch(
                     address,
                     (principal, role),
                     shard,
-                    batch,
+                    (batch, replay_lock_holder),
                     roles.replicas,
                     context,
                 )?;
@@ -190,7 +199,7 @@ impl RequestHandler {
         address: ReplyAddress,
         (principal, role): (&Principal, Role),
         shard: ShardId,
-        bytes: Bytes,
+        (bytes, replay_lock_holder): (Bytes, Option<u64>),
         replicas: &mut ReplicaSet,
         context: &mut Context,
     ) -> Result<(), Rejection> {
@@ -214,7 +223,9 @@ impl RequestHandler {
         self.load_meter.record_admission(cost);
         self.unflushed_bytes += bytes.len();
         self.has_unreported_batches = true;
-        replica.queue_batch(BatchPart::from_batch(address, bytes, operations, cost, context.now));
+        let mut part = BatchPart::from_batch(address, bytes, operations, cost, context.now);
+        part.replay_lock_holder = replay_lock_holder;
+        replica.queue_batch(part);
         Ok(())
     }
 }
@@ -252,6 +263,10 @@ fn authorize_command(
     }
     let is_available = match command {
         AdminCommand::DeclareNodeLost(_) => sequencer.knows_all_revocations(),
+        AdminCommand::SetReplayLock { .. } => {
+            let rules_version = context.feed.config.get_rules_version(context.feed.last_block);
+            context.feed.is_registered() && rules_version >= RulesVersion::PROTOCOL_4
+        }
         _ => context.feed.is_registered(),
     };
     if is_available { Ok(()) } else { Err(Rejection::Unavailable) }

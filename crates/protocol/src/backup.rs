@@ -6,7 +6,7 @@ use bytes::Bytes;
 use mergeledger_types::{BlockNumber, Lineage, ShardCount};
 use serde::{Deserialize, Serialize};
 
-use crate::archive::ArchiveState;
+use crate::archive::{ArchiveState, ShardBlocks};
 use crate::config::Asset;
 
 /// The backup from which a ledger was founded.
@@ -41,6 +41,19 @@ pub struct OriginDetails {
     pub shard_count: ShardCount,
     /// The blocks before the restored one that earlier restores have skipped.
     pub earlier_gaps: Vec<Range<BlockNumber>>,
+    /// The last block that the archive had of the origin and its successors. The restore has
+    /// discarded the blocks from the restored one to this one. 0.3.0 recorded no further field.
+    #[serde(default)]
+    pub last_backup_block: BlockNumber,
+    /// The origin's [`crate::config::ClusterConfig::find_replay_start_block`].
+    #[serde(default)]
+    pub replay_start_block: Option<BlockNumber>,
+    /// Any restore of the origin skips at least this many blocks after the origin's last one.
+    #[serde(default)]
+    pub min_skipped_block_count: u64,
+    /// The declared losses through the restored block. A lookup of their IDs gets no answer.
+    #[serde(default)]
+    pub losses: Vec<ShardBlocks>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -76,6 +76,12 @@ pub enum Request {
     GetTrace(BlockNumber),
     /// Has a node without a ledger restore its shards. Repeat it for the progress.
     Restore(#[serde(with = "crate::extensible")] Box<RestoreRequest>),
+    /// `Submit`, from the holder of the [replay lock](crate::replay_lock).
+    SubmitReplay {
+        holder: u64,
+        shard: ShardId,
+        batch: Bytes,
+    },
 }
 
 /// A replica that has not finished the named block waits for it, or answers `Unavailable`.

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::backup::Origin;
 use crate::placement::order_shards;
+use crate::replay_lock::ReplayLock;
 use crate::rules::{RulesActivation, RulesVersion};
 use crate::timing::Timing;
 
@@ -40,7 +41,8 @@ pub struct ClusterConfig {
     pub tokens: Vec<TokenRecord>,
     /// Names of client certificates that nodes reject.
     pub revoked_certificates: Vec<String>,
-    /// The issued client certificates. 0.1.0 did not record them.
+    /// The [replay lock](crate::replay_lock), if any, and the issued client certificates. 0.1.0 did
+    /// not record them.
     #[serde(default)]
     pub certificates: Vec<CertificateRecord>,
     /// Append-only, so that any later configuration can replay a block.
@@ -128,6 +130,11 @@ pub enum AdminCommand {
     },
     /// Archives the blocks up to this one at once. A block that is not cut yet means the newest.
     ArchiveThrough(BlockNumber),
+    /// Fails unless the lock is `expected`, or already `lock`. Needs rules version 4.
+    SetReplayLock {
+        expected: Option<ReplayLock>,
+        lock: Option<ReplayLock>,
+    },
 }
 
 impl ClusterConfig {

@@ -23,6 +23,7 @@ mod legs;
 pub mod packed;
 pub mod peer;
 pub mod placement;
+pub mod replay_lock;
 pub mod routes;
 pub mod rules;
 pub mod status;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use mergeledger_protocol::config::{
     AdminCommand, Asset, CertificateRecord, NodeRecord, TokenRecord,
 };
+use mergeledger_protocol::replay_lock::ReplayLock;
 use mergeledger_types::{AssetId, NodeId};
 
 use crate::state::State;
@@ -41,7 +42,8 @@ pub(crate) fn validate_command(command: &AdminCommand) -> Result<(), String> {
         }
         AdminCommand::RemoveNode(_)
         | AdminCommand::DeclareNodeLost(_)
-        | AdminCommand::ArchiveThrough(_) => Ok(()),
+        | AdminCommand::ArchiveThrough(_)
+        | AdminCommand::SetReplayLock { .. } => Ok(()),
     }
 }
 
@@ -102,6 +104,7 @@ pub(crate) fn execute_command(state: &mut State, command: &AdminCommand) -> Resu
             *requested_block = state.last_block.min(*block).max(*requested_block);
             Ok(())
         }
+        AdminCommand::SetReplayLock { expected, lock } => set_replay_lock(state, *expected, *lock),
         AdminCommand::AddNode(record) => add_node(state, record),
         AdminCommand::RemoveNode(node) => start_node_removal(state, *node),
         AdminCommand::DeclareNodeLost(node) => {
@@ -142,6 +145,26 @@ fn create_token(state: &mut State, token: &TokenRecord) -> Result<(), String> {
             Ok(())
         }
     }
+}
+
+fn set_replay_lock(
+    state: &mut State,
+    expected: Option<ReplayLock>,
+    lock: Option<ReplayLock>,
+) -> Result<(), String> {
+    let current = state.config.find_replay_lock();
+    if current == lock {
+        return Ok(());
+    }
+    if current != expected {
+        return Err("another `backup replay` has changed the lock of the ledger".to_owned());
+    }
+    state.edit_config().set_replay_lock(lock);
+    // No later cut has an entry that was appended before its writer knew of this holder.
+    if lock.is_some_and(|lock| current.is_none_or(|current| current.holder != lock.holder)) {
+        state.config.get_shard_count().iter_shards().for_each(|shard| state.raise_epoch(shard));
+    }
+    Ok(())
 }
 
 fn add_node(state: &mut State, record: &NodeRecord) -> Result<(), String> {

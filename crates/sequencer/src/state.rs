@@ -284,7 +284,7 @@ impl State {
         }
     }
 
-    fn raise_epoch(&mut self, shard: ShardId) {
+    pub fn raise_epoch(&mut self, shard: ShardId) {
         let placement = &mut Arc::make_mut(&mut self.config).shards[shard.to_index()];
         placement.epoch.0 += 1;
         for writer in placement.iter_holders() {

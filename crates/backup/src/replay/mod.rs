@@ -4,21 +4,24 @@
 //! The whole plan precedes the first submission, so a row that cannot be reproduced uses up no ID.
 
 mod model;
+mod scope;
 mod suspension;
+mod update_order;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use anyhow::{bail, ensure};
-use mergeledger_executor::compute_first_shard;
 use mergeledger_types::{
-    Account, AccountId, BlockNumber, Body, Limits, Operation, PaymentId, Refusal, RefusalReason,
-    ShardCount, StoredOperation,
+    Account, AccountId, BlockNumber, Body, Operation, PaymentId, Refusal, RefusalReason,
+    StoredOperation,
 };
 
 pub use self::model::{LedgerModel, list_named_accounts};
 use self::model::{Side, Usage, compute_deltas, compute_headroom};
+pub use self::scope::ReplayScope;
 use self::suspension::SuspensionKind;
 pub use self::suspension::{Suspension, SuspensionPhase};
+pub use self::update_order::UpdateOrder;
 
 /// A block whose payments need more steps gets suspensions instead.
 const MAX_PAYMENT_STEP_COUNT: usize = 64;
@@ -44,8 +47,7 @@ pub struct ReplayPlan {
 
 pub struct ReplayPlanner {
     model: LedgerModel,
-    /// Of the ledger that decided the operations, if the restore has recorded it.
-    shard_count: Option<ShardCount>,
+    update_order: UpdateOrder,
     /// Each with the update that ends it.
     suspensions: BTreeMap<Suspension, Body>,
     /// Those of the current block that have no step yet.
@@ -57,18 +59,22 @@ impl ReplayPlanner {
     /// `suspensions` are those that an earlier run has not ended, with the bodies of their records.
     pub fn new(
         model: LedgerModel,
-        shard_count: Option<ShardCount>,
+        update_order: UpdateOrder,
         suspensions: BTreeMap<Suspension, Body>,
     ) -> Self {
-        Self { model, shard_count, suspensions, refusals: Vec::new(), plan: ReplayPlan::default() }
+        Self { model, update_order, suspensions, refusals: Vec::new(), plan: ReplayPlan::default() }
     }
 
-    /// The IDs of `saved` must be distinct, and unused in the ledger. `settlements` has the refused ones.
+    /// The IDs of `saved` and `cancelled_ids` must be distinct, and unused in the ledger. `saved`
+    /// must have passed [`UpdateOrder::check_updates`]. `settlements` has IDs of `saved`.
     pub fn create_plan(
         mut self,
         saved: Vec<StoredOperation>,
         settlements: &BTreeSet<PaymentId>,
+        cancelled_ids: &[PaymentId],
     ) -> anyhow::Result<ReplayPlan> {
+        let create_cancel = |id| Operation { id, body: Body::Cancel };
+        self.push_step(cancelled_ids.iter().copied().map(create_cancel).collect());
         let mut blocks: BTreeMap<_, Vec<_>> =
             self.suspensions.keys().map(|suspension| (suspension.block, Vec::new())).collect();
         for stored in saved {
@@ -82,11 +88,9 @@ impl ReplayPlanner {
             self.plan_refusals();
             late_refusals.append(&mut self.refusals);
         }
-        let create_cancel =
-            |stored: &StoredOperation| Operation { id: stored.operation.id, body: Body::Cancel };
         let (settlements, others): (Vec<_>, Vec<_>) =
             late_refusals.iter().partition(|stored| settlements.contains(&stored.operation.id));
-        self.push_step(others.into_iter().map(create_cancel).collect());
+        self.push_step(others.into_iter().map(|it| create_cancel(it.operation.id)).collect());
         self.refuse_settlements(&settlements)?;
         Ok(ReplayPlan { cancelled_refusals: late_refusals, ..self.plan })
     }
@@ -136,14 +140,8 @@ impl ReplayPlanner {
         block: BlockNumber,
         mut operations: Vec<Operation>,
     ) -> anyhow::Result<()> {
-        if self.shard_count.is_none() {
-            check_updates_commute(block, &operations)?;
-        }
         operations.sort_by_cached_key(|operation| {
-            let rank = self.shard_count.map(|count| {
-                let first_shard = compute_first_shard(count, block);
-                count.get_payment_shard(operation.id).0.wrapping_sub(first_shard.0)
-            });
+            let rank = self.update_order.compute_rank(block, operation.id);
             (matches!(operation.body, Body::UpdateAccount { .. }), rank, operation.id)
         });
         while !operations.is_empty() {
@@ -315,21 +313,4 @@ fn take_independent_refusals(ceiling_refusals: &mut Vec<StoredOperation>) -> Vec
         is_added
     };
     ceiling_refusals.extract_if(.., try_add_refusal).map(|stored| stored.operation).collect()
-}
-
-fn check_updates_commute(block: BlockNumber, operations: &[Operation]) -> anyhow::Result<()> {
-    let mut patches = BTreeMap::<_, Vec<_>>::new();
-    for operation in operations {
-        let Body::UpdateAccount { account, patch } = &operation.body else { continue };
-        let apply_patches =
-            |first, second| Limits::default().apply_patch(first).apply_patch(second);
-        let earlier = patches.entry(account).or_default();
-        ensure!(
-            earlier.iter().all(|&other| apply_patches(patch, other) == apply_patches(other, patch)),
-            "block {block} has conflicting updates of account {account}, and the restore has not \
-             recorded their order; restore again with this version"
-        );
-        earlier.push(patch);
-    }
-    Ok(())
 }

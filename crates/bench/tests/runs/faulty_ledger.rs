@@ -83,6 +83,7 @@ impl FaultyLedger {
                 Response::Administered
             }
             Request::Administer(command) => panic!("the benchmark sent {command:?}"),
+            Request::SubmitReplay { .. } => panic!("the benchmark sent a batch of a replay"),
         };
         reply(&self.config, response);
     }

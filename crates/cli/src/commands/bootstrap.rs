@@ -23,11 +23,16 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
     let (mut value, mut text) =
         (json!({"lineage": lineage}), format!("founded the ledger of lineage {lineage}"));
     if target.is_some()
-        && let Some(origin) = &options.connect_client().await?.get_current_config().await?.origin
+        && let config = options.connect_client().await?.get_current_config().await?
+        && let Some(origin) = &config.origin
     {
         value["restored_block"] = json!(origin.restored_block);
         value["restored_lineage"] = json!(origin.lineage);
         text = format!("{text}\n{}", describe_origin(origin));
+        if config.find_replay_lock().is_some() {
+            text += "\nThe ledger is locked until `mergeledger backup replay FILE` has succeeded. \
+                     Without a saved feed, run `mergeledger backup replay --skip`.";
+        }
     }
     print_result(options, &value, text)?;
     Ok(ExitStatus::Success)

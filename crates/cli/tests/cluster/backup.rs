@@ -292,6 +292,11 @@ fn bootstrap_continues_an_interrupted_restore() {
     assert!(cluster.run_json(&bootstrap)["restored_block"].is_u64());
     LedgerContent::read(&cluster).assert_equal(&content);
     assert!(cluster.run_text(&bootstrap, 1).contains("already founded"));
+    let creation = "account create 987654321 --asset 1 --id first";
+    assert!(cluster.run_text(creation, 4).contains("backup replay --skip"));
+    assert_eq!(cluster.get_health()["is_locked_for_replay"], true);
+    cluster.run_json("backup replay --skip");
+    cluster.run_json(creation);
     let error = restore_node(&cluster, NODES[0], &archive, Some(BlockNumber(1))).unwrap_err();
     assert!(error.to_string().contains("node 1 belongs to a ledger"), "{error}");
     cluster.assert_audit_passes();

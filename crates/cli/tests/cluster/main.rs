@@ -29,6 +29,7 @@ mod malformed_files;
 mod membership;
 mod operations;
 mod replay;
+mod replay_chains;
 mod request_checks;
 mod resources;
 mod scrub;

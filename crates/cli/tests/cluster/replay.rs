@@ -1,14 +1,16 @@
 //! `backup replay`, with rows that were saved after the restored block.
 
 use std::process::Command;
+use std::time::Duration;
 
 use mergeledger_client::generate_payment_id;
 use mergeledger_types::{
     AccountId, AssetId, Body, Leg, Limits, LimitsPatch, NodeId, Operation, RefusalReason,
 };
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::backup::{SMALL_CLUSTER, create_backup, restore_cluster};
+use crate::backup::{SMALL_CLUSTER, create_backup, get_archive_path, restore_cluster};
 use crate::harness::{BackgroundProcess, RecordedLoad, TestCluster, wait_until};
 use crate::ledger_content::LedgerContent;
 
@@ -17,7 +19,7 @@ const CSV_HEADER: &str =
     "id,kind,from,to,amount,asset,status,block,reason,account,code,reference,timestamp\n";
 
 /// Returns a running ledger, and a restored copy that gets none of its later operations.
-fn create_origin_and_copy(
+pub fn create_origin_and_copy(
     origin_arguments: &str,
     copy_arguments: &str,
 ) -> (TestCluster, TestCluster) {
@@ -35,7 +37,7 @@ fn create_origin_and_copy(
 }
 
 #[tokio::main]
-async fn submit_bodies(cluster: &TestCluster, bodies: impl IntoIterator<Item = Body>) {
+pub async fn submit_bodies(cluster: &TestCluster, bodies: impl IntoIterator<Item = Body>) {
     let operations = bodies.into_iter().map(|body| Operation { id: generate_payment_id(), body });
     let results = cluster.connect_client().await.submit_batch(operations.collect()).await;
     assert!(results.iter_results().all(|result| result.get_outcome().is_some()));
@@ -171,31 +173,64 @@ fn contended_load_is_reproduced() {
     copy.assert_audit_passes();
 }
 
-#[test]
-fn interrupted_suspension_is_ended_by_the_next_run() {
-    let (_origin, copy) =
-        create_origin_and_copy(SMALL_CLUSTER, "--nodes 1 --shards 1 --block-interval 1s");
-    // The first row takes the funds that the other two need.
-    let rows = [(1, 2, 1), (2, 2, 3), (3, 3, 2)].map(|(id, from, to)| {
+/// The first row takes the funds that the other two need.
+fn create_deadlocking_rows() -> [String; 3] {
+    [(1, 2, 1), (2, 2, 3), (3, 3, 2)].map(|(id, from, to)| {
         format!("00000000-0000-7000-8000-{id:012},transfer,{from},{to},10,1,committed,9000,,,,,\n")
-    });
-    copy.write_file("repeated.csv", [CSV_HEADER, &rows[0], &rows[0]].concat());
-    assert!(copy.run_text("backup replay repeated.csv", 1).contains("may be equal legs"));
+    })
+}
 
-    copy.write_file("rows.csv", CSV_HEADER.to_owned() + &rows.concat());
+/// The replay is stopped during each check, so that a slow check cannot miss the suspension.
+fn kill_replay_during_suspension(copy: &TestCluster) {
     let process = BackgroundProcess::spawn(
         &mut copy.create_command("backup replay rows.csv --to-block 9000"),
     );
     wait_until("the floor is suspended", || {
+        process.send_signal(Signal::CONT);
+        std::thread::sleep(Duration::from_millis(100));
+        process.send_signal(Signal::STOP);
         copy.run_text("account get 2 --json", 0).contains(&i64::MIN.to_string())
     });
-    drop(process);
+}
+
+#[test]
+fn interrupted_suspension_is_ended_by_the_next_run() {
+    let (_origin, copy) =
+        create_origin_and_copy(SMALL_CLUSTER, "--nodes 1 --shards 1 --block-interval 1s");
+    let rows = create_deadlocking_rows();
+    copy.write_file("repeated.csv", [CSV_HEADER, &rows[0], &rows[0]].concat());
+    assert!(copy.run_text("backup replay repeated.csv", 1).contains("may be equal legs"));
+
+    copy.write_file("rows.csv", CSV_HEADER.to_owned() + &rows.concat());
+    kill_replay_during_suspension(&copy);
+    let overdraft = "pay --id overdraft --from 2 --to 1 --amount 1000 --asset 1";
+    assert!(copy.run_text(overdraft, 4).contains("is locked"));
+    copy.write_file("other.csv", CSV_HEADER.to_owned() + &rows[0]);
+    for arguments in ["--skip", "other.csv --to-block 9000"] {
+        let text = copy.run_text(&format!("backup replay {arguments}"), 1);
+        assert!(text.contains("may have suspended limits"), "{text}");
+    }
     wait_until("the replay ends", || {
         copy.run_command("backup replay rows.csv --to-block 9000").status.success()
     });
     let accounts = LedgerContent::read(&copy).accounts.into_values();
     let expected = [10, 0, 0].map(|balance| (balance, Limits::default()));
     assert_eq!(Vec::from_iter(accounts.map(|account| (account.balance, account.limits))), expected);
+    assert!(copy.run_text(overdraft, 3).contains("insufficient_funds"));
+}
+
+#[test]
+#[should_panic(expected = "the restored account has no floor")]
+fn known_bug_backup_during_a_replay_keeps_suspended_limits() {
+    let arguments = "--nodes 1 --shards 1 --block-interval 1s --archive archive";
+    let (_origin, copy) = create_origin_and_copy(SMALL_CLUSTER, arguments);
+    copy.write_file("rows.csv", CSV_HEADER.to_owned() + &create_deadlocking_rows().concat());
+    kill_replay_during_suspension(&copy);
+    create_backup(&copy);
+    let (restored, _) = restore_cluster(&get_archive_path(&copy), SMALL_CLUSTER);
+    let floor = LedgerContent::read(&restored).accounts[&AccountId(2)].limits.floor;
+    let is_locked = restored.get_health()["is_locked_for_replay"] == true;
+    assert!(floor == 0 || is_locked, "the restored account has no floor");
 }
 
 #[test]
@@ -231,6 +266,34 @@ fn retried_settlements_apply_once_after_a_replay() {
     copy.run_json("backup replay all.csv --ignore-column memo --to-block 900000");
     refunds.iter().rev().for_each(|refund| drop(copy.run_json(refund)));
     assert_eq!(assert_is_reproduced(&copy, &origin), 0);
+}
+
+#[test]
+fn settlement_that_was_retried_before_the_replay_does_not_apply_twice() {
+    let (origin, copy) = create_origin_and_copy(SMALL_CLUSTER, SMALL_CLUSTER);
+    let payment = "pay --id order --from 2 --to 1 --amount 10 --asset 1";
+    let refunds =
+        [1, 2].map(|amount| format!("payment refund order --key key-{amount} --amount {amount}"));
+    [payment, &refunds[0], &refunds[1]].iter().for_each(|command| drop(origin.run_json(command)));
+    [payment, &refunds[1]].iter().for_each(|command| drop(copy.run_json(command)));
+    let rows = origin.run_text("export payments --format jsonl", 0);
+    copy.write_file("all.jsonl", &rows);
+    let text = copy.run_text("backup replay all.jsonl", 1);
+    assert!(text.contains("restore into a new cluster") && !text.contains("delete"), "{text}");
+    copy.write_file("last.jsonl", rows.lines().last().unwrap());
+    assert!(copy.run_text("backup replay last.jsonl", 1).contains("would apply twice"));
+    assert_eq!(copy.export_balances()[&2], 2);
+}
+
+#[test]
+fn update_that_was_retried_before_an_earlier_one_is_reported() {
+    let (origin, copy) = create_origin_and_copy(SMALL_CLUSTER, SMALL_CLUSTER);
+    origin.run_json("account unfreeze 2");
+    [&origin, &copy]
+        .iter()
+        .for_each(|cluster| drop(cluster.run_json("account freeze 2 --id last")));
+    save_export(&origin, &copy, "all.jsonl", "--format jsonl");
+    assert!(copy.run_text("backup replay all.jsonl", 1).contains("would end with other limits"));
 }
 
 #[test]

@@ -6,6 +6,7 @@
 
 mod encoding;
 mod error;
+mod replay;
 mod request;
 mod state;
 #[cfg(test)]
@@ -15,6 +16,7 @@ use mergeledger_types::{Operation, PaymentId, RefusalReason, StoredOperation};
 
 use self::encoding::{Fingerprint, SettlementRecord};
 pub use self::error::SettlementError;
+pub use self::replay::{SettlementReplay, SettlementReplayError};
 pub use self::request::{LegPortion, SettlementRequest};
 pub use self::state::{PaymentLeg, SettlementState};
 use crate::{BatchResult, Client, ClientError, Consistency, SubmitResult};

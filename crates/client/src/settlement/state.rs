@@ -2,15 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use futures_util::future::try_join;
+use futures_util::{TryFutureExt, future::try_join};
 use mergeledger_types::{AccountId, BlockNumber, Body, Leg, PaymentId, StoredOperation};
 
 use super::encoding::{SettlementRecord, derive_settlement_id};
 use super::{Ledger, SettlementError};
+use crate::ClientError;
 
-/// A read ends at this many unused indices. Callers leave no gap, but after a restore an operator
-/// may replay only the committed settlements.
-const MIN_LOOKAHEAD_COUNT: u32 = 4;
+/// A read ends at this many unused indices. Callers leave no gap, and a replay of only some
+/// settlements leaves a shorter one.
+pub(super) const MIN_LOOKAHEAD_COUNT: u32 = 4;
 
 /// A committed transfer's legs, and its settlements so far.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,7 +44,7 @@ impl SettlementState {
         payment: PaymentId,
     ) -> Result<Self, SettlementError> {
         let known = BTreeMap::new();
-        let lookup = find_new_settlements(ledger, payment, &known);
+        let lookup = find_new_settlements(ledger, payment, &known).err_into();
         let (mut state, settlements) = try_join(read_payment(ledger, payment), lookup).await?;
         state.add_settlements(payment, settlements);
         Ok(state)
@@ -80,7 +81,7 @@ impl SettlementState {
     }
 }
 
-fn get_committed_legs(stored: &StoredOperation) -> Result<&[Leg], SettlementError> {
+pub(super) fn get_committed_legs(stored: &StoredOperation) -> Result<&[Leg], SettlementError> {
     match (&stored.operation.body, stored.outcome.get_refusal()) {
         (_, Some(refusal)) => Err(SettlementError::PaymentRefused(refusal.reason)),
         (Body::Transfer { legs, .. }, None) => Ok(legs),
@@ -131,11 +132,11 @@ async fn find_payers(
 }
 
 /// Doubles the range of indices until a lookup finds nothing new.
-async fn find_new_settlements(
+pub(super) async fn find_new_settlements(
     ledger: &impl Ledger,
     payment: PaymentId,
     known: &BTreeMap<u32, StoredOperation>,
-) -> Result<BTreeMap<u32, StoredOperation>, SettlementError> {
+) -> Result<BTreeMap<u32, StoredOperation>, ClientError> {
     let mut found = BTreeMap::new();
     loop {
         let last_index = known.keys().next_back().max(found.keys().next_back());

@@ -194,6 +194,7 @@ impl FakeCluster {
             }
             Request::Administer(_)
             | Request::Restore(_)
+            | Request::SubmitReplay { .. }
             | Request::PermitFounding
             | Request::GetTrace(_) => {
                 Response::Rejected(Rejection::Invalid("unsupported command".into()))

@@ -25,6 +25,8 @@ pub(crate) struct BatchPart {
     pub ids: Vec<PaymentId>,
     /// No block up to this one decided any of `ids`.
     pub checked_block: Option<BlockNumber>,
+    /// Of a `SubmitReplay` request.
+    pub replay_lock_holder: Option<u64>,
     /// The index of each operation in the client's batch, ascending. `None` for a whole batch.
     client_indices: Option<Vec<u32>>,
     first_response: Option<FirstResponse>,
@@ -50,6 +52,7 @@ impl BatchPart {
             bytes,
             ids: operations.get_rows().iter().map(|row| row.id).collect(),
             checked_block: None,
+            replay_lock_holder: None,
             client_indices: None,
             first_response: Some(FirstResponse { arrival_time, cost, other_results: Vec::new() }),
         }
@@ -100,6 +103,7 @@ impl BatchPart {
             bytes: bytes.into_boxed_slice().into(),
             ids: indices.iter().map(|&index| self.ids[index as usize]).collect(),
             checked_block: self.checked_block,
+            replay_lock_holder: self.replay_lock_holder,
             client_indices: Some(indices.iter().map(|&it| self.get_client_index(it)).collect()),
             first_response: None,
         }

@@ -19,6 +19,9 @@ use crate::outgoing::ConnectionId;
 /// reads delay another's.
 const COLD_JOB_ID_COUNT: usize = 8 * COLD_PART_ID_COUNT;
 
+const LOCKED_MESSAGE: &str = "the restored ledger is locked until `mergeledger backup replay FILE` \
+     has succeeded; without a saved feed, run `mergeledger backup replay --skip`";
+
 /// The IDs that each connection has in the cold job that is being created.
 pub(crate) type ColdJobUsage = BTreeMap<ConnectionId, usize>;
 
@@ -164,6 +167,26 @@ impl Intake {
             rejected_parts.extend(result.cold_parts);
         }
         let addresses = rejected_parts.iter().map(|part| part.address);
+        context.outgoing.send_rejections(addresses, &Rejection::Unavailable);
+    }
+
+    /// Rejects the checked parts that the replay lock excludes. Stored IDs already have their answers.
+    pub fn enforce_replay_lock(&mut self, context: &mut Context) {
+        let lock = context.feed.config.find_replay_lock();
+        let is_excluded = |part: &mut BatchPart| match (lock, part.replay_lock_holder) {
+            _ if part.checked_block.is_none() => false,
+            (_, None) => lock.is_some(),
+            (_, holder) => lock.is_none_or(|lock| lock.holder != holder),
+        };
+        let (caller_parts, replay_parts): (Vec<_>, Vec<_>) = (self.queued)
+            .extract_if(.., is_excluded)
+            .partition(|part| part.replay_lock_holder.is_none());
+        if !caller_parts.is_empty() {
+            let rejection = Rejection::Invalid(LOCKED_MESSAGE.to_owned());
+            context.outgoing.send_rejections(caller_parts.iter().map(|it| it.address), &rejection);
+        }
+        // This node may not know of the holder yet.
+        let addresses = replay_parts.iter().map(|part| part.address);
         context.outgoing.send_rejections(addresses, &Rejection::Unavailable);
     }
 

@@ -24,6 +24,7 @@ mod local_deletion;
 mod log_queue;
 mod malformed;
 mod relay;
+mod replay_lock;
 mod retention;
 mod routes;
 mod scrub;

@@ -1,0 +1,100 @@
+//! `backup replay` after several restores, and after a restore with `--to-block`.
+
+use mergeledger_types::{AccountId, Body, LimitsPatch};
+
+use crate::backup::{SMALL_CLUSTER, create_backup, get_archive_path, restore_cluster};
+use crate::harness::TestCluster;
+use crate::ledger_content::LedgerContent;
+use crate::replay::{create_origin_and_copy, submit_bodies};
+
+fn export_feed(cluster: &TestCluster) -> String {
+    cluster.run_text("export payments --format jsonl", 0)
+}
+
+/// Stops `cluster`, and restores its archive into a cluster that has `feed` as `feed.jsonl`.
+fn restore_with_feed(cluster: &TestCluster, arguments: &str, feed: &str) -> TestCluster {
+    cluster.run_json("local stop --directory .");
+    let (restored, _) = restore_cluster(&get_archive_path(cluster), arguments);
+    restored.write_file("feed.jsonl", feed);
+    restored
+}
+
+#[track_caller]
+fn assert_replay_fails(cluster: &TestCluster, arguments: &str, expected: &str) {
+    let content = LedgerContent::read(cluster);
+    let text = cluster.run_text(&format!("backup replay feed.jsonl {arguments}"), 1);
+    assert!(text.contains(expected), "{text}");
+    LedgerContent::read(cluster).assert_equal(&content);
+}
+
+#[test]
+fn operation_that_a_restore_discarded_is_not_replayed() {
+    let arguments = format!("{SMALL_CLUSTER} --archive archive");
+    let first = TestCluster::start(&arguments);
+    first.import_accounts([(1, 100), (2, 0)]);
+    let block = create_backup(&first);
+    first.run_json("mint --to 2 --amount 1000000 --asset 1");
+    create_backup(&first);
+    let mut feed = export_feed(&first);
+
+    let second = restore_with_feed(&first, &format!("{arguments} --to-block {block}"), &feed);
+    assert_replay_fails(&second, "", "this restore discarded");
+    let report = second.run_json("backup replay feed.jsonl --include-discarded --dry-run");
+    assert_eq!(report["committed"], 1);
+    create_backup(&second);
+    let (third, _) = restore_cluster(&get_archive_path(&second), SMALL_CLUSTER);
+    let payment = second.run_json("pay --from 1 --to 2 --amount 30 --asset 1");
+    feed += &export_feed(&second);
+
+    third.write_file("feed.jsonl", feed);
+    assert_replay_fails(&third, "", "an earlier restore has skipped");
+    third.run_json(&format!("backup replay feed.jsonl --from-block {}", payment["block"]));
+    assert_eq!(third.export_balances(), second.export_balances());
+}
+
+#[test]
+fn feed_of_a_restored_ledger_without_a_restore_point_is_replayed() {
+    let (first, second) = create_origin_and_copy(SMALL_CLUSTER, SMALL_CLUSTER);
+    first.run_json("pay --from 2 --to 1 --amount 4 --asset 1");
+    let mut feed = export_feed(&first);
+    second.write_file("feed.jsonl", &feed);
+    second.run_json("backup replay feed.jsonl");
+    second.run_json("pay --from 1 --to 3 --amount 3 --asset 1");
+    feed += &export_feed(&second);
+    first.run_json("mint --to 3 --amount 1000 --asset 1");
+
+    let archive = format!("{}/copy", first.get_directory().display());
+    let (third, _) = restore_cluster(&archive, SMALL_CLUSTER);
+    third.write_file("feed.jsonl", feed.clone() + &export_feed(&first));
+    assert_replay_fails(&third, "", "which did not replay them");
+    third.write_file("feed.jsonl", &feed);
+    assert_eq!(third.run_json("backup replay feed.jsonl")["committed"], 2);
+    assert_eq!(third.export_balances(), second.export_balances());
+    third.write_file("feed.jsonl", feed + &export_feed(&third));
+    assert_eq!(third.run_json("backup replay feed.jsonl")["committed"], 0);
+}
+
+#[test]
+fn updates_are_not_ordered_by_the_shard_count_of_another_ledger() {
+    let arguments = "--nodes 1 --shards 7 --block-interval 20ms --archive archive";
+    let (first, second) = create_origin_and_copy(SMALL_CLUSTER, arguments);
+    let create_update = |ceiling| Body::UpdateAccount {
+        account: AccountId(2),
+        patch: LimitsPatch { ceiling: Some(ceiling), ..LimitsPatch::default() },
+    };
+    submit_bodies(&first, (1000..1200).map(create_update));
+    create_backup(&second);
+    let third = restore_with_feed(&second, SMALL_CLUSTER, &export_feed(&first));
+    assert_replay_fails(&third, "--include-discarded", "has not recorded their order");
+}
+
+#[test]
+#[should_panic(expected = "a block number is used twice")]
+fn known_bug_second_restore_of_a_backup_reuses_block_numbers() {
+    let (first, second) = create_origin_and_copy(SMALL_CLUSTER, SMALL_CLUSTER);
+    let get_base_block =
+        |cluster: &TestCluster| cluster.get_health()["block"].as_u64().unwrap() / 1_000_000;
+    let archive = format!("{}/copy", first.get_directory().display());
+    let (third, _) = restore_cluster(&archive, SMALL_CLUSTER);
+    assert!(get_base_block(&third) > get_base_block(&second), "a block number is used twice");
+}

@@ -1,0 +1,45 @@
+# known-8: A killed `backup replay` leaves floors and ceilings lifted
+
+Status: partly fixed
+
+## Who found it, and how it showed
+
+It was a known limit of `crates/backup/src/replay/`. A replay was killed while it had lifted the limits of five accounts. A transfer of 1,000,000
+then committed from an account with the floor -5. The repeated replay failed on that balance, so all five stayed without limits.
+
+## Cause
+
+A suspension consists of ordinary updates, and nothing excluded other callers meanwhile.
+
+## Fix
+
+The configuration can hold a *replay lock*. A replay takes it before its first submission, and releases it after its last.
+
+- A writer appends only the batches of the holder (`Request::SubmitReplay`). It rejects others after their ID check, so repeats still get their outcomes.
+- A new holder raises every shard's epoch, so no entry that was appended before it can be cut. The replay then waits out the deferrals, and plans again.
+- A later run takes the lock over, which excludes the earlier one.
+- While limits may be suspended, the lock has a hash of the rows. Other files, or `--skip`, cannot release it, because they would not find the suspensions.
+
+The same lock covers the debit cap of 0.
+
+| Rejected option | Reason |
+| --- | --- |
+| Find an order, and lift nothing | A credit above a ceiling that commits with its offsetting debit has no serial order. |
+| Lift a floor only by the missing amount | A caller can spend that amount. |
+| Admit only the role `admin` | Gateways and commands have it too. |
+| A field of `ClusterConfig` | Peers encode it by position. The lock is a certificate record whose name no command accepts. |
+
+## Tests and scripts
+
+`interrupted_suspension_is_ended_by_the_next_run`, and the simulator's scenarios in `replay_lock.rs`. The script exits with 1 on be566a7, and with 0 now.
+
+## Cost
+
+Callers get `unknown` for new IDs during a replay, and after a killed one until it is repeated. A replay of an unlocked ledger, or a resumed one, plans
+twice and waits five blocks. The client protocol has one more request and one more command. A replay needs rules version 4.
+
+## What remains
+
+Refusals that depended on the other payments of their block still need `--cancel-refusals`, and memory still grows with the rows. Both are stated
+limits, and neither gives a wrong result. A backup that is taken during a replay has its lifted limits. A replay of the same files into its restore
+sets them again, but `--skip` or `local start` opens that ledger with them: `known_bug_backup_during_a_replay_keeps_suspended_limits`.
