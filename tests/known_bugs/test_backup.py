@@ -7,7 +7,9 @@ import re
 import shutil
 import signal
 import subprocess
+import threading
 import time
+import uuid
 
 import pytest
 
@@ -25,7 +27,14 @@ from harness.disks import flip_first_bit, format_strace_options, mount_image
 from harness.load import Bench
 from harness.local_cluster import LocalCluster, start_local_cluster
 from harness.operations import build_incompressible_mints, build_mint, build_operation
-from harness.programs import BINARY, resolve_path, run_command, run_program, start_program
+from harness.programs import (
+    BINARY,
+    resolve_path,
+    run_command,
+    run_program,
+    start_program,
+    start_thread,
+)
 
 SMALL_HISTORY_OPTIONS = ["--shards", 1, "--local-history-mib", 1, "--block-interval", "50ms"]
 
@@ -420,3 +429,103 @@ def test_local_history_stays_near_its_limit():
     wait_until(lambda: has_deleted_history(cluster), 60, "the first deletion")
     is_exceeded = poll_until(lambda: measure_history_mib() > 96, 20)
     check_promise(not is_exceeded, f"{measure_history_mib()} MiB of history, with a limit of 64")
+
+
+@pytest.mark.known_bug("tools-6")
+@pytest.mark.timing_dependent
+@pytest.mark.resources(seconds=60, core_count=1, core_share=1)
+def test_backup_after_a_clean_stop_has_every_confirmed_payment():
+    cluster = Deployment([{}] * 6, shard_count=24, block_interval="20ms")
+    cluster.bootstrap_ledger()
+    cluster.create_accounts(7)
+    confirmed_blocks, is_stopped = set(), threading.Event()
+
+    def submit_mints(node):
+        while not is_stopped.is_set():
+            mints = [build_mint(7, 1, id=str(uuid.uuid4())) for _ in range(20)]
+            status, reply = cluster.send_request("/v1/operations", {"operations": mints}, node=node)
+            results = reply["results"] if status == 200 else []
+            confirmed_blocks.update(row["block"] for row in results if row["status"] == "committed")
+
+    for attempt in range(12):
+        is_stopped.clear()
+        threads = [start_thread(submit_mints, node) for node in [*cluster.ports] * 3]
+        time.sleep(1.5 + random.random() / 5)
+        processes = list(cluster.processes.values())
+        cluster.stop_nodes(*cluster.ports)
+        is_stopped.set()
+        for thread in threads:
+            thread.join()
+        require_condition(not any(process.returncode for process in processes), "an unclean stop")
+        backup = back_up_directories(cluster, resolve_path(f"archive-{attempt}"), *cluster.ports)
+        block, confirmed_block = json.loads(backup.stdout)["block"], max(confirmed_blocks)
+        message = f"the backup ends at block {block}, but block {confirmed_block} was confirmed"
+        check_promise(block >= confirmed_block, message)
+        cluster.start_nodes(*cluster.ports)
+        cluster.wait_for_healthy_state()
+
+
+def start_empty_nodes(**settings):
+    cluster = Deployment([{}] * 3, name="restored", **settings)
+    cluster.start_nodes(1, 2, 3)
+    wait_until(lambda: all(map(cluster.get_node_status, (1, 2, 3))), 60, "the nodes to answer")
+    return cluster
+
+
+@pytest.mark.known_bug("tools-7")
+@pytest.mark.timing_dependent
+def test_repeated_restore_does_not_report_an_earlier_error():
+    archive = resolve_path("archive")
+    origin = start_local_cluster("--archive", archive, "--shards", 1)
+    origin.create_accounts(7)
+    origin.run_command("backup", "create")
+    origin.stop_nodes()
+    object_path = min(archive.glob("*/history/*/*"))
+    object_path.rename("saved-object")
+    restored, arguments = start_empty_nodes(), ["bootstrap", "--restore-from", archive]
+
+    def interrupt_restore():
+        """The signal must arrive within the command's poll interval of 200 ms."""
+        log_length = len(restored.read_log(3))
+        process = restored.start_command(*arguments)
+        while process.poll() is None and "restoring a" not in restored.read_log(3)[log_length:]:
+            time.sleep(0.005)
+        process.send_signal(signal.SIGINT)
+        return process.wait() == -signal.SIGINT
+
+    require_condition(any(interrupt_restore() for _ in range(5)), "no restore was interrupted")
+    time.sleep(2)
+    os.rename("saved-object", object_path)
+    verify_backup(archive).check_returncode()
+    check_success(restored.run_command(*arguments, check=False), "is missing")
+
+
+@pytest.mark.known_bug("tools-9")
+@pytest.mark.timing_dependent
+def test_stopped_nodes_give_a_backup_after_a_declared_loss():
+    archive = resolve_path("archive")
+    create_declared_loss(archive)
+    check_success(back_up_directories(LocalCluster("ledger"), archive, 1, 2, 3), "is missing")
+
+
+@pytest.mark.known_bug("tools-10")
+@pytest.mark.timing_dependent
+def test_stopped_nodes_give_a_backup_without_an_index_file():
+    origin, archive = start_local_cluster("--nodes", 1, "--shards", 1), resolve_path("archive")
+    origin.create_accounts(7)
+    for _ in range(15):
+        origin.commit_operations([build_mint(7, 1, id=str(uuid.uuid4())) for _ in range(20_000)])
+    time.sleep(1)
+    origin.stop_nodes()
+    back_up_directories(origin, archive, 1).check_returncode()
+    # A restore moves the history from the log into segments.
+    cluster = start_empty_nodes(shard_count=1)
+    cluster.run_command("bootstrap", "--restore-from", archive)
+    cluster.wait_for_healthy_state()
+    cluster.try_mint(7).check_returncode()
+    time.sleep(1)
+    cluster.stop_nodes(1, 2, 3)
+    min(cluster.get_data_directory(3).glob("*.index")).unlink()
+    for nodes in ([3], [1, 2, 3]):
+        backup = back_up_directories(cluster, resolve_path(f"archive-{len(nodes)}"), *nodes)
+        check_success(backup, "corrupt or incomplete")

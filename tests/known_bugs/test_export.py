@@ -2,6 +2,8 @@
 
 import contextlib
 import os
+import random
+import re
 import resource
 import signal
 import subprocess
@@ -13,18 +15,22 @@ from harness.checks import check_promise, check_success, require_condition
 from harness.deployment import Deployment
 from harness.disks import mount_image, mount_tmpfs
 from harness.local_cluster import start_local_cluster
-from harness.network import start_distant_host
+from harness.network import limit_reply_bandwidth, start_distant_host
 from harness.operations import build_mint
 from harness.programs import resolve_path, run_program
 
 
-def export_with_cursor(cluster, path, flags=os.O_APPEND, **options):
-    """Returns the exit code."""
+def start_export(cluster, path, *arguments, flags=os.O_APPEND, cursor="feed.cursor", **options):
     descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | flags)
-    arguments = ["export", "payments", "--cursor", resolve_path("feed.cursor")]
+    arguments = ["export", "payments", "--cursor", resolve_path(cursor), *arguments]
     process = cluster.start_command(*arguments, stdout=descriptor, **options)
     os.close(descriptor)
-    return process.wait(60)
+    return process
+
+
+def limit_file_size(max_bytes):
+    signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (max_bytes, max_bytes))
 
 
 def check_exported_file(cluster, path, exit_code):
@@ -38,9 +44,9 @@ def check_resumed_export(flags, **first_run_options):
     cluster, path = start_local_cluster("--nodes", 1, "--workers", 1), resolve_path("feed.csv")
     cluster.create_accounts(7)
     cluster.commit_operations([build_mint(7, 100)])
-    export_with_cursor(cluster, path, flags, **first_run_options)
+    start_export(cluster, path, flags=flags, **first_run_options).wait(60)
     cluster.commit_operations([build_mint(7, 1)])
-    check_exported_file(cluster, path, export_with_cursor(cluster, path, flags))
+    check_exported_file(cluster, path, start_export(cluster, path, flags=flags).wait(60))
 
 
 @pytest.mark.known_bug("connectors-10")
@@ -50,11 +56,7 @@ def test_resumed_export_without_o_append_keeps_earlier_rows():
 
 @pytest.mark.known_bug("connectors-10")
 def test_resumed_export_replaces_a_partial_header():
-    def limit_file_size():
-        signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
-        resource.setrlimit(resource.RLIMIT_FSIZE, (40, 40))
-
-    check_resumed_export(os.O_APPEND, preexec_fn=limit_file_size)
+    check_resumed_export(os.O_APPEND, preexec_fn=lambda: limit_file_size(40))
 
 
 @pytest.mark.known_bug("connectors-17")
@@ -74,7 +76,7 @@ def test_export_that_resumes_after_a_failed_sync_loses_no_row():
 
     def export_new_mints():
         cluster.commit_operations([build_mint(7, 1) for _ in range(1000)])
-        return export_with_cursor(cluster, path)
+        return start_export(cluster, path).wait(60)
 
     cluster.create_accounts(7)
     require_condition(export_new_mints() == 0, "the first export failed")
@@ -122,3 +124,104 @@ def test_audit_and_export_start_from_a_distant_host_with_short_blocks():
     cluster.run_command("export", "payments")
     for command in (["audit"], ["export", "balances"]):
         check_success(cluster.run_command(*command, check=False), "can serve the block")
+
+
+@pytest.mark.known_bug("callers-3")
+@pytest.mark.timing_dependent
+@pytest.mark.resources(seconds=45, core_share=0.125)
+def test_followed_export_outlasts_a_halt():
+    cluster = start_local_cluster()
+    cluster.create_accounts(7)
+    export = start_export(cluster, resolve_path("feed.jsonl"), "--format", "jsonl", "--follow")
+    time.sleep(2)
+    cluster.signal_nodes(signal.SIGSTOP, 1, 2)
+    time.sleep(35)
+    cluster.signal_nodes(signal.SIGCONT, 1, 2)
+    payment_id = cluster.run_json_command("mint", "--to", 7, "--amount", 5)["id"]
+    time.sleep(5)
+    is_saved = payment_id in resolve_path("feed.jsonl").read_text()
+    check_promise(is_saved, f"the feed lacks a later payment; exit code {export.poll()}")
+
+
+def check_unique_rows(text):
+    ids = re.findall(r"\w{8}(?:-\w{4}){3}-\w{12}", text)
+    check_promise(len(ids) == len(set(ids)), f"{len(ids) - len(set(ids))} rows are repeated")
+
+
+@pytest.mark.known_bug("callers-4")
+@pytest.mark.timing_dependent
+def test_resumed_export_whose_file_has_its_errors_repeats_no_row():
+    cluster = start_local_cluster("--nodes", 1, "--block-interval", "20ms")
+    path = resolve_path("feed.csv")
+
+    def run_export(**options):
+        return start_export(cluster, path, stderr=subprocess.STDOUT, **options).wait(60)
+
+    cluster.create_accounts(7)
+    require_condition(run_export() == 0, "the first export failed")
+    cluster.commit_operations([build_mint(7, 125) for _ in range(1000)])
+    require_condition(run_export(preexec_fn=lambda: limit_file_size(50_000)), "no write failed")
+    cluster.stop_nodes()
+    require_condition(run_export() == 1, "the export did not fail without the cluster")
+    cluster.start_nodes()
+    if run_export() == 0:
+        check_unique_rows(path.read_text())
+
+
+def check_export_after_failed_cursor_write(file_mode, is_rotated):
+    cluster = Deployment([{}], shard_count=1, block_interval="2s")
+    cluster.bootstrap_ledger()
+    cluster.create_accounts(7)
+    path, cursor_directory = resolve_path("feed.jsonl"), resolve_path("cursors")
+    path.touch()
+    cursor_directory.mkdir()
+    path.chmod(file_mode)
+    # Without these capabilities, file modes apply to root too.
+    cluster.client_prefix = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
+
+    def commit_mints(mint_count):
+        cluster.commit_operations([build_mint(7, 1) for _ in range(mint_count)])
+
+    commit_mints(100)
+    export = start_export(cluster, path, "--json", "--follow", cursor="cursors/cursor")
+    # Blocks are 2 s apart, so the export is idle from shortly after this commit until the next.
+    commit_mints(1)
+    time.sleep(0.5)
+    rotated_text = path.read_text() if is_rotated else ""
+    if is_rotated:
+        os.truncate(path, 0)
+    cursor_directory.chmod(0o555)
+    commit_mints(10)
+    require_condition(export.wait(10) == 1, "the write of the cursor did not fail")
+    cursor_directory.chmod(0o755)
+    commit_mints(10)
+    if start_export(cluster, path, "--json", cursor="cursors/cursor").wait(60) == 0:
+        check_unique_rows(rotated_text + path.read_text())
+
+
+@pytest.mark.known_bug("tools-8")
+@pytest.mark.timing_dependent
+def test_resumed_export_repeats_no_row_after_copytruncate():
+    check_export_after_failed_cursor_write(0o600, is_rotated=True)
+
+
+@pytest.mark.known_bug("tools-8")
+@pytest.mark.timing_dependent
+def test_resumed_export_repeats_no_row_in_an_unreadable_file():
+    check_export_after_failed_cursor_write(0o200, is_rotated=False)
+
+
+@pytest.mark.known_bug("callers-6")
+@pytest.mark.timing_dependent
+@pytest.mark.resources(seconds=45)
+def test_export_of_balances_finishes_over_a_slow_link():
+    """The export's 3 MB take 12 s at 2 Mbit/s."""
+    group_id, generator = 2000, random.Random(1)
+    limit_reply_bandwidth(group_id, megabits_per_second=2)
+    cluster = start_local_cluster("--shards", 6)
+    rows = (f"{generator.getrandbits(50)},1,{generator.randrange(10**7)}" for _ in range(100_000))
+    path = resolve_path("accounts.csv")
+    path.write_text("\n".join(["id,asset,opening_balance", *rows, ""]))
+    cluster.run_command("import", "accounts", path)
+    export = cluster.run_command("export", "balances", check=False, group=group_id, timeout=200)
+    check_success(export, "can serve the block")

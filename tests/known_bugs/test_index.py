@@ -19,8 +19,8 @@ from harness.checks import check_promise, check_success, poll_until, require_con
 from harness.indexers import ClickHouse, Indexer, is_index_current, wait_for_index
 from harness.local_cluster import start_local_cluster
 from harness.network import forward_data, reject_connections, start_proxy
-from harness.operations import build_mint
-from harness.programs import TARGET_DIRECTORY, read_log, start_program, start_thread
+from harness.operations import build_mint, build_transfer
+from harness.programs import TARGET_DIRECTORY, read_log, resolve_path, start_program, start_thread
 
 INDEX_READER = TARGET_DIRECTORY / "debug/examples/index_reader"
 SINGLE_NODE_OPTIONS = ["--nodes", 1, "--workers", 1]
@@ -32,9 +32,9 @@ def fund_account(cluster, amount):
     return cluster.commit_operations([build_mint(7, amount)])[0]["block"]
 
 
-def read_indexed_balance(cluster):
+def read_indexed_balance(cluster, account=7):
     wait_for_index(cluster)
-    return cluster.fetch_json("/v1/accounts/7/balance")["balance"]
+    return cluster.fetch_json(f"/v1/accounts/{account}/balance")["balance"]
 
 
 @pytest.mark.known_bug("connectors-1")
@@ -327,3 +327,49 @@ def test_indexers_that_cannot_reach_each_other_do_not_alternate():
     time.sleep(25)
     replacement_count = read_log("indexer").count("registered") - initial_count
     check_promise(replacement_count <= 1, f"{replacement_count} replacements in 25 s")
+
+
+def check_repeated_loss(cluster, statement):
+    """The repair of the first loss duplicates the other rows."""
+    clickhouse, expected = ClickHouse(), cluster.fetch_json("/v1/accounts/2")["balance"]
+    Indexer(cluster, clickhouse.port)
+    for check in (require_condition, check_promise):
+        wait_for_index(cluster)
+        clickhouse.run_statement(f"ALTER TABLE mergeledger.entries {statement}")
+        time.sleep(5)
+        balance = read_indexed_balance(cluster, 2)
+        check(
+            balance == expected, f"expected the balance {expected}, got {balance} with status 200"
+        )
+
+
+@pytest.mark.known_bug("callers-1")
+@pytest.mark.timing_dependent
+def test_index_notices_the_second_drop_of_a_partition():
+    def start_ledger(number, *options):
+        options += ("--shards", 1, "--block-interval", "20ms")
+        options += ("--archive", resolve_path(f"archive-{number}"))
+        return start_local_cluster("--nodes", 1, *options, name=f"ledger-{number}")
+
+    cluster = start_ledger(0)
+    cluster.import_accounts([1, 2], opening_balance=10_000)
+    cluster.commit_operations([build_transfer(1, 2) for _ in range(1000)])
+    # Each restore skips 1,000,000 blocks, and a partition has 2**22.
+    for number in range(5):
+        cluster.run_command("backup", "create")
+        cluster.stop_nodes()
+        cluster = start_ledger(number + 1, "--restore-from", resolve_path(f"archive-{number}"))
+    cluster.commit_operations([build_transfer(1, 2) for _ in range(5000)])
+    check_repeated_loss(cluster, "DROP PARTITION 0")
+
+
+@pytest.mark.known_bug("callers-2")
+@pytest.mark.timing_dependent
+def test_audit_of_the_index_does_not_count_duplicates_as_lost_rows():
+    cluster = start_local_cluster("--nodes", 1, "--shards", 1)
+    cluster.import_accounts([1], opening_balance=100_000)
+    cluster.create_accounts(2, 3)
+    for _ in range(3):
+        # Account 2 has the row indices 1 and 2, whose sum equals that of the other two.
+        cluster.run_command("pay", "--from", 1, "--to", 2, "--amount", 1000, "--leg", "2:3:30")
+    check_repeated_loss(cluster, "DELETE WHERE account = 2")

@@ -34,7 +34,7 @@ def check_commit_gap(cluster, start_time):
 
 
 @pytest.mark.known_bug("stress-1")
-@pytest.mark.resources(seconds=100, core_count=4, core_share=1, memory_gib=8)
+@pytest.mark.resources(seconds=100, core_count=4, core_share=1, memory_gib=6)
 def test_restart_on_limited_links_keeps_the_commit_rate():
     configure_loopback()
     rate = int(min(measure_capacity(SEPARATE_CORES_WITH_TWO_WORKERS) / 5, 400_000))
@@ -88,7 +88,7 @@ def compute_unflushed_mib(cluster, node):
 
 
 @pytest.mark.known_bug("stress-3")
-@pytest.mark.resources(seconds=130, core_count=4, core_share=1, memory_gib=17)
+@pytest.mark.resources(seconds=130, core_count=4, core_share=1, memory_gib=15)
 def test_slow_node_bounds_its_unflushed_history():
     """Three busy loops share the core of node 3. The documented bound is 640 MiB."""
     rate = int(min(measure_capacity(SEPARATE_CORES) / 3, 600_000))
@@ -102,7 +102,7 @@ def test_slow_node_bounds_its_unflushed_history():
 
 
 @pytest.mark.known_bug("stress-4")
-@pytest.mark.resources(seconds=85, core_count=4, core_share=1, memory_gib=14)
+@pytest.mark.resources(seconds=85, core_count=4, core_share=1, memory_gib=12)
 def test_overloaded_disks_do_not_stop_commits():
     """The disks sustain about half of the offered rate."""
     rate = int(min(measure_capacity(SEPARATE_CORES) / 4, 400_000))
@@ -165,7 +165,7 @@ def test_admission_limit_with_short_blocks_stays_near_the_capacity():
 
 
 @pytest.mark.known_bug("known-15")
-@pytest.mark.resources(seconds=210, core_count=2, core_share=1, memory_gib=20)
+@pytest.mark.resources(seconds=210, core_count=2, core_share=1, memory_gib=16)
 def test_emptied_node_becomes_ready_near_capacity():
     workload = ["--workload", "random-ids"]
     rate = int(0.9 * measure_capacity(SHARED_CORE, *workload))
@@ -203,7 +203,7 @@ def test_failure_during_a_recovery_does_not_halt_commits():
 
 
 @pytest.mark.known_bug("known-18")
-@pytest.mark.resources(seconds=75, core_count=2, core_share=1, memory_gib=8)
+@pytest.mark.resources(seconds=75, core_count=2, core_share=1, memory_gib=6)
 def test_commit_rate_recovers_after_repeated_stalls():
     rate = int(0.7 * measure_capacity(SHARED_CORE))
     cluster = start_load_cluster(SHARED_CORE)
@@ -224,7 +224,7 @@ def test_commit_rate_recovers_after_repeated_stalls():
 
 
 @pytest.mark.known_bug("known-19")
-@pytest.mark.resources(seconds=70, core_count=4, core_share=1, memory_gib=8)
+@pytest.mark.resources(seconds=70, core_count=4, core_share=1, memory_gib=5)
 def test_500_clients_keep_the_latency_of_few():
     rate = int(0.35 * measure_capacity(SHARED_CORE * 2))
     cluster = start_load_cluster(SHARED_CORE * 2)

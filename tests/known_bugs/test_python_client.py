@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from mergeledger import ApiError, Client, CreateAccount, Leg, Mint, Transfer, UnavailableError
 
-from harness.checks import HarnessError, check_promise, require_condition
+from harness.checks import BugDetectedError, HarnessError, check_promise, require_condition
 from harness.local_cluster import start_local_cluster
 from harness.network import forward_data, start_proxy
 from harness.programs import SOURCE_DIRECTORY, allocate_port, start_thread
@@ -189,3 +189,15 @@ def test_close_account_finishes_after_a_refusal_and_an_unfreeze():
     thread.join()
     reasons = [try_close_account() for _ in range(3)]
     check_promise(not all(reasons), f"without further credits, the reruns end with {reasons}")
+
+
+@pytest.mark.known_bug("callers-5")
+def test_listed_settlement_has_a_timestamp():
+    client = create_funded_client(start_local_cluster("--nodes", 1))
+    client.submit(Transfer([Leg(7, 8, 100, 1)], id="order"))
+    client.refund_payment("order", key="return")
+    (settlement,) = client.list_settlements("order").settlements
+    try:
+        print(settlement.timestamp)
+    except KeyError as error:
+        raise BugDetectedError(f"Payment.timestamp raises {error!r}") from error

@@ -167,28 +167,32 @@ def test_only_submission_of_an_id_is_not_marked_as_replayed():
         time.sleep(4)
 
 
+def format_clock_prefix(offset):
+    library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+    return ["env", f"LD_PRELOAD={library}", f"FAKETIME={offset}", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
+
+
+def measure_timestamp_error(cluster, node):
+    """Returns the absolute error in seconds of a new mint to account 7."""
+    (result,) = cluster.commit_operations([build_mint(7, 1)], node=node)
+    commit_time = time.time()
+    timestamp = cluster.fetch_json(f"/v1/payments/{result['id']}", node=node)["timestamp"]
+    return abs(commit_time - datetime.fromisoformat(timestamp).timestamp())
+
+
 @pytest.mark.known_bug("reports-3")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=50, core_share=0.125)
 def test_block_time_advances_with_one_voter_down_and_one_clock_behind():
-    library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
     cluster = Deployment([{}] * 3)
-    variables = [f"LD_PRELOAD={library}", "FAKETIME=-10m", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
-    cluster.node_prefixes[2] = ["env", *variables]
+    cluster.node_prefixes[2] = format_clock_prefix("-10m")
     cluster.bootstrap_ledger()
     cluster.create_accounts(7)
-
-    def measure_timestamp_error():
-        (result,) = cluster.commit_operations([build_mint(7, 1)])
-        commit_time = time.time()
-        timestamp = cluster.fetch_json(f"/v1/payments/{result['id']}")["timestamp"]
-        return commit_time - datetime.fromisoformat(timestamp).timestamp()
-
-    require_condition(abs(measure_timestamp_error()) <= 2, "wrong timestamp while all voters run")
+    require_condition(measure_timestamp_error(cluster, 1) <= 2, "wrong timestamp with all voters")
     cluster.stop_nodes(3)
     time.sleep(45)
-    seconds = measure_timestamp_error()
-    check_promise(seconds <= 5, f"a payment's timestamp is {seconds:.0f} s early")
+    seconds = measure_timestamp_error(cluster, 1)
+    check_promise(seconds <= 5, f"a payment's timestamp is {seconds:.0f} s wrong")
 
 
 @pytest.mark.known_bug("review-1")
@@ -324,3 +328,28 @@ def test_crashed_voter_rejoins_while_another_voter_is_down():
     cluster.kill_nodes(2)
     cluster.start_nodes(2)
     check_commits_resume(cluster, [1, 2], 30)
+
+
+@pytest.mark.known_bug("core-1")
+@pytest.mark.timing_dependent
+def test_wrong_clocks_of_one_row_do_not_move_block_time_when_another_row_restarts():
+    cluster = create_row_deployment([0, 1, 2, 0, 1])
+    cluster.bootstrap_ledger()
+    cluster.create_accounts(7)
+
+    def restart_first_row(prefix):
+        for node in (1, 4):
+            cluster.node_prefixes[node] = prefix
+            cluster.restart_node(node)
+            cluster.wait_for_healthy_state()
+
+    restart_first_row(format_clock_prefix("+1d"))
+    require_condition(measure_timestamp_error(cluster, 3) <= 2, "wrong timestamp with all voters")
+    cluster.stop_nodes(2, 5)
+    time.sleep(13)
+    cluster.start_nodes(2, 5)
+    cluster.wait_for_healthy_state()
+    restart_first_row([])
+    time.sleep(3)
+    seconds = measure_timestamp_error(cluster, 3)
+    check_promise(seconds <= 2, f"all clocks are correct, but a timestamp is {seconds:.0f} s wrong")

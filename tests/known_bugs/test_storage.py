@@ -2,16 +2,24 @@
 
 import itertools
 import random
+import shutil
 import time
 from pathlib import Path
 
 import pytest
 
-from harness.checks import BugDetectedError, check_promise, require_condition, wait_until
+from harness.checks import (
+    BugDetectedError,
+    check_promise,
+    poll_until,
+    require_condition,
+    wait_until,
+)
 from harness.cluster import OVERDRAFT_FLOOR
 from harness.deployment import Deployment, create_row_deployment
-from harness.disks import flip_first_bit
+from harness.disks import flip_first_bit, mount_tmpfs, resize_tmpfs
 from harness.operations import build_transfer, format_id
+from harness.programs import start_thread
 
 
 def start_single_shard_cluster(nodes, **settings):
@@ -178,3 +186,37 @@ def test_recycling_of_a_log_segment_does_not_stall_short_blocks():
         if previous_segment != oldest_segment and latency > 0.4:
             stalls.append(round(latency, 1))
         check_promise(len(stalls) < 2, f"two recyclings delayed a commit by {stalls} s")
+
+
+@pytest.mark.known_bug("core-2")
+@pytest.mark.timing_dependent
+@pytest.mark.background
+@pytest.mark.resources(seconds=480, memory_gib=9)
+def test_emptied_node_installs_a_snapshot_with_long_blocks():
+    cluster = create_row_deployment([0, 1, 2], block_interval="10s", shard_count=2)
+    disks = [cluster.get_data_directory(node).parent for node in cluster.ports]
+
+    def limit_free_space():
+        """With 900 MiB free, a node recycles its log after 512 MiB instead of 1 GiB."""
+        while True:
+            for disk in disks:
+                resize_tmpfs(disk, free_bytes=900 << 20)
+            time.sleep(0.5)
+
+    def has_first_log_segment(node):
+        return any(cluster.get_data_directory(node).glob("log-*0001-*"))
+
+    for disk in disks:
+        mount_tmpfs(disk, "900m")
+    start_thread(limit_free_space)
+    cluster.bootstrap_ledger()
+    load = ["--accounts", "100k", "--rate", "100k", "--duration", "1h", "--threads", 1]
+    cluster.start_command("bench", *load)
+    wait_until(lambda: has_first_log_segment(1), 30, "the first log segment")
+    wait_until(lambda: not any(map(has_first_log_segment, (1, 2))), 400, "its recycling", 1)
+    cluster.stop_nodes(3)
+    shutil.rmtree(cluster.get_data_directory(3))
+    cluster.start_nodes(3)
+    has_snapshot = poll_until(lambda: cluster.fetch_metrics(3)["installed_snapshots_total"], 90, 1)
+    attempt_count = cluster.read_log(3).count("copying a snapshot")
+    check_promise(has_snapshot, f"none of {attempt_count} transfers finished within 90 s")

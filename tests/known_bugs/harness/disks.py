@@ -15,10 +15,13 @@ def mount_tmpfs(directory: Path, size: str) -> None:
     run_program("mount", "-t", "tmpfs", "-o", f"size={size},mode=700", "none", directory)
 
 
-def fill_tmpfs(directory: Path) -> None:
-    """Shrinks the tmpfs at `directory` to just above its usage, and fills the remainder."""
-    size = shutil.disk_usage(directory).used + 2**20
+def resize_tmpfs(directory: Path, free_bytes: int) -> None:
+    size = shutil.disk_usage(directory).used + free_bytes
     run_program("mount", "--options-mode=ignore", "-o", f"remount,size={size}", directory)
+
+
+def fill_tmpfs(directory: Path) -> None:
+    resize_tmpfs(directory, free_bytes=2**20)
     with contextlib.suppress(OSError):
         (directory / "filler").write_bytes(bytes(2**21))
     require_condition(shutil.disk_usage(directory).free == 0, f"{directory} is not full")

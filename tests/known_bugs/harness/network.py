@@ -29,6 +29,22 @@ def reject_connections(group_id: int, ports: Iterable[int]) -> None:
     }}""")
 
 
+def limit_reply_bandwidth(group_id: int, megabits_per_second: int) -> None:
+    """Limits what the processes that run with `group_id` receive on their connections."""
+    run_program("ip", "link", "set", "lo", "mtu", 1500, "gso_max_segs", 1)
+    run_nft(f"""table ip shaping {{
+        chain output {{
+            type filter hook output priority 0
+            meta skgid {group_id} ct mark set 1
+            ct mark 1 ct direction reply meta priority set 1:1
+        }}
+    }}""")
+    commands = f"""qdisc add dev lo root handle 1: htb
+        class add dev lo parent 1: classid 1:1 htb rate {megabits_per_second}mbit quantum 1500
+        qdisc add dev lo parent 1:1 handle 2: bfifo limit 100000"""
+    run_program("tc", "-batch", "-", input=commands)
+
+
 class Firewall:
     """Cuts links between nodes. It must exist before they connect, to mark each dialer."""
 

@@ -1,0 +1,13 @@
+# callers-1: After one rewrite, a dropped ClickHouse partition goes unnoticed, and the index gives wrong balances
+
+Status: not reached
+
+**Found by** the tester `callers`, a model acting as a tester. **Promise:** X8, X2, X5.
+
+**How it shows.** A ClickHouse partition is dropped after an earlier repair: the index does not notice, and gives wrong balances with status 200.
+
+**Suspected cause,** from reading the code. `AuditedState::find_change` (`crates/indexer/src/store/clickhouse/audit.rs`) compares `sum(rows)` of `system.parts`, which includes duplicates, with the number of
+distinct rows, and accepts any surplus. It covers that gap only for restarts and for `system.mutations`. `DROP PARTITION` is neither. By the code, the loss stays hidden
+until merges have removed enough duplicates, or something else causes an audit.
+
+**Test.** [`test_index_notices_the_second_drop_of_a_partition`](../tests/known_bugs/test_index.py), an expected failure.
