@@ -1,13 +1,18 @@
 # backup-14: An archive object with an unreadable sector is not repaired, and `status` calls later blocks restorable
 
-Status: not reached
+Status: fixed
 
-**Found by** the tester `backup`, a model acting as a tester. **Promise:** A7, K1, K2.
+**Found by** the `backup` tester, a model acting as a tester.
 
-**How it shows.** An archive object has an unreadable sector: it is never repaired, and `status` calls later blocks restorable.
+**How it showed.** One sector of a history object returned `EIO`. All replicas had the blocks, but none repaired it, `status` called later blocks restorable, and a restore failed.
 
-**Suspected cause,** from reading the code. `Archive::convert_result` (`crates/archive/src/lib.rs`) turns `EIO` from `read_file` into `Unavailable`, for which `is_object_loss` is false. So
-`ChainReader::read_link` returns before the repair. `ChainAudit::reread_links` fails without setting `corrupt_block`, and the next periodic audit, which
-trusts the verification marker, publishes the newest block.
+**Cause.** The directory backend reported `EIO` as an outage. Only a missing or corrupt object is repaired, or ends the restorable blocks.
 
-**Test.** [`test_archive_object_with_an_unreadable_sector_is_repaired`](../tests/known_bugs/test_backup.py), an expected failure.
+**Fix.** `EIO` from reading a file that has opened is corruption of that object, also for checkpoints and restore points. Repairs, deletions, ID lists and declarations all follow from that one classification.
+Any error from opening or listing is still an outage. A file server that returns `EIO` for all data causes no repair and no reported loss, because both need a read of the marker.
+
+**Test.** `unreadable_sector_is_corruption_and_another_read_error_is_an_outage` (`archive`), which failed with the classification removed. A real `EIO` needs root, so only the script has one.
+
+**Script.** It shows the bug on be566a7, and passes now; one run each.
+
+**Cost.** A transient `EIO` makes a replica write an intact object again.

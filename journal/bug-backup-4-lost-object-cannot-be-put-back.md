@@ -1,15 +1,18 @@
 # backup-4: After a restore with a declared loss, the object cannot be put back
 
-Status: not reached
+Status: fixed
 
-**Found by** the tester `backup`, a model acting as a tester. **Promise:** A9, K3, L10, R5.
+**Found by** the `backup` tester, a model acting as a tester.
 
-**How it shows.** A lost object is put back after a restore that declared it lost: the ledger never reads it, and lookups of its IDs time out.
+**How it showed.** The lost object was put back after a restore. Lookups of its IDs still timed out, and every node called it corrupt.
 
-**Suspected cause,** from reading the code. `CatalogWriter::append_lost_blocks` (`crates/storage/src/history/archive/inheritance.rs`) writes entries with `object_hash: UNKNOWN_HASH`.
-`EntrySource::read_and_shorten` (`reader.rs`) requires `header.hash == entry.object_hash`, so it rejects every original object.
-`ChainReader::read_original` (`chain.rs`) uses `is_hash_compatible`, finds the link intact, and so repairs nothing.
+**Cause.** The catalog entry of a declared loss has no hash, and the reader required an equal one. Such an entry can also span several objects, of which the reader tried only the first.
+An entry that was made from a replacement has the same form.
 
-Accepting the hash is not sufficient: an entry has the range of an ID list, which can span many objects, and a read covers only the entry's first object.
+**Fix.** For an entry without a hash, an original object that contains the block serves as a replacement. A read that still fails covers only the blocks up to the next object, so each object that is put back counts.
 
-**Test.** [`test_lost_object_can_be_put_back_after_a_restore`](../tests/known_bugs/test_backup.py), an expected failure.
+**Test.** `objects_that_are_put_back_serve_a_catalog_entry_without_a_hash` (`storage`), which failed with the fix disabled.
+
+**Script.** It shows the bug on be566a7, and passes now; one run each.
+
+**Cost.** Such a read lists the shard's objects. Like a replacement, the object is protected only by its checksums and the lineage in its name.

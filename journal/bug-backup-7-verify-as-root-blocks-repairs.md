@@ -1,13 +1,18 @@
 # backup-7: `backup verify` as root blocks the repair that it requests
 
-Status: not reached
+Status: fixed
 
-**Found by** the tester `backup`, a model acting as a tester. **Promise:** A7.
+**Found by** the `backup` tester, a model acting as a tester.
 
-**How it shows.** `backup verify` runs as root and finds corruption, while the nodes run as another user: its repair request blocks the repair.
+**How it showed.** Root's `backup verify` created `ID/repairs/` with the mode 750. The nodes, which ran as another user, could then neither repair nor audit. Their error named a history object.
 
-**Suspected cause,** from reading the code. `request_object_audit` (`crates/backup/src/repairs.rs`) writes an `.audit` object. `create_directories` (`crates/archive/src/directory/mod.rs`) creates
-`ID/repairs/SHARD/` with the caller's owner and the umask of `main`. Every `RepairListing::read` and `list_repairs` of a node then fails.
-By the code, that also stops all audits, checkpoint uploads, and restores by that user.
+**Cause.** New files and directories belonged to the caller.
 
-**Test.** [`test_verification_as_root_does_not_block_the_repair`](../tests/known_bugs/test_backup.py), an expected failure.
+**Fix.** In the directory backend, so for every command: an entry that root creates inside the archive gets the owner and the group of its directory.
+The archive's own directory does not, because the owner of its parent need not be allowed to read payments. A failed listing now names the directory.
+
+**Test.** `new_entries_have_the_owner_of_the_archive` (`archive`), which failed with the fix disabled. It can fail only as root.
+
+**Script.** It shows the bug on be566a7, and passes now; one run each.
+
+**Cost.** If the nodes run as root in a directory of another user, that user now owns the new objects.

@@ -14,12 +14,8 @@ Status: fixed
   It fails if the ledger has an archive and neither a node nor a node file names it.
 - A node without the key reports an archive error, and the lag, if the sequencer has any archive position. So `status` is `degraded`, and the archive and backup alerts fire.
 
-**A setting at the end of a node file** was suspected to be ignored, and was: it lands in the table `[credentials]`, which accepted any key. An appended `archive` left the
-ledger without one. That table now refuses unknown keys, also in profiles.
-
-**Tests.** `new_node_gets_the_archive_of_the_running_nodes` and `ledger_that_had_an_archive_is_degraded_without_one` (`cli`), and
-`setting_after_the_last_table_header_is_an_error` (`server`). All failed without the fix.
+**Tests.** `new_node_gets_the_archive_of_the_running_nodes` and `ledger_that_had_an_archive_is_degraded_without_one` (`cli`). Both failed without the fix.
 
 **Script.** It shows the bug on be566a7, and passes now; one run each.
 
-**Cost.** A ledger cannot give up its archive and be `healthy`. A node whose file has a stray key at its end does not start until the key is moved.
+**Cost.** A ledger cannot give up its archive and be `healthy`.

@@ -17,7 +17,8 @@ pub enum WriteMode {
 }
 
 /// Every call blocks, and fails once it has made no progress for the backend's timeout.
-/// [`io::ErrorKind::NotFound`] and [`io::ErrorKind::AlreadyExists`] refer only to the object.
+/// [`io::ErrorKind::NotFound`], [`io::ErrorKind::AlreadyExists`] and [`io::ErrorKind::InvalidData`]
+/// refer only to the object.
 pub trait Backend: Send + Sync {
     fn create_top_directory(&self, _name: &str) -> io::Result<()> {
         Ok(())

@@ -42,11 +42,14 @@ impl ObjectStore for Archive {
     }
 }
 
-fn convert_error(error: ArchiveError) -> io::Error {
+pub(crate) fn convert_error(error: ArchiveError) -> io::Error {
     match error {
         ArchiveError::NotFound(_) => io::ErrorKind::NotFound.into(),
         ArchiveError::AlreadyExists(_) => io::ErrorKind::AlreadyExists.into(),
         ArchiveError::Truncated(_) => io::ErrorKind::UnexpectedEof.into(),
+        ArchiveError::Unreadable { message, .. } => {
+            io::Error::new(io::ErrorKind::InvalidData, message)
+        }
         ArchiveError::Unavailable { message, .. } | ArchiveError::Configuration(message) => {
             io::Error::other(message)
         }

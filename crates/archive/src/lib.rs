@@ -34,6 +34,8 @@ pub enum ArchiveError {
     AlreadyExists(String),
     #[error("archive object {0} is truncated")]
     Truncated(String),
+    #[error("archive object {name} is corrupt: {message}")]
+    Unreadable { name: String, message: String },
     /// A write may have taken effect nevertheless.
     #[error("cannot access {name:?} in archive {url}: {message}")]
     Unavailable { url: String, name: String, message: String },
@@ -172,6 +174,9 @@ impl Archive {
             io::ErrorKind::NotFound => ArchiveError::NotFound(name.to_owned()),
             io::ErrorKind::AlreadyExists => ArchiveError::AlreadyExists(name.to_owned()),
             io::ErrorKind::UnexpectedEof => ArchiveError::Truncated(name.to_owned()),
+            io::ErrorKind::InvalidData => {
+                ArchiveError::Unreadable { name: name.to_owned(), message: error.to_string() }
+            }
             _ => self.create_unavailable_error(name.to_owned(), error),
         })
     }

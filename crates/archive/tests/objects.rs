@@ -1,5 +1,6 @@
 //! The same checks on a directory and on an S3 server.
 
+use std::os::unix::fs::{MetadataExt, chown};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -101,6 +102,20 @@ fn write_creates_neither_the_archive_nor_a_top_directory() {
         }
         assert_eq!(directory.path().read_dir().unwrap().count(), 0);
     }
+}
+
+/// Only root can create an entry whose owner differs from that of its directory.
+#[test]
+fn new_entries_have_the_owner_of_the_archive() {
+    let directory = tempfile::tempdir().unwrap();
+    let get_owner = |name| directory.path().join(name).metadata().unwrap().uid();
+    if get_owner("") == 0 {
+        chown(directory.path(), Some(12345), None).unwrap();
+    }
+    let archive = Archive::open(&directory.path().to_str().unwrap().parse().unwrap()).unwrap();
+    archive.create_top_directory("a").unwrap();
+    archive.overwrite_object("a/b/c/1", "content".into()).unwrap();
+    assert_eq!(["a", "a/b", "a/b/c", "a/b/c/1"].map(get_owner), [get_owner(""); 4]);
 }
 
 #[test]

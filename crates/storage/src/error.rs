@@ -57,6 +57,7 @@ impl From<io::Error> for ArchiveFailure {
         match error.kind() {
             io::ErrorKind::NotFound => Self::Missing,
             io::ErrorKind::UnexpectedEof => Self::Corrupt("it is truncated".into()),
+            io::ErrorKind::InvalidData => Self::Corrupt(error.to_string()),
             _ => Self::Unavailable(error),
         }
     }

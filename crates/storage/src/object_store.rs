@@ -6,7 +6,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 /// A call can block for seconds, and must end by itself. A missing object is
-/// [`io::ErrorKind::NotFound`].
+/// [`io::ErrorKind::NotFound`], and an unreadable one is [`io::ErrorKind::InvalidData`].
 pub trait ObjectStore: Send + Sync {
     /// Atomic and durable. Never replaces an object, but fails with
     /// [`io::ErrorKind::AlreadyExists`]. After any other error the object may exist.

@@ -5,11 +5,12 @@ mod request;
 use std::fs::{self, File, Permissions};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, lchown};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use mergeledger_storage::ObjectVersion;
+use rustix::io::Errno;
 
 use self::request::{ReportProgress, RequestRunner};
 use crate::ObjectEntry;
@@ -20,6 +21,7 @@ use crate::progress::ProgressMonitor;
 /// The unit of progress. A write syncs each one, because the last sync would otherwise transfer
 /// the whole object.
 const CHUNK_BYTES: usize = 4 << 20;
+const ROOT_USER_ID: u32 = 0;
 
 pub struct DirectoryBackend {
     root: PathBuf,
@@ -34,8 +36,11 @@ impl DirectoryBackend {
 
 impl Backend for DirectoryBackend {
     fn create_top_directory(&self, name: &str) -> io::Result<()> {
-        let path = self.root.join(name);
-        self.runner.run_request(0, move |_| create_directories(&path, None))
+        let (root, path) = (self.root.clone(), self.root.join(name));
+        self.runner.run_request(0, move |_| {
+            create_directories(&root, None)?;
+            create_directories(&path, Some(&root))
+        })
     }
 
     fn write_object(
@@ -115,6 +120,7 @@ fn write_file(
     // The umask decides, as for any other file.
     let permissions = Permissions::from_mode(0o666);
     let mut file = tempfile::Builder::new().permissions(permissions).tempfile_in(directory)?;
+    inherit_owner(file.path(), directory)?;
     for chunk in bytes.chunks(CHUNK_BYTES) {
         file.write_all(chunk)?;
         file.as_file().sync_all()?;
@@ -127,23 +133,51 @@ fn write_file(
     File::open(directory)?.sync_all()
 }
 
-/// Unlike `create_dir_all`, makes each new directory durable. Creates only those below `base`.
+/// Unlike `create_dir_all`, makes each new directory durable. With `base`, it creates only those
+/// below it, and they inherit its owner.
 fn create_directories(path: &Path, base: Option<&Path>) -> io::Result<()> {
     let is_needed = Some(path) != base && !path.exists();
     let Some(parent) = path.parent().filter(|_| is_needed) else { return Ok(()) };
     create_directories(parent, base)?;
     match fs::create_dir(path) {
-        Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
-        _ => File::open(parent)?.sync_all(),
+        Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
+        Ok(()) if base.is_some() => inherit_owner(path, parent)?,
+        _ => {}
     }
+    File::open(parent)?.sync_all()
+}
+
+/// Other users have no access to a new entry, so one that a command of root has created must get the
+/// owner of `directory`, who runs the nodes.
+fn inherit_owner(path: &Path, directory: &Path) -> io::Result<()> {
+    let parent = fs::metadata(directory)?;
+    if parent.uid() != ROOT_USER_ID && fs::symlink_metadata(path)?.uid() == ROOT_USER_ID {
+        lchown(path, Some(parent.uid()), Some(parent.gid()))?;
+    }
+    Ok(())
 }
 
 fn read_file(path: &Path, range: Range<u64>, report_progress: ReportProgress) -> io::Result<Bytes> {
     let mut file = File::open(path)?;
     let byte_count = file.metadata()?.len().min(range.end).saturating_sub(range.start);
     file.seek(SeekFrom::Start(range.start))?;
+    read_section(file, byte_count, report_progress)
+}
+
+/// `EIO` from a file that has opened is an unreadable sector, which only writing the object repairs.
+fn read_section(
+    file: impl Read,
+    byte_count: u64,
+    report_progress: ReportProgress,
+) -> io::Result<Bytes> {
+    let convert_error = |error| match Errno::from_io_error(&error) {
+        Some(Errno::IO) => io::Error::new(io::ErrorKind::InvalidData, error),
+        _ => error,
+    };
     let (mut section, mut bytes) = (file.take(byte_count), allocate_buffer(byte_count)?);
-    while (&mut section).take(CHUNK_BYTES as u64).read_to_end(&mut bytes)? > 0 {
+    while (&mut section).take(CHUNK_BYTES as u64).read_to_end(&mut bytes).map_err(convert_error)?
+        > 0
+    {
         report_progress()?;
     }
     Ok(bytes.into())
@@ -171,5 +205,34 @@ fn ignore_not_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         result => result.map(Some),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mergeledger_storage::ArchiveFailure;
+
+    use super::*;
+    use crate::Archive;
+    use crate::history_store::convert_error;
+
+    struct FailingFile(Errno);
+
+    impl Read for FailingFile {
+        fn read(&mut self, _buffer: &mut [u8]) -> io::Result<usize> {
+            Err(self.0.into())
+        }
+    }
+
+    #[test]
+    fn unreadable_sector_is_corruption_and_another_read_error_is_an_outage() {
+        let archive = Archive::open(&"/archive".parse().unwrap()).unwrap();
+        let describe_failure = |errno| {
+            let result = read_section(FailingFile(errno), 1, &|| Ok(()));
+            let error = archive.convert_result("a/1", result).unwrap_err();
+            ArchiveFailure::from(convert_error(error)).to_string()
+        };
+        assert!(describe_failure(Errno::IO).starts_with("is corrupt: "));
+        assert!(describe_failure(Errno::STALE).starts_with("is unavailable: "));
     }
 }

@@ -245,6 +245,27 @@ fn loss_that_no_replica_can_list_is_declared_only_with_saved_ids() {
     assert_eq!(list_unresolved_blocks(&target, &chain), lost_blocks);
 }
 
+/// Like the entry of a declared loss, that of a replacement has no hash, and spans several objects.
+#[test]
+fn objects_that_are_put_back_serve_a_catalog_entry_without_a_hash() {
+    let (chain, replica, recorded) = create_archived_replica(&MIXED_IDS);
+    let (archive, names) = (&replica.archive, replica.archive.list_objects());
+    let originals = Vec::from_iter(names[..3].iter().map(|it| archive.replace_object(it, None)));
+    create_archive_marker(archive, LINEAGE).unwrap();
+    delete_segments(&replica, recorded).unwrap();
+    let replacements = archive.list_objects().into_iter().filter(|it| it.ends_with(".blocks"));
+    assert!(replacements.filter_map(|name| archive.replace_object(&name, None)).count() > 0);
+
+    let mut unresolved_count = list_unresolved_blocks(&replica, &chain).len();
+    for (name, bytes) in names.iter().zip(originals).rev() {
+        archive.replace_object(name, bytes);
+        let count = list_unresolved_blocks(&replica, &chain).len();
+        assert!(count < unresolved_count, "{name} has resolved none of {count} IDs");
+        unresolved_count = count;
+    }
+    replica.verify_history(&chain).unwrap();
+}
+
 /// Release 0.3.0 accepted a declaration of any range, and a node may repair a declared object.
 #[test]
 fn walk_reads_the_intact_objects_of_a_declared_range() {

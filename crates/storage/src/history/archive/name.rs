@@ -48,8 +48,9 @@ impl HistoryObjectId {
         directory: &str,
         parse_name: impl Fn(&str) -> Option<T>,
     ) -> Result<Vec<T>, StorageError> {
-        let names = (archive.list_object_names(&self.format_directory(directory)))
-            .map_err(|error| self.to_name().create_error(ArchiveFailure::Unavailable(error)))?;
+        let directory = ObjectName(self.format_directory(directory));
+        let names = (archive.list_object_names(&directory.0))
+            .map_err(|error| directory.create_error(ArchiveFailure::Unavailable(error)))?;
         Ok(names.iter().filter_map(|name| parse_name(name.rsplit('/').next()?)).collect())
     }
 }
@@ -192,10 +193,18 @@ impl RepairListing {
             return Ok(found.map(|(_, value)| value));
         }
         // After a replacement, links need not start where the original objects do.
-        let first_blocks = self.id.list_first_blocks(archive)?.into_iter();
-        let Some(first_block) = first_blocks.filter(|&it| it < block).max() else {
-            return Ok(None);
-        };
+        let mut first_blocks = self.id.list_first_blocks(archive)?;
+        first_blocks.retain(|&first_block| first_block < block);
+        self.read_last_original(&first_blocks, read_object)
+    }
+
+    /// Returns the value of the original object with the highest of `first_blocks`, if it is intact.
+    pub fn read_last_original<T>(
+        &self,
+        first_blocks: &[BlockNumber],
+        read_object: impl FnOnce(ObjectName, BlockNumber) -> Result<T, StorageError>,
+    ) -> Result<Option<T>, StorageError> {
+        let Some(&first_block) = first_blocks.iter().max() else { return Ok(None) };
         match read_object(HistoryObjectId { first_block, ..self.id }.to_name(), first_block) {
             Err(error) if error.is_object_loss() => Ok(None),
             result => result.map(Some),

@@ -10,7 +10,9 @@ use mergeledger_types::BlockNumber;
 
 use super::catalog::{CatalogEntry, select_in_blocks};
 use super::name::{HistoryObjectId, ObjectName, RepairListing};
-use super::object::{HistoryObject, HistoryObjectHeader, ReadDepth, get_body_range, verify_block};
+use super::object::{
+    HistoryObject, HistoryObjectHeader, ReadDepth, UNKNOWN_HASH, get_body_range, verify_block,
+};
 use crate::history::ShardStore;
 use crate::history::block::{BlockHeader, EncodedBlock};
 use crate::history::cache::{CacheKey, FileId};
@@ -92,14 +94,27 @@ impl EntrySource<'_> {
             result => return result,
         };
         let listing = RepairListing::read(archive, entry.object)?;
-        let replacement = listing.read_replacement(archive, range.first, |name, first_block| {
+        let mut read_replacement = |name, first_block| {
             let (header, _) =
                 HistoryObjectHeader::read(archive, &name, first_block, ReadDepth::Directory)?;
             header.require_block(&name, range.first)?;
             let prefix = BlockRange { last: range.last.min(header.last_block), ..*range };
             Ok((prefix.last, read_object(name, header.hash, Arc::new(header.blocks), prefix)?))
-        })?;
-        range.last = replacement.as_ref().map_or_else(|| listing.find_gap_end(*range), |it| it.0);
+        };
+        let mut replacement =
+            listing.read_replacement(archive, range.first, &mut read_replacement)?;
+        let mut gap_end = listing.find_gap_end(*range);
+        // The entry was made while its objects were lost, so any that was put back replaces a part of it.
+        if replacement.is_none() && entry.object_hash == UNKNOWN_HASH {
+            let (earlier_blocks, later_blocks): (Vec<_>, Vec<_>) = entry
+                .object
+                .list_first_blocks(archive)?
+                .into_iter()
+                .partition(|&it| it <= range.first);
+            replacement = listing.read_last_original(&earlier_blocks, read_replacement)?;
+            gap_end = gap_end.min(range.find_prefix_end(later_blocks));
+        }
+        range.last = replacement.as_ref().map_or(gap_end, |it| it.0);
         replacement.map(|(_, value)| value).ok_or(error)
     }
 }
