@@ -11,11 +11,11 @@ use mergeledger_client::{Asset, Client, Consistency, SubmitResult};
 use mergeledger_schema::{FieldError, find_asset, parse_account_id, quote_text};
 use mergeledger_types::{
     Account, AccountId, AssetId, Body, Limits, MAX_AMOUNT, Operation, Outcome, PaymentId, Refusal,
-    RefusalReason, StoredOperation, SupplyChange,
+    RefusalReason, Role, StoredOperation, SupplyChange,
 };
 
 use super::planner::{Planner, Prediction};
-use super::{Record, Stage, Totals};
+use super::{InputFile, Record, Stage, Totals};
 use crate::rows::InputRow;
 
 const ASSET: usize = 1;
@@ -160,6 +160,10 @@ impl Record for AccountRecord {
         derive_operation_id(self.account, Step::Create)
     }
 
+    fn get_required_role(&self) -> Role {
+        self.create_opening().get_required_role()
+    }
+
     fn predict_outcome(
         &self,
         stored: Option<StoredOperation>,
@@ -175,7 +179,11 @@ impl Record for AccountRecord {
         Prediction { refusal, ..Prediction::default() }
     }
 
-    async fn apply_window(client: &Client, records: &[(&Self, u32)]) -> Vec<Option<SubmitResult>> {
+    async fn apply_window(
+        client: &Client,
+        _: &InputFile<Self>,
+        records: &[(&Self, u32)],
+    ) -> Vec<Option<SubmitResult>> {
         let mut results = vec![None; records.len()];
         let mut stage = Stage::default();
         for (index, (record, _)) in records.iter().enumerate() {

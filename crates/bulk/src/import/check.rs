@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use foldhash::{HashMap, HashSet};
-use futures_util::StreamExt;
+use foldhash::HashSet;
+use futures_util::{StreamExt, TryStreamExt};
 use mergeledger_client::{Client, Consistency};
-use mergeledger_types::{Account, StoredOperation};
+use mergeledger_types::{Account, BlockNumber, StoredOperation};
 
+use super::plan::Plan;
 use super::planner::{Planner, Prediction};
 use super::{Entry, ImportReport, InputFile, Record};
 use crate::{BulkError, join_task};
@@ -14,31 +15,10 @@ use crate::{BulkError, join_task};
 /// Windows whose reads are in flight while an earlier one is planned.
 const PREFETCHED_WINDOW_COUNT: usize = 3;
 
-/// The predictions for a file's entries. Most are a stage alone.
-#[derive(Default)]
-pub(super) struct Plan {
-    stages: Vec<u32>,
-    refusals: HashMap<usize, Prediction>,
-}
-
-impl Plan {
-    fn push_prediction(&mut self, prediction: Prediction) {
-        if prediction.refusal.is_some() {
-            self.refusals.insert(self.stages.len(), prediction);
-        }
-        self.stages.push(prediction.stage);
-    }
-
-    /// Returns the default past the end, which only a file that has changed reaches.
-    pub fn get_prediction(&self, index: usize) -> Prediction {
-        let stage = self.stages.get(index).copied().unwrap_or(0);
-        self.refusals.get(&index).copied().unwrap_or(Prediction { stage, ..Prediction::default() })
-    }
-}
-
 /// What the ledger holds for one window, at one block.
 struct WindowState<R: Record> {
     entries: Vec<Entry<R>>,
+    block: BlockNumber,
     accounts: Vec<Option<Account>>,
     /// One for each valid entry.
     operations: Vec<Option<StoredOperation>>,
@@ -71,19 +51,22 @@ async fn plan_file<R: Record>(
     on_progress: impl Fn(u64),
 ) -> Result<(ImportReport, Plan, Vec<R::Key>), BulkError> {
     let (windows, reader) = input.spawn_window_reader();
+    // Windows that depend on each other are read in turn, so that their blocks do not decrease.
     let mut states = windows
-        .map(|entries| join_task(tokio::spawn(read_window_state(client.clone(), entries))))
-        .buffered(PREFETCHED_WINDOW_COUNT);
+        .map(|entries| join_task(tokio::spawn(read_accounts(client.clone(), entries))))
+        .buffered(R::CONCURRENT_WINDOW_COUNT.min(PREFETCHED_WINDOW_COUNT))
+        .map_ok(|state| join_task(tokio::spawn(read_operations(client.clone(), state))))
+        .try_buffered(PREFETCHED_WINDOW_COUNT);
     let (mut report, mut plan, mut keys) = (ImportReport::default(), Plan::default(), Vec::new());
     while let Some(state) = states.next().await {
-        let WindowState { entries, accounts, operations } = state?;
-        planner.start_window(accounts.into_iter().flatten());
+        let WindowState { entries, block, accounts, operations } = state?;
+        planner.start_window(block, accounts.into_iter().flatten(), operations.iter().flatten());
         let mut operations = operations.into_iter();
         for mut entry in entries {
             let prediction = entry.record.as_ref().map_or(Prediction::default(), |record| {
                 record.predict_outcome(operations.next().flatten(), &mut planner)
             });
-            plan.push_prediction(prediction);
+            plan.push_prediction(&entry, prediction);
             entry.set_prediction(prediction);
             report.count_entry(&entry, &entry.get_predicted_result());
             keys.extend(entry.key);
@@ -94,19 +77,30 @@ async fn plan_file<R: Record>(
     Ok((report, plan, keys))
 }
 
-async fn read_window_state<R: Record>(
+/// Leaves `operations` empty.
+async fn read_accounts<R: Record>(
     client: Client,
     entries: Vec<Entry<R>>,
 ) -> Result<WindowState<R>, BulkError> {
-    let records = || entries.iter().filter_map(|entry| entry.record.as_ref().ok());
-    let account_ids = Vec::from_iter(records().flat_map(R::iter_accounts).collect::<HashSet<_>>());
-    let operation_ids: Vec<_> = records().map(R::get_operation_id).collect();
-    let answer = client.read_accounts(&account_ids, Consistency::Current).await?;
-    let mut operations =
-        client.find_payments(&operation_ids, Consistency::AtLeast(answer.block)).await?;
-    // An interrupted run may still be committing rows, which the balances do not include.
-    for operation in &mut operations {
-        operation.take_if(|stored| stored.outcome.get_block() > answer.block);
+    let account_ids: HashSet<_> = iter_records(&entries).flat_map(R::iter_accounts).collect();
+    let answer = client.read_accounts(&Vec::from_iter(account_ids), Consistency::Current).await?;
+    let (block, accounts) = (answer.block, answer.accounts);
+    Ok(WindowState { entries, block, accounts, operations: Vec::new() })
+}
+
+async fn read_operations<R: Record>(
+    client: Client,
+    mut state: WindowState<R>,
+) -> Result<WindowState<R>, BulkError> {
+    let ids: Vec<_> = iter_records(&state.entries).map(R::get_operation_id).collect();
+    state.operations = client.find_payments(&ids, Consistency::AtLeast(state.block)).await?;
+    // Another run may still be committing rows, which the balances do not include.
+    for operation in &mut state.operations {
+        operation.take_if(|stored| stored.outcome.get_block() > state.block);
     }
-    Ok(WindowState { entries, accounts: answer.accounts, operations })
+    Ok(state)
+}
+
+fn iter_records<R: Record>(entries: &[Entry<R>]) -> impl Iterator<Item = &R> {
+    entries.iter().filter_map(|entry| entry.record.as_ref().ok())
 }

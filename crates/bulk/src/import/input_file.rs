@@ -9,10 +9,11 @@ use std::{mem, ops::ControlFlow};
 use futures_util::{Stream, stream};
 use mergeledger_client::Asset;
 use mergeledger_schema::{FieldError, quote_text};
+use mergeledger_types::Role;
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
 
-use super::check::Plan;
+use super::plan::Plan;
 use super::{Entry, ImportOptions, Record, RowError};
 use crate::BulkError;
 use crate::rows::{Columns, RowReader};
@@ -21,18 +22,21 @@ use crate::rows::{Columns, RowReader};
 pub(super) struct InputFile<R: Record> {
     pub options: ImportOptions,
     pub assets: Vec<Asset>,
+    /// The role of the client that submits the rows.
+    role: Role,
     /// Empty until the check has ended.
     pub plan: Plan,
     /// Sorted. Every entry with such a key is invalid, because none is more right than another.
     repeated_keys: Vec<R::Key>,
     version: OnceLock<(u64, SystemTime)>,
+    has_changed: AtomicBool,
     is_stopped: AtomicBool,
 }
 
 impl<R: Record> InputFile<R> {
-    pub fn new(options: ImportOptions, assets: Vec<Asset>) -> Self {
-        let (plan, repeated_keys, version, is_stopped) = Default::default();
-        Self { options, assets, plan, repeated_keys, version, is_stopped }
+    pub fn new(options: ImportOptions, assets: Vec<Asset>, role: Role) -> Self {
+        let (plan, repeated_keys, version, has_changed, is_stopped) = Default::default();
+        Self { options, assets, role, plan, repeated_keys, version, has_changed, is_stopped }
     }
 
     /// Takes one key per entry, and returns whether that has changed the repeated keys.
@@ -61,7 +65,7 @@ impl<R: Record> InputFile<R> {
                     return ControlFlow::Break(());
                 }
             }
-            entry.set_prediction(self.plan.get_prediction(index));
+            entry.set_prediction(self.plan.get_prediction(index, &entry));
             index += 1;
             window.push(entry);
             ControlFlow::Continue(())
@@ -72,13 +76,16 @@ impl<R: Record> InputFile<R> {
         Ok(())
     }
 
-    /// Windows that start after this call are skipped.
+    /// Stages that start after this call are skipped.
     pub fn stop_applying(&self) {
         self.is_stopped.store(true, Ordering::SeqCst);
     }
 
+    /// Returns whether the next stage must be skipped.
     pub fn is_stopped(&self) -> bool {
-        self.is_stopped.load(Ordering::SeqCst)
+        // The import ends with the error of its last `ensure_unchanged`.
+        self.has_changed.fetch_or(self.ensure_unchanged().is_err(), Ordering::SeqCst);
+        self.has_changed.load(Ordering::SeqCst) || self.is_stopped.load(Ordering::SeqCst)
     }
 
     fn visit_entries(
@@ -106,25 +113,27 @@ impl<R: Record> InputFile<R> {
                 }
             }
             if let Some(complete) = pending.replace(entry)
-                && visit(self.reject_repeated_key(complete)).is_break()
+                && visit(self.validate_entry(complete)).is_break()
             {
                 return Ok(());
             }
         }
         let message = "the file has a header but no rows".to_owned();
         let last = pending.ok_or(BulkError::Malformed { line: reader.get_line(), message })?;
-        let _ = visit(self.reject_repeated_key(last));
+        let _ = visit(self.validate_entry(last));
         Ok(())
     }
 
     /// Fails unless the file has the length and modification time that it had at the first call.
-    fn ensure_unchanged(&self) -> Result<(), BulkError> {
+    pub fn ensure_unchanged(&self) -> Result<(), BulkError> {
         let metadata = std::fs::metadata(&self.options.input_path)?;
         if !metadata.is_file() {
             return Err(BulkError::NotRegularFile);
         }
         let version = (metadata.len(), metadata.modified()?);
-        if *self.version.get_or_init(|| version) != version {
+        if *self.version.get_or_init(|| version) != version
+            || self.has_changed.load(Ordering::SeqCst)
+        {
             return Err(BulkError::InputChanged);
         }
         Ok(())
@@ -143,7 +152,15 @@ impl<R: Record> InputFile<R> {
         RowReader::new(File::open(&self.options.input_path)?, columns)
     }
 
-    fn reject_repeated_key(&self, mut entry: Entry<R>) -> Entry<R> {
+    /// Rejects a repeated key, and an operation that the role does not allow.
+    fn validate_entry(&self, mut entry: Entry<R>) -> Entry<R> {
+        if let Ok(required_role) = entry.record.as_ref().map(R::get_required_role)
+            && required_role > self.role
+        {
+            let message =
+                format!("needs the role {required_role}, but the profile has {}", self.role);
+            entry.record = Err(RowError::new(entry.lines[0], FieldError::new("row", message)));
+        }
         let is_repeated = |key| self.repeated_keys.binary_search(&key).is_ok();
         if entry.record.is_ok() && entry.key.is_some_and(is_repeated) {
             let message = format!("{} also occurs elsewhere in the file", quote_text(&entry.id));
@@ -172,7 +189,7 @@ mod tests {
             ignored_columns: Vec::new(),
             expected_total: None,
         };
-        let input = Arc::new(InputFile::<AccountRecord>::new(options, Vec::new()));
+        let input = Arc::new(InputFile::<AccountRecord>::new(options, Vec::new(), Role::Admin));
         assert_eq!(input.spawn_window_reader().0.concat().await.len(), 2);
         std::fs::write(&file, "id,asset,opening_balance\n7,1,12").unwrap();
 

@@ -9,6 +9,7 @@ mod check;
 mod entry;
 mod input_file;
 mod payments;
+mod plan;
 mod planner;
 mod report;
 mod results;
@@ -20,7 +21,7 @@ use std::sync::Arc;
 use futures_util::StreamExt;
 use mergeledger_client::{Asset, Client, SubmitResult};
 use mergeledger_schema::FieldError;
-use mergeledger_types::{AccountId, PaymentId, StoredOperation};
+use mergeledger_types::{AccountId, PaymentId, Role, StoredOperation};
 
 use self::entry::Entry;
 use self::input_file::InputFile;
@@ -83,12 +84,14 @@ trait Record: Sized + Send + Sync + 'static {
     fn sum_amounts(&self) -> i128;
     fn iter_accounts(&self) -> impl Iterator<Item = AccountId>;
     fn get_operation_id(&self) -> PaymentId;
+    fn get_required_role(&self) -> Role;
     /// `stored` is what the ledger holds under the operation's ID.
     fn predict_outcome(&self, stored: Option<StoredOperation>, planner: &mut Planner)
     -> Prediction;
     /// Takes records with their stages. Returns one result per record: `None` if it was not submitted.
     fn apply_window(
         client: &Client,
+        input: &InputFile<Self>,
         records: &[(&Self, u32)],
     ) -> impl Future<Output = Vec<Option<SubmitResult>>> + Send;
 }
@@ -115,7 +118,7 @@ async fn import_records<R: Record>(
     on_progress: impl Fn(ImportProgress),
 ) -> Result<ImportReport, BulkError> {
     let config = client.get_current_config().await?;
-    let input = InputFile::<R>::new(options, config.assets.clone());
+    let input = InputFile::<R>::new(options, config.assets.clone(), client.get_role());
     let is_netted = config.rules.last().is_some_and(|rules| rules.version.0 >= 2);
     let on_check_progress = |row_count| on_progress(ImportProgress::Checking { row_count });
     let (input, mut report) =
@@ -170,6 +173,7 @@ async fn process_windows<R: Record>(
         on_progress(report.rows);
     }
     join_task(reader).await?;
+    input.ensure_unchanged()?;
     Ok(report)
 }
 
@@ -186,7 +190,7 @@ async fn process_window<R: Record>(
             .iter()
             .filter_map(|entry| Some((entry.record.as_ref().ok()?, entry.prediction.stage)));
         let records: Vec<_> = records.collect();
-        results = R::apply_window(&client, &records).await.into_iter();
+        results = R::apply_window(&client, &input, &records).await.into_iter();
     }
     let mut report = ImportReport::default();
     let mut encoder = results::ResultsEncoder::new(options);

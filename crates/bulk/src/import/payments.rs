@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use mergeledger_client::{Asset, Client, SubmitResult};
 use mergeledger_schema::{FieldError, find_asset, parse_account_id, parse_amount, quote_text};
 use mergeledger_types::{
-    AccountId, Body, BodyView, Leg, Operation, PaymentId, StoredOperation, SupplyChange,
+    AccountId, Body, BodyView, Leg, Operation, PaymentId, Role, StoredOperation, SupplyChange,
 };
 use smallvec::smallvec;
 
 use super::planner::{self, Planner, Prediction};
-use super::{Record, Stage, Totals};
+use super::{InputFile, Record, Stage, Totals};
 use crate::rows::{InputRow, parse_payment_id};
 
 const KIND: usize = 1;
@@ -127,6 +127,10 @@ impl Record for PaymentRecord {
         self.0.id
     }
 
+    fn get_required_role(&self) -> Role {
+        self.0.get_required_role()
+    }
+
     fn predict_outcome(
         &self,
         stored: Option<StoredOperation>,
@@ -138,14 +142,18 @@ impl Record for PaymentRecord {
         }
     }
 
-    async fn apply_window(client: &Client, records: &[(&Self, u32)]) -> Vec<Option<SubmitResult>> {
+    async fn apply_window(
+        client: &Client,
+        input: &InputFile<Self>,
+        records: &[(&Self, u32)],
+    ) -> Vec<Option<SubmitResult>> {
         let mut stages = BTreeMap::<u32, Stage>::new();
         for (index, (record, stage)) in records.iter().enumerate() {
             stages.entry(*stage).or_default().push_operation(index, record.0.clone());
         }
         let mut results = vec![None; records.len()];
         for stage in stages.into_values() {
-            if !stage.submit_stage(client, &mut results).await {
+            if input.is_stopped() || !stage.submit_stage(client, &mut results).await {
                 break;
             }
         }

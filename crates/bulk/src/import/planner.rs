@@ -2,9 +2,16 @@
 //!
 //! The ledger orders no batch, and a refusal is final. Stages are submitted in turn, and every
 //! payment gets the first stage in which its outcome holds for any order within each stage.
+//!
+//! Each limit of a refused payment passes or fails as in file order until the payment is decided.
+//! A run that starts from any intermediate state of another run therefore finds the same limits
+//! failing, and the stages of both runs can be in flight together.
 
 use foldhash::HashMap;
-use mergeledger_types::{Account, AccountId, AssetId, Body, Outcome, Refusal, RefusalReason};
+use mergeledger_types::{
+    Account, AccountId, AssetId, BlockNumber, Body, Outcome, Refusal, RefusalReason,
+    StoredOperation,
+};
 use smallvec::SmallVec;
 
 const DEBIT: usize = 0;
@@ -39,17 +46,25 @@ impl Prediction {
 pub(super) struct Planner {
     /// Whether the ledger's rules net a payment's legs against floors and ceilings.
     is_netted: bool,
-    /// What earlier windows would add to the balances, modulo 2^64.
-    differences: HashMap<AccountId, i64>,
+    /// The accounts that earlier windows change. A later read may include any of those changes.
+    projections: HashMap<AccountId, Projection>,
     accounts: HashMap<AccountId, AccountPlan>,
+}
+
+/// An account's balance at `block`, plus the planned windows' rows that were undecided then.
+#[derive(Clone, Copy)]
+struct Projection {
+    balance: i64,
+    block: BlockNumber,
 }
 
 struct AccountPlan {
     asset: AssetId,
-    /// The debit margin that the ledger has now.
-    stored_margin: u64,
+    floor: i64,
+    /// The block of the read that the margins derive from.
+    block: BlockNumber,
     sides: [SidePlan; 2],
-    /// The stage after the last payment that debits this account and is refused for any margin.
+    /// The stage after the last refused payment that debits this account.
     refused_debit_end: u32,
 }
 
@@ -64,6 +79,13 @@ struct SidePlan {
     safe_margin: u64,
     safe_cap: u64,
     first_stage: u32,
+    /// The part of `safe_margin`, and of `safe_cap`, that refused payments need before `hold_end`,
+    /// because these limits admit them in file order.
+    held_margin: u64,
+    held_cap: u64,
+    hold_end: u32,
+    /// What this side may commit before the opposite side's margin admits a payment that it refuses.
+    refusal_slack: Option<u128>,
     /// The stage after this side's last commit, and after its last refusal for `margin`.
     commit_end: u32,
     refusal_end: u32,
@@ -82,19 +104,27 @@ impl Planner {
     }
 
     /// Starts again at stage 0, because a window is submitted after all earlier ones.
-    pub fn start_window(&mut self, accounts: impl Iterator<Item = Account>) {
-        for (id, plan) in self.accounts.drain() {
-            let difference = plan.sides[DEBIT].margin.wrapping_sub(plan.stored_margin);
-            match difference {
-                0 => self.differences.remove(&id),
-                _ => self.differences.insert(id, difference.cast_signed()),
-            };
+    ///
+    /// `accounts` and the window's `stored_operations` are as of `block`, which is not before the
+    /// block of an earlier window.
+    pub fn start_window<'a>(
+        &mut self,
+        block: BlockNumber,
+        accounts: impl Iterator<Item = Account>,
+        stored_operations: impl Iterator<Item = &'a StoredOperation>,
+    ) {
+        for (id, AccountPlan { floor, block, sides, .. }) in self.accounts.drain() {
+            if sides.iter().any(|side| side.commit_end > 0) {
+                let balance = floor.wrapping_add_unsigned(sides[DEBIT].margin);
+                self.projections.insert(id, Projection { balance, block });
+            }
         }
+        stored_operations.for_each(|stored| self.project_stored_operation(stored));
         for Account { id, asset, balance, limits, .. } in accounts {
-            let stored_margin = balance.abs_diff(limits.floor);
-            let difference = self.differences.get(&id).copied().unwrap_or(0);
-            // Other callers may have moved the balance since an earlier window read it.
-            let balance = balance.wrapping_add(difference).clamp(limits.floor, limits.ceiling);
+            let Projection { balance, block } =
+                self.projections.get(&id).copied().unwrap_or(Projection { balance, block });
+            // Other callers may have changed the limits since an earlier window read them.
+            let balance = balance.clamp(limits.floor, limits.ceiling);
             let create_side = |is_frozen, cap: Option<u64>, bound| {
                 let (margin, safe_cap) = (balance.abs_diff(bound), cap.unwrap_or(0));
                 SidePlan {
@@ -110,8 +140,22 @@ impl Planner {
                 create_side(limits.debits_frozen, limits.debit_cap_per_block, limits.floor),
                 create_side(limits.credits_frozen, limits.credit_cap_per_block, limits.ceiling),
             ];
+            let floor = limits.floor;
             self.accounts
-                .insert(id, AccountPlan { asset, stored_margin, sides, refused_debit_end: 0 });
+                .insert(id, AccountPlan { asset, floor, block, sides, refused_debit_end: 0 });
+        }
+    }
+
+    /// Adds a row that another run has committed to the projections that were read before it.
+    fn project_stored_operation(&mut self, stored: &StoredOperation) {
+        let Outcome::Committed { block } = stored.outcome else { return };
+        for Delta { account, gross, .. } in collect_deltas(&stored.operation.body) {
+            if let Some(projection) = self.projections.get_mut(&account)
+                && projection.block < block
+            {
+                let difference = gross[CREDIT].wrapping_sub(gross[DEBIT]) as i64;
+                projection.balance = projection.balance.wrapping_add(difference);
+            }
         }
     }
 
@@ -121,13 +165,12 @@ impl Planner {
 
     pub fn plan_payment(&mut self, body: &Body) -> Prediction {
         let deltas = collect_deltas(body);
-        let refusal = deltas.iter().find_map(|delta| self.check_account(delta));
-        let refusal = refusal.or_else(|| deltas.iter().find_map(|delta| self.check_limits(delta)));
-        if let Some((account, reason)) = refusal {
-            let side = REASONS.iter().position(|&[margin_reason, _]| margin_reason == reason);
-            let stage = side.map_or(0, |side| self.schedule_refusal(&deltas, account, side));
-            let refusal = Some(Refusal { reason, account: Some(account) });
-            return Prediction { stage, refusal, is_stored: false };
+        if let Some(refusal) = deltas.iter().find_map(|delta| self.check_account(delta)) {
+            return Prediction { refusal: Some(refusal), ..Prediction::default() };
+        }
+        if let Some(refusal) = deltas.iter().find_map(|delta| self.check_limits(delta)) {
+            let stage = self.schedule_refusal(&deltas);
+            return Prediction { stage, refusal: Some(refusal), is_stored: false };
         }
         let stage = deltas.iter().map(|delta| self.reserve_amounts(delta)).max().unwrap_or(0);
         for delta in &deltas {
@@ -138,52 +181,83 @@ impl Planner {
         Prediction { stage, ..Prediction::default() }
     }
 
-    /// Returns the stage of a payment that exceeds the margin of `account` on `side`.
-    fn schedule_refusal(&mut self, deltas: &[Delta], account: AccountId, side: usize) -> u32 {
-        // A ceiling binds only at the end of a block. So a credit above it and a debit of the same
-        // account, each refused alone, can both commit if they share a stage.
-        let plan = &self.accounts[&account];
-        let debit_end = if side == CREDIT { plan.refused_debit_end } else { 0 };
-        let debits = deltas.iter().filter(|delta| delta.gross[DEBIT] > 0);
-        let stage = (debits.clone())
-            .map(|delta| self.accounts[&delta.account].sides[CREDIT].refusal_end)
-            .fold(plan.sides[side].commit_end.max(debit_end), u32::max);
+    /// Returns the first stage in which each limit passes or fails for `deltas` as in file order,
+    /// and makes the later rows that would change one wait for that stage.
+    fn schedule_refusal(&mut self, deltas: &[Delta]) -> u32 {
+        let stage = deltas.iter().map(|delta| self.hold_limits(delta)).max().unwrap_or(0);
         let extend_end = |end: &mut u32| *end = (*end).max(stage + 1);
-        debits.for_each(|delta| extend_end(&mut self.get_plan(delta.account).refused_debit_end));
-        extend_end(&mut self.get_plan(account).sides[side].refusal_end);
+        for delta in deltas {
+            let amounts = delta.compute_margin_amounts(self.is_netted);
+            let account = self.get_plan(delta.account);
+            for side in delta.iter_sides() {
+                let plan = &mut account.sides[side];
+                extend_end(&mut plan.hold_end);
+                if amounts[side] > u128::from(plan.margin) {
+                    extend_end(&mut plan.refusal_end);
+                }
+                if side == DEBIT {
+                    extend_end(&mut account.refused_debit_end);
+                }
+            }
+        }
         stage
     }
 
-    fn check_account(&self, delta: &Delta) -> Option<(AccountId, RefusalReason)> {
+    /// Returns the first stage that is safe for `delta`, which belongs to a refused payment.
+    fn hold_limits(&mut self, delta: &Delta) -> u32 {
+        let amounts = delta.compute_margin_amounts(self.is_netted);
+        let AccountPlan { sides, refused_debit_end, .. } = self.get_plan(delta.account);
+        // A ceiling binds only at the end of a block. So a credit above it and a debit of the same
+        // account, each refused alone, can both commit if they share a stage.
+        let mut stage = if delta.gross[DEBIT] > 0 { sides[CREDIT].refusal_end } else { 0 };
+        for side in delta.iter_sides() {
+            let (plan, opposite) = split_sides(sides, side);
+            if plan.is_frozen {
+                continue;
+            }
+            if let Some(excess) = amounts[side].checked_sub(u128::from(plan.margin) + 1) {
+                // Earlier rows must have used the margin, and later rows must not restore it first.
+                let debit_end = if side == CREDIT { *refused_debit_end } else { 0 };
+                stage = stage.max(plan.commit_end).max(debit_end);
+                opposite.refusal_slack = Some(opposite.refusal_slack.unwrap_or(excess).min(excess));
+                continue;
+            }
+            let amount = amounts[side] as u64;
+            plan.ensure_safe_margin(amount, opposite);
+            plan.held_margin = plan.held_margin.max(amount);
+            if plan.cap.is_some_and(|cap| delta.gross[side] <= u128::from(cap)) {
+                plan.ensure_safe_cap(delta.gross[side] as u64);
+                plan.held_cap = plan.held_cap.max(delta.gross[side] as u64);
+            }
+            stage = stage.max(plan.first_stage);
+        }
+        stage
+    }
+
+    fn check_account(&self, delta: &Delta) -> Option<Refusal> {
         let reason = match self.accounts.get(&delta.account) {
             None => RefusalReason::AccountNotFound,
             Some(plan) if plan.asset != delta.asset => RefusalReason::AssetMismatch,
             Some(_) => return None,
         };
-        Some((delta.account, reason))
+        Some(Refusal { reason, account: Some(delta.account) })
     }
 
     /// Returns the refusal, if a limit refuses `delta` in file order.
-    fn check_limits(&mut self, delta: &Delta) -> Option<(AccountId, RefusalReason)> {
+    fn check_limits(&self, delta: &Delta) -> Option<Refusal> {
         let amounts = delta.compute_margin_amounts(self.is_netted);
-        let sides = self.get_sides(delta);
-        for side in [DEBIT, CREDIT].into_iter().filter(|&side| delta.gross[side] > 0) {
-            let [margin_reason, cap_reason] = REASONS[side];
-            let plan = &mut sides[side];
+        let sides = &self.accounts[&delta.account].sides;
+        let reason = delta.iter_sides().find_map(|side| {
+            let (plan, [margin_reason, cap_reason]) = (&sides[side], REASONS[side]);
             if plan.is_frozen {
-                return Some((delta.account, RefusalReason::AccountFrozen));
+                Some(RefusalReason::AccountFrozen)
+            } else if amounts[side] > u128::from(plan.margin) {
+                Some(margin_reason)
+            } else {
+                plan.cap.filter(|&cap| delta.gross[side] > u128::from(cap)).map(|_| cap_reason)
             }
-            if let Some(excess) = amounts[side].checked_sub(u128::from(plan.margin) + 1) {
-                // Earlier rows must have used the margin, and later rows must not restore it first.
-                let safe_margin = &mut sides[1 - side].safe_margin;
-                *safe_margin = excess.min(u128::from(*safe_margin)) as u64;
-                return Some((delta.account, margin_reason));
-            }
-            if plan.cap.is_some_and(|cap| delta.gross[side] > u128::from(cap)) {
-                return Some((delta.account, cap_reason));
-            }
-        }
-        None
+        })?;
+        Some(Refusal { reason, account: Some(delta.account) })
     }
 
     /// Applies a delta that passed `check_limits`, and returns the first stage that is safe for it.
@@ -191,21 +265,27 @@ impl Planner {
         let amounts = delta.compute_margin_amounts(self.is_netted).map(|amount| amount as u64);
         let sides = self.get_sides(delta);
         let mut stage = 0;
-        for side in [DEBIT, CREDIT].into_iter().filter(|&side| delta.gross[side] > 0) {
-            let opposite_end = sides[1 - side].commit_end.max(sides[1 - side].refusal_end);
-            let plan = &mut sides[side];
-            if amounts[side] > plan.safe_margin {
-                plan.first_stage = plan.first_stage.max(opposite_end);
-                plan.safe_margin = plan.margin;
-            }
-            plan.safe_margin -= amounts[side];
-            if let Some(cap) = plan.cap {
-                if delta.gross[side] > u128::from(plan.safe_cap) {
-                    (plan.first_stage, plan.safe_cap) =
-                        (plan.first_stage.max(plan.commit_end), cap);
+        for side in delta.iter_sides() {
+            let (plan, opposite) = split_sides(sides, side);
+            let capped_amount = plan.cap.map_or(0, |_| delta.gross[side] as u64);
+            if amounts[side] > plan.safe_margin - plan.held_margin
+                || capped_amount > plan.safe_cap - plan.held_cap
+            {
+                if plan.held_margin > 0 || plan.held_cap > 0 {
+                    plan.first_stage = plan.first_stage.max(plan.hold_end);
                 }
-                plan.safe_cap -= delta.gross[side] as u64;
+                (plan.held_margin, plan.held_cap) = (0, 0);
             }
+            if let Some(slack) = plan.refusal_slack {
+                plan.refusal_slack = slack.checked_sub(amounts[side].into());
+                if plan.refusal_slack.is_none() {
+                    plan.first_stage = plan.first_stage.max(opposite.refusal_end);
+                }
+            }
+            plan.ensure_safe_margin(amounts[side], opposite);
+            plan.ensure_safe_cap(capped_amount);
+            plan.safe_margin -= amounts[side];
+            plan.safe_cap -= capped_amount;
             stage = stage.max(plan.first_stage);
         }
         for side in [DEBIT, CREDIT] {
@@ -223,7 +303,36 @@ impl Planner {
     }
 }
 
+impl SidePlan {
+    /// Waits for the `opposite` side's commits, if `amount` depends on them.
+    fn ensure_safe_margin(&mut self, amount: u64, opposite: &Self) {
+        if amount > self.safe_margin {
+            self.first_stage = self.first_stage.max(opposite.commit_end);
+            self.safe_margin = self.margin;
+        }
+    }
+
+    /// Waits for this side's commits, if `amount` does not fit into one block with them.
+    fn ensure_safe_cap(&mut self, amount: u64) {
+        if let Some(cap) = self.cap
+            && amount > self.safe_cap
+        {
+            (self.first_stage, self.safe_cap) = (self.first_stage.max(self.commit_end), cap);
+        }
+    }
+}
+
+/// Returns the plan of `side`, and that of the opposite side.
+fn split_sides(sides: &mut [SidePlan; 2], side: usize) -> (&mut SidePlan, &mut SidePlan) {
+    let [debits, credits] = sides;
+    if side == DEBIT { (debits, credits) } else { (credits, debits) }
+}
+
 impl Delta {
+    fn iter_sides(&self) -> impl Iterator<Item = usize> {
+        [DEBIT, CREDIT].into_iter().filter(|&side| self.gross[side] > 0)
+    }
+
     /// Returns what counts against the floor and the ceiling.
     fn compute_margin_amounts(&self, is_netted: bool) -> [u128; 2] {
         let offset = if is_netted { self.gross[DEBIT].min(self.gross[CREDIT]) } else { 0 };
@@ -256,7 +365,8 @@ fn collect_deltas(body: &Body) -> SmallVec<[Delta; 4]> {
         }
         Body::Mint(mint) => add_amount(mint.account, mint.asset, CREDIT, mint.amount),
         Body::Burn(burn) => add_amount(burn.account, burn.asset, DEBIT, burn.amount),
-        _ => unreachable!("a payments file has no other kind"),
+        // Only a stored operation can have another kind, and then it is no row of a payments file.
+        _ => {}
     }
     deltas
 }

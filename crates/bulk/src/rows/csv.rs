@@ -33,6 +33,7 @@ pub(super) struct CsvDecoder {
     /// By position in the file.
     targets: Vec<Target>,
     header_bytes: Vec<u8>,
+    delimiter: u8,
     /// The delimiters that end the rows but not the header.
     trailing_delimiter_count: usize,
 }
@@ -55,16 +56,18 @@ impl CsvDecoder {
         let mut records = RecordReader::new(delimiter);
         let mut preceding_records = Vec::new();
         while records.read_record(input)? && !records.is_header() {
-            if records.has_integer() {
+            if records.get_bytes().iter().any(u8::is_ascii_digit) {
                 let fields = Vec::from_iter(records.iter_fields().map(String::from));
-                preceding_records.push((records.record_line, fields));
+                let has_row_values = has_row_values(&records.raw_bytes, &columns);
+                let has_integer = records.has_integer();
+                preceding_records.push((records.record_line, fields, has_integer, has_row_values));
             }
         }
         let targets =
             map_header(&records, &columns).map_err(|message| records.create_error(message))?;
         // Sorting a sheet can move the header below rows, which must not pass for a title.
-        for (line, fields) in preceding_records {
-            if may_be_data_row(&fields, &targets, &columns) {
+        for (line, fields, has_integer, has_row_values) in preceding_records {
+            if has_row_values || has_integer && may_be_data_row(&fields, &targets, &columns) {
                 let message = "this row is above the header; move or delete it".to_owned();
                 return Err(BulkError::Malformed { line, message });
             }
@@ -76,19 +79,19 @@ impl CsvDecoder {
             columns,
             targets,
             header_bytes,
+            delimiter,
             trailing_delimiter_count: 0,
         };
-        decoder.trailing_delimiter_count =
-            decoder.count_trailing_delimiters(input.fill_buf()?, delimiter);
+        decoder.trailing_delimiter_count = decoder.count_trailing_delimiters(input.fill_buf()?);
         Ok(decoder)
     }
 
     /// An empty surplus field is either the file's convention, or an empty last field that a stray
     /// delimiter has shifted. A convention shows in most rows of `sample`, among them one that no
     /// split number explains.
-    fn count_trailing_delimiters(&self, mut sample: &[u8], delimiter: u8) -> usize {
-        let mut records = RecordReader::new(delimiter);
-        let (mut counts, mut is_confirmed) = (Vec::new(), delimiter != b',');
+    fn count_trailing_delimiters(&self, mut sample: &[u8]) -> usize {
+        let mut records = RecordReader::new(self.delimiter);
+        let (mut counts, mut is_confirmed) = (Vec::new(), self.delimiter != b',');
         while records.read_record(&mut sample).unwrap_or(false) {
             if records.has_integer() {
                 let count = records.field_count.saturating_sub(self.targets.len());
@@ -121,13 +124,30 @@ impl CsvDecoder {
         matches!(target, Target::Column(column) if self.columns.is_asset_code(column, text))
     }
 
+    fn is_required(&self, target: &Target) -> bool {
+        matches!(*target, Target::Column(column) if self.columns.required_names.contains(&self.columns.names[column]))
+    }
+
+    /// Returns whether the record's empty surplus fields, which are fewer or more than in other rows,
+    /// may include an empty last value that a split number has shifted.
+    fn may_have_shifted_last_field(&self) -> bool {
+        let is_named = |target: &Target| *target != Target::Unnamed;
+        let last_position = self.targets.iter().rposition(is_named).expect("`id` is a column");
+        self.records.field_count > last_position + 1
+            && self.records.field_count != self.targets.len() + self.trailing_delimiter_count
+            && !self.is_required(&self.targets[last_position])
+            && self.delimiter == b','
+            && self.may_have_split_number(&self.records)
+    }
+
     /// Returns the record's field count without the empty fields that trailing delimiters add.
     fn count_fields(&self) -> usize {
         let field_count = self.records.field_count;
-        let is_required = |target: &Target| matches!(*target, Target::Column(column) if self.columns.required_names.contains(&self.columns.names[column]));
         // A required field is never empty, so an empty surplus field cannot be the shifted last one.
         let trailing_count = match field_count.checked_sub(self.targets.len()) {
-            Some(count @ 1..) if self.targets.last().is_some_and(is_required) => count,
+            Some(count @ 1..) if self.targets.last().is_some_and(|it| self.is_required(it)) => {
+                count
+            }
             _ => self.trailing_delimiter_count,
         };
         field_count - trailing_count.min(self.records.count_trailing_empty_fields())
@@ -200,6 +220,10 @@ impl CsvDecoder {
         if let Some(advice) = advice {
             let counts = format!("has {actual_count} fields, but the header has {expected_count}");
             row.set_error("row", format!("{counts}; {advice}"));
+        } else if self.may_have_shifted_last_field() {
+            let message = "may have a split number, as in 1,000; remove thousands separators, and \
+                           end each row in as many delimiters as the others";
+            row.set_error("row", message);
         }
         for (position, (bytes, target)) in self.records.iter_bytes().zip(&self.targets).enumerate()
         {
@@ -218,9 +242,31 @@ impl CsvDecoder {
     }
 }
 
+/// Returns whether `line` has too many numbers and asset codes for a title, under any delimiter and
+/// in any order of columns. It may be a row with a defect, or a row of another file.
+fn has_row_values(line: &[u8], columns: &Columns) -> bool {
+    let (line, required_count) = (String::from_utf8_lossy(line), columns.required_names.len());
+    let is_number =
+        |text: &str| text.contains(|it: char| it.is_ascii_digit()) && text.parse::<f64>().is_ok();
+    let is_code = |text| columns.asset_codes.iter().any(|code| code.eq_ignore_ascii_case(text));
+    DELIMITERS.into_iter().any(|delimiter| {
+        let fields = line.split(char::from(delimiter)).map(|text| text.trim().trim_matches('"'));
+        let values = Vec::from_iter(fields.map(str::trim).filter(|text| !text.is_empty()));
+        let typed_count = values.iter().filter(|text| is_number(text) || is_code(text)).count();
+        typed_count >= 2 && (typed_count >= required_count || values.len() > required_count)
+    })
+}
+
 /// Returns whether each required column has a value of its type. A misformatted number counts as one.
+/// An integer `id` needs only a second field.
 fn may_be_data_row(fields: &[String], targets: &[Target], columns: &Columns) -> bool {
     let Some(integer_name) = columns.required_integer_name else { return true };
+    let has_integer_id = |(text, target): (&String, &Target)| {
+        *target == Target::Column(0) && text.trim().parse::<u64>().is_ok()
+    };
+    if integer_name == "id" && fields.len() > 1 && fields.iter().zip(targets).any(has_integer_id) {
+        return true;
+    }
     let has_required_value = |&(text, target): &(&String, &Target)| {
         let Target::Column(column) = *target else { return false };
         let name = columns.names[column];

@@ -70,8 +70,8 @@ impl Columns {
 /// `Opening Balance`, `opening-balance` and `openingBalance` all name `opening_balance`.
 fn is_same_name(left: &str, right: &str) -> bool {
     fn normalize_name(name: &str) -> impl Iterator<Item = u8> {
-        // The header of a concatenated file keeps its byte-order mark.
-        let name = name.trim_start_matches('\u{feff}').trim();
+        // The header of a concatenated file keeps its byte-order mark, and so the quotes after it.
+        let name = name.strip_prefix('\u{feff}').map_or(name, |name| name.trim_matches('"')).trim();
         let bytes = name.bytes().filter(|byte| !b" _-\r\n".contains(byte));
         bytes.map(|byte| byte.to_ascii_lowercase())
     }

@@ -43,6 +43,7 @@ fn spreadsheet_spellings_give_the_clean_rows() {
         "id,net_amount,,\nä,5\nb,,\n",
         "id,asset,net_amount\nä,XTS,5\nb,xts\n",
         "id,net_amount\nä,5\nb,\n\u{feff}ID,Net Amount\n",
+        "\u{feff}\"id\",\"net_amount\"\nä,5\nb,\n\u{feff}\"id\",\"net_amount\"\n",
         "id,net_amount,memo\nä,5,12\" pipe\nb,,\"x\n\"\"y\"\"\"",
         "ID\tNet Amount\t\nä\t5\t\nb\t\t\n",
         "\"net_amount\" , id\n 5 ,\"ä\"\n,b\n,\n \n",
@@ -80,7 +81,9 @@ fn line_above_the_header_is_a_title_unless_it_may_be_a_row() {
     ] {
         assert_eq!(read_with_line(title).unwrap(), ["3:a/5"], "for {title:?}");
     }
-    for row in ["b,7,1", "b,7,xts", "b,$12.50,1", "b,7,1,surplus"] {
+    let defective_rows = ["b,100,7,5000,XST", "b,100,7,5000,", "b;100;7;5000;XTS", ",8,\"5\",XTS"];
+    for row in ["b,7,1", "b,7,xts", "b,$12.50,1", "b,7,1,surplus"].into_iter().chain(defective_rows)
+    {
         let message = read_with_line(row).unwrap_err().to_string();
         assert!(message.starts_with("line 1: this row is above the header"), "{message}");
     }
@@ -98,6 +101,8 @@ fn defective_row_names_its_cause() {
         (b"id,asset,memo\na,XTS\n", "2:row: has 2 fields"),
         (b"id,asset,net_amount\nXTS\n", "2:row: has 1 fields"),
         (b"id,net_amount,\na,1,000\n", "2:row: column 3 has a value but no header"),
+        (b"id,net_amount,memo,,\na,1,250,\n", "2:row: may have a split number"),
+        (b"id,net_amount,memo\na,1,250,\nb,5,x,,\nc,6,y,,\n", "2:row: may have a split number"),
         (b"id,net_amount\n\xe4,1\n", "2:id: is not UTF-8"),
         (b"{\"id\": 1, \"id\": 2}", "1:id: occurs twice"),
         (b"{\"id\": 1} {\"id\": 2}", "1:row: expected one JSON object per line"),

@@ -1,8 +1,10 @@
 //! An import equals a serial ledger that applies the file in order, and its check predicts that.
 
+use std::process::Stdio;
+
 use serde_json::json;
 
-use crate::harness::TestCluster;
+use crate::harness::{BackgroundProcess, TestCluster, get_stderr, wait_until};
 use crate::http_client::HttpClient;
 
 fn start_cluster() -> TestCluster {
@@ -90,4 +92,40 @@ fn import_that_the_first_release_began_is_completed() {
 
     cluster.write_file("a.csv", "id,asset,opening_balance\n7,1,0");
     assert!(cluster.run_text("import accounts a.csv", 3).contains("id_conflict"));
+}
+
+#[test]
+fn row_above_the_role_is_invalid_before_any_row_is_applied() {
+    let cluster = start_cluster();
+    cluster.import_accounts([(1, 100), (2, 0)]);
+    cluster.write_file("p.csv", "id,kind,from,to,amount,asset\na,mint,,1,5,XTS\nb,,1,2,7,XTS\n");
+    cluster.write_file("a.csv", "id,asset\n3,XTS\n");
+    for (arguments, expected) in [
+        ("payments p.csv --dry-run", "line 2: row: needs the role mint"),
+        ("payments p.csv", "line 2: row: needs the role mint"),
+        ("accounts a.csv --dry-run", "line 2: row: needs the role admin"),
+    ] {
+        let text = cluster.run_text(&format!("--profile pay.toml import {arguments}"), 1);
+        assert!(text.contains(expected), "{text}");
+    }
+    assert_eq!(cluster.export_balances(), [(1, 100), (2, 0)].into());
+}
+
+#[test]
+fn change_of_the_file_stops_the_later_stages() {
+    let cluster = start_cluster();
+    cluster.import_accounts([(1, 2000), (2, 0)]);
+    cluster.run_json("account update 1 --debit-cap-per-block 1");
+    write_transfers(&cluster, [(1, 2, 1); 2000]);
+    let import = BackgroundProcess::spawn(
+        cluster.create_command("import payments payments.csv").stderr(Stdio::piped()),
+    );
+    wait_until("the first row commits", || cluster.export_balances()[&2] > 0);
+    write_transfers(&cluster, [(1, 2, 1)]);
+
+    let output = import.wait_for_output();
+    assert!(get_stderr(&output).contains("the file changed"), "{output:?}");
+    assert_eq!(output.status.code(), Some(1));
+    assert!(cluster.export_balances()[&2] < 2000);
+    assert!(cluster.read_file("payments.csv.results.csv").contains("row-1999,skipped"));
 }

@@ -109,6 +109,11 @@ impl Client {
         self.handle.drivers.set_submission_lease(expiry_time.into());
     }
 
+    /// Returns the highest role that this client's operations may need.
+    pub fn get_role(&self) -> Role {
+        self.max_role
+    }
+
     fn from_handle(handle: Arc<Handle>, max_role: Role) -> Self {
         let caller = CallerId(handle.next_caller.fetch_add(1, Ordering::Relaxed));
         Self { caller, max_role, capacity: CallerCapacity::new(handle.max_pending_count), handle }

@@ -1,7 +1,12 @@
 //! The planner against a serial ledger.
 
-use mergeledger_types::{Leg, Limits};
+use std::collections::{BTreeMap, BTreeSet};
+
+use mergeledger_types::{Leg, Limits, Operation, PaymentId};
 use proptest::prelude::*;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
 
 use super::*;
 
@@ -18,7 +23,7 @@ struct SerialLedger {
 }
 
 impl SerialLedger {
-    fn apply_payment(&mut self, legs: &[Leg], starts_block: bool) -> bool {
+    fn apply_payment(&mut self, legs: &[Leg], starts_block: bool) -> Option<Refusal> {
         if starts_block {
             self.gross_amounts.clear();
         }
@@ -28,27 +33,108 @@ impl SerialLedger {
                 legs.iter().filter(|leg| get_account(leg) == *id).map(|leg| leg.amount as i64).sum()
             };
             let (debit, credit) = (sum_legs(|leg| leg.from), sum_legs(|leg| leg.to));
+            let net = *balance - debit + credit;
+            let extremes =
+                if self.is_netted { [net; 2] } else { [*balance - debit, *balance + credit] };
+            let exceeds_margin = [extremes[0] < limits.floor, extremes[1] > limits.ceiling];
             for (side, amount, cap, is_frozen) in [
                 (DEBIT, debit, limits.debit_cap_per_block, limits.debits_frozen),
                 (CREDIT, credit, limits.credit_cap_per_block, limits.credits_frozen),
             ] {
                 let total = next.gross_amounts.entry((index, side)).or_default();
                 *total += amount;
-                if amount > 0 && (is_frozen || cap.is_some_and(|cap| *total > cap as i64)) {
-                    return false;
+                let checks = [
+                    (is_frozen, RefusalReason::AccountFrozen),
+                    (exceeds_margin[side], REASONS[side][0]),
+                    (cap.is_some_and(|cap| *total > cap as i64), REASONS[side][1]),
+                ];
+                if let Some((_, reason)) = checks.into_iter().find(|check| amount > 0 && check.0) {
+                    return Some(Refusal { reason, account: Some(*id) });
                 }
-            }
-            let net = *balance - debit + credit;
-            let extremes =
-                if self.is_netted { [net; 2] } else { [*balance - debit, *balance + credit] };
-            if extremes[0] < limits.floor || extremes[1] > limits.ceiling {
-                return false;
             }
             *balance = net;
         }
         *self = next;
-        true
+        None
     }
+}
+
+/// One run of the import.
+struct Run {
+    planner: Planner,
+    checked_row_count: usize,
+    /// The indices of the rows, by window and stage.
+    stages: BTreeMap<(usize, u32), Vec<usize>>,
+    submitted_indices: Vec<usize>,
+}
+
+/// A ledger that decides the rows in flight in any order and any block, also those of killed runs.
+struct Simulation {
+    ledger: SerialLedger,
+    block: BlockNumber,
+    window_size: usize,
+    /// Each row's legs, and its outcome in file order.
+    rows: Vec<(Vec<Leg>, Option<Refusal>)>,
+    stored: Vec<Option<StoredOperation>>,
+    in_flight_indices: BTreeSet<usize>,
+}
+
+impl Simulation {
+    fn start_run(&self) -> Run {
+        let (planner, stages) = (Planner::new(self.ledger.is_netted), BTreeMap::new());
+        Run { planner, checked_row_count: 0, stages, submitted_indices: Vec::new() }
+    }
+
+    /// Checks the next window at the current block, or submits the next stage if it is due.
+    fn advance_run(&mut self, run: &mut Run) {
+        let start = run.checked_row_count;
+        if start < self.rows.len() {
+            run.checked_row_count = self.rows.len().min(start + self.window_size);
+            let window = start..run.checked_row_count;
+            let legs = Vec::from_iter(self.rows[window.clone()].iter().flat_map(|row| &row.0));
+            let is_named = |id| legs.iter().any(|leg| leg.from == id || leg.to == id);
+            let accounts = self.ledger.accounts.iter().copied().filter(|it| is_named(it.id));
+            let stored = self.stored[window.clone()].iter().flatten();
+            run.planner.start_window(self.block, accounts, stored);
+            for index in window.filter(|&index| self.stored[index].is_none()) {
+                let prediction = run.planner.plan_payment(&create_body(&self.rows[index].0));
+                assert_eq!(prediction.refusal, self.rows[index].1, "prediction of row {index}");
+                run.stages.entry((start, prediction.stage)).or_default().push(index);
+            }
+        } else if run.submitted_indices.iter().all(|&index| self.stored[index].is_some()) {
+            run.submitted_indices = run.stages.pop_first().unwrap_or_default().1;
+            let is_new = |index: &&usize| self.stored[**index].is_none();
+            self.in_flight_indices.extend(run.submitted_indices.iter().filter(is_new));
+        }
+    }
+
+    fn execute_block(&mut self, rng: &mut StdRng) {
+        self.block = self.block + 1;
+        let mut indices = Vec::from_iter(self.in_flight_indices.iter().copied());
+        indices.shuffle(rng);
+        indices.truncate(rng.random_range(0..=2 * indices.len()));
+        for (position, index) in indices.into_iter().enumerate() {
+            let ((legs, expected), block) = (&self.rows[index], self.block);
+            let refusal = self.ledger.apply_payment(legs, position == 0);
+            assert_eq!(refusal, *expected, "outcome of row {index}");
+            let outcome = refusal.map_or(Outcome::Committed { block }, |refusal| {
+                Outcome::Refused { block, refusal }
+            });
+            let operation = Operation { id: PaymentId(index as u128), body: create_body(legs) };
+            self.stored[index] = Some(StoredOperation { operation, outcome });
+            self.in_flight_indices.remove(&index);
+        }
+    }
+}
+
+fn create_body(legs: &[Leg]) -> Body {
+    Body::Transfer { legs: legs.into(), code: 0, reference: 0 }
+}
+
+fn create_planner(is_netted: bool, accounts: impl IntoIterator<Item = Account>) -> Planner {
+    let mut planner = Planner::new(is_netted);
+    planner.start_window(BlockNumber(0), accounts.into_iter(), std::iter::empty());
+    planner
 }
 
 fn create_leg(from: u64, to: u64, amount: u64) -> Leg {
@@ -79,12 +165,11 @@ fn generate_account(id: u64) -> impl Strategy<Value = Account> {
     )
 }
 
-/// A payment's legs, and its sort key within its stage.
-fn generate_row() -> impl Strategy<Value = (Vec<Leg>, u32)> {
+fn generate_row() -> impl Strategy<Value = Vec<Leg>> {
     let leg = (0..ACCOUNT_COUNT, 1..ACCOUNT_COUNT, 1..15u64).prop_map(|(from, offset, amount)| {
         create_leg(from, (from + offset) % ACCOUNT_COUNT, amount)
     });
-    (prop::collection::vec(leg, 1..=3), any::<u32>())
+    prop::collection::vec(leg, 1..=3)
 }
 
 proptest! {
@@ -94,46 +179,61 @@ proptest! {
     fn any_order_within_stages_gives_the_outcomes_of_file_order(
         accounts in Vec::from_iter((0..ACCOUNT_COUNT).map(generate_account)),
         rows in prop::collection::vec(generate_row(), 1..60),
-        (is_netted, window_size, interruption) in (any::<bool>(), 1..80usize, 0..60usize),
+        (is_netted, seed) in any::<(bool, u64)>(),
+        window_size in prop_oneof![1..8usize, 1..80usize],
     ) {
-        let mut ledger = SerialLedger { accounts, is_netted, gross_amounts: HashMap::default() };
+        let ledger = SerialLedger { accounts, is_netted, gross_amounts: HashMap::default() };
         let mut model = ledger.clone();
-        let mut pending: Vec<_> =
-            rows.iter().map(|(legs, key)| (legs, *key, model.apply_payment(legs, true))).collect();
-        // The first run is interrupted, and the second one plans the remaining rows again.
-        for row_limit in [interruption, usize::MAX] {
-            let (mut planner, mut schedule) = (Planner::new(is_netted), Vec::new());
-            for (index, &(legs, key, is_committed)) in pending.iter().enumerate() {
-                if index % window_size == 0 {
-                    planner.start_window(ledger.accounts.iter().copied());
-                }
-                let body = Body::Transfer { legs: legs[..].into(), code: 0, reference: 0 };
-                let prediction = planner.plan_payment(&body);
-                prop_assert_eq!(prediction.refusal.is_none(), is_committed);
-                schedule.push(((index / window_size, prediction.stage), key, index));
+        let (stored, in_flight_indices) = (vec![None; rows.len()], BTreeSet::new());
+        let rows = rows.into_iter().map(|legs| (legs.clone(), model.apply_payment(&legs, true)));
+        let rows = rows.collect();
+        let mut simulation =
+            Simulation { ledger, block: BlockNumber(0), window_size, rows, stored, in_flight_indices };
+        // Three runs overlap. Each can be killed at any step, and then starts again at once.
+        let mut runs = [(); 3].map(|()| simulation.start_run());
+        let mut rng = StdRng::seed_from_u64(seed);
+        while simulation.stored.contains(&None) {
+            let run = &mut runs[rng.random_range(0..3)];
+            match rng.random_range(0..20) {
+                0 => *run = simulation.start_run(),
+                1..6 => simulation.execute_block(&mut rng),
+                _ => simulation.advance_run(run),
             }
-            schedule.sort_unstable();
-            schedule.truncate(row_limit);
-            for (position, &(stage, _, index)) in schedule.iter().enumerate() {
-                let starts_block = position == 0 || schedule[position - 1].0 != stage;
-                let (legs, _, is_committed) = pending[index];
-                prop_assert_eq!(ledger.apply_payment(legs, starts_block), is_committed);
-            }
-            let mut indices = 0..;
-            pending.retain(|_| {
-                let index = indices.next();
-                schedule.iter().all(|entry| Some(entry.2) != index)
-            });
         }
-        prop_assert_eq!(ledger.accounts, model.accounts);
+        prop_assert_eq!(simulation.ledger.accounts, model.accounts);
+    }
+}
+
+#[test]
+fn later_row_waits_if_it_would_change_the_limit_that_refuses_a_row() {
+    let accounts = [10, 100, 0].into_iter().zip(0..);
+    let mut planner = create_planner(
+        true,
+        accounts.map(|(balance, id)| create_account(id, balance, Limits::default())),
+    );
+    // The second payment fails on account 1 alone, unless the third has emptied account 0.
+    let payments = [&[(1, 100)][..], &[(0, 10), (1, 100)], &[(0, 10)]];
+    let stages = payments.map(|debits| {
+        let legs = Vec::from_iter(debits.iter().map(|&(from, amount)| create_leg(from, 2, amount)));
+        planner.plan_payment(&create_body(&legs)).stage
+    });
+    assert_eq!(stages, [0, 1, 2]);
+}
+
+#[test]
+fn refusals_between_empty_accounts_share_a_stage() {
+    let mut planner =
+        create_planner(true, [0, 1].map(|id| create_account(id, 0, Limits::default())));
+    for (from, to) in [(0, 1), (1, 0), (0, 1), (1, 0)] {
+        assert_eq!(planner.plan_payment(&create_leg(from, to, 5).into()).stage, 0);
     }
 }
 
 #[test]
 fn only_dependent_rows_wait() {
-    let mut planner = Planner::new(false);
     let balances = [100, 0, 0, 10];
-    planner.start_window(
+    let mut planner = create_planner(
+        false,
         (0..).zip(balances).map(|(id, balance)| create_account(id, balance, Limits::default())),
     );
     // Account 1 forwards each credit, and account 3 runs out.
@@ -146,9 +246,8 @@ fn only_dependent_rows_wait() {
 #[test]
 fn refused_rows_that_would_commit_together_get_separate_stages() {
     for transfers in [[(0, 1), (1, 0)], [(1, 0), (0, 1)]] {
-        let mut planner = Planner::new(true);
         let narrow = create_account(0, 10, Limits { ceiling: 20, ..Limits::default() });
-        planner.start_window([narrow, create_account(1, 100, Limits::default())].into_iter());
+        let mut planner = create_planner(true, [narrow, create_account(1, 100, Limits::default())]);
         let actual = transfers
             .map(|(from, to)| planner.plan_payment(&create_leg(from, to, 15).into()))
             .map(|prediction| (prediction.stage, prediction.refusal.is_some()));
