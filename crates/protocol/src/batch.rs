@@ -21,6 +21,10 @@ use crate::{DecodeError, batch_v1};
 /// A decoder rejects a batch with more operations, so that a short input cannot expand without bound.
 pub const MAX_BATCH_OPERATION_COUNT: usize = 1 << 14;
 
+/// Bounds the operations of an entry of disk format 1, where 18 bytes can hold a full batch. Such an
+/// entry ended with the batch that reached 1 MiB.
+pub const MAX_FORMAT_1_OPERATION_COUNT: usize = 1 << 21;
+
 /// A batch of disk format 1 starts with its operation count, which is never 0.
 const FORMAT_MARKER: u8 = 0;
 
@@ -89,16 +93,32 @@ fn encode_batch(operations: &OperationTable, rows: &[OperationRow], output: &mut
     output.extend_from_slice(&bodies);
 }
 
-/// Appends the operations of all batches in `input`, which may also be stored ones of disk format 1.
-/// It does not validate the operations.
+/// Appends the operations of all batches in `input`, without validating them. Each leg and each other
+/// operation takes at least one byte, so the memory is proportional to `input`.
 pub fn decode_batches(
     mut input: &[u8],
     operations: &mut OperationTable,
 ) -> Result<(), DecodeError> {
+    while !input.is_empty() {
+        decode_batch(&mut input, operations)?;
+    }
+    Ok(())
+}
+
+/// Like [`decode_batches`], for an entry without a checked block, which may be of disk format 1.
+pub fn decode_stored_batches(
+    mut input: &[u8],
+    operations: &mut OperationTable,
+) -> Result<(), DecodeError> {
+    let initial_count = operations.len();
     while let Some(&first_byte) = input.first() {
         match first_byte {
             FORMAT_MARKER => decode_batch(&mut input, operations)?,
             _ => batch_v1::decode_batch(&mut input, operations)?,
+        }
+        let (count, range) = (operations.len() - initial_count, 0..=MAX_FORMAT_1_OPERATION_COUNT);
+        if !range.contains(&count) {
+            return Err(DecodeError::from_value("entry operation count", count, range));
         }
     }
     Ok(())

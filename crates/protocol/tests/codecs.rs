@@ -1,7 +1,8 @@
 //! Round trips, fixed samples and malformed input for every wire decoder.
 
 use mergeledger_protocol::batch::{
-    MAX_BATCH_OPERATION_COUNT, decode_batch, decode_batches, encode_batches,
+    MAX_BATCH_OPERATION_COUNT, MAX_FORMAT_1_OPERATION_COUNT, decode_batch, decode_batches,
+    decode_stored_batches, encode_batches,
 };
 use mergeledger_protocol::body::{decode_body, encode_body, skip_body};
 use mergeledger_protocol::client::{RequestFrame, ResponseFrame};
@@ -51,7 +52,7 @@ fn encode_table(operations: &OperationTable) -> Vec<u8> {
 
 fn decode_table(bytes: &[u8]) -> Result<OperationTable, DecodeError> {
     let mut operations = OperationTable::default();
-    decode_batches(bytes, &mut operations).map(|()| operations)
+    decode_stored_batches(bytes, &mut operations).map(|()| operations)
 }
 
 /// Covers every field width.
@@ -201,6 +202,27 @@ fn batch_format_is_stable() {
         &[0, 5],             // body of the cancel
     ];
     assert_eq!(encode_table(&create_sample_operations()), expected.concat());
+}
+
+#[test]
+fn concatenated_batches_have_a_total_bound() {
+    // A batch of disk format 1 whose six columns are constant.
+    let counts = encode(&(MAX_BATCH_OPERATION_COUNT, MAX_BATCH_OPERATION_COUNT));
+    let bytes = [counts, vec![0; 12]].concat().repeat(200);
+    let mut operations = OperationTable::default();
+    assert!(decode_batches(&bytes, &mut operations).is_err());
+    assert!(operations.is_empty());
+    assert!(decode_stored_batches(&bytes, &mut operations).is_err());
+    assert_eq!(operations.len(), MAX_FORMAT_1_OPERATION_COUNT + MAX_BATCH_OPERATION_COUNT);
+}
+
+#[test]
+fn batch_takes_at_least_one_byte_per_operation() {
+    let leg = Leg { from: AccountId(0), to: AccountId(0), amount: 0, asset: AssetId(0) };
+    for body in [leg.into(), Body::Cancel] {
+        let operations = std::iter::repeat_n(Operation { id: PaymentId(0), body }, 10_000);
+        assert!(encode_table(&operations.collect()).len() >= 10_000);
+    }
 }
 
 #[test]

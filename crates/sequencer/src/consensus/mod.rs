@@ -9,6 +9,9 @@ mod commit_timer;
 mod election_timer;
 mod links;
 mod storage;
+#[cfg(test)]
+mod tests;
+mod validation;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -241,6 +244,10 @@ impl RaftMember {
         if message.from != sender.id.0 || !self.can_accept(&message) {
             return;
         }
+        if let Err(reason) = validation::check_message(&self.node.raft, &message) {
+            let message_type = message.msg_type;
+            return tracing::warn!(sender = %sender.node, ?message_type, reason, "dropped a Raft message");
+        }
         self.links.record_message(context.now, sender, message.msg_type);
         self.clocks.record_sample(context.now, sender.node, unix_micros);
         if message.msg_type == MessageType::MsgTimeoutNow {
@@ -267,14 +274,9 @@ impl RaftMember {
 
     fn can_accept(&self, message: &RaftMessage) -> bool {
         let log = &self.node.raft.raft_log;
-        match message.msg_type {
-            MessageType::MsgAppend => {
-                log.last_index() - log.persisted.max(log.first_index() - 1)
-                    < MAX_UNPERSISTED_ENTRY_COUNT
-            }
-            MessageType::MsgPropose | MessageType::MsgReadIndex => false,
-            _ => true,
-        }
+        message.msg_type != MessageType::MsgAppend
+            || log.last_index() - log.persisted.max(log.first_index() - 1)
+                < MAX_UNPERSISTED_ENTRY_COUNT
     }
 
     /// raft-rs asserts that a new leader's log is persisted, and lets any member campaign.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use mergeledger_executor::BlockInput;
-use mergeledger_protocol::batch::decode_batches;
+use mergeledger_protocol::batch::{decode_batches, decode_stored_batches};
 use mergeledger_protocol::cut::{Cut, StreamRange};
 use mergeledger_protocol::entry::EntryPayload;
 use mergeledger_protocol::rules::RulesVersion;
@@ -134,7 +134,10 @@ pub(super) fn decode_entries(
         let payload = EntryPayload::decode(&entry.batches)?;
         entry_offsets.push(operations.len() as u32);
         checked_blocks.push(payload.checked_block);
-        decode_batches(payload.batches, &mut operations)?;
+        match payload.checked_block {
+            Some(_) => decode_batches(payload.batches, &mut operations)?,
+            None => decode_stored_batches(payload.batches, &mut operations)?,
+        }
     }
     Ok(DecodedEntries { operations, layout: BlockLayout { ranges, entry_offsets }, checked_blocks })
 }

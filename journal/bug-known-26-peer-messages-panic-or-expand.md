@@ -1,0 +1,25 @@
+# known-26: A peer's message panics its receiver, or expands without a bound
+
+Status: partly fixed
+
+**Found in** [fuzzing.md](fuzzing.md). **Promise:** F19.
+
+**How it showed.** A well-formed Raft message that contradicts the receiver's log, such as a heartbeat that commits past its end, panics raft-rs. Concatenated batches of 18 bytes each decoded into 16,384 operations each.
+
+**Cause.** raft-rs trusts its peers. `decode_batches` accepted batches of disk format 1 everywhere, and bounded only each one.
+
+**Fix.**
+
+- `sequencer/src/consensus/validation.rs` drops a message that no correct member sends, and logs the reason. It checks the type, the sender, the indices and terms against the log, and that entries and snapshots decode.
+- Export pages and checked entries accept only the current batch format, in which each operation takes at least one byte. An entry of disk format 1 has at most 2^21 operations.
+
+**Tests.** `message_that_contradicts_the_log_does_not_panic_a_member` sends 90,000 seeded messages to followers, leaders and members without a log. `concatenated_batches_have_a_total_bound` and
+`batch_takes_at_least_one_byte_per_operation` are in `protocol/tests/codecs.rs`. The bug has no script.
+
+**Wrong guess.** A first fix bounded the operations and legs of every entry. Its test showed that the current format cannot expand as assumed.
+
+**Cost.** A follower decodes each Raft entry and snapshot twice. Not measured.
+
+**What remains.** A node stops on a *committed* input that is invalid: a Raft entry that contradicts the state, such as a cut that skips a block, or a stream entry in a cut that does not decode.
+Only a node with a valid certificate and faulty code can send one. Skipping it would let replicas continue from an input that is known to be wrong, so stopping is the safe result.
+The expected failure is `known_bug_committed_entry_that_contradicts_the_state_panics_a_member`.
