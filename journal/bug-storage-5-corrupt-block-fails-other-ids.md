@@ -1,15 +1,15 @@
 # storage-5: An ID of a corrupt block denies outcomes to other IDs of its batch
 
-Status: not reached
+Status: fixed
 
-**Found by** the tester `storage`, a model acting as a tester. **Promise:** F15, B7.
+**Found by** the tester `storage`, a model acting as a tester. **Promises:** F15, B7.
 
-**How it shows.** A batch has an ID of a block that is corrupt on every replica: other IDs of the batch get no outcome.
+**How it showed.** A batch had one ID of a block that was corrupt on every replica. Its 20 intact retries and many new payments stayed `unknown` too, also after a resend.
 
-**Suspected cause,** from reading the code. `IdCheckResult::check_parts` (`crates/node/src/ingest/id_check.rs`) isolates a `StorageError::Corrupt` only down to a part, and a cold part has up to 64 IDs
-(`COLD_PART_ID_COUNT`). `lookup::find_operations` (`crates/storage/src/history/lookup.rs`) fails as a whole at the first corrupt page. The client resends the
-same operations, which form the same part again.
+**Cause.** `IdCheckResult::check_parts` isolated a corrupt page only down to a part of 64 IDs.
 
-The archive's path handles this: `find_intact_operations` leaves only the affected IDs unresolved.
+**Fix.** It halves a failed part until only the IDs that need the page fail.
 
-**Test.** [`test_id_of_a_corrupt_block_leaves_other_ids_their_outcomes`](../tests/known_bugs/test_storage.py), an expected failure.
+**Test.** `id_of_a_corrupt_block_fails_alone` in `node/src/ingest/id_check.rs`. The script showed the bug on be566a7. On the fixed build, only the corrupt block's ID is `unknown`. Each is one run.
+
+**Cost.** Up to 127 lookups for a part in which every ID fails. A `FindPayments` query with such an ID still fails as a whole: it needs that block, and its answer has no result for a single failed ID.

@@ -96,8 +96,12 @@ impl IdCheckResult {
                 self.error = self.error.take().or(loss);
                 self.distribute_lookup(parts, &lookup)
             }
-            // A corrupt page fails only the parts that need it.
-            Err(StorageError::Corrupt { .. }) if parts.len() > 1 => {
+            // A corrupt page fails only the IDs that need it.
+            Err(StorageError::Corrupt { .. }) if parts.len() > 1 || parts[0].ids.len() > 1 => {
+                let parts = match <[_; 1]>::try_from(parts) {
+                    Ok([part]) => split_in_half(part).into(),
+                    Err(parts) => parts,
+                };
                 for part in parts {
                     self.check_parts(store, vec![part], blocks.clone());
                 }
@@ -184,6 +188,17 @@ impl IdCheckResult {
     }
 }
 
+/// The first half sends the first response, in which the second half is deferred.
+fn split_in_half(mut part: BatchPart) -> [BatchPart; 2] {
+    let (operations, indices) =
+        (part.decode_operations(), Vec::from_iter(0..part.ids.len() as u32));
+    let (head, tail) = indices.split_at(indices.len() / 2);
+    let mut halves = [head, tail].map(|indices| part.select_operations(&operations, indices));
+    let deferred = Vec::from_iter(tail.iter().map(|&index| (index, OperationResult::Deferred)));
+    part.transfer_first_response(&mut halves[0], &deferred);
+    halves
+}
+
 fn find_ids(
     store: &ShardStore,
     parts: &[BatchPart],
@@ -203,4 +218,53 @@ fn find_ids(
         return Ok(Default::default());
     }
     lookup
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use mergeledger_protocol::batch::encode_batches;
+    use mergeledger_storage::{HistoryOptions, MemoryDisk, Store};
+    use mergeledger_types::{
+        Body, DecidedBlock, MonotonicTime, Operation, OperationTable, ShardId,
+    };
+
+    use super::*;
+    use crate::outgoing::ReplyAddress;
+
+    fn create_operations(ids: impl Iterator<Item = u128>) -> OperationTable {
+        ids.map(|id| Operation { id: PaymentId(id << 90), body: Body::Cancel }).collect()
+    }
+
+    #[test]
+    fn id_of_a_corrupt_block_fails_alone() {
+        let disk = MemoryDisk::new(0);
+        let options = HistoryOptions { recent_file_bytes: 0, ..HistoryOptions::default() };
+        let (store, _) =
+            Store::new(Arc::new(disk.clone()), options).open_shard(ShardId(0)).unwrap();
+        for (block, ids) in [(BlockNumber(1), 5..6), (BlockNumber(2), 0..5)] {
+            let operations = create_operations(ids);
+            store.append_block(DecidedBlock { block, operations, ..DecidedBlock::default() });
+        }
+        store.flush_blocks(BlockNumber(2)).unwrap();
+        disk.corrupt_byte("shard-00000-000000000001-000000000002.segment", 0);
+        let (operations, mut bytes) = (create_operations(0..20), Vec::new());
+        encode_batches(&operations, &mut bytes);
+        let address = ReplyAddress { connection: 1, request: 1 };
+        let part =
+            BatchPart::from_batch(address, bytes.into(), &operations, 0, MonotonicTime::default());
+
+        let result = check_ids(&store, vec![part], BlockNumber(2), LookupScope::Disk);
+        let list_indices = |parts: &[BatchPart]| -> Vec<u32> {
+            let list_part = |part: &BatchPart| {
+                Vec::from_iter((0..part.ids.len() as u32).map(|it| part.get_client_index(it)))
+            };
+            parts.iter().flat_map(list_part).collect()
+        };
+        assert_eq!(list_indices(&result.failed_parts), [5]);
+        assert_eq!(list_indices(&result.new_parts), Vec::from_iter(6..20));
+        let answers = result.answers.iter().flat_map(|(_, results)| results);
+        assert_eq!(answers.filter(|(_, result)| *result != OperationResult::Deferred).count(), 5);
+    }
 }
