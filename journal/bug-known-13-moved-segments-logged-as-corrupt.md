@@ -1,11 +1,16 @@
 # known-13: Segments of a moved replica are logged as corrupt
 
-Status: not reached
+Status: fixed
 
 **Found in** [archive.md](archive.md). **Promise:** F15.
 
-**How it shows.** A replica moves while its history is read: its segments are logged as corrupt: "No such file or directory".
+**How it showed.** In one run, four nodes logged six segments as corrupt, with "No such file or directory", after their replicas had moved.
 
-**Suspected cause,** from reading the code. A reader probably outlives the removal of the replica, and `StorageError::from_read_error` (`crates/storage/src/error.rs`) classifies `NotFound` as corruption.
+**Cause.** A read or a scrub step that outlives `Store::remove_shard` misses its file, and recorded that as corruption. The test shows this path. No attempt on a cluster has shown the message again,
+so it is not proven that the run took the same one.
 
-**Test.** None: no attempt showed the message. The attempts delayed a node's opens of its segments by 0.5 and 3 s, while exports read them and replicas moved away.
+**Fix.** A shard's handle is marked before its files are removed or reopened. Its late reads still fail, but record, log and count no corruption.
+
+**Test.** `late_reads_of_a_removed_shard_report_no_corruption` in `storage/tests/history/scrub.rs`. The bug has no script.
+
+**Cost.** None.

@@ -1,13 +1,17 @@
 # storage-4: The repair of one corrupt byte makes every later duplicate check search the whole segment
 
-Status: not reached
+Status: fixed
 
 **Found by** the tester `storage`, a model acting as a tester. **Promise:** F15.
 
-**How it shows.** A corrupt segment with random 64-bit IDs is repaired: every later duplicate check searches that whole segment.
+**How it showed.** After each node had repaired one byte of a segment with random 64-bit IDs, most of a batch of 100,000 new payments timed out.
 
-**Suspected cause,** from reading the code. `PartialSegment::append_blocks` (`crates/storage/src/history/repair.rs`) encodes **every** block again with the whole segment's `dense_range` as its window.
-Originally the overlap limit (`dense_range.rs`) gave only the first 24 blocks a dense range, and sent all other IDs to the index. After the repair, all blocks have a range
-that contains every future ID, so `search_part` (`lookup.rs`) searches each of them for each new ID. Blocks of up to 128 operations have no filter.
+**Cause.** The repair encoded every block again, with the whole segment's dense range as its window. So each block's range contained every later ID.
 
-**Test.** [`test_repair_of_one_byte_keeps_the_duplicate_check_fast`](../tests/known_bugs/test_storage.py), an expected failure.
+**Fix.** A block that is intact locally keeps its bytes. A sibling's block gets the smallest range with all its IDs that the local index lacks, which is the original range.
+Only if that index run is corrupt too does the block get the segment's range.
+
+**Test.** `repair_keeps_the_dense_range_of_each_block` in `storage/tests/history/repair.rs`, for a corrupt byte and for a lost file. 
+The script showed the bug on be566a7. On the fixed build, all 100,000 payments committed, in 9.8 s against 3.5 s before the restarts. Each is one run, on cores that other runs shared.
+
+**Cost.** A repair looks up the IDs of the copied blocks in the index. Segments that an older release has repaired keep their wide ranges.

@@ -105,6 +105,20 @@ fn files_have_fixed_bytes() {
     assert_eq!(digests, BTreeMap::from(expected));
 }
 
+#[test]
+fn index_with_the_default_filter_size_has_fixed_bytes() {
+    let directory = tempfile::tempdir().unwrap();
+    let store =
+        Store::new(Arc::new(FileDisk::open(directory.path()).unwrap()), HistoryOptions::default());
+    let (history, _) = store.open_shard(ShardId(3)).unwrap();
+    history.append_block(create_block(1));
+    history.flush_blocks(BlockNumber(1)).unwrap();
+    assert_eq!(
+        xxh3_64(&fs::read(directory.path().join(INDEX_NAME)).unwrap()),
+        0x877e_5077_58fa_7de1
+    );
+}
+
 /// Writes the sample files to `path`, and archives their blocks as one object.
 fn archive_sample_files(path: &Path) -> (ShardStore, MemoryObjectStore, RecordedChain) {
     write_sample_files(path);

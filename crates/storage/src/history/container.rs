@@ -240,7 +240,12 @@ impl<'a> ContainerReader<'a> {
     ) -> Result<(), StorageError> {
         /// Reading this many unused bytes costs about as much as another read.
         const MAX_GAP_BYTES: u64 = 16 << 10;
-        let groups = extents.chunk_by(|left, right| right.offset <= left.get_end() + MAX_GAP_BYTES);
+        /// No read has sections that start in two ranges of this size.
+        const READ_RANGE_BYTES: u64 = 8 << 20;
+        let groups = extents.chunk_by(|left, right| {
+            right.offset <= left.get_end() + MAX_GAP_BYTES
+                && left.offset / READ_RANGE_BYTES == right.offset / READ_RANGE_BYTES
+        });
         // The device then serves the reads in parallel.
         for group in groups.clone().skip(1) {
             self.open_file()?.prefetch_range(group[0].offset..group[group.len() - 1].get_end());

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicBool};
 
 use mergeledger_types::{BlockNumber, ShardId};
 use parking_lot::{Mutex, RwLock};
@@ -113,6 +113,8 @@ pub(super) struct ShardFiles {
     pub startup_names: Mutex<Option<Vec<String>>>,
     /// The files in which a read has failed since the shard was opened, until they are replaced.
     pub corrupt_files: Mutex<BTreeSet<FileKind>>,
+    /// The shard was removed or reopened, so a file that a late read misses is not corrupt.
+    pub is_released: AtomicBool,
     /// Deleted blocks whose archive object a read has found missing or corrupt.
     pub unreadable_blocks: Mutex<BTreeSet<BlockNumber>>,
     /// The last block of each segment that has been renamed, by its first block. Held during a

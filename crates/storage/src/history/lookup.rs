@@ -11,12 +11,13 @@ use mergeledger_types::{BlockNumber, Outcome, PaymentId, StoredOperation};
 
 use super::archive::ArchiveSearch;
 use super::block::{BlockHeader, MemoryBlock};
+use super::candidates::{Candidate, CandidateList, group_by_block};
 use super::container::Extent;
 use super::files::{BlockRange, ShardFiles};
 use super::key::KeyRange;
 use super::page::{PAGE_OPERATION_COUNT, Page, RowFormat};
 use super::part::{Part, StoredBlock};
-use super::query::{Candidate, Query, QueryList, probe_filter};
+use super::query::{Query, QueryList};
 use super::screening::Screening;
 use super::segment::SegmentReader;
 use super::state::View;
@@ -81,7 +82,7 @@ pub(super) fn find_operations_in_memory(
             screening.screen_flushed_blocks(view, list);
         }
     }
-    let Screening { mut resolver, mut positions, .. } = screening;
+    let (mut resolver, mut positions) = screening.into_results(ids);
     resolver.resolve_in_memory(search.memory_blocks, &search.into_candidates());
     let mut stored = resolver.into_hits();
     // Each list may have searched the same page by row.
@@ -116,7 +117,7 @@ struct CandidateSearch<'a> {
     blocks: RangeInclusive<BlockNumber>,
     /// Those within `blocks`.
     memory_blocks: &'a [Arc<MemoryBlock>],
-    candidates: Vec<Candidate>,
+    candidates: CandidateList,
 }
 
 impl<'a> CandidateSearch<'a> {
@@ -125,7 +126,7 @@ impl<'a> CandidateSearch<'a> {
         let earlier_count =
             memory_blocks.partition_point(|block| block.get_block() < *blocks.start());
         let memory_blocks = &memory_blocks[earlier_count..];
-        Self { files, view, blocks, memory_blocks, candidates: Vec::new() }
+        Self { files, view, blocks, memory_blocks, candidates: CandidateList::default() }
     }
 
     /// Returns a range that contains every ID of the searched blocks. Most new time-ordered IDs are
@@ -139,11 +140,10 @@ impl<'a> CandidateSearch<'a> {
         range
     }
 
-    fn into_candidates(mut self) -> Vec<Candidate> {
-        self.candidates.retain(|candidate| self.blocks.contains(&candidate.block));
-        self.candidates.sort_unstable();
-        self.candidates.dedup();
-        self.candidates
+    fn into_candidates(self) -> Vec<Candidate> {
+        let mut candidates = self.candidates.into_sorted_candidates();
+        candidates.retain(|candidate| self.blocks.contains(&candidate.block));
+        candidates
     }
 
     /// Returns whether flushed blocks remain to be searched for `list`.
@@ -161,7 +161,7 @@ impl<'a> CandidateSearch<'a> {
                 (block.outlier_range, &block.outlier_filter),
             ];
             for (range, filter) in filters.into_iter().filter(|it| it.0.intersects_range(bounds)) {
-                self.probe_block(header.block, queries, range, filter);
+                self.candidates.probe_block(header, queries, range, filter);
             }
         };
         // The holder of the lock may have a lower priority, so no lookup waits for it.
@@ -205,28 +205,16 @@ impl<'a> CandidateSearch<'a> {
             let header = &block.header;
             let queries = list.select_range(header.dense_range);
             if queries.len() < MIN_FILTERED_QUERY_COUNT || header.filter.length == 0 {
-                self.probe_block(header.block, queries, header.dense_range, &[]);
+                self.candidates.probe_block(header, queries, header.dense_range, &[]);
             } else {
                 let extent = header.filter.add_offset(block.body_offset);
                 let key = (reader.segment.file_id, extent.offset);
                 let filter =
                     self.files.cache.get_or_load(key, || reader.file.read_section(extent))?;
-                self.probe_block(header.block, queries, header.dense_range, &filter);
+                self.candidates.probe_block(header, queries, header.dense_range, &filter);
             }
         }
         Ok(())
-    }
-
-    fn probe_block(
-        &mut self,
-        block: BlockNumber,
-        queries: &[Query],
-        range: KeyRange,
-        filter: &[u8],
-    ) {
-        probe_filter(queries, range, filter, |query| {
-            self.candidates.push(query.create_candidate(block))
-        });
     }
 
     fn search_index(&mut self, list: QueryList) -> Result<(), StorageError> {
@@ -346,10 +334,6 @@ fn decode_record(
     Ok(StoredOperation { operation, outcome: Outcome::new(block, refusal) })
 }
 
-pub(super) fn group_by_block(candidates: &[Candidate]) -> impl Iterator<Item = &[Candidate]> {
-    candidates.chunk_by(|left, right| left.block == right.block)
-}
-
 /// Returns the pages that `candidates` select in `blocks`, and each page's format and candidates.
 pub(super) fn select_pages<'a>(
     blocks: &[StoredBlock],
@@ -367,12 +351,20 @@ pub(super) fn select_pages<'a>(
     (pages, page_candidates)
 }
 
+/// `candidates` must be sorted, so one for the whole block is the first.
 fn group_by_page<'a>(
     header: &BlockHeader,
     candidates: &'a [Candidate],
 ) -> impl Iterator<Item = (Extent, &'a [Candidate])> {
-    let select_page = |candidate: &Candidate| header.select_page(candidate.hash);
-    candidates
+    let (all_pages, hashed_candidates) = match candidates[0].hash {
+        None => (&header.pages[..], &[][..]),
+        Some(_) => (&[][..], candidates),
+    };
+    let select_page = |candidate: &Candidate| {
+        header.select_page(candidate.hash.expect("only the first candidate can lack a hash"))
+    };
+    let groups = hashed_candidates
         .chunk_by(move |left, right| select_page(left).offset == select_page(right).offset)
-        .map(move |group| (select_page(&group[0]), group))
+        .map(move |group| (select_page(&group[0]), group));
+    all_pages.iter().map(|&page| (page, &candidates[..1])).chain(groups)
 }

@@ -4,7 +4,7 @@
 //! trailer only at a recorded location, whatever an interrupted append or a truncation has left at
 //! the end of the file. A segment without an entry needs a [`trailer_search`](super::trailer_search).
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::atomic::Ordering};
 
 use mergeledger_protocol::{decode, encode};
 use parking_lot::Mutex;
@@ -63,6 +63,7 @@ impl Manifest {
             .map_err(|error| StorageError::from_read_error(&name, error))
             .and_then(|reader| read_atomic_content(&*reader, &name));
         match result {
+            Err(_) if files.is_released.load(Ordering::SeqCst) => Ok(None),
             Err(StorageError::Corrupt { file_name, reason }) => {
                 tracing::warn!(file_name, reason, "a manifest is corrupt, and is rebuilt");
                 state.is_write_due = true;

@@ -14,6 +14,7 @@
 mod archive;
 mod block;
 mod cache;
+mod candidates;
 mod checkpoint;
 mod container;
 mod dense_range;
@@ -252,6 +253,7 @@ impl Store {
             manifest: manifest::Manifest::default(),
             startup_names,
             corrupt_files,
+            is_released: false.into(),
             unreadable_blocks: Mutex::default(),
             grown_segments,
             replacement_lock,

@@ -3,7 +3,7 @@
 //! A corrupt file stays in use, so that its intact sections remain readable. When it is replaced or
 //! removed, its content is kept under a quarantine name, which no code reads or removes.
 
-use std::{collections::BTreeMap, io};
+use std::{collections::BTreeMap, io, sync::atomic::Ordering};
 
 use mergeledger_types::BlockNumber;
 
@@ -18,6 +18,7 @@ impl ShardFiles {
     pub fn record_corruption(&self, error: &StorageError) {
         if let StorageError::Corrupt { file_name, reason } = error
             && let Some(kind) = self.parse_name(file_name)
+            && !self.is_released.load(Ordering::SeqCst)
         {
             let grown_segments = self.grown_segments.lock();
             if self.corrupt_files.lock().insert(get_current_kind(&grown_segments, kind)) {

@@ -2,6 +2,7 @@
 
 use mergeledger_types::{BlockNumber, PaymentId};
 
+use super::candidates::Candidate;
 use super::dense_range::find_densest_window;
 use super::filter::visit_filter_matches;
 use super::key::{IdHash, KeyRange, compute_index_key};
@@ -18,17 +19,8 @@ pub(super) struct Query {
 
 impl Query {
     pub fn create_candidate(&self, block: BlockNumber) -> Candidate {
-        Candidate { block, hash: self.hash, position: Some(self.position) }
+        Candidate { block, hash: Some(self.hash), position: Some(self.position) }
     }
-}
-
-/// A block that may hold a queried ID. The order groups candidates by block, then by page.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Candidate {
-    pub block: BlockNumber,
-    pub hash: IdHash,
-    /// `None` if several queries have the index key that led to the block.
-    pub position: Option<u32>,
 }
 
 /// Time-ordered IDs meet only a few ranges, and scanning the list for each is cheaper than sorting

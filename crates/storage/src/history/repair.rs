@@ -4,18 +4,22 @@
 //! otherwise from any sibling. So a repair succeeds if every block is intact on some replica.
 //! See `journal/history-repair.md`.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use mergeledger_types::BlockNumber;
+use mergeledger_types::{BlockNumber, DecidedBlock};
 
 use super::ShardStore;
 use super::block::MemoryBlock;
+use super::candidates::CandidateList;
 use super::export::BlockSequence;
-use super::files::{BlockRange, FileKind};
+use super::files::{BlockRange, FileKind, ShardFiles};
+use super::key::KeyRange;
 use super::maintenance::find_gap_end;
+use super::query::QueryList;
 use super::segment::Segment;
 use super::snapshot::{decode_block_response, encode_block_request};
+use super::state::View;
 use crate::StorageError;
 
 /// Bounds the memory of repairs that no sibling answers. The oldest one is dropped and starts again.
@@ -43,16 +47,15 @@ impl PartialSegment {
     }
 
     /// Returns false if `sequence` is malformed or does not contain `next_block`.
-    fn append_blocks(&mut self, sequence: BlockSequence) -> bool {
+    fn append_blocks(
+        &mut self,
+        sequence: BlockSequence,
+        convert_block: impl Fn(MemoryBlock) -> MemoryBlock,
+    ) -> bool {
         let (missing_range, last_block) = (self.get_missing_range(), sequence.range.last);
-        let Some(blocks) = sequence.load_blocks(self.next_block) else { return false };
-        // A sibling may have chosen other dense ranges. This window contains the original range of
-        // each block, so no ID becomes an outlier and the existing index stays complete.
-        let window = self.original.dense_range;
-        for block in blocks.iter().filter(|block| missing_range.contains_block(block.get_block())) {
-            let decided = block.encoded.decode_operations().expect("a loaded block is well-formed");
-            self.blocks.push(Arc::new(MemoryBlock::encode(&decided, window)));
-        }
+        let Some(mut blocks) = sequence.load_blocks(self.next_block) else { return false };
+        blocks.retain(|block| missing_range.contains_block(block.get_block()));
+        self.blocks.extend(blocks.into_iter().map(convert_block).map(Arc::new));
         self.next_block = last_block + 1;
         true
     }
@@ -114,7 +117,9 @@ impl ShardStore {
         let partial_segments = &mut repair.partial_segments;
         if let Some(index) =
             partial_segments.iter().position(|other| other.next_block == first_block)
-            && partial_segments[index].append_blocks(sequence)
+            && let original = partial_segments[index].original
+            && partial_segments[index]
+                .append_blocks(sequence, |it| self.encode_sibling_block(it, original))
             && let Some(partial) = partial_segments.remove(index)
         {
             return self.advance_segment_repair(&mut repair, partial);
@@ -153,7 +158,7 @@ impl ShardStore {
         mut partial: PartialSegment,
     ) -> Result<Option<Vec<u8>>, StorageError> {
         if let Some(sequence) = self.read_intact_blocks(partial.get_missing_range(), u64::MAX)? {
-            partial.append_blocks(sequence);
+            partial.append_blocks(sequence, |own_block| own_block);
         }
         if partial.next_block > partial.original.blocks.last {
             return self.replace_segment(partial.original.blocks, &partial.blocks).map(|()| None);
@@ -166,8 +171,39 @@ impl ShardStore {
         Ok(Some(request))
     }
 
+    /// A sibling may have chosen another dense range. The existing index stays complete if the range
+    /// has each ID that the index lacks. A wider one would make later lookups search the block.
+    fn encode_sibling_block(&self, block: MemoryBlock, original: Segment) -> MemoryBlock {
+        let decided = block.encoded.decode_operations().expect("a loaded block is well-formed");
+        let window = self.read_view(|files, view| find_unindexed_id_range(files, view, &decided));
+        // The segment's range contains the original range of each block.
+        MemoryBlock::encode(&decided, window.unwrap_or(original.dense_range))
+    }
+
     fn create_request(&self, repair: &mut RepairState, range: BlockRange) -> Vec<u8> {
         repair.requested_block = range.last;
         encode_block_request(self.get_files().shard, range)
     }
+}
+
+fn find_unindexed_id_range(
+    files: &ShardFiles,
+    view: &View,
+    decided: &DecidedBlock,
+) -> Result<KeyRange, StorageError> {
+    let ids = Vec::from_iter(decided.operations.get_rows().iter().map(|row| row.id));
+    let mut candidates = CandidateList::default();
+    if let Some(run) = view.runs.iter().find(|run| run.blocks.contains_block(decided.block)) {
+        for list in QueryList::split_ids(&ids, KeyRange::FULL) {
+            run.create_reader(files)
+                .collect_candidates(&list.into_index_queries(), &mut candidates)?;
+        }
+    }
+    let candidates = candidates.into_sorted_candidates().into_iter();
+    let positions = candidates.filter(|it| it.block == decided.block).filter_map(|it| it.position);
+    let (indexed_positions, mut range) = (BTreeSet::from_iter(positions), KeyRange::EMPTY);
+    for (_, id) in (0..).zip(ids).filter(|(position, _)| !indexed_positions.contains(position)) {
+        range.include_key(id.0);
+    }
+    Ok(range)
 }

@@ -5,28 +5,36 @@
 
 use std::ops::RangeInclusive;
 
-use mergeledger_types::BlockNumber;
+use mergeledger_types::{BlockNumber, PaymentId};
 
 use super::archive::screen_catalog;
+use super::candidates::Candidate;
 use super::files::{FileKind, ShardFiles};
 use super::key::KeyRange;
 use super::lookup::{CandidateResolver, select_pages};
 use super::page::Page;
 use super::part::{Part, StoredBlock};
-use super::query::{Candidate, QueryList, probe_filter};
+use super::query::{Query, QueryList, probe_filter};
 use super::segment::Segment;
 use super::state::View;
 
 /// Bounds how long one caller's repeated IDs delay the lookup of all others. A page takes about 1 µs.
 const MAX_CANDIDATE_COUNT: usize = 512;
+/// Bounds the time and the memory of a list whose IDs are in the dense ranges of many blocks.
+const MAX_PROBES_PER_QUERY: usize = 64;
+/// A short list may use this many probes.
+const MIN_PROBE_LIMIT: usize = 1 << 16;
 
 pub(super) struct Screening<'a> {
     files: &'a ShardFiles,
     blocks: RangeInclusive<BlockNumber>,
     remaining_candidate_count: usize,
-    pub resolver: CandidateResolver<'a>,
+    remaining_probe_count: usize,
+    /// Contains the ranges that were skipped for lack of probes.
+    skipped_range: KeyRange,
+    resolver: CandidateResolver<'a>,
     /// Of each query that an unsearched section may hold, possibly several times.
-    pub positions: Vec<u32>,
+    positions: Vec<u32>,
 }
 
 impl<'a> Screening<'a> {
@@ -35,12 +43,32 @@ impl<'a> Screening<'a> {
         blocks: RangeInclusive<BlockNumber>,
         resolver: CandidateResolver<'a>,
     ) -> Self {
-        let remaining_candidate_count = MAX_CANDIDATE_COUNT;
-        Self { files, blocks, remaining_candidate_count, resolver, positions: Vec::new() }
+        Self {
+            files,
+            blocks,
+            remaining_candidate_count: MAX_CANDIDATE_COUNT,
+            remaining_probe_count: 0,
+            skipped_range: KeyRange::EMPTY,
+            resolver,
+            positions: Vec::new(),
+        }
+    }
+
+    /// Returns the resolver, and the position of each of `ids` that an unsearched section may hold.
+    pub fn into_results(mut self, ids: &[PaymentId]) -> (CandidateResolver<'a>, Vec<u32>) {
+        if !self.skipped_range.is_empty() {
+            let skipped = (0..).zip(ids).filter(|(_, id)| self.skipped_range.contains_key(id.0));
+            self.positions.extend(skipped.map(|(position, _)| position));
+        }
+        (self.resolver, self.positions)
     }
 
     pub fn screen_flushed_blocks(&mut self, view: &View, mut list: QueryList) {
-        screen_catalog(self.files, &view.catalog, &self.blocks, &mut list, &mut self.positions);
+        self.remaining_probe_count =
+            MIN_PROBE_LIMIT.max(MAX_PROBES_PER_QUERY * list.get_queries().len());
+        for range in screen_catalog(self.files, &view.catalog, &self.blocks, &mut list) {
+            self.add_positions(&mut list, range);
+        }
         for (group_range, segments) in view.segments.iter_groups() {
             if !list.select_range(group_range).is_empty() {
                 segments.iter().for_each(|segment| self.screen_segment(segment, &mut list));
@@ -82,15 +110,21 @@ impl<'a> Screening<'a> {
         };
         let mut candidates = Vec::new();
         for StoredBlock { header, body_offset } in directory.iter() {
-            let queries = list.select_range(header.dense_range);
-            if queries.is_empty() || !self.blocks.contains(&header.block) {
+            if !self.blocks.contains(&header.block) {
+                continue;
+            }
+            let queries = self.select_queries(list, header.dense_range);
+            if queries.is_empty() {
                 continue;
             }
             let key = (segment.file_id, header.filter.add_offset(*body_offset).offset);
             let filter = self.files.cache.get_value::<Vec<u8>>(key);
             let filter: &[u8] = filter.as_ref().map_or(&[], |bytes| bytes);
             probe_filter(queries, header.dense_range, filter, |query| {
-                candidates.push(query.create_candidate(header.block))
+                match candidates.len() > self.remaining_candidate_count {
+                    true => self.positions.push(query.position),
+                    false => candidates.push(query.create_candidate(header.block)),
+                }
             });
         }
         if candidates.len() > self.remaining_candidate_count {
@@ -119,8 +153,19 @@ impl<'a> Screening<'a> {
         }
     }
 
+    /// Like [`QueryList::select_range`], but skips `range` if its queries exceed the remaining probes.
+    fn select_queries<'b>(&mut self, list: &'b mut QueryList, range: KeyRange) -> &'b [Query] {
+        let queries = list.select_range(range);
+        let Some(probe_count) = self.remaining_probe_count.checked_sub(queries.len()) else {
+            self.skipped_range.include_range(range);
+            return &[];
+        };
+        self.remaining_probe_count = probe_count;
+        queries
+    }
+
     fn add_positions(&mut self, list: &mut QueryList, range: KeyRange) {
-        probe_filter(list.select_range(range), range, &[], |query| {
+        probe_filter(self.select_queries(list, range), range, &[], |query| {
             self.positions.push(query.position)
         });
     }

@@ -3,7 +3,7 @@
 //! A step reads from the device, not from a cache: a cached copy would hide the corruption, and old
 //! files would evict the ones that lookups need. See `journal/scrub.md`.
 
-use std::ops::Range;
+use std::{ops::Range, sync::atomic::Ordering};
 
 use mergeledger_protocol::decode;
 use serde::{Deserialize, Serialize};
@@ -83,6 +83,9 @@ impl ShardStore {
             };
             scrub_window(files, view, file, offset..offset.saturating_add(byte_limit))
         })?;
+        if self.get_files().is_released.load(Ordering::SeqCst) {
+            return Ok(ScrubStep { corrupt_file_name: None, ..step });
+        }
         Ok(ScrubStep {
             corrupt_file_name: step.corrupt_file_name.or(corrupt_manifest_name),
             ..step

@@ -1,7 +1,7 @@
 //! The public handle of one shard's history.
 
 use std::ops::RangeInclusive;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, Weak, atomic::Ordering};
 
 use mergeledger_types::{BlockNumber, DecidedBlock, PaymentId, StoredOperation};
 use parking_lot::{Mutex, MutexGuard};
@@ -356,6 +356,7 @@ impl WeakShardStore {
         if let Some(shard) = self.0.upgrade() {
             let _maintenance = shard.maintenance.lock();
             shard.state.lock().is_closed = true;
+            shard.files.is_released.store(true, Ordering::SeqCst);
         }
     }
 }

@@ -247,3 +247,27 @@ fn limited_number_of_repeats_is_found_in_recent_files_without_a_read() {
     assert_eq!(count_found_ids(0..40, 100, 200), 0);
     assert!((400..=512).contains(&count_found_ids(140..180, 50, 200)));
 }
+
+#[test]
+fn lookup_in_memory_resolves_nearly_all_new_ids() {
+    for (kind, max_unresolved_count) in [(IdKind::TimeOrdered, 0), (IdKind::Random, 10)] {
+        let (mut chain, replica) = fill_replica(&[kind], 100, 1 << 30);
+        let ids = list_ids(chain.push_block(1_000, &[kind]));
+        let blocks = BlockNumber(1)..=replica.applied_block;
+        let lookup = replica.history.find_operations_in_memory(&ids, blocks);
+        assert_eq!(lookup.stored, []);
+        assert!(lookup.unresolved_positions.len() <= max_unresolved_count, "{kind:?}: {lookup:?}");
+    }
+}
+
+#[test]
+fn lookup_in_memory_reads_no_file() {
+    let (chain, mut replica) = fill_replica(&[IdKind::TimeOrdered, IdKind::Random], 60, 1 << 30);
+    replica.write_checkpoint().unwrap();
+    replica.restart().unwrap();
+    let (ids, operation_count) = (list_ids(&chain.blocks[0]), replica.disk.get_operation_count());
+    let blocks = BlockNumber(1)..=replica.applied_block;
+    let lookup = replica.history.find_operations_in_memory(&ids, blocks);
+    assert_eq!(lookup.unresolved_positions.len(), ids.len());
+    assert_eq!(replica.disk.get_operation_count(), operation_count);
+}

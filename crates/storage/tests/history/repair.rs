@@ -246,3 +246,35 @@ proptest! {
         assert_intact(&mut replica, &chain);
     }
 }
+
+/// An index that is rebuilt from a segment has exactly the IDs outside its dense ranges.
+#[test]
+fn repair_keeps_the_dense_range_of_each_block() {
+    let mut chain = Chain::new(1);
+    (0..60).for_each(|_| _ = chain.push_block(100, &[IdKind::Narrow]));
+    let options =
+        HistoryOptions { segment_bytes: u64::MAX, flush_operation_count: 2_000, ..TINY_OPTIONS };
+    let rebuild_index = |replica: &mut Replica| {
+        replica
+            .list_files(".index")
+            .iter()
+            .for_each(|name| replica.disk.remove_file(name).unwrap());
+        replica.restart().unwrap();
+        Vec::from_iter(replica.list_files(".index").iter().map(|name| replica.read_file(name)))
+    };
+    let mut sibling = Replica::create_at_block(&chain, 60, options);
+    let expected = rebuild_index(&mut sibling);
+    assert!(!expected.is_empty());
+    for is_file_lost in [false, true] {
+        let mut replica = Replica::create_at_block(&chain, 60, options);
+        let name = replica.list_files(".segment").remove(0);
+        match is_file_lost {
+            true => replica.disk.remove_file(&name).unwrap(),
+            false => replica.disk.corrupt_byte(&name, 0),
+        }
+        assert_eq!(replica.run_scrub_pass(), [name]);
+        replica.repair_from(&sibling).unwrap();
+        replica.verify_history(&chain).unwrap();
+        assert!(rebuild_index(&mut replica) == expected, "is_file_lost: {is_file_lost}");
+    }
+}

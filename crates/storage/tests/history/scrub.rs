@@ -105,3 +105,12 @@ fn uncached_reader_reads_unaligned_ranges_and_stops_at_the_end() {
         assert_eq!(actual, expected, "offset {offset}, length {length}");
     }
 }
+
+#[test]
+fn late_reads_of_a_removed_shard_report_no_corruption() {
+    let (replica, chain) = create_replica(TINY_OPTIONS);
+    replica.store.remove_shard(crate::replica::SHARD).unwrap();
+    assert!(replica.verify_lookups(&chain).is_err());
+    assert_eq!(replica.run_scrub_pass(), [""; 0]);
+    assert!(!replica.history.has_corrupt_file());
+}

@@ -12,21 +12,26 @@ use super::id_filter::IdFilter;
 use super::reader::{EntryReader, EntrySource};
 use crate::StorageError;
 use crate::history::cache::FileId;
+use crate::history::candidates::{Candidate, CandidateList, group_by_block};
 use crate::history::files::{BlockRange, ShardFiles};
 use crate::history::key::{IdHash, KeyRange};
-use crate::history::lookup::{CandidateResolver, MemoryLookup, group_by_block, select_pages};
+use crate::history::lookup::{CandidateResolver, MemoryLookup, select_pages};
 use crate::history::page::Page;
 use crate::history::part::StoredBlock;
-use crate::history::query::{Candidate, Query, QueryList, probe_filter};
+use crate::history::query::{Query, QueryList, probe_filter};
 
 /// With at most this many blocks per ID, their filters would cost more requests than they save.
 const MAX_UNFILTERED_BLOCK_COUNT: usize = 3;
+/// Bounds the memory of a lookup whose IDs are in the dense ranges of many entries, to 32 MiB.
+const MAX_DENSE_QUERY_COUNT: usize = 1 << 20;
 
 /// The archive reads that a lookup needs.
 pub(in crate::history) struct ArchiveSearch {
     blocks: BlockRange,
     /// By the first block of the entry.
     probes: BTreeMap<BlockNumber, EntryProbe>,
+    /// Over all probes.
+    dense_query_count: usize,
 }
 
 #[derive(Clone)]
@@ -36,6 +41,8 @@ struct EntryProbe {
     /// The queries in the entry's dense ranges.
     dense_queries: Vec<Query>,
     index_candidates: Vec<Candidate>,
+    /// Replaces `dense_queries` beyond [`MAX_DENSE_QUERY_COUNT`].
+    needs_all_blocks: bool,
 }
 
 impl ArchiveSearch {
@@ -46,7 +53,9 @@ impl ArchiveSearch {
     ) -> Result<Self, StorageError> {
         match catalog.find_unindexed_range(blocks) {
             Some(range) => Err(StorageError::IncompleteIndex { first_block: range.first }),
-            None => Ok(Self { blocks: blocks.into(), probes: BTreeMap::new() }),
+            None => {
+                Ok(Self { blocks: blocks.into(), probes: BTreeMap::new(), dense_query_count: 0 })
+            }
         }
     }
 
@@ -67,7 +76,10 @@ impl ArchiveSearch {
                     {
                         queries.retain(|query| filter.contains_hash(query.hash));
                     }
-                    if !queries.is_empty() {
+                    if self.dense_query_count + queries.len() > MAX_DENSE_QUERY_COUNT {
+                        self.get_probe(file.file_id, entry).needs_all_blocks = true;
+                    } else if !queries.is_empty() {
+                        self.dense_query_count += queries.len();
                         self.get_probe(file.file_id, entry).dense_queries.extend(queries);
                     }
                 }
@@ -143,6 +155,7 @@ impl ArchiveSearch {
             entry: entry.clone(),
             dense_queries: Vec::new(),
             index_candidates: Vec::new(),
+            needs_all_blocks: false,
         })
     }
 }
@@ -153,18 +166,22 @@ impl EntryProbe {
         reader: &EntryReader,
         resolver: &mut CandidateResolver,
     ) -> Result<(), StorageError> {
-        let (blocks, mut candidates) = (reader.get_blocks(), self.index_candidates.clone());
-        candidates
-            .retain(|it| blocks.binary_search_by_key(&it.block, |it| it.header.block).is_ok());
-        collect_dense_candidates(reader, self.dense_queries.clone(), &mut candidates)?;
-        if self.entry.has_unindexed_outliers || reader.is_replacement() {
-            for block in blocks.iter().filter(|block| block.header.outlier_count > 0) {
-                let queries = self.dense_queries.iter();
-                candidates.extend(queries.map(|query| query.create_candidate(block.header.block)));
+        let (blocks, mut candidates) = (reader.get_blocks(), CandidateList::default());
+        for &candidate in &self.index_candidates {
+            if blocks.binary_search_by_key(&candidate.block, |it| it.header.block).is_ok() {
+                candidates.push_candidate(candidate);
             }
         }
-        candidates.sort_unstable();
-        candidates.dedup();
+        collect_dense_candidates(reader, self.dense_queries.clone(), &mut candidates)?;
+        let has_unindexed_outliers = self.entry.has_unindexed_outliers || reader.is_replacement();
+        for StoredBlock { header, .. } in blocks {
+            if self.needs_all_blocks {
+                candidates.push_candidate(Candidate::from_block(header.block));
+            } else if has_unindexed_outliers && header.outlier_count > 0 {
+                candidates.probe_block(header, &self.dense_queries, KeyRange::FULL, &[]);
+            }
+        }
+        let candidates = candidates.into_sorted_candidates();
         let (pages, page_candidates) = select_pages(blocks, &candidates);
         reader.visit_sections(&pages, |index, page| {
             let (format, group) = page_candidates[index];
@@ -178,6 +195,9 @@ impl EntryProbe {
 fn list_positions<'a>(probes: impl Iterator<Item = &'a EntryProbe>, ids: &[PaymentId]) -> Vec<u32> {
     let (mut positions, mut hashes) = (BTreeSet::new(), BTreeSet::new());
     for probe in probes {
+        if probe.needs_all_blocks || probe.index_candidates.iter().any(|it| it.hash.is_none()) {
+            return (0..ids.len() as u32).collect();
+        }
         positions.extend(probe.dense_queries.iter().map(|query| query.position));
         for candidate in &probe.index_candidates {
             match candidate.position {
@@ -187,36 +207,32 @@ fn list_positions<'a>(probes: impl Iterator<Item = &'a EntryProbe>, ids: &[Payme
         }
     }
     if !hashes.is_empty() {
-        let matches = (0..).zip(ids).filter(|(_, id)| hashes.contains(&IdHash::new(**id)));
+        let matches = (0..).zip(ids).filter(|(_, id)| hashes.contains(&Some(IdHash::new(**id))));
         positions.extend(matches.map(|(position, _)| position));
     }
     positions.into_iter().collect()
 }
 
-/// Appends the position of each query that the catalog cannot rule out without reading a file.
+/// Returns ranges that contain each query that the catalog cannot rule out without reading a file.
 pub(in crate::history) fn screen_catalog(
     files: &ShardFiles,
     catalog: &Catalog,
     blocks: &RangeInclusive<BlockNumber>,
     list: &mut QueryList,
-    positions: &mut Vec<u32>,
-) {
-    let mut add_position = |query: &Query| positions.push(query.position);
+) -> Vec<KeyRange> {
     if catalog.find_unindexed_range(blocks).is_some() {
-        return list.get_queries().iter().for_each(add_position);
+        return vec![KeyRange::FULL];
     }
+    let mut ranges = Vec::new();
     for file in catalog.select_files(blocks.into()) {
-        let range = file.directory.dense_range;
-        if !list.select_range(range).is_empty() {
-            let Some(entries) = catalog.find_cached_entries(files, file) else {
-                visit_dense_queries(&[range], list, &mut add_position);
-                continue;
-            };
-            for entry in entries.iter() {
-                visit_dense_queries(&entry.dense_ranges, list, &mut add_position);
+        if !list.select_range(file.directory.dense_range).is_empty() {
+            match catalog.find_cached_entries(files, file) {
+                Some(entries) => ranges.extend(entries.iter().flat_map(|it| &it.dense_ranges)),
+                None => ranges.push(file.directory.dense_range),
             }
         }
     }
+    ranges
 }
 
 fn visit_dense_queries(ranges: &[KeyRange], list: &mut QueryList, mut visit: impl FnMut(&Query)) {
@@ -228,7 +244,7 @@ fn visit_dense_queries(ranges: &[KeyRange], list: &mut QueryList, mut visit: imp
 fn collect_dense_candidates(
     reader: &EntryReader,
     mut queries: Vec<Query>,
-    candidates: &mut Vec<Candidate>,
+    candidates: &mut CandidateList,
 ) -> Result<(), StorageError> {
     queries.sort_unstable_by_key(|query| query.key);
     let select_queries = |block: &StoredBlock| {
@@ -245,10 +261,12 @@ fn collect_dense_candidates(
         false => vec![Default::default(); matches.len()],
     };
     for (block, filter) in matches.iter().zip(filters) {
-        let header = &block.header;
-        probe_filter(select_queries(block), header.dense_range, &filter, |query| {
-            candidates.push(query.create_candidate(header.block))
-        });
+        candidates.probe_block(
+            &block.header,
+            select_queries(block),
+            block.header.dense_range,
+            &filter,
+        );
     }
     Ok(())
 }

@@ -9,10 +9,11 @@ use super::filter::Filter;
 use super::page::IndexPage;
 use super::run::{Run, select_entries};
 use crate::StorageError;
+use crate::history::candidates::{Candidate, CandidateList};
 use crate::history::container::{ContainerReader, Extent};
 use crate::history::files::{BlockRange, FileKind, ShardFiles};
 use crate::history::key::{IndexEntry, KeyRange};
-use crate::history::query::{Candidate, Query, QueryList};
+use crate::history::query::{Query, QueryList};
 
 pub(in crate::history) struct RunReader<'a> {
     run: &'a Run,
@@ -56,7 +57,7 @@ impl<'a> RunReader<'a> {
     pub fn collect_candidates(
         &self,
         list: &QueryList,
-        candidates: &mut Vec<Candidate>,
+        candidates: &mut CandidateList,
     ) -> Result<(), StorageError> {
         self.load_filters(list.get_queries())?;
         let mut matches = self.run.select_matches(list.get_queries());
@@ -79,8 +80,9 @@ impl<'a> RunReader<'a> {
             let page = self.parse_page(page)?;
             for &(_, Query { key, hash, position }, is_unique) in groups[index] {
                 let position = is_unique.then_some(position);
-                let blocks = page.find_entries(key).map(IndexEntry::get_block);
-                candidates.extend(blocks.map(|block| Candidate { block, hash, position }));
+                for block in page.find_entries(key).map(IndexEntry::get_block) {
+                    candidates.push_candidate(Candidate { block, hash: Some(hash), position });
+                }
             }
             Ok(())
         })

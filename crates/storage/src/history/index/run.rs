@@ -176,9 +176,10 @@ impl Run {
             if count > 0 {
                 visit(index, &queries[..count]);
             }
-            // The last key may continue in the next partition.
+            // The last key may continue in the next partition. All its queries have matched here,
+            // and two of them show that it is not unique.
             let kept_count = queries[..count].iter().rev().take_while(|it| it.key == keys.last);
-            queries = &queries[count - kept_count.count()..];
+            queries = &queries[count - kept_count.take(2).count()..];
             index += 1;
         }
     }
