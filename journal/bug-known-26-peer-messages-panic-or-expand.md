@@ -17,6 +17,7 @@ Status: partly fixed
 `batch_takes_at_least_one_byte_per_operation` are in `protocol/tests/codecs.rs`. The bug has no script.
 
 **Wrong guess.** A first fix bounded the operations and legs of every entry. Its test showed that the current format cannot expand as assumed.
+Dropping messages also hid the planted bug of a restarted voter, which the simulator had detected through the panic. So simulations panic on a dropped message, which also shows that correct members send none.
 
 **Cost.** A follower decodes each Raft entry and snapshot twice. Not measured.
 

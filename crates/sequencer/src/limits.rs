@@ -58,6 +58,8 @@ pub struct SequencerLimits {
     /// Entries between two snapshots on a voter's disk.
     pub snapshot_entry_count: usize,
     pub log_segment_bytes: u64,
+    /// For simulations. Their members are all correct, so a message that contradicts a log shows a bug.
+    pub panics_on_invalid_raft_message: bool,
     /// A planted bug: a restarted voter trusts its disk and resumes under its former Raft ID. Turn
     /// it on only to show that a simulation detects it. See `journal/voter-recovery.md`.
     #[cfg(feature = "planted-bugs")]
@@ -88,6 +90,7 @@ impl Default for SequencerLimits {
             retained_entry_count: 64,
             snapshot_entry_count: 512,
             log_segment_bytes: 1 << 20,
+            panics_on_invalid_raft_message: false,
             #[cfg(feature = "planted-bugs")]
             restarted_voter_votes_at_once: false,
         }

@@ -137,6 +137,7 @@ impl Machine {
         }
         self.is_powered = true;
         let boot_nonce = self.random.draw_u64();
+        self.limits.sequencer.panics_on_invalid_raft_message = true;
         let (genesis, limits) = (self.genesis.clone(), self.limits.clone());
         self.limits.sequencer.max_rules_version = RulesVersion::LATEST;
         let options = NodeOptions {

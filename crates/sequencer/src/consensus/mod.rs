@@ -246,7 +246,8 @@ impl RaftMember {
         }
         if let Err(reason) = validation::check_message(&self.node.raft, &message) {
             let message_type = message.msg_type;
-            return tracing::warn!(sender = %sender.node, ?message_type, reason, "dropped a Raft message");
+            assert!(!context.limits.panics_on_invalid_raft_message, "{message_type:?}: {reason}");
+            return tracing::error!(sender = %sender.node, ?message_type, reason, "dropped a Raft message");
         }
         self.links.record_message(context.now, sender, message.msg_type);
         self.clocks.record_sample(context.now, sender.node, unix_micros);

@@ -26,7 +26,7 @@ pub(super) fn check_message(
         // raft-rs uses only the term of a former leader's message.
         MsgAppend | MsgHeartbeat | MsgSnapshot if term < raft.term => Ok(()),
         MsgAppend => check_append(raft, message),
-        MsgHeartbeat => require(message.commit <= last_index, "commit must be in the log"),
+        MsgHeartbeat => require(message.commit <= last_index, "commit is out of range"),
         MsgSnapshot => check_snapshot(raft, message),
         MsgAppendResponse if raft.state == StateRole::Leader && term == raft.term => {
             require(message.request_snapshot == 0, "no member requests a snapshot")?;

@@ -34,7 +34,7 @@ fn draw_genesis(random: &mut StdRng) -> ClusterConfig {
 }
 
 fn draw_limits(random: &mut StdRng) -> SequencerLimits {
-    let mut limits = SequencerLimits::default();
+    let mut limits = SequencerLimits { panics_on_invalid_raft_message: true, ..Default::default() };
     if random.random_bool(0.8) {
         limits.election_timeout = from_millis(random.random_range(150..400));
         limits.heartbeat_interval = limits.election_timeout / 3;
