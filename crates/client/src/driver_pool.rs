@@ -10,7 +10,7 @@ use std::thread::available_parallelism;
 
 use mergeledger_transport::Endpoint;
 use mergeledger_types::{BlockNumber, Role};
-use tokio::{runtime, time::Instant};
+use tokio::{runtime, sync::SetOnce, time::Instant};
 
 use crate::core::{CallerId, ClientCore};
 use crate::driver::Driver;
@@ -31,6 +31,9 @@ pub struct DriverPool {
     sample_cost: AtomicUsize,
     sample_start_time: Mutex<Instant>,
     is_closed: AtomicBool,
+    close_signal: SetOnce<()>,
+    /// The newest block that a call has returned, other than in an outcome or a replica's answer.
+    recorded_block: Mutex<Option<BlockNumber>>,
     /// Of the submission lease, for drivers that are spawned later.
     lease_expiry_time: Mutex<Option<Instant>>,
     runtime: runtime::Handle,
@@ -51,6 +54,8 @@ impl DriverPool {
             sample_cost: AtomicUsize::new(0),
             sample_start_time: Mutex::new(Instant::now()),
             is_closed: AtomicBool::new(false),
+            close_signal: SetOnce::new(),
+            recorded_block: Mutex::new(None),
             lease_expiry_time: Mutex::new(None),
             runtime: runtime::Handle::current(),
             endpoint,
@@ -87,10 +92,17 @@ impl DriverPool {
         first_block.max(self.get_newest_block_of_further_drivers())
     }
 
-    /// The first driver, which serves reads, may not have seen this block.
+    /// Includes [`Self::record_block`]. The first driver, which serves reads, may not have seen this block.
     pub fn get_newest_block_of_further_drivers(&self) -> Option<BlockNumber> {
         let drivers = self.iter_drivers().skip(1);
-        drivers.filter_map(|driver| driver.read_core(ClientCore::get_newest_block)).max()
+        let block =
+            drivers.filter_map(|driver| driver.read_core(ClientCore::get_newest_block)).max();
+        block.max(*self.recorded_block.lock().expect("no holder panics"))
+    }
+
+    pub fn record_block(&self, block: BlockNumber) {
+        let mut recorded_block = self.recorded_block.lock().expect("no holder panics");
+        *recorded_block = recorded_block.max(Some(block));
     }
 
     pub fn get_statistics(&self) -> ClientStatistics {
@@ -120,6 +132,11 @@ impl DriverPool {
     pub fn close(&self) {
         self.is_closed.swap(true, Ordering::AcqRel);
         self.iter_drivers().for_each(Driver::close);
+        _ = self.close_signal.set(());
+    }
+
+    pub async fn wait_until_closed(&self) {
+        self.close_signal.wait().await;
     }
 
     fn iter_drivers(&self) -> impl Iterator<Item = &Arc<Driver>> {

@@ -47,8 +47,11 @@ pub struct IndexPage<T> {
 }
 
 /// Each read waits until the index is complete through `min_block`, by default the current block.
+/// Unless its period ends earlier, it also waits for [`Client::get_newest_block`]. The index's block
+/// then counts as seen by the client.
 pub struct IndexClient {
     client: Client,
+    waits_for_newest_block: bool,
     wait_time: Duration,
     lineage: OnceCell<Lineage>,
     connection_permits: Semaphore,
@@ -61,11 +64,18 @@ impl IndexClient {
     pub fn new(client: Client, wait_time: Duration) -> Self {
         Self {
             client,
+            waits_for_newest_block: true,
             wait_time,
             lineage: OnceCell::new(),
             connection_permits: Semaphore::new(MAX_CONNECTION_COUNT),
             idle_connections: Mutex::default(),
         }
+    }
+
+    /// Makes each read wait for its `min_block` only, so it may be older than a block that the client
+    /// has seen. For a proxy, whose callers each track their own newest block.
+    pub fn with_independent_reads(self) -> Self {
+        Self { waits_for_newest_block: false, ..self }
     }
 
     /// Like [`Client::get_lineage`], but asks the cluster only once.
@@ -144,14 +154,21 @@ impl IndexClient {
         }
         let address = config.find_indexer_address().ok_or(IndexError::NotConfigured)?.to_owned();
         let min_block = match min_block {
+            Some(block) if self.waits_for_newest_block => {
+                let newest_block = self.client.get_newest_block().unwrap_or_default();
+                block.max(newest_block.min(period.last_block.unwrap_or(newest_block)))
+            }
             Some(block) => block,
-            None => self.client.get_current_block().await?,
+            None => self.client.fetch_current_block().await?,
         };
         let (lineage, wait_time) = (self.get_lineage().await?, self.wait_time);
         let request = encode(&IndexRequest { lineage, min_block, wait_time, period, query });
         let time_limit = wait_time.saturating_add(self.client.get_timeout());
-        let message = match timeout(time_limit, self.send_request(&address, &request)).await {
-            Ok(Ok(response)) => return Ok(response?),
+        let exchange = timeout(time_limit, self.send_request(&address, &request));
+        let message = match self.client.run_until_closed(exchange).await? {
+            Ok(Ok(response)) => {
+                return Ok(response.inspect(|(block, _)| self.client.record_block(*block))?);
+            }
             Ok(Err(error)) => error.to_string(),
             Err(_) => format!("no answer within {time_limit:?}"),
         };

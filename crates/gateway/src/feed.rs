@@ -39,7 +39,7 @@ pub(crate) struct FeedResponse {
     operations: Vec<PaymentResponse>,
     /// Valid on every gateway, at any later time.
     next_cursor: String,
-    /// This page and the earlier ones hold every operation through this block.
+    /// This page and the earlier ones hold every operation through this block, which exists.
     block: u64,
 }
 
@@ -85,9 +85,11 @@ pub(crate) async fn read_feed(
     let reservation = gateway.feed_budget.reserve_page(limit).await?;
     let page = client.read_feed_page(position, limit as usize, Duration::ZERO).await?;
     let FeedPosition { block, shard, index } = page.next_position;
+    // The position stays at a `from_block` that does not exist yet.
+    let complete_block = block.saturating_sub(1).min(client.get_newest_block().unwrap_or_default());
     Ok(reservation.create_response(FeedResponse {
         operations: page.operations.iter().map(PaymentResponse::from).collect(),
         next_cursor: format_cursor(lineage, &[block.0, shard.0.into(), index.into()]),
-        block: block.saturating_sub(1).0,
+        block: complete_block.0,
     }))
 }

@@ -62,6 +62,18 @@ fn pages_of_any_size_equal_the_export() {
 }
 
 #[test]
+fn page_from_a_future_block_reports_an_existing_block() {
+    let cluster = TestCluster::start("--nodes 1 --shards 6");
+    let http = HttpClient::new(&cluster, 0);
+    let get_block = |path: &str| http.get_path(path).expect_status(200)["block"].as_u64().unwrap();
+    let path = format!("/v1/feed?from_block={}", get_block("/v1/accounts?ids=1") + 10);
+    let cursor = http.get_path(&path).expect_status(200)["next_cursor"].take();
+    for path in [path, format!("/v1/feed?cursor={}", cursor.as_str().unwrap())] {
+        assert!(get_block(&path) <= get_block("/v1/accounts?ids=1"), "{path}");
+    }
+}
+
+#[test]
 fn invalid_feed_parameters_are_rejected() {
     let cluster = TestCluster::start("--nodes 1 --shards 6");
     let http = HttpClient::new(&cluster, 0);

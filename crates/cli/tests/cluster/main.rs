@@ -33,6 +33,7 @@ mod replay_chains;
 mod request_checks;
 mod resources;
 mod scrub;
+mod session_reads;
 mod settlements;
 mod statements;
 mod status;

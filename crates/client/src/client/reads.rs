@@ -103,15 +103,41 @@ impl Client {
         crate::audit::run_audit(self).await
     }
 
-    /// Returns a block that includes every commit that any client saw before the call.
+    /// Returns a block that includes every commit that any client saw before the call. No later read
+    /// of this client is older.
     pub async fn get_current_block(&self) -> Result<BlockNumber, ClientError> {
+        self.fetch_current_block().await.inspect(|&block| self.record_block(block))
+    }
+
+    /// For calls that do not return the block. After them, a first default read is still current.
+    pub(crate) async fn fetch_current_block(&self) -> Result<BlockNumber, ClientError> {
         match self.send_request(Request::GetCurrentBlock).await? {
             Response::CurrentBlock(block) => Ok(block),
             _ => Err(ClientError::UnexpectedResponse),
         }
     }
 
-    /// A read reflects the outcomes that any driver has reported.
+    /// Makes `block`, which must have been cut, the minimum of every later read.
+    pub(crate) fn record_block(&self, block: BlockNumber) {
+        self.handle.drivers.record_block(block);
+    }
+
+    /// Gives `call`, which does not pass through a driver, the behavior of any call in a closed client.
+    pub(crate) async fn run_until_closed<T>(
+        &self,
+        call: impl Future<Output = T>,
+    ) -> Result<T, ClientError> {
+        if self.capacity.is_closed() {
+            return Err(ClientError::Closed);
+        }
+        tokio::select! {
+            biased;
+            () = self.handle.drivers.wait_until_closed() => Err(ClientError::Closed),
+            value = call => Ok(value),
+        }
+    }
+
+    /// A read reflects the outcomes that any driver has reported, and each recorded block.
     fn include_further_drivers(&self, consistency: Consistency) -> Consistency {
         let block = self.handle.drivers.get_newest_block_of_further_drivers();
         consistency.get_minimum_block(block).map_or(consistency, Consistency::AtLeast)
