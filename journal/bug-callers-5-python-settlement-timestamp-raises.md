@@ -1,11 +1,15 @@
 # callers-5: Python's `Payment.timestamp` raises `KeyError` for each settlement of `list_settlements`
 
-Status: not reached
+Status: fixed
 
 **Found by** the tester `callers`, a model acting as a tester.
 
-**How it shows.** Python reads `timestamp` of a settlement from `list_settlements`: it raises `KeyError`.
+**How it showed.** `list_settlements(id).settlements[0].timestamp` raised `KeyError`.
 
-**Suspected cause,** from reading the code. `SettlementListResponse::from` (`crates/schema/src/response/settlement.rs`) uses `PaymentResponse::new`, which has no timestamp. `clients/python/src/mergeledger/results.py` requires the field.
+**Cause.** The listing was the only reply with stored operations that omitted their block's time.
 
-**Test.** [`test_listed_settlement_has_a_timestamp`](../tests/known_bugs/test_python_client.py), an expected failure.
+**Fix.** The gateway and `payment settlements` read the time of each settlement, 256 at once.
+
+**Test.** `test_listed_settlement_has_its_timestamp`. The script fails on be566a7 and passes now.
+
+**Cost.** A listing makes one more query per settlement.

@@ -4,17 +4,19 @@ use axum::Json;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Extension, Path, Query, State};
 use axum::http::StatusCode;
+use axum::response::Response;
 use mergeledger_client::Consistency;
 use mergeledger_schema::request::{AccountPatch, parse_account_patch, parse_new_account};
 use mergeledger_schema::response::{
     AccountListResponse, AccountResponse, AssetResponse, ResultResponse,
 };
 use mergeledger_schema::{FieldError, parse_account_id};
-use mergeledger_types::{AccountId, Body};
+use mergeledger_types::AccountId;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::body::RequestText;
+use crate::keyless_creation::submit_keyless_creation;
 use crate::limits::MAX_READ_ACCOUNT_COUNT;
 use crate::openapi::{LookupProblems, NewAccountRequest, WriteProblems};
 use crate::reads::{ReadConsistency, ReadParameters};
@@ -24,7 +26,7 @@ use crate::{SharedGateway, problem::Problem};
 
 /// Create an account
 ///
-/// Without `Idempotency-Key`, a retry after a lost reply is refused as `account_exists`.
+/// Without `Idempotency-Key`, the content is the key: a request with the same values is a repeat.
 #[utoipa::path(
     post,
     path = "/v1/accounts",
@@ -38,25 +40,29 @@ use crate::{SharedGateway, problem::Problem};
     )
 )]
 pub(crate) async fn create_account(
+    State(gateway): State<SharedGateway>,
     Extension(caller): Extension<Caller>,
     key: IdempotencyKey,
     request: RequestText,
 ) -> SubmitResponse {
     let body = parse_new_account(&request.text)?;
-    submit_operation(&caller, key.unwrap_or_generate(), body).await
+    match key.0 {
+        Some(id) => submit_operation(&caller, id, body).await,
+        None => submit_keyless_creation(&gateway.client, &caller, body).await,
+    }
 }
 
 /// Change an account's limits or freezes
 ///
-/// The change governs the block that the reply names, and every later one. Lifting a freeze needs
-/// `Idempotency-Key`, so that a retry cannot undo a later freeze.
+/// The change governs the block that the reply names, and every later one. It needs
+/// `Idempotency-Key`, so that a retry cannot undo a later change.
 #[utoipa::path(
     patch,
     path = "/v1/accounts/{id}",
     tag = "accounts",
     params(
         ("id" = String, Path),
-        ("Idempotency-Key" = Option<String>, Header, nullable = false, min_length = 1, max_length = 255)
+        ("Idempotency-Key" = String, Header, min_length = 1, max_length = 255)
     ),
     request_body = AccountPatch,
     responses((status = OK, description = "Committed", body = ResultResponse), WriteProblems)
@@ -68,15 +74,7 @@ pub(crate) async fn update_account(
     request: RequestText,
 ) -> SubmitResponse {
     let body = parse_account_patch(&request.text, parse_account_field("id", &path?)?)?;
-    let id = match body {
-        Body::UpdateAccount { patch, .. }
-            if [patch.debits_frozen, patch.credits_frozen].contains(&Some(false)) =>
-        {
-            key.require_key("undo a later freeze")?
-        }
-        _ => key.unwrap_or_generate(),
-    };
-    submit_operation(&caller, id, body).await
+    submit_operation(&caller, key.require_key("undo a later change")?, body).await
 }
 
 /// Get an account
@@ -132,7 +130,7 @@ pub(crate) async fn list_accounts(
     State(gateway): State<SharedGateway>,
     query: Result<Query<ListParameters>, QueryRejection>,
     ReadConsistency(consistency): ReadConsistency,
-) -> Result<Json<AccountListResponse>, Problem> {
+) -> Result<Response, Problem> {
     let query = query?;
     if query.ids.split(',').count() > MAX_READ_ACCOUNT_COUNT {
         return Err(Problem::from_exceeded_limit(MAX_READ_ACCOUNT_COUNT, "account IDs"));
@@ -140,7 +138,11 @@ pub(crate) async fn list_accounts(
     let ids = query.ids.split(',').map(|text| parse_account_field("ids", text));
     let ids = ids.collect::<Result<Vec<_>, _>>()?;
     let answer = gateway.client.read_accounts(&ids, consistency).await?;
-    Ok(Json(AccountListResponse::new(&ids, &answer.accounts, answer.block)))
+    gateway.list_budget.create_response(AccountListResponse::new(
+        &ids,
+        &answer.accounts,
+        answer.block,
+    ))
 }
 
 #[derive(Serialize, ToSchema)]

@@ -1,25 +1,22 @@
 //! `POST /v1/operations`: many operations in one request.
 
-use std::{fmt, marker::PhantomData};
-
-use axum::Json;
 use axum::extract::Extension;
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use mergeledger_client::SubmitResult;
 use mergeledger_schema::FieldError;
 use mergeledger_schema::request::{Envelope, ValidTransfer};
 use mergeledger_schema::response::ResultResponse;
 use mergeledger_types::{Operation, OperationTable, Role};
-use serde::de::{Deserializer, IgnoredAny, SeqAccess, Visitor};
-use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
 use crate::authentication::require_role;
+use crate::batch_body::{BatchRequest, parse_request};
 use crate::body::RequestText;
 use crate::body_budget::MemoryPermit;
-use crate::limits::{MAX_BATCH_BODY_BYTES, MAX_BATCH_OPERATION_COUNT};
-use crate::openapi::{OperationRequest, WriteProblems};
+use crate::limits::{BODY_TIMEOUT, MAX_BATCH_BODY_BYTES, MAX_SINGLE_BODY_BYTES};
+use crate::openapi::WriteProblems;
+use crate::page_budget::create_json_response;
+use crate::tasks::join_task;
 use crate::{problem::Problem, token_cache::Caller};
 
 /// A longer body is converted on a blocking thread, so that it delays no other request. This much
@@ -28,17 +25,11 @@ const MAX_INLINE_BODY_BYTES: usize = 256 << 10;
 
 /// Until the reply is encoded, an operation holds about this much memory, however short its JSON is.
 const OPERATION_BYTES: usize = 512;
+/// The same for each leg after an operation's first.
+const EXTRA_LEG_BYTES: usize = 64;
 
-#[derive(Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-struct BatchRequest<'a> {
-    /// Unordered: await an account's creation or funding before using it.
-    #[serde(borrow, deserialize_with = "parse_bounded_list")]
-    #[schema(value_type = Vec<OperationRequest>, max_items = 100_000)]
-    operations: Vec<&'a RawValue>,
-}
-
-#[derive(Serialize, ToSchema)]
+#[derive(ToSchema)]
+#[expect(dead_code, reason = "it describes the JSON that `format_results` writes")]
 struct BatchResponse {
     /// In request order.
     results: Vec<ResultResponse>,
@@ -61,186 +52,209 @@ pub(crate) async fn submit_operations(
 ) -> Result<Response, Problem> {
     let is_large = text.len() > MAX_INLINE_BODY_BYTES;
     let convert_text = move || {
-        if let Some((operations, entries)) = parse_valid_transfers(&text, caller.role) {
-            reserve_operations(&mut memory_permit, entries.len(), text.len())?;
-            return Ok(((operations, entries), memory_permit));
-        }
-        let request = parse_request(&text)?;
-        reserve_operations(&mut memory_permit, request.operations.len(), text.len())?;
-        parse_operations(&request, caller.role).map(|batch| (batch, memory_permit))
+        let mut memory = BatchMemory { permit: &mut memory_permit, body_bytes: text.len() };
+        let batch = parse_operations(&parse_request(&text)?, caller.role, &mut memory);
+        batch.map(|batch| (batch, memory_permit))
     };
-    let ((operations, entries), _permit) = run_conversion(is_large, convert_text).await?;
+    let ((operations, entries), mut permit) = run_conversion(is_large, convert_text).await?;
     let results = caller.pacer.submit_batch(&caller.client, operations).await;
     let is_large = is_large || entries.len() > MAX_INLINE_BODY_BYTES / 100;
-    Ok(run_conversion(is_large, move || format_results(entries, results)).await)
+    let json = run_conversion(is_large, move || format_results(entries, results)).await;
+    permit.shrink_to(json.len());
+    Ok(create_json_response(json, permit, BODY_TIMEOUT))
 }
 
 async fn run_conversion<T: Send + 'static>(
     is_large: bool,
     convert: impl FnOnce() -> T + Send + 'static,
 ) -> T {
-    if !is_large {
-        return convert();
-    }
-    match tokio::task::spawn_blocking(convert).await {
-        Ok(value) => value,
-        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-        // The runtime is shutting down, and drops this task too.
-        Err(_) => std::future::pending().await,
-    }
+    if is_large { join_task(tokio::task::spawn_blocking(convert)).await } else { convert() }
 }
 
-/// One position of the request. Positions without an error are submitted, in order.
-struct Entry {
-    id: Option<String>,
-    error: Option<Box<FieldError>>,
+/// One position of the request.
+enum Entry {
+    /// These positions have the batch's results, in order.
+    Submitted {
+        id: String,
+    },
+    Invalid {
+        result_json: Box<[u8]>,
+    },
 }
 
-fn parse_request(json: &str) -> Result<BatchRequest<'_>, Problem> {
-    let request: BatchRequest = serde_json::from_str(json).map_err(|error| {
-        Problem::from_invalid_request(format!(r#"expected {{"operations": [...]}}: {error}"#))
-    })?;
-    if request.operations.len() > MAX_BATCH_OPERATION_COUNT {
-        return Err(Problem::from_exceeded_limit(MAX_BATCH_OPERATION_COUNT, "operations"));
-    }
-    Ok(request)
-}
-
-/// The operations replace the body, for which `permit` already holds `body_bytes`.
-fn reserve_operations(
-    permit: &mut MemoryPermit,
-    operation_count: usize,
+/// The parsed batch replaces the body, so it first uses what `permit` holds for that.
+struct BatchMemory<'a> {
+    permit: &'a mut MemoryPermit,
+    /// The part that is still unused.
     body_bytes: usize,
-) -> Result<(), Problem> {
-    match (operation_count * OPERATION_BYTES).checked_sub(body_bytes) {
-        Some(byte_count) => permit.reserve_bytes(byte_count),
-        None => Ok(()),
+}
+
+impl BatchMemory<'_> {
+    fn reserve_bytes(&mut self, byte_count: usize) -> Result<(), Problem> {
+        let reused_bytes = byte_count.min(self.body_bytes);
+        self.body_bytes -= reused_bytes;
+        match byte_count - reused_bytes {
+            0 => Ok(()),
+            missing_bytes => self.permit.reserve_bytes(missing_bytes),
+        }
     }
 }
 
 fn parse_operations(
     request: &BatchRequest<'_>,
     role: Role,
+    memory: &mut BatchMemory,
 ) -> Result<(OperationTable, Vec<Entry>), Problem> {
+    memory.reserve_bytes(request.operations.len() * OPERATION_BYTES)?;
     let mut operations = OperationTable::default();
     operations.reserve_rows(request.operations.len());
     let mut entries = Vec::with_capacity(request.operations.len());
     for (index, json) in request.operations.iter().enumerate() {
-        let (id, operation) = parse_operation(json.get());
-        let error = match operation {
-            Ok(operation) => {
+        entries.push(match parse_operation(json.get()) {
+            Ok((id, operation)) => {
                 let required_role = operation.get_required_role();
                 if role < required_role {
                     require_role(role, required_role, &format!("operations[{index}]"))?;
                 }
+                let leg_count = operations.get_max_leg_count();
                 operations.push_operation(operation);
-                None
+                let extra_leg_count = operations.get_max_leg_count() - leg_count - 1;
+                memory.reserve_bytes(extra_leg_count * EXTRA_LEG_BYTES)?;
+                Entry::Submitted { id }
             }
-            Err(error) => Some(Box::new(error)),
-        };
-        entries.push(Entry { id, error });
+            Err((id, error)) => {
+                let mut result_json = Vec::new();
+                write_result(&mut result_json, &ResultResponse::from_error(id, error));
+                memory.reserve_bytes(result_json.len())?;
+                Entry::Invalid { result_json: result_json.as_slice().into() }
+            }
+        });
     }
     Ok((operations, entries))
 }
 
-/// Parses the common batch in one pass. Returns `None` if it has anything else to accept or report.
-fn parse_valid_transfers(json: &str, role: Role) -> Option<(OperationTable, Vec<Entry>)> {
-    #[derive(Deserialize)]
-    #[serde(deny_unknown_fields)]
-    struct TransferBatch<'a> {
-        #[serde(borrow, deserialize_with = "parse_bounded_list")]
-        operations: Vec<ValidTransfer<'a>>,
-    }
-
-    let transfers = serde_json::from_str::<TransferBatch>(json).ok()?.operations;
-    let is_forbidden = |transfer: &ValidTransfer| role < transfer.operation.get_required_role();
-    if transfers.len() > MAX_BATCH_OPERATION_COUNT || transfers.iter().any(is_forbidden) {
-        return None;
-    }
-    let mut operations = OperationTable::default();
-    operations.reserve_rows(transfers.len());
-    let mut entries = Vec::with_capacity(transfers.len());
-    for ValidTransfer { id_text, operation } in transfers {
-        operations.push_operation(operation);
-        entries.push(Entry { id: Some(id_text.to_owned()), error: None });
-    }
-    Some((operations, entries))
-}
-
 /// Also returns the caller's ID string, which an invalid operation may have too.
-fn parse_operation(json: &str) -> (Option<String>, Result<Operation, FieldError>) {
-    match Envelope::parse_json(json) {
-        Ok(envelope) => {
-            let operation = envelope
-                .parse_id()
-                .and_then(|id| Ok(Operation { id, body: envelope.parse_body(None)? }));
-            (envelope.id.map(String::from), operation)
-        }
-        Err(error) => (None, Err(error)),
+fn parse_operation(json: &str) -> Result<(String, Operation), (Option<String>, FieldError)> {
+    // A parser's lists and error messages take a multiple of its input.
+    if json.len() > MAX_SINGLE_BODY_BYTES {
+        let message = format!(
+            "expected an operation of at most {MAX_SINGLE_BODY_BYTES} bytes, got {}",
+            json.len()
+        );
+        return Err((None, FieldError::new(".", message)));
+    }
+    if let Ok(ValidTransfer { id_text, operation }) = serde_json::from_str(json) {
+        return Ok((id_text.to_owned(), operation));
+    }
+    let envelope = Envelope::parse_json(json).map_err(|error| (None, error))?;
+    let operation =
+        envelope.parse_id().and_then(|id| Ok(Operation { id, body: envelope.parse_body(None)? }));
+    let id = envelope.id.map(String::from);
+    match operation {
+        Ok(operation) => Ok((id.expect("a valid operation has an ID"), operation)),
+        Err(error) => Err((id, error)),
     }
 }
 
-fn format_results(entries: Vec<Entry>, results: Vec<SubmitResult>) -> Response {
-    let mut submitted = results.into_iter();
-    let convert_entry = |Entry { id, error }| match error {
-        Some(error) => ResultResponse::from_error(id, *error),
-        None => ResultResponse::new(id, &submitted.next().expect("each operation has a result")),
-    };
-    Json(BatchResponse { results: entries.into_iter().map(convert_entry).collect() })
-        .into_response()
-}
-
-/// Keeps one element more than the limit, so that `[1,1,...]` cannot allocate 8 times its length.
-fn parse_bounded_list<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
-    input: D,
-) -> Result<Vec<T>, D::Error> {
-    struct ListVisitor<T>(PhantomData<T>);
-
-    impl<'de, T: Deserialize<'de>> Visitor<'de> for ListVisitor<T> {
-        type Value = Vec<T>;
-
-        fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-            formatter.write_str("an array of operations")
+/// Frees each entry as it writes the result, so the two together stay within the batch's permit.
+fn format_results(entries: Vec<Entry>, results: Vec<SubmitResult>) -> Box<[u8]> {
+    let (mut json, mut results) = (br#"{"results":["#.to_vec(), results.iter());
+    for (index, entry) in entries.into_iter().enumerate() {
+        if index > 0 {
+            json.push(b',');
         }
-
-        fn visit_seq<A: SeqAccess<'de>>(self, mut input: A) -> Result<Self::Value, A::Error> {
-            let mut elements = Vec::new();
-            while elements.len() <= MAX_BATCH_OPERATION_COUNT {
-                match input.next_element()? {
-                    Some(element) => elements.push(element),
-                    None => return Ok(elements),
-                }
+        match entry {
+            Entry::Submitted { id } => {
+                let result = results.next().expect("each operation has a result");
+                write_result(&mut json, &ResultResponse::new(Some(id), result));
             }
-            while input.next_element::<IgnoredAny>()?.is_some() {}
-            Ok(elements)
+            Entry::Invalid { result_json } => json.extend_from_slice(&result_json),
         }
     }
+    json.extend_from_slice(b"]}");
+    json.into()
+}
 
-    input.deserialize_seq(ListVisitor(PhantomData))
+fn write_result(json: &mut Vec<u8>, result: &ResultResponse) {
+    serde_json::to_writer(json, result).expect("a result has string keys");
 }
 
 #[cfg(test)]
 mod tests {
     use axum::http::StatusCode;
+    use axum::response::IntoResponse;
+    use serde_json::{Value, json};
 
     use super::*;
+    use crate::body_budget::BodyBudgets;
+    use crate::limits::{MAX_BATCH_OPERATION_COUNT, MAX_PENDING_BATCH_BYTES};
+
+    fn create_permit() -> MemoryPermit {
+        MemoryPermit::new(BodyBudgets::new().select_pool(MAX_BATCH_BODY_BYTES, Role::Pay), [0; 32])
+    }
 
     fn parse_batch(json: &str, role: Role) -> Result<(OperationTable, Vec<Entry>), Problem> {
-        parse_operations(&parse_request(json)?, role)
+        let mut memory = BatchMemory { permit: &mut create_permit(), body_bytes: 0 };
+        parse_operations(&parse_request(json)?, role, &mut memory)
     }
 
     fn get_rejection_status(json: &str, role: Role) -> Option<StatusCode> {
         parse_batch(json, role).err().map(|problem| problem.into_response().status())
     }
 
+    /// Each valid operation gets the status `unknown`.
+    fn create_results(json: &str) -> Vec<Value> {
+        let (operations, entries) = parse_batch(json, Role::Admin).unwrap();
+        let reply = format_results(entries, vec![SubmitResult::Unknown; operations.len()]);
+        serde_json::from_slice::<Value>(&reply).unwrap()["results"].as_array().unwrap().clone()
+    }
+
     #[test]
     fn malformed_operation_is_invalid_alone() {
         let json = r#"{"operations": [7, {"id": "a", "type": "cancel"}, {"id": "b", "type": 3}]}"#;
-        let (operations, entries) = parse_batch(json, Role::Pay).unwrap();
-        assert_eq!(operations.len(), 1);
-        let actual: Vec<_> =
-            entries.iter().map(|entry| (entry.id.as_deref(), entry.error.is_some())).collect();
+        let results = create_results(json);
+        let actual: Vec<_> = results
+            .iter()
+            .map(|result| (result["id"].as_str(), result["status"] == "invalid"))
+            .collect();
         assert_eq!(actual, [(None, true), (Some("a"), false), (Some("b"), true)]);
+    }
+
+    #[test]
+    fn errors_do_not_grow_with_the_invalid_value() {
+        for text in [60_000, 1 << 20].map(|length| "\x7f".repeat(length)) {
+            let operations = json!([
+                {"id": "a", "type": "transfer", "legs": text},
+                {"id": "a", "type": "transfer", "legs": [text]},
+                {"id": "a", "type": "update_account", "account": 1, "debits_frozen": text},
+                {"id": "a", "type": text},
+                {"id": "a", "type": "cancel", &text: 1},
+                {"id": "a", "type": "cancel"},
+            ]);
+            let results = create_results(&json!({"operations": operations}).to_string());
+            for (index, result) in results.iter().enumerate() {
+                assert_eq!(result["status"], if index < 5 { "invalid" } else { "unknown" });
+                assert!(result.to_string().len() < 2048, "operations[{index}]");
+            }
+            for body in [json!(text), json!({"operations": text}), json!({&text: []})] {
+                let problem = parse_batch(&body.to_string(), Role::Pay).err().unwrap();
+                assert!(format!("{problem:?}").len() < 2048);
+            }
+        }
+    }
+
+    #[test]
+    fn error_messages_and_legs_are_reserved() {
+        let unknown_field = json!({"id": "a", "type": "cancel", "\x7f".repeat(64): 1});
+        let legs = json!({"id": "a", "type": "transfer", "legs": vec![[1, 2, 3, 1]; 16]});
+        for operation in [unknown_field, legs] {
+            let (json, mut permit) =
+                (json!({"operations": [operation]}).to_string(), create_permit());
+            permit.reserve_bytes(MAX_PENDING_BATCH_BYTES / 8 * 7 - 2 * OPERATION_BYTES).unwrap();
+            let mut memory = BatchMemory { permit: &mut permit, body_bytes: 0 };
+            let result = parse_operations(&parse_request(&json).unwrap(), Role::Pay, &mut memory);
+            assert_eq!(result.err().unwrap().get_code(), "overloaded", "{json}");
+        }
     }
 
     #[test]

@@ -76,16 +76,23 @@ impl MemoryPermit {
         pool.free_bytes = free_bytes;
         Ok(())
     }
+
+    /// Returns all but `max_bytes` to the pool.
+    pub fn shrink_to(&mut self, max_bytes: usize) {
+        let released_bytes = self.byte_count.saturating_sub(max_bytes);
+        self.byte_count -= released_bytes;
+        let mut pool = self.pool.lock().expect("no holder of the lock panics");
+        pool.free_bytes += released_bytes;
+        let held_bytes = pool.held_bytes.remove(&self.secret_hash).unwrap_or(0) - released_bytes;
+        if held_bytes > 0 {
+            pool.held_bytes.insert(self.secret_hash, held_bytes);
+        }
+    }
 }
 
 impl Drop for MemoryPermit {
     fn drop(&mut self) {
-        let mut pool = self.pool.lock().expect("no holder of the lock panics");
-        pool.free_bytes += self.byte_count;
-        let held_bytes = pool.held_bytes.remove(&self.secret_hash).unwrap_or(0) - self.byte_count;
-        if held_bytes > 0 {
-            pool.held_bytes.insert(self.secret_hash, held_bytes);
-        }
+        self.shrink_to(0);
     }
 }
 

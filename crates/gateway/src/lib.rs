@@ -6,9 +6,11 @@
 mod accounts;
 mod authentication;
 mod batch;
+mod batch_body;
 mod body;
 mod body_budget;
 mod feed;
+mod keyless_creation;
 mod lazy_gateway;
 pub mod limits;
 mod metrics;
@@ -23,6 +25,7 @@ mod reads;
 mod settlements;
 mod statements;
 mod submission;
+mod tasks;
 mod token;
 mod token_cache;
 
@@ -51,13 +54,15 @@ struct Gateway {
     body_budgets: BodyBudgets,
     feed_budget: PageBudget,
     index_budget: PageBudget,
+    list_budget: PageBudget,
     metrics: GatewayMetrics,
     index: IndexClient,
 }
 
 impl Gateway {
     fn new(client: Client, metrics: GatewayMetrics, node_core_count: Option<NonZeroUsize>) -> Self {
-        let index = IndexClient::new(client.clone(), limits::INDEX_WAIT_TIME);
+        let index =
+            IndexClient::new(client.clone(), limits::INDEX_WAIT_TIME).with_independent_reads();
         let tokens = TokenCache::new(client.clone(), node_core_count);
         Self {
             client,
@@ -65,6 +70,7 @@ impl Gateway {
             body_budgets: BodyBudgets::new(),
             feed_budget: PageBudget::new(),
             index_budget: PageBudget::new(),
+            list_budget: PageBudget::new(),
             metrics,
             index,
         }
@@ -81,6 +87,7 @@ fn create_connected_router(gateway: SharedGateway) -> Router {
     let parameters = Arc::new(QueryParameters::from_openapi(&document));
     let document = axum::body::Bytes::from(document.to_string());
     router
+        .route_layer(middleware::from_fn(tasks::detach_write))
         .route_layer(middleware::from_fn_with_state(parameters, check_query_parameters))
         .route_layer(middleware::from_fn_with_state(gateway.clone(), authenticate_request))
         .route("/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], document)))

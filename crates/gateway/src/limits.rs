@@ -8,7 +8,7 @@ pub const MAX_BATCH_OPERATION_COUNT: usize = 100_000;
 /// A longer body of a batch gets 413.
 pub const MAX_BATCH_BODY_BYTES: usize = 64 << 20;
 
-/// A longer body on any other route gets 413.
+/// A longer body on any other route gets 413, and a longer operation in a batch is invalid.
 pub const MAX_SINGLE_BODY_BYTES: usize = 64 << 10;
 
 /// More IDs in one read get 413. This many IDs of 20 digits fit into a 64 KiB request line.
@@ -24,7 +24,7 @@ pub const MAX_PENDING_SINGLE_BYTES: usize = 64 << 20;
 /// rate per core of the node. Their JSON and their execution then take about half of that core.
 pub const EXTRA_LEGS_PER_CORE_SECOND: f64 = 250_000.0;
 
-/// A body that takes longer to arrive gets 408. A page that takes longer to be read is truncated.
+/// A body that takes longer to arrive gets 408. A reply that takes longer to be read is truncated.
 pub const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A read waits for a `min_block` that is at most this far ahead of the ledger, and else gets 422.
@@ -42,7 +42,8 @@ pub const INDEX_WAIT_TIME: Duration = Duration::from_secs(10);
 /// A longer `wait` of the feed gets 400. Common proxies close a silent request after 30 s.
 pub const MAX_FEED_WAIT_SECONDS: u32 = 25;
 
-/// Bounds the pages of the feed that are being built or sent, and separately those of the index.
+/// Bounds the pages of the feed that are being built or sent, and separately those of the index, and
+/// the lists of accounts and settlements that are being sent.
 pub const MAX_PENDING_PAGE_BYTES: usize = 128 << 20;
 
 /// A request that waits longer for that memory gets 429.

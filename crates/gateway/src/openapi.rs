@@ -46,10 +46,12 @@ impl Modify for BearerScheme {
     }
 }
 
-/// The derive cannot see that the parser rejects unknown fields, because it uses `serde_ignored`.
+/// The derive cannot see that the parser rejects unknown fields, because it uses `serde_ignored` or a
+/// visitor.
 pub(crate) fn exclude_unknown_fields(document: &mut serde_json::Value) {
     for name in [
         AccountPatch::name(),
+        crate::batch_body::BatchRequest::name(),
         CaptureRequest::name(),
         LegRequest::name(),
         RefundLegRequest::name(),
@@ -80,10 +82,11 @@ pub(crate) fn add_parameter_patterns(document: &mut serde_json::Value) {
 type Responses = BTreeMap<String, RefOr<Response>>;
 
 fn describe_problems(specific_problems: &[(u16, &str)]) -> Responses {
-    const COMMON_PROBLEMS: [(u16, &str); 4] = [
+    const COMMON_PROBLEMS: [(u16, &str); 5] = [
         (400, "The request is invalid; nothing is stored"),
         (401, "The token is missing, unknown or revoked"),
         (413, "The request exceeds a limit"),
+        (429, "The gateway is overloaded; resend the request unchanged"),
         (503, "The cluster did not answer in time; resend the request unchanged"),
     ];
     let describe_problem = |&(status, description): &(u16, &str)| {
@@ -102,7 +105,6 @@ impl IntoResponses for WriteProblems {
             (403, "The token's role is too low; nothing is submitted"),
             (408, "The body did not arrive in time"),
             (422, "The ledger refused the operation, finally"),
-            (429, "The gateway is overloaded; resend the request unchanged"),
         ])
     }
 }

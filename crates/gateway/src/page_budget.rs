@@ -38,35 +38,61 @@ impl PageBudget {
         })?;
         Ok(PageReservation(result.expect("the semaphore is open")))
     }
+
+    /// For a list whose size is known only after its read. It is in memory by then, so it cannot wait.
+    pub fn create_response(&self, list: impl Serialize) -> Result<Response, Problem> {
+        let json = encode_page(list);
+        let reserve_json = || {
+            let byte_count = json.len().min(MAX_PENDING_PAGE_BYTES) as u32;
+            Arc::clone(&self.0).try_acquire_many_owned(byte_count).map_err(|_| {
+                let detail = format!("no memory for a reply of {} bytes", json.len());
+                Problem::new(StatusCode::TOO_MANY_REQUESTS, "overloaded", detail)
+            })
+        };
+        let permit = (json.len() > CHUNK_BYTES).then(reserve_json).transpose()?;
+        Ok(create_json_response(json, permit, BODY_TIMEOUT))
+    }
 }
 
 impl PageReservation {
-    /// The page stays reserved until its last chunk is sent. A caller that stops reading gets a
-    /// truncated body after `BODY_TIMEOUT`, so it cannot keep the memory from others.
     pub fn create_response(self, page: impl Serialize) -> Response {
-        let json = serde_json::to_vec(&page).expect("a page has string keys").into_boxed_slice();
-        let headers = [
-            (header::CONTENT_TYPE, HeaderValue::from_static("application/json")),
-            (header::CONTENT_LENGTH, json.len().into()),
-        ];
-        if json.len() <= CHUNK_BYTES {
-            return (headers, json).into_response();
-        }
-        (headers, self.create_chunked_body(json, BODY_TIMEOUT)).into_response()
+        self.send_json(encode_page(page), BODY_TIMEOUT)
     }
 
-    fn create_chunked_body(self, json: Box<[u8]>, send_timeout: Duration) -> Body {
+    fn send_json(self, json: Box<[u8]>, send_timeout: Duration) -> Response {
         let Self(mut permit) = self;
         drop(permit.split(permit.num_permits().saturating_sub(json.len())));
-        let (sender, mut receiver) = mpsc::channel::<Result<_, Infallible>>(1);
-        tokio::spawn(timeout(send_timeout, async move {
-            let _permit = permit;
-            for chunk in json.chunks(CHUNK_BYTES) {
-                let Ok(()) = sender.send(Ok(chunk.to_vec())).await else { return };
-            }
-        }));
-        Body::from_stream(stream::poll_fn(move |context| receiver.poll_recv(context)))
+        create_json_response(json, permit, send_timeout)
     }
+}
+
+fn encode_page(page: impl Serialize) -> Box<[u8]> {
+    serde_json::to_vec(&page).expect("a page has string keys").into_boxed_slice()
+}
+
+/// Keeps `permit` until the last chunk is sent. A caller that stops reading gets a truncated body
+/// after `send_timeout`, so it cannot keep the memory from others.
+pub(crate) fn create_json_response(
+    json: Box<[u8]>,
+    permit: impl Send + 'static,
+    send_timeout: Duration,
+) -> Response {
+    let headers = [
+        (header::CONTENT_TYPE, HeaderValue::from_static("application/json")),
+        (header::CONTENT_LENGTH, json.len().into()),
+    ];
+    if json.len() <= CHUNK_BYTES {
+        return (headers, json).into_response();
+    }
+    let (sender, mut receiver) = mpsc::channel::<Result<_, Infallible>>(1);
+    tokio::spawn(timeout(send_timeout, async move {
+        let _permit = permit;
+        for chunk in json.chunks(CHUNK_BYTES) {
+            let Ok(()) = sender.send(Ok(chunk.to_vec())).await else { return };
+        }
+    }));
+    let chunks = stream::poll_fn(move |context| receiver.poll_recv(context));
+    (headers, Body::from_stream(chunks)).into_response()
 }
 
 #[cfg(test)]
@@ -77,10 +103,18 @@ mod tests {
     async fn unread_body_holds_its_size_until_the_timeout() {
         let (budget, byte_count) = (PageBudget::new(), 1 << 20);
         let reservation = budget.reserve_page(1000).await.unwrap();
-        let _body =
-            reservation.create_chunked_body(vec![0; byte_count].into(), Duration::from_millis(10));
+        let _body = reservation.send_json(vec![0; byte_count].into(), Duration::from_millis(10));
         assert_eq!(budget.0.available_permits(), MAX_PENDING_PAGE_BYTES - byte_count);
         let acquire_all = budget.0.acquire_many(MAX_PENDING_PAGE_BYTES as u32);
         assert!(timeout(BODY_TIMEOUT, acquire_all).await.is_ok());
+    }
+
+    #[tokio::test]
+    async fn unread_lists_exhaust_the_budget_only_for_large_lists() {
+        let budget = PageBudget(Arc::new(Semaphore::new(5 * CHUNK_BYTES)));
+        let large_list = "x".repeat(3 * CHUNK_BYTES);
+        let _unread = budget.create_response(&large_list).unwrap();
+        assert_eq!(budget.create_response(&large_list).unwrap_err().get_code(), "overloaded");
+        assert!(budget.create_response("x").is_ok());
     }
 }

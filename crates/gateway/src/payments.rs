@@ -99,6 +99,8 @@ pub(crate) async fn get_payment(
 pub(crate) async fn cancel_payment(
     Extension(caller): Extension<Caller>,
     path: Result<Path<String>, PathRejection>,
+    // Only its memory permit is used.
+    _request: RequestText,
 ) -> SubmitResponse {
     submit_operation(&caller, parse_path_id(path)?, Body::Cancel).await
 }

@@ -2,13 +2,15 @@
 
 use axum::Json;
 use axum::extract::rejection::PathRejection;
-use axum::extract::{Extension, Path};
+use axum::extract::{Extension, Path, State};
 use axum::http::StatusCode;
+use axum::response::Response;
 use mergeledger_client::{SettlementError, SettlementRequest};
 use mergeledger_schema::FieldError;
 use mergeledger_schema::request::{CaptureRequest, RefundRequest, parse_capture, parse_refund};
 use mergeledger_schema::response::{SettlementListResponse, SettlementResponse};
 
+use crate::SharedGateway;
 use crate::body::RequestText;
 use crate::openapi::{SettlementListProblems, SettlementProblems};
 use crate::payments::parse_path_id;
@@ -87,12 +89,16 @@ pub(crate) async fn capture_payment(
     )
 )]
 pub(crate) async fn list_settlements(
+    State(gateway): State<SharedGateway>,
     Extension(caller): Extension<Caller>,
     path: Result<Path<String>, PathRejection>,
     ReadConsistency(consistency): ReadConsistency,
-) -> Result<Json<SettlementListResponse>, Problem> {
+) -> Result<Response, Problem> {
     match caller.client.read_settlements(parse_path_id(path)?.id, consistency).await {
-        Ok(state) => Ok(Json(SettlementListResponse::from(&state))),
+        Ok(state) => {
+            let list = SettlementListResponse::read_details(&caller.client, &state).await?;
+            gateway.list_budget.create_response(list)
+        }
         Err(SettlementError::Unknown(cause)) => Err(cause.into()),
         Err(error) => Err(convert_error(error)),
     }

@@ -4,7 +4,7 @@
 use axum::Json;
 use axum::extract::FromRequestParts;
 use axum::http::{StatusCode, request::Parts};
-use mergeledger_client::{SubmitResult, generate_payment_id};
+use mergeledger_client::SubmitResult;
 use mergeledger_schema::response::ResultResponse;
 use mergeledger_schema::{FieldError, OperationId};
 use mergeledger_types::{Body, Operation, Outcome, RefusalReason};
@@ -22,10 +22,6 @@ impl IdempotencyKey {
     pub fn require_key(self, retry_effect: &str) -> Result<OperationId, FieldError> {
         let format_message = || format!("missing header; without it, a retry could {retry_effect}");
         self.0.ok_or_else(|| FieldError::new(IDEMPOTENCY_KEY, format_message()))
-    }
-
-    pub fn unwrap_or_generate(self) -> OperationId {
-        self.0.unwrap_or_else(|| generate_payment_id().into())
     }
 }
 

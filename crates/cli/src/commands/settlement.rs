@@ -119,7 +119,8 @@ pub async fn print_settlements(
     }
     let mut sections = vec![table.to_string()];
     sections.extend(state.settlements.values().map(|stored| describe_settlement(client, stored)));
-    print_result(options, &SettlementListResponse::from(&state), sections.join("\n"))?;
+    let response = SettlementListResponse::read_details(client, &state).await?;
+    print_result(options, &response, sections.join("\n"))?;
     Ok(ExitStatus::Success)
 }
 

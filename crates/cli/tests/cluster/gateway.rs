@@ -118,7 +118,7 @@ fn invalid_operations_fail_alone_and_leave_their_ids_unused() {
 #[test]
 fn refused_payment_leaves_its_allowance_to_others() {
     let (cluster, http) = start_cluster();
-    http.send_request("PATCH /v1/accounts/1", None, json!({"debit_cap_per_block": 40}))
+    http.send_request("PATCH /v1/accounts/1", Some("cap"), json!({"debit_cap_per_block": 40}))
         .expect_status(200);
     let results = http.submit_operations(&[
         create_transfer("above-cap", &[(1, 2, 41)]),
@@ -137,18 +137,47 @@ fn refused_payment_leaves_its_allowance_to_others() {
 }
 
 #[test]
-fn resent_patch_does_not_undo_a_later_freeze() {
+fn resent_patch_does_not_undo_a_later_change() {
     let (_cluster, http) = start_cluster();
-    for field in ["debits_frozen", "credits_frozen"] {
-        let send_patch = |key, is_frozen| {
-            http.send_request("PATCH /v1/accounts/1", key, json!({field: is_frozen}))
+    for (field, first, second) in [
+        ("debits_frozen", json!(false), json!(true)),
+        ("credits_frozen", json!(false), json!(true)),
+        ("credits_frozen", json!(true), json!(false)),
+        ("floor", json!("-1000"), json!("0")),
+        ("ceiling", json!("2000"), json!("1000")),
+        ("debit_cap_per_block", json!(null), json!("5")),
+    ] {
+        let send_patch = |key: Option<&str>, value: &Value| {
+            http.send_request("PATCH /v1/accounts/1", key, json!({field: value}))
         };
-        send_patch(Some(field), false).expect_status(200);
-        send_patch(None, true).expect_status(200);
-        assert_eq!(send_patch(None, false).expect_status(400)["field"], "Idempotency-Key");
-        send_patch(Some(field), false).expect_status(200);
-        assert_eq!(http.get_path("/v1/accounts/1").body[field], true);
+        let [first_key, second_key] =
+            [1, 2].map(|index| format!("{field}-{first}-{index}").replace('"', ""));
+        send_patch(Some(&first_key), &first).expect_status(200);
+        send_patch(Some(&second_key), &second).expect_status(200);
+        assert_eq!(send_patch(None, &first).expect_status(400)["field"], "Idempotency-Key");
+        send_patch(Some(&first_key), &first).expect_status(200);
+        assert_eq!(http.get_path("/v1/accounts/1").body[field], second);
     }
+}
+
+#[test]
+fn resent_creation_without_a_key_reports_its_commit() {
+    let (cluster, http) = start_cluster();
+    let create_account = |body| http.send_request("POST /v1/accounts", None, body);
+    let first = create_account(json!({"id": 70, "asset": 1})).expect_status(201);
+    let repeat = HttpClient::new(&cluster, 1)
+        .send_request("POST /v1/accounts", None, json!({"id": "70", "asset": 1, "floor": 0}))
+        .expect_status(200);
+    assert_eq!((&repeat["block"], &repeat["replayed"]), (&first["block"], &json!(true)));
+    create_account(json!({"id": 70, "asset": 1, "reference": 9}))
+        .assert_problem(422, "account_exists");
+
+    // A refusal does not outlast its cause.
+    let body = json!({"id": 71, "asset": 77});
+    create_account(body.clone()).assert_problem(422, "asset_not_found");
+    cluster.run_json("asset create --id 77 --code LATE --scale 2");
+    create_account(body.clone()).expect_status(201);
+    create_account(body).expect_status(200);
 }
 
 #[test]
@@ -183,8 +212,11 @@ fn freeze_under_load_governs_the_block_that_its_reply_names() {
         let threads = [(); 8].map(|()| scope.spawn(send_payments));
         let freezer = scope.spawn(|| {
             wait_for_payments();
-            let reply =
-                http.send_request("PATCH /v1/accounts/1", None, json!({"debits_frozen": true}));
+            let reply = http.send_request(
+                "PATCH /v1/accounts/1",
+                Some("freeze"),
+                json!({"debits_frozen": true}),
+            );
             wait_for_payments();
             reply.expect_status(200)
         });

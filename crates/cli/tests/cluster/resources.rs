@@ -74,8 +74,8 @@ impl LimitedNode {
     #[track_caller]
     fn assert_others_are_served(&self) {
         let freeze = json!({"debits_frozen": true});
-        let http = HttpClient::new(&self.cluster, 0);
-        http.send_request("PATCH /v1/accounts/1", None, freeze).expect_status(200);
+        let (http, key) = (HttpClient::new(&self.cluster, 0), rand::random::<u64>().to_string());
+        http.send_request("PATCH /v1/accounts/1", Some(&key), freeze).expect_status(200);
         self.cluster.run_json("mint --to 1 --amount 1");
         let peak_kib = read_peak_resident_kib(self.process.get_id());
         assert!(peak_kib < MAX_RESIDENT_KIB, "the node used {peak_kib} KiB");
@@ -201,7 +201,7 @@ fn idle_connections_do_not_evict_the_first_request_of_a_valid_token() {
     let body = r#"{"debits_frozen": true}"#;
     let mut stream = node.http.send_bytes(&format!(
         "PATCH /v1/accounts/1 HTTP/1.1\r\nAuthorization: Bearer {}\r\nContent-Length: {}\r\n\
-         Expect: 100-continue\r\nConnection: close\r\n\r\n",
+         Idempotency-Key: freeze\r\nExpect: 100-continue\r\nConnection: close\r\n\r\n",
         node.http.token,
         body.len()
     ));

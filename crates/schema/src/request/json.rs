@@ -40,7 +40,7 @@ pub(super) fn parse_known_fields<T: DeserializeOwned>(json: &str) -> Result<T, F
 }
 
 pub(super) fn convert_error(path: &str, error: &serde_json::Error) -> FieldError {
-    let message = error.to_string();
+    let (path, message) = (shorten_text(path), shorten_text(&error.to_string()));
     if !error.is_data() {
         return FieldError::new(path, message);
     }
@@ -53,4 +53,14 @@ pub(super) fn convert_error(path: &str, error: &serde_json::Error) -> FieldError
         }
         _ => FieldError::new(path, message),
     }
+}
+
+/// serde quotes a whole value, and then names what it expected. So this removes the middle of `text`.
+fn shorten_text(text: &str) -> String {
+    const MAX_PART_BYTES: usize = 160;
+    if text.len() <= 2 * MAX_PART_BYTES {
+        return text.to_owned();
+    }
+    let head = &text[..text.floor_char_boundary(MAX_PART_BYTES)];
+    format!("{head}...{}", &text[text.ceil_char_boundary(text.len() - MAX_PART_BYTES)..])
 }

@@ -1,6 +1,7 @@
 //! The result of a refund or capture, and the settlements of a payment.
 
-use mergeledger_client::{Settlement, SettlementError, SettlementState};
+use futures_util::future::try_join_all;
+use mergeledger_client::{Client, ClientError, Settlement, SettlementError, SettlementState};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -69,15 +70,28 @@ pub struct PaymentLegResponse {
     pub remainder: Decimal<u64>,
 }
 
-impl From<&SettlementState> for SettlementListResponse {
-    fn from(state: &SettlementState) -> Self {
+impl SettlementListResponse {
+    /// Reads the time of each settlement's block.
+    pub async fn read_details(
+        client: &Client,
+        state: &SettlementState,
+    ) -> Result<Self, ClientError> {
+        const CONCURRENT_QUERY_COUNT: usize = 256;
         let legs = state.legs.iter().map(|leg| PaymentLegResponse {
             leg: LegResponse::from(&leg.leg),
             payer: Decimal(leg.payer.0),
             remainder: Decimal(leg.remainder),
         });
-        let settlements =
-            state.settlements.values().map(|stored| PaymentResponse::new(None, stored));
-        Self { legs: legs.collect(), settlements: settlements.collect(), block: state.block.0 }
+        let all_settlements = Vec::from_iter(state.settlements.values());
+        let mut settlements = Vec::with_capacity(all_settlements.len());
+        for chunk in all_settlements.chunks(CONCURRENT_QUERY_COUNT) {
+            let queries =
+                Vec::from_iter(chunk.iter().map(|stored| client.get_outcome_time(stored)));
+            for (stored, timestamp_micros) in chunk.iter().zip(try_join_all(queries).await?) {
+                settlements
+                    .push(PaymentResponse::new(None, stored).with_timestamp(timestamp_micros));
+            }
+        }
+        Ok(Self { legs: legs.collect(), settlements, block: state.block.0 })
     }
 }
