@@ -2,6 +2,7 @@
 
 mod access;
 mod account;
+mod host;
 mod ids;
 mod lineage;
 mod operation;
@@ -13,6 +14,7 @@ mod view;
 
 pub use access::{AuthenticationHook, Principal, Role};
 pub use account::{Account, AssetTotals, Limits, LimitsPatch, ShardSummary};
+pub use host::is_loopback_host;
 pub use ids::{AccountId, AssetId, BlockNumber, ClusterId, NodeId, PaymentId, ShardCount, ShardId};
 pub use lineage::Lineage;
 pub use operation::{

@@ -12,6 +12,7 @@ use hyper::{Method, Request, Response, StatusCode, Uri};
 use hyper_util::rt::TokioIo;
 use mergeledger_client::{ClientOptions, Credentials};
 use mergeledger_transport::{TlsConnector, create_https_connector};
+use mergeledger_types::is_loopback_host;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -34,6 +35,14 @@ pub struct HttpTargets {
 impl HttpTargets {
     /// HTTPS servers need a certificate from the authority of `credentials`.
     pub fn new(options: &HttpOptions, credentials: &Credentials) -> Result<Self, BenchError> {
+        let is_exposed = |url: &&Uri| {
+            url.scheme_str() != Some("https") && !url.host().is_some_and(is_loopback_host)
+        };
+        if let Some(url) = options.http_url.iter().find(is_exposed) {
+            return Err(BenchError::Usage(format!(
+                "--http-url {url} is not on loopback, so it needs https:// to protect the token"
+            )));
+        }
         let token = options.token.as_deref().unwrap_or_default().trim();
         let authorization = HeaderValue::try_from(format!("Bearer {token}"))
             .map_err(|_| BenchError::Usage("--token contains a control character".to_owned()))?;

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use mergeledger_types::is_loopback_host;
+use ureq::http::Uri;
 use ureq::tls::{RootCerts, TlsConfig};
 use ureq::{Agent, AsSendBody, SendBody};
 
@@ -23,16 +25,15 @@ impl Database {
             let message = format!("database {name:?} must consist of letters, digits and _");
             return Err(StoreError::ClickHouse(message));
         }
-        if !url.starts_with("http://") && !url.starts_with("https://") {
-            let message = "the URL must start with http:// or https://";
-            return Err(StoreError::ClickHouse(message.to_owned()));
-        }
+        check_url(url).map_err(StoreError::ClickHouse)?;
         // This fails only if the process already has a provider.
         #[expect(deprecated, reason = "ring builds with a C compiler alone")]
         let _ = rustls::crypto::ring::default_provider().install_default();
         let tls = TlsConfig::builder().root_certs(RootCerts::PlatformVerifier).build();
         let config =
             Agent::config_builder().tls_config(tls).http_status_as_error(false).proxy(None);
+        // A redirect could lead to plain HTTP.
+        let config = config.max_redirects(0);
         // The server closes an idle connection after 3 s.
         let config = config.max_idle_age(Duration::from_secs(1)).timeout_global(Some(timeout));
         Ok(Self { agent: config.build().into(), url: url.to_owned(), name: name.to_owned() })
@@ -106,5 +107,39 @@ impl Database {
         }
         let mut body = encode_insert(&self.qualify_table(table), &format_columns(table), rows);
         self.send_statement(SendBody::from_reader(&mut body)).map(drop)
+    }
+}
+
+/// The error does not quote `url`, which may have a password.
+fn check_url(url: &str) -> Result<(), String> {
+    let uri: Uri = url.parse().map_err(|error| format!("the URL is invalid: {error}"))?;
+    match uri.scheme_str() {
+        Some("https") => Ok(()),
+        Some("http") if uri.host().is_some_and(is_loopback_host) => Ok(()),
+        Some("http") => {
+            Err("the URL's host is not localhost or a loopback address, so http:// would \
+             send the password and all payments in clear; use https://, or a tunnel on this machine"
+                .to_owned())
+        }
+        _ => Err("the URL must start with http:// or https://".to_owned()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn plain_http_is_limited_to_loopback() {
+        // This opens no connection.
+        let find_error = |url: &str| Database::new(url, "index", Duration::ZERO).err();
+        for host in ["127.0.0.1:8123", "127.1.2.3", "localhost:8123", "[::1]:8123"] {
+            assert!(find_error(&format!("http://user:secret@{host}")).is_none(), "{host}");
+        }
+        for host in ["192.0.2.1", "[2001:db8::1]", "127.0.0.1.invalid", "localhost@index.invalid"] {
+            assert!(find_error(&format!("https://user:secret@{host}")).is_none(), "{host}");
+            let message = find_error(&format!("http://user:secret@{host}")).unwrap().to_string();
+            assert!(message.contains("use https://") && !message.contains("secret"), "{message}");
+        }
     }
 }
