@@ -1,12 +1,15 @@
 # clients-15: Python raises `ApiError` after a commit if the connection closes inside the reply's headers
 
-Status: not reached
+Status: fixed
 
-**Found by** the tester `clients`, a model acting as a tester. **Promise:** C9, C11.
+**Found by** the tester `clients`, a model acting as a tester. **Promises:** C9, C11.
 
-**How it shows.** A connection closes inside the reply's headers: the Python client raises `ApiError` for a committed payment.
+**How it showed.** A proxy passed 30 bytes of a reply. The payment committed, and the client raised `not_json`.
 
-**Suspected cause,** from reading the code. `http.client` takes the end of the stream as the end of the headers, so the reply is a 200 with an empty body. `_decode_response` in `_transport.py` treats
-every body that is not JSON as final.
+**Cause.** `http.client` takes the end of the stream as the end of the headers, so the reply was a 200 with an empty body, which the client treated as final.
 
-**Test.** [`test_reply_that_ends_within_its_headers_is_retried`](../tests/known_bugs/test_python_client.py), an expected failure.
+**Fix.** A reply that has neither a length, nor chunks, nor complete JSON counts as lost, and the request is resent. A settlement is `refused` only if the 422 has a `code`.
+
+**Tests.** `test_reply_that_ends_at_any_byte_is_retried` and `test_complete_reply_that_is_no_json_is_no_refusal`. The script fails on be566a7 and passes now.
+
+**Cost.** A proxy's error page without a length is retried until the timeout.

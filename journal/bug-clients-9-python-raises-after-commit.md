@@ -1,12 +1,15 @@
 # clients-9: The Python client raises `ApiError` for a committed payment whose ID is a `uuid.UUID` or an integer
 
-Status: not reached
+Status: fixed
 
-**Found by** the tester `clients`, a model acting as a tester. **Promise:** C11, C8.
+**Found by** the tester `clients`, a model acting as a tester. **Promises:** C11, C8.
 
-**How it shows.** A Python payment has a `uuid.UUID` or an integer as its ID: it commits, and the client raises `ApiError`.
+**How it showed.** `submit(Transfer(legs, id=uuid.uuid4()))` paid, and raised `wrong_result`.
 
-**Suspected cause,** from reading the code. `_encode_fields` in `operations.py` sends `str(id)`. `Client._split_batches` in `client.py` keeps the unconverted `operation.id`, and
-`_submit_until` compares it with the reply's string.
+**Cause.** The request had `str(id)`, but the reply's ID was compared with the unconverted value.
 
-**Test.** [`test_committed_payment_with_a_non_string_id_raises_no_error`](../tests/known_bugs/test_python_client.py), an expected failure.
+**Fix.** The client keeps the ID as it was sent, for every type of operation. A result's `id` is that string.
+
+**Tests.** `test_id_that_is_no_string_gets_its_result`, and `test_committed_payment_with_a_non_string_id_raises_no_error` on a real cluster. The script fails on be566a7 and passes now.
+
+**Cost.** None.

@@ -89,7 +89,6 @@ def test_process_forked_during_a_tls_handshake_does_not_hang():
                 check_promise(exit_code != -signal.SIGALRM, "a read with timeout=2 hung for 10 s")
 
 
-@pytest.mark.known_bug("clients-9")
 def test_committed_payment_with_a_non_string_id_raises_no_error():
     client = create_funded_client(start_local_cluster("--nodes", 1))
     for payment_id in [uuid.uuid4(), 5001]:
@@ -111,7 +110,6 @@ def test_repeated_refund_ignores_the_order_of_its_legs():
     check_promise(repeat.status == "committed", f"the repeat gave {repeat}")
 
 
-@pytest.mark.known_bug("clients-15")
 def test_reply_that_ends_within_its_headers_is_retried():
     cluster, is_truncated = start_local_cluster("--nodes", 1), threading.Event()
     direct_client = create_funded_client(cluster)
@@ -191,7 +189,6 @@ def test_close_account_finishes_after_a_refusal_and_an_unfreeze():
     check_promise(not all(reasons), f"without further credits, the reruns end with {reasons}")
 
 
-@pytest.mark.known_bug("callers-5")
 def test_listed_settlement_has_a_timestamp():
     client = create_funded_client(start_local_cluster("--nodes", 1))
     client.submit(Transfer([Leg(7, 8, 100, 1)], id="order"))

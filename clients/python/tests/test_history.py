@@ -50,3 +50,10 @@ def test_missing_indexer_is_not_retried(tmp_path):
             Client(manifest["nodes"][0]["http_url"], manifest["token"]).list_entries(1)
     finally:
         run_command("local", "stop", "--directory", tmp_path)
+
+
+def test_listed_settlement_has_its_timestamp(client, accounts):
+    payment = client.submit(Transfer([Leg(*accounts, 10, 1)]))
+    refunds = [client.refund_payment(payment.id, key=key, amount=1) for key in "ab"]
+    actual = [item.timestamp for item in client.list_settlements(payment.id).settlements]
+    assert actual == [client.get_payment(refund.id).timestamp for refund in refunds]

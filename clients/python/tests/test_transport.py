@@ -9,6 +9,7 @@ import ssl
 import threading
 import time
 import tomllib
+import uuid
 from unittest import mock
 
 import pytest
@@ -18,11 +19,14 @@ from mergeledger import ApiError, CertificateError, Client, Leg, Mint, Transfer
 
 @contextlib.contextmanager
 def run_server(replies, ssl_context=None):
-    """Answer each POST with the next (status, headers, body). Yield the server's address."""
+    """Answer each POST with the next (status, headers, body), or bytes. Yield the address."""
 
     class Handler(http.server.BaseHTTPRequestHandler):
         def do_POST(self):
             self.rfile.read(int(self.headers["Content-Length"]))
+            if isinstance(replies[0], bytes):
+                self.wfile.write(replies.pop(0))
+                return
             status, headers, body = replies.pop(0)
             self.send_response(status)
             for header in headers.items():
@@ -79,6 +83,30 @@ def test_result_of_another_operation_raises():
         Client(f"http://{address}", "token").submit(Mint(1, 1, 1, id="a"))
 
 
+@pytest.mark.parametrize("operation_id", [uuid.UUID(int=7), 5001])
+def test_id_that_is_no_string_gets_its_result(operation_id):
+    with run_server([create_commit_reply(str(operation_id))]) as address:
+        result = Client(f"http://{address}", "token").submit(Mint(1, 1, 1, id=operation_id))
+    assert (result.id, result.status) == (str(operation_id), "committed")
+
+
+@pytest.mark.parametrize("status", [b"200 OK", b"422 Unprocessable Entity"])
+def test_reply_that_ends_at_any_byte_is_retried(status):
+    reply = b"HTTP/1.1 %s\r\ncontent-length: 14\r\ndate: x\r\n\r\n" % status + b'{"code": "no"}'
+    replies = [reply[:length] for length in range(len(reply))]
+    replies.append((201, {}, {"id": "a", "status": "committed", "block": 1}))
+    with run_server(replies) as address, mock.patch("time.sleep"):
+        result = Client(f"http://{address}", "token").refund_payment("payment", key="key")
+    assert (result.status, replies) == ("committed", [])
+
+
+def test_complete_reply_that_is_no_json_is_no_refusal():
+    with run_server([b"HTTP/1.1 422 X\r\ncontent-length: 2\r\n\r\nno"]) as address:
+        client = Client(f"http://{address}", "token")
+        with pytest.raises(ApiError, match="not_json"):
+            client.refund_payment("payment", key="key")
+
+
 def test_retry_waits_for_retry_after():
     with run_server([(429, {"Retry-After": "1"}, {}), create_commit_reply("a")]) as address:
         start_time = time.monotonic()
@@ -122,3 +150,18 @@ def test_untrusted_certificate_raises(cluster, tmp_path):
             Client(f"https://{address}", "token").submit(Mint(1, 1, 1, id="a"))
         client = Client(f"https://{address}", "token", ca_file=str(directory / "authority.pem"))
         assert client.submit(Mint(1, 1, 1, id="a")).status == "committed"
+
+
+def test_plain_http_is_limited_to_loopback():
+    # The constructor opens no connection.
+    Client(["http://127.0.0.1:1", "http://[::1]", "http://localhost", "https://192.0.2.1"], "x")
+    for url in ["http://192.0.2.1", "192.0.2.1:1", "http://localhost@ledger.invalid"]:
+        with pytest.raises(ValueError, match="https://"):
+            Client(["http://127.0.0.1:1", url], "token")
+
+
+def test_block_of_an_error_counts_as_seen(cluster):
+    with Client(cluster.urls, cluster.token) as reader:
+        with pytest.raises(ApiError, match="account_not_found") as raised:
+            reader.list_entries(2**64 - 2)
+        assert reader.newest_block == raised.value.fields["block"]

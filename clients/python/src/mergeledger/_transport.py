@@ -1,5 +1,6 @@
 """HTTP requests with retries and failover. Every request that is sent here is idempotent."""
 
+import ipaddress
 import json
 import os
 import random
@@ -23,6 +24,8 @@ class Transport:
     ) -> None:
         if not urls:
             raise ValueError("urls must have at least one entry")
+        for url in urls:
+            _check_url(url)
         self._urls = [url.rstrip("/") for url in urls]
         self._url_index = random.randrange(len(urls))
         self._attempt_timeout = attempt_timeout
@@ -89,9 +92,11 @@ class Transport:
                     has_sent = True
             else:
                 has_sent = True
-                if not _is_transient(response.status):
-                    return _decode_response(response)
                 failure = f"{self._urls[url_index]}: status {response.status}"
+                if _is_truncated(response):
+                    failure += ", in an incomplete reply"
+                elif not _is_transient(response.status):
+                    return _decode_response(response)
                 retry_times[url_index] = time.monotonic() + _parse_retry_delay(response)
             # Threads that fail on the same gateway all move to the same next one.
             self._url_index = (url_index + 1) % len(self._urls)
@@ -102,9 +107,40 @@ class Transport:
         raise UnavailableError(f"no answer before the timeout; last failure: {failure}")
 
 
+def _check_url(url: str) -> None:
+    """urllib3 takes a URL without a scheme for `http://`."""
+    parts = urllib3.util.parse_url(url)
+    host = (parts.host or "").strip("[]")
+    if parts.scheme != "https" and not _is_loopback_host(host):
+        raise ValueError(
+            f"urls has the host {host!r}, which is not localhost or a loopback address; "
+            "use https://, so that the token and payments are encrypted"
+        )
+
+
+def _is_loopback_host(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host.lower() == "localhost"
+
+
 def _is_transient(status: int) -> bool:
     """501 means that the cluster has no indexer, which a retry cannot change."""
     return status in (408, 429) or (status >= 500 and status != 501)
+
+
+def _is_truncated(response: urllib3.BaseHTTPResponse) -> bool:
+    """urllib3 checks a body against its length. Without one, a closed connection ends the headers
+    or the body at any byte, and only complete JSON shows that the reply is whole.
+    """
+    if response.chunked or response.headers.get("Content-Length", "").isdigit():
+        return False
+    try:
+        json.loads(response.data)
+    except ValueError:
+        return True
+    return False
 
 
 def _parse_retry_delay(response: urllib3.BaseHTTPResponse) -> float:

@@ -27,7 +27,7 @@ _MAX_REQUEST_BYTES = 32 << 20
 _UNKNOWN_RETRY_SECONDS = 0.1
 
 _EncodedOperation = tuple[str, str]
-"""An operation's ID and its JSON text."""
+"""An operation's ID as it is sent, and its JSON text."""
 
 
 class Client:
@@ -35,7 +35,7 @@ class Client:
 
     `urls` are the gateways of one or more nodes. The client retries each request for `timeout`
     seconds, and moves to the next gateway after `attempt_timeout`. `ca_file` holds the certificate
-    authority of an HTTPS gateway.
+    authority of an HTTPS gateway. Only a URL on loopback may use `http://`.
     """
 
     def __init__(
@@ -244,7 +244,8 @@ class Client:
         except UnavailableError as error:
             return SettlementResult("", "unknown", message=str(error))
         except ApiError as error:
-            if error.status != 422 and error.code not in ("invalid_request", "payment_not_found"):
+            is_refusal = error.status == 422 and "code" in error.fields
+            if not is_refusal and error.code not in ("invalid_request", "payment_not_found"):
                 raise
             status: Status = "refused" if error.status == 422 else "invalid"
             reply = {"id": "", **error.fields}
@@ -256,12 +257,13 @@ class Client:
         batch: list[_EncodedOperation] = []
         byte_count = 0
         for operation in operations:
-            text = json.dumps(operation.encode_json())
+            fields = operation.encode_json()
+            text = json.dumps(fields)
             byte_count += len(text)
             if batch and (len(batch) == self._batch_size or byte_count > _MAX_REQUEST_BYTES):
                 yield batch
                 batch, byte_count = [], len(text)
-            batch.append((operation.id, text))
+            batch.append((fields["id"], text))
         if batch:
             yield batch
 
@@ -286,7 +288,7 @@ class Client:
                     detail = f"the result of {fields['id']!r} answers operation {batch[index][0]!r}"
                     raise ApiError(200, "wrong_result", detail)
                 if fields["status"] != "unknown":
-                    decided[index] = Result.decode_json(fields)
+                    decided[index] = Result.decode_json({**fields, "id": batch[index][0]})
             self._observe_block(max(fields.get("block", 0) for fields in reply["results"]))
             pending = [index for index in pending if index not in decided]
             if pending:
@@ -300,7 +302,11 @@ class Client:
         if not current and self._newest_block is not None:
             parameters["min_block"] = str(self._newest_block)
         url = f"{path}?{urlencode(parameters, safe=',')}"
-        reply = self._transport.send_request(url, None, time.monotonic() + self._timeout)
+        try:
+            reply = self._transport.send_request(url, None, time.monotonic() + self._timeout)
+        except ApiError as error:
+            self._observe_block(error.fields.get("block", 0))
+            raise
         self._observe_block(reply["block"])
         return reply
 
