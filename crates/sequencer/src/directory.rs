@@ -51,6 +51,15 @@ impl Directory {
         }
     }
 
+    /// Writes the marker file if the follower has advanced since. During an outage, this keeps the
+    /// end of a generation across a restart of a node that has no log.
+    pub fn record_position(&mut self, follower: &Follower, writes: &mut WriteQueue) {
+        if self.written_generation.is_some() && self.known.marker != follower.get_marker() {
+            self.known.marker = follower.get_marker();
+            writes.push_marker_file(self.known.clone());
+        }
+    }
+
     /// Adopts the follower's state. Writes the marker file once per process and generation, and
     /// when the nodes, voters or revocations change, but not when only epochs do.
     pub fn follow_state(&mut self, follower: &Follower, writes: &mut WriteQueue) {

@@ -9,8 +9,11 @@ use mergeledger_protocol::config::{AdminCommand, ClusterConfig, NodeRecord, Shar
 use mergeledger_protocol::cut::{Cut, StreamId, StreamRange};
 use mergeledger_protocol::routes::Routes;
 use mergeledger_protocol::rules::RulesVersion;
-use mergeledger_types::{BlockNumber, ClusterId, Lineage, NodeId, ShardCount, ShardId};
+use mergeledger_types::{
+    BlockNumber, ClusterId, Lineage, MonotonicTime, NodeId, ShardCount, ShardId,
+};
 
+use crate::ancestry::{Ancestry, PromisedBallots};
 use crate::attestation::Attestation;
 use crate::marker::Marker;
 use crate::membership::MemberId;
@@ -34,7 +37,9 @@ fn create_initial_state() -> State {
     let mut genesis = ClusterConfig::new(ClusterId(1), nodes, 1, ShardCount(1), interval);
     genesis.rules[0].version = RulesVersion::FIRST;
     let mut state = State::new(genesis);
-    state.start_generation(BALLOT, &BTreeMap::from([(NODE, 7)]));
+    state.start_generation(BALLOT, &BTreeMap::from([(NODE, 7)]), Vec::new());
+    // As in a Raft snapshot.
+    state.ancestry = Ancestry::default();
     state
 }
 
@@ -161,6 +166,8 @@ fn messages_match_fixtures() {
         status: create_recovery_status(),
         final_state: Some(create_final_state()),
     };
+    let mut promised_ballots = PromisedBallots::default();
+    promised_ballots.insert_ballot(LATER_BALLOT);
     let messages = [
         Message::Raft(envelope),
         Message::Feed(Feed { content, push: None }),
@@ -181,6 +188,15 @@ fn messages_match_fixtures() {
         Message::Forward { destination: NODE, payload: "message".into() },
         Message::Forwarded { source: NODE, payload: "message".into() },
         Message::ArchiveVotes(vec![create_archive_vote()]),
+        Message::ProbeResponseWithOrigin(
+            ProbeId::new(7, MonotonicTime(probe.send_time)),
+            Box::new(create_recovery_status()),
+            LogOrigin {
+                start: LogPosition { generation: LATER_BALLOT, index: 7 },
+                ancestry: Ancestry { generation_ends: vec![POSITION], stalled_voters: vec![NODE] },
+                promised_ballots,
+            },
+        ),
     ];
     check_variants("sequencer-message", &messages);
 }

@@ -53,19 +53,18 @@ impl Follower {
         self.state.as_ref().map(|state| state.position)
     }
 
+    /// Returns whether the cluster has this process's registration, and so the history of its files.
+    pub fn has_registered(&self) -> bool {
+        self.has_registered
+    }
+
     pub fn has_delivered_update(&self) -> bool {
         self.delivered.is_some()
     }
 
     /// Returns the newest committed position that this node is known to have followed.
     pub fn get_marker(&self) -> Marker {
-        let Some(State { lineage: Some(lineage), position, .. }) = self.state else {
-            return self.boot_marker;
-        };
-        match self.boot_marker {
-            Marker::Present { position: earlier, .. } if earlier > position => self.boot_marker,
-            _ => Marker::Present { lineage, position },
-        }
+        self.state.as_ref().map_or(self.boot_marker, |state| self.boot_marker.advance_to(state))
     }
 
     pub fn handle_content(&mut self, context: &mut Context, from: NodeId, content: FeedContent) {
@@ -104,13 +103,8 @@ impl Follower {
                         .into(),
                 );
             }
-            let start_index = snapshot.generation_start_index;
-            if snapshot.position.generation > position.generation && start_index <= position.index {
-                return context.stop_process(format!(
-                    "the sequencer resumed at log index {start_index}, but this node has followed \
-                     it to index {}: a majority of its voters lost data",
-                    position.index
-                ));
+            if snapshot.ancestry.excludes_position(snapshot.get_generation_start(), position) {
+                return stop_diverged_node(context, position);
             }
         }
         if self.get_position() < Some(snapshot.position) {
@@ -154,6 +148,11 @@ impl Follower {
                 context.stop_process(format!("another process has registered as node {node}"));
             }
             return;
+        }
+        // An older state may come from a deposed leader, but one with this process's registration
+        // follows everything that an earlier process saw committed.
+        if let Some(position) = self.boot_marker.get_position().filter(|&it| it > state.position) {
+            return stop_diverged_node(context, position);
         }
         self.has_registered = true;
         let current = (state.config.version, state.last_block);
@@ -207,4 +206,14 @@ impl Follower {
 
 pub(crate) fn stop_removed_node(context: &mut Context) {
     context.stop_process(format!("node {} has been removed from the cluster", context.node));
+}
+
+fn stop_diverged_node(context: &mut Context, position: LogPosition) {
+    context.stop_process(format!(
+        "this node has followed the sequencer to log index {} of generation {}, which the cluster's \
+         history does not include: this data directory is from a copy of the cluster that ran \
+         separately, or a majority of the voters lost data; keep the directory, and start the node \
+         on its own or an empty one",
+        position.index, position.generation.round
+    ));
 }

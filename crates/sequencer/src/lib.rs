@@ -7,7 +7,7 @@
 //! | Follower of the feed | Always | `follower`, `requests`, `router`, `relay`, `proxy` |
 //! | Member of the Raft group | When the leader selects it | `voter`, `consensus`, `persistence` |
 //! | Leader | When elected | `leader`, `cuts`, `admission`, `routes`, `distribution`, `relay_selection`, `reconfiguration`, `placement`, `rebalancing` |
-//! | Participant in recovery | While it knows no leader | `recovery`, `revocations` |
+//! | Participant in recovery | While it knows no leader | `recovery`, `ancestry`, `revocations` |
 //!
 //! The *feed* is the committed Raft log. Every node applies it to the same state machine (`state`).
 //!
@@ -16,6 +16,7 @@
 //! lost its quorum. A disk that is empty, rolled back or corrupt therefore never casts a vote.
 
 mod admission;
+mod ancestry;
 mod archive;
 mod attestation;
 mod backup;

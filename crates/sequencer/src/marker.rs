@@ -3,7 +3,7 @@
 use mergeledger_types::Lineage;
 use serde::{Deserialize, Serialize};
 
-use crate::state::LogPosition;
+use crate::state::{LogPosition, State};
 
 /// Whether a node has ever followed the sequencer, and so may hold ledger data.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -15,4 +15,24 @@ pub(crate) enum Marker {
         lineage: Lineage,
         position: LogPosition,
     },
+}
+
+impl Marker {
+    /// Returns the marker of the `committed` state, unless this one is later or of another lineage.
+    pub fn advance_to(self, committed: &State) -> Self {
+        let State { lineage: Some(lineage), position, .. } = *committed else { return self };
+        match self {
+            Self::Present { lineage: own_lineage, position: own_position }
+                if own_lineage != lineage || own_position > position =>
+            {
+                self
+            }
+            _ => Self::Present { lineage, position },
+        }
+    }
+
+    pub fn get_position(self) -> Option<LogPosition> {
+        let Self::Present { position, .. } = self else { return None };
+        Some(position)
+    }
 }

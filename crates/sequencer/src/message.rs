@@ -8,9 +8,10 @@ use mergeledger_protocol::{
     config::AdminCommand, cut::ReplicaReport, extensible, flow::LoadReport, routes::Routes,
     rules::RulesVersion,
 };
-use mergeledger_types::{BlockNumber, NodeId};
+use mergeledger_types::{BlockNumber, MonotonicTime, NodeId};
 use serde::{Deserialize, Serialize};
 
+use crate::ancestry::{Ancestry, PromisedBallots};
 use crate::attestation::Attestation;
 use crate::marker::Marker;
 use crate::membership::{Member, MemberId};
@@ -69,6 +70,8 @@ pub(crate) enum Message {
     },
     /// From a node to the leader.
     ArchiveVotes(Vec<ArchiveVote>),
+    /// Replaces `ProbeResponse` if the sender has a log, and the probe accepts its origin.
+    ProbeResponseWithOrigin(ProbeId, Box<RecoveryStatus>, LogOrigin),
 }
 
 impl Message {
@@ -178,7 +181,34 @@ pub(crate) struct VoterStatus {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct ProbeId {
     pub boot_nonce: u64,
+    /// From peer protocol 4 on, plus `ProbeId::ORIGIN_FLAG`.
     pub send_time: Duration,
+}
+
+impl ProbeId {
+    /// No process runs this long. A recovery precedes the rise of the rules version, so the probe
+    /// itself says which response its sender decodes, in a field that older peers only echo.
+    const ORIGIN_FLAG: Duration = Duration::from_secs(1 << 34);
+
+    pub fn new(boot_nonce: u64, send_time: MonotonicTime) -> Self {
+        Self { boot_nonce, send_time: send_time.0 + Self::ORIGIN_FLAG }
+    }
+
+    pub fn accepts_origin(&self) -> bool {
+        self.send_time >= Self::ORIGIN_FLAG
+    }
+
+    pub fn get_send_time(&self) -> MonotonicTime {
+        MonotonicTime(self.send_time.saturating_sub(Self::ORIGIN_FLAG))
+    }
+}
+
+/// Where the generation of a log starts, what precedes it, and which ones may follow it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct LogOrigin {
+    pub start: LogPosition,
+    pub ancestry: Ancestry,
+    pub promised_ballots: PromisedBallots,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -18,6 +18,7 @@ use mergeledger_types::{MonotonicTime, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::SequencerOutput;
+use crate::ancestry::PromisedBallots;
 use crate::context::Context;
 use crate::disk_v1::{migrate_marker_file, migrate_record};
 use crate::marker::Marker;
@@ -54,14 +55,31 @@ struct Record {
 pub(crate) struct StoredState {
     pub marker_file: MarkerFile,
     pub promised_ballot: Ballot,
+    promised_ballots: PromisedBallots,
     pub log: Option<VoterLog>,
     /// The boot nonce and sequence number of the last record in `log`.
     last_record_id: (u64, u64),
 }
 
 impl StoredState {
+    /// Returns the newest committed position in either file. The marker file is rarely written.
+    pub fn compute_marker(&self) -> Marker {
+        let marker = self.marker_file.marker;
+        match self.log.as_ref().map(|log| &log.state) {
+            // An initial snapshot is committed only together with the next entry.
+            Some(state) if state.position != state.get_generation_start() => {
+                marker.advance_to(state)
+            }
+            _ => marker,
+        }
+    }
+
     fn replay_record(&mut self, record: Record) {
         self.promised_ballot = self.promised_ballot.max(record.promised_ballot);
+        if record.snapshot.is_some() {
+            self.promised_ballots = PromisedBallots::default();
+        }
+        self.promised_ballots.insert_ballot(record.promised_ballot);
         let id = (record.boot_nonce, record.sequence);
         // A write that was repeated after a full disk can appear twice.
         if id == self.last_record_id {
@@ -153,6 +171,7 @@ pub(crate) struct WriteQueue {
     pending_record: Option<Record>,
     pending_marker_file: Option<MarkerFile>,
     promised_ballot: Ballot,
+    promised_ballots: PromisedBallots,
     started_ticket: WriteTicket,
     durable_ticket: WriteTicket,
     /// When the unfinished write was first attempted.
@@ -186,6 +205,7 @@ impl WriteQueue {
             pending_record: None,
             pending_marker_file: None,
             promised_ballot: stored.promised_ballot,
+            promised_ballots: stored.promised_ballots.clone(),
             started_ticket: WriteTicket::default(),
             durable_ticket: WriteTicket::default(),
             write_start_time: None,
@@ -197,6 +217,8 @@ impl WriteQueue {
     }
 
     pub fn push_snapshot(&mut self, log: VoterLog) {
+        self.promised_ballots = PromisedBallots::default();
+        self.promised_ballots.insert_ballot(self.promised_ballot);
         self.pending_record = Some(Record { snapshot: Some(log), ..Record::default() });
     }
 
@@ -206,6 +228,7 @@ impl WriteQueue {
 
     pub fn push_promise(&mut self, ballot: Ballot) {
         self.promised_ballot = ballot;
+        self.promised_ballots.insert_ballot(ballot);
         self.pending_record.get_or_insert_default();
     }
 
@@ -215,6 +238,10 @@ impl WriteQueue {
 
     pub fn get_promised_ballot(&self) -> Ballot {
         self.promised_ballot
+    }
+
+    pub fn get_promised_ballots(&self) -> &PromisedBallots {
+        &self.promised_ballots
     }
 
     /// Returns the ticket that covers every change to the log so far.

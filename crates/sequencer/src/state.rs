@@ -15,6 +15,7 @@ use mergeledger_protocol::{DecodeError, decode, encode};
 use mergeledger_types::{BlockNumber, Lineage, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
+use crate::ancestry::Ancestry;
 use crate::archive::apply_votes;
 use crate::commands::execute_command;
 use crate::idle_blocks::IdleBlocks;
@@ -137,6 +138,10 @@ pub(crate) struct State {
     slowdowns: BTreeMap<NodeId, u16>,
     /// By shard and writer, the last cut position in the current epoch.
     stream_positions: BTreeMap<(ShardId, NodeId), u64>,
+    /// Must stay last. A Raft snapshot omits it, as older peers require, and its message has it.
+    #[serde(default, skip_serializing_if = "Ancestry::is_empty")]
+    #[serde(deserialize_with = "Ancestry::deserialize_if_present")]
+    pub ancestry: Ancestry,
 }
 
 impl State {
@@ -162,18 +167,29 @@ impl State {
             idle_blocks: IdleBlocks::default(),
             slowdowns: BTreeMap::new(),
             stream_positions: BTreeMap::new(),
+            ancestry: Ancestry::default(),
         }
     }
 
     /// Makes this state the initial snapshot of the generation `ballot`, whose voters are the same
     /// nodes, in the processes that `boot_nonces` names.
-    pub fn start_generation(&mut self, ballot: Ballot, boot_nonces: &BTreeMap<NodeId, u64>) {
+    pub fn start_generation(
+        &mut self,
+        ballot: Ballot,
+        boot_nonces: &BTreeMap<NodeId, u64>,
+        stalled_voters: Vec<NodeId>,
+    ) {
         assert!(ballot > self.ballot_floor, "{ballot:?} is not above {:?}", self.ballot_floor);
         self.lineage.get_or_insert(Lineage(ballot.boot_nonce));
+        self.ancestry.push_generation_end(self.position, stalled_voters);
         self.position = LogPosition { generation: ballot, index: self.position.index + 1 };
         self.generation_start_index = self.position.index;
         self.ballot_floor = ballot;
         self.membership.rebind_voters(boot_nonces);
+    }
+
+    pub fn get_generation_start(&self) -> LogPosition {
+        LogPosition { index: self.generation_start_index, ..self.position }
     }
 
     pub fn find_registration(&self, node: NodeId, boot_nonce: u64) -> Option<&Registration> {

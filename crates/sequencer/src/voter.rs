@@ -3,8 +3,6 @@
 //! The process acts as at most one member at a time and never as the same member twice. After it
 //! has promised a ballot, it joins only a group whose ballot floor has reached that ballot.
 
-use std::collections::BTreeMap;
-
 use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_types::{MonotonicTime, NodeId};
 
@@ -12,7 +10,7 @@ use crate::attestation::Attestation;
 use crate::consensus::{AppliedEntries, RaftMember};
 use crate::context::Context;
 use crate::membership::{Member, MemberId};
-use crate::message::{RaftEnvelope, VoterStatus};
+use crate::message::{LogOrigin, RaftEnvelope, VoterStatus};
 use crate::persistence::WriteQueue;
 use crate::state::{Ballot, State};
 use crate::voter_log::{LogSummary, VoterLog};
@@ -80,6 +78,16 @@ impl Voter {
             self.summary = self.export_log().as_ref().map(VoterLog::create_summary);
         }
         self.summary.clone()
+    }
+
+    pub fn get_log_origin(&self) -> Option<LogOrigin> {
+        let member_state = self.member.as_ref().and_then(RaftMember::get_applied_state);
+        let state = member_state.or(self.former_log.as_ref().map(|log| &log.state))?;
+        Some(LogOrigin {
+            start: state.get_generation_start(),
+            ancestry: state.ancestry.clone(),
+            promised_ballots: self.writes.get_promised_ballots().clone(),
+        })
     }
 
     pub fn list_attestations(&mut self) -> Vec<Attestation> {
@@ -190,15 +198,8 @@ impl Voter {
         Some((coordinator, is_durable))
     }
 
-    /// Starts the generation `ballot` from `state`, with this process as its first candidate.
-    pub fn start_generation(
-        &mut self,
-        context: &Context,
-        ballot: Ballot,
-        mut state: State,
-        boot_nonces: &BTreeMap<NodeId, u64>,
-    ) {
-        state.start_generation(ballot, boot_nonces);
+    /// Starts the generation whose initial snapshot is `state`, with this process as its first candidate.
+    pub fn start_generation(&mut self, context: &Context, state: State) {
         self.resume_log(context, VoterLog::new(state));
     }
 

@@ -12,7 +12,7 @@ use protobuf::Message as _;
 use raft::eraftpb::{Message as RaftMessage, MessageType};
 use raft::{ProgressState, Raft, RawNode, SnapshotStatus};
 
-use super::storage::MemoryStorage;
+use super::storage::{MemoryStorage, attach_ancestry};
 use crate::context::Context;
 use crate::membership::{Member, MemberId, Membership, is_majority};
 use crate::message::{Message, RaftEnvelope};
@@ -124,6 +124,9 @@ impl Links {
             _ => true,
         };
         if should_send {
+            if let Some(state) = state {
+                attach_ancestry(&mut message, state);
+            }
             let envelope = RaftEnvelope {
                 generation: self.generation,
                 ballot_floor: state.map_or(self.generation, |state| state.ballot_floor),

@@ -240,7 +240,8 @@ impl RaftMember {
 
     pub fn handle_message(&mut self, context: &Context, envelope: &RaftEnvelope) {
         let RaftEnvelope { from: sender, unix_micros, ref payload, .. } = *envelope;
-        let Ok(message) = RaftMessage::parse_from_carllerche_bytes(payload) else { return };
+        let Ok(mut message) = RaftMessage::parse_from_carllerche_bytes(payload) else { return };
+        storage::restore_ancestry(&mut message);
         if message.from != sender.id.0 || !self.can_accept(&message) {
             return;
         }

@@ -11,6 +11,7 @@
 
 mod plan;
 mod prober;
+mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -21,10 +22,11 @@ use mergeledger_types::{MonotonicTime, NodeId};
 pub(crate) use self::plan::has_all_revocations;
 use self::plan::{RecoveryPlan, Statuses, VoterView, plan_recovery};
 use self::prober::{Prober, get_full_round_delay};
+use self::witnesses::Witnesses;
 use crate::context::Context;
 use crate::directory::Directory;
 use crate::membership::is_majority;
-use crate::message::{Message, ProbeId, Promise, RecoveryStatus};
+use crate::message::{LogOrigin, Message, ProbeId, Promise, RecoveryStatus};
 use crate::state::{Ballot, State};
 
 /// A loss declaration applies to one outage. It expires if that outage lasts this long.
@@ -35,6 +37,8 @@ pub(crate) struct RecoveredState {
     pub ballot: Ballot,
     pub state: State,
     pub boot_nonces: BTreeMap<NodeId, u64>,
+    /// Their promises are not durable.
+    pub stalled_voters: Vec<NodeId>,
 }
 
 struct Attempt {
@@ -76,6 +80,7 @@ pub(crate) struct Recovery {
     /// With the time at which each declaration expires.
     lost_nodes: BTreeMap<NodeId, MonotonicTime>,
     prober: Prober,
+    witnesses: Witnesses,
     /// Since when a recovery has been possible without interruption.
     plan_time: Option<MonotonicTime>,
     attempt: Option<Attempt>,
@@ -131,8 +136,9 @@ impl Recovery {
         from: NodeId,
         id: ProbeId,
         status: RecoveryStatus,
+        log_origin: Option<LogOrigin>,
     ) {
-        let request_time = MonotonicTime(id.send_time);
+        let request_time = id.get_send_time();
         let is_newest = self.statuses.get(&from).is_none_or(|(time, _)| *time <= request_time);
         if id.boot_nonce != context.boot_nonce || !is_newest {
             return;
@@ -143,6 +149,7 @@ impl Recovery {
         {
             promises.remove(&from);
         }
+        self.witnesses.record_status(from, &status, log_origin);
         self.statuses.insert(from, (request_time, status));
     }
 
@@ -162,12 +169,14 @@ impl Recovery {
             (context.now, context.limits.recovery_timeout + get_full_round_delay(context));
         self.statuses.retain(|_, (request_time, _)| now - *request_time < status_lifetime);
         self.lost_nodes.retain(|_, expiry_time| now < *expiry_time);
+        self.witnesses.advance_time(context);
 
         let statuses = self.collect_statuses();
         let view = VoterView::new(&statuses, genesis);
         let is_coordinator = view.coordinator == Some(context.node);
         let plan = if is_coordinator {
-            plan_recovery(&statuses, &view, genesis)
+            let awaited_nodes = self.witnesses.list_awaited_nodes(context, directory);
+            plan_recovery(&statuses, &view, &self.witnesses, awaited_nodes, genesis)
         } else {
             // Only the coordinator probes all nodes, so it knows best what is missing.
             let explanation = view.coordinator.and_then(|node| statuses[&node].waiting_for.clone());
@@ -176,6 +185,7 @@ impl Recovery {
         let mut targets: BTreeSet<_> = view.voter_sets.into_iter().flatten().collect();
         targets.extend(view.newest_log.map(|(node, _)| node));
         self.prober.probe_nodes(context, directory, targets, is_coordinator);
+        self.witnesses.set_coordinating(is_coordinator);
 
         match plan {
             Ok(plan) => self.execute_plan(context, &plan),
@@ -217,7 +227,9 @@ impl Recovery {
             let state = promises.get_mut(&plan.source?)?.final_state.take()?;
             let boot_nonces =
                 promises.iter().map(|(&node, p)| (node, p.status.boot_nonce)).collect();
-            return Some(RecoveredState { ballot, state, boot_nonces });
+            promises.retain(|_, promise| !promise.is_durable);
+            let stalled_voters = promises.into_keys().collect();
+            return Some(RecoveredState { ballot, state, boot_nonces, stalled_voters });
         }
         if context.poll_timer(&mut attempt.fence_timer, context.limits.retry_interval) {
             for &node in plan.participants.iter().filter(|node| !attempt.has_durable_promise(node))

@@ -10,11 +10,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_types::NodeId;
 
+use super::witnesses::Witnesses;
 use crate::attestation::is_log_attested;
 use crate::marker::Marker;
-use crate::membership::{Membership, is_majority};
-use crate::message::RecoveryStatus;
+use crate::membership::{Member, Membership, is_majority};
+use crate::message::{LogOrigin, RecoveryStatus};
 use crate::voter_log::LogSummary;
+
+const WRONG_DIRECTORY_ADVICE: &str = "stop each node whose directory is from a copy of the cluster, \
+    and start it on its own directory or an empty one";
+
+const NEWER_NODE_ADVICE: &str =
+    "either the voters' data is old, or that node's is from a copy of the cluster";
 
 pub(super) type Statuses<'a> = BTreeMap<NodeId, &'a RecoveryStatus>;
 
@@ -74,10 +81,13 @@ pub(crate) fn has_all_revocations(statuses: &Statuses, known_voters: &[NodeId]) 
     is_majority(informative_voters.count(), voters.len())
 }
 
-/// Returns the plan, or what an operator should know about why there is none.
+/// Returns the plan, or what an operator should know about why there is none. `awaited_nodes` is
+/// the result of [`Witnesses::list_awaited_nodes`].
 pub(super) fn plan_recovery(
     statuses: &Statuses,
     view: &VoterView,
+    witnesses: &Witnesses,
+    awaited_nodes: Option<Vec<NodeId>>,
     genesis: &ClusterConfig,
 ) -> Result<RecoveryPlan, String> {
     if let Some((node, _)) = statuses.iter().find(|(_, status)| status.is_active) {
@@ -86,15 +96,25 @@ pub(super) fn plan_recovery(
     let lost_nodes: BTreeSet<_> = statuses.values().flat_map(|s| &s.lost_nodes).copied().collect();
     let founding_check = check_founding(statuses, genesis);
     let is_founding = founding_check.is_ok();
-    match view.newest_log.filter(|(_, log)| log.lineage.is_some()) {
-        Some((_, log)) => check_markers(statuses, log)?,
+    let founded_log = view.newest_log.filter(|(_, log)| log.lineage.is_some());
+    match founded_log {
+        Some((source, log)) => {
+            let origin = witnesses.find_log_origin(source, log.last_position.generation);
+            check_markers(witnesses, (source, log), origin)?;
+            check_generation_is_known(statuses, witnesses, (source, log), origin)?;
+        }
         None => founding_check.and_then(|()| check_founding_permits(statuses, genesis))?,
     }
 
     let voters: BTreeSet<_> = view.voter_sets.iter().flatten().copied().collect();
+    // Only `voters` count, because only they are fenced, which ends their attestations' other uses.
+    let attestations = voters.iter().filter_map(|node| Some(&statuses.get(node)?.attestations));
+    let has_handover = attestations.clone().any(|list| list.len() > 1);
+    let attestations: Vec<_> = attestations.flatten().copied().collect();
+    let is_attested = view.newest_log.is_some_and(|(_, log)| is_log_attested(log, &attestations));
     let is_awaited = |node: &NodeId| !statuses.contains_key(node) && !lost_nodes.contains(node);
     if let Some(awaited) = format_nodes(voters.iter().copied().filter(is_awaited))
-        && !has_attested_handover(statuses, view, &voters)
+        && !(has_handover && is_attested)
     {
         let is_corrupt = |node: &NodeId| statuses.get(node).is_some_and(|s| !has_intact_log(s));
         let advice = match format_nodes(voters.iter().copied().filter(is_corrupt)) {
@@ -110,6 +130,15 @@ pub(super) fn plan_recovery(
     }
     for voter_set in &view.voter_sets {
         check_intact_majority(statuses, voter_set, is_founding)?;
+    }
+    // Without attestations, only the other nodes' blocks can show that every log is old.
+    if let Some((_, log)) = founded_log.filter(|_| !is_attested && !is_founding) {
+        let nodes = awaited_nodes.ok_or("the nodes to report their newest blocks")?;
+        let is_member = |node: &NodeId| !log.revocations.removed_nodes.contains(node);
+        if let Some(awaited) = format_nodes(nodes.into_iter().filter(is_awaited).filter(is_member))
+        {
+            return Err(format!("{awaited} to report the newest block, or to time out"));
+        }
     }
 
     let source = view.newest_log.map(|(node, _)| node);
@@ -167,30 +196,78 @@ fn check_founding_permits(statuses: &Statuses, genesis: &ClusterConfig) -> Resul
         .into())
 }
 
-/// Only `voters` count, because only they are fenced, which ends their attestations' other uses.
-fn has_attested_handover(statuses: &Statuses, view: &VoterView, voters: &BTreeSet<NodeId>) -> bool {
-    let lists = voters.iter().filter_map(|node| Some(&statuses.get(node)?.attestations));
-    let attestations: Vec<_> = lists.clone().flatten().copied().collect();
-    lists.clone().any(|list| list.len() > 1)
-        && view.newest_log.is_some_and(|(_, log)| is_log_attested(log, &attestations))
-}
-
 /// Detects a log that lacks entries which a node has seen committed.
-fn check_markers(statuses: &Statuses, log: &LogSummary) -> Result<(), String> {
-    for (node, status) in statuses {
-        if status.stored_block > log.last_block {
-            return Err(format!(
-                "a voter that has the sequencer's log: node {node} has block {}, and the newest \
-                 reachable log ends at block {}",
-                status.stored_block, log.last_block
-            ));
-        }
-        let Marker::Present { lineage, position } = status.marker else { continue };
+fn check_markers(
+    witnesses: &Witnesses,
+    (source, log): (NodeId, &LogSummary),
+    origin: Option<&LogOrigin>,
+) -> Result<(), String> {
+    let is_excluded = |marker: Marker| {
+        (origin.zip(marker.get_position())).is_some_and(|(origin, position)| {
+            origin.ancestry.excludes_position(origin.start, position)
+        })
+    };
+    let diverged = witnesses.iter_progress().filter(|&(_, marker, _)| is_excluded(marker));
+    if let Some(diverged) = format_nodes(diverged.map(|(node, ..)| node)) {
+        return Err(format!(
+            "the right data directories: node {source} and {diverged} have different histories; \
+             {WRONG_DIRECTORY_ADVICE}"
+        ));
+    }
+    if let Some((node, _, stored_block)) =
+        witnesses.iter_progress().find(|&(.., stored_block)| stored_block > log.last_block)
+    {
+        return Err(format!(
+            "a voter that has the sequencer's log: node {node} has block {stored_block}, and the \
+             newest reachable log ends at block {}; {NEWER_NODE_ADVICE}",
+            log.last_block
+        ));
+    }
+    for (node, marker, _) in witnesses.iter_progress() {
+        let Marker::Present { lineage, position } = marker else { continue };
         if position > log.last_position || Some(lineage) != log.lineage {
             return Err(format!(
                 "a voter that has the sequencer's log: node {node} has followed it to index {}, \
-                 and the newest reachable log (index {}) is older or of another lineage",
+                 and the newest reachable log (index {}) is older or of another lineage; \
+                 {NEWER_NODE_ADVICE}",
                 position.index, log.last_position.index
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// Detects a generation that a copy of the cluster has started, even from the end of the cluster's
+/// log. Each member with a boot nonce has promised its ballot on disk or stored its log, unless its
+/// disk was stalled. So if a majority has only older data, that or `log` is from a wrong directory.
+fn check_generation_is_known(
+    statuses: &Statuses,
+    witnesses: &Witnesses,
+    (source, log): (NodeId, &LogSummary),
+    origin: Option<&LogOrigin>,
+) -> Result<(), String> {
+    let generation = log.last_position.generation;
+    let has_only_older_data = |node: NodeId| {
+        let Some(status) = statuses.get(&node) else { return false };
+        let log_position = status.log.as_ref().map(|log| log.last_position);
+        let origin = log_position.and_then(|it| witnesses.find_log_origin(node, it.generation));
+        let newest_position = log_position.max(status.marker.get_position());
+        newest_position.is_some_and(|position| position.generation < generation)
+            && (status.promised_ballot < generation
+                || origin.is_some_and(|origin| origin.promised_ballots.excludes_ballot(generation)))
+    };
+    let is_unaware = |member: &&Member| {
+        member.boot_nonce.is_some()
+            && origin.is_none_or(|origin| !origin.ancestry.stalled_voters.contains(&member.node))
+            && has_only_older_data(member.node)
+    };
+    for members in &log.member_sets {
+        let unaware = members.iter().filter(is_unaware).map(|member| member.node);
+        if is_majority(unaware.clone().count(), members.len()) {
+            return Err(format!(
+                "the right data directories: node {source} has a sequencer log that {} never took \
+                 part in, unless their data is old; {WRONG_DIRECTORY_ADVICE}",
+                format_nodes(unaware).unwrap_or_default()
             ));
         }
     }

@@ -111,6 +111,6 @@ pub(super) fn get_full_round_delay(context: &Context) -> Duration {
 }
 
 fn send_probes(context: &mut Context, nodes: impl IntoIterator<Item = NodeId>) {
-    let id = ProbeId { boot_nonce: context.boot_nonce, send_time: context.now.0 };
+    let id = ProbeId::new(context.boot_nonce, context.now);
     context.broadcast_message(nodes, &Message::Probe(id));
 }

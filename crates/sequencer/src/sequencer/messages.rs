@@ -30,7 +30,8 @@ impl Sequencer {
         let is_active = self.is_active();
         let context = &mut self.context;
         if self.directory.get_revocations().removed_nodes.contains(&from) {
-            if message != Message::Removed {
+            // Until its registration, this node's files may be those of a copy of the cluster.
+            if message != Message::Removed && self.follower.has_registered() {
                 context.send_message(from, Message::Removed);
             }
             return;
@@ -63,10 +64,18 @@ impl Sequencer {
                     self.recovery.handle_probe(context, &self.directory, from, has_log);
                 }
                 let status = Box::new(self.create_recovery_status());
-                self.context.send_message(from, Message::ProbeResponse(id, status));
+                let is_origin_due = status.log.is_some() && id.accepts_origin();
+                let response = match is_origin_due.then(|| self.voter.get_log_origin()).flatten() {
+                    Some(origin) => Message::ProbeResponseWithOrigin(id, status, origin),
+                    None => Message::ProbeResponse(id, status),
+                };
+                self.context.send_message(from, response);
             }
             Message::ProbeResponse(id, status) => {
-                self.recovery.handle_status(context, from, id, *status)
+                self.recovery.handle_status(context, from, id, *status, None)
+            }
+            Message::ProbeResponseWithOrigin(id, status, origin) => {
+                self.recovery.handle_status(context, from, id, *status, Some(origin))
             }
             Message::Fence { ballot, boot_nonce, is_founding } => {
                 if boot_nonce == context.boot_nonce && !is_active {

@@ -65,7 +65,7 @@ impl Sequencer {
         let (writes, stored) = WriteQueue::open(disk, limits.log_segment_bytes)?;
         let sequencer = Self {
             context: Context::new(node, boot_nonce, limits, now),
-            follower: Follower::new(stored.marker_file.marker),
+            follower: Follower::new(stored.compute_marker()),
             directory: Directory::new(stored.marker_file, &genesis),
             genesis,
             router: Router::default(),

@@ -51,10 +51,13 @@ impl Sequencer {
             // A group that has not published anything yet may still need the loss declarations.
             return self.recovery.stop_probing(self.has_feed());
         }
+        if self.voter.get_member().is_none() {
+            self.directory.record_position(&self.follower, &mut self.voter.writes);
+        }
         self.accept_loss_declarations();
         self.directory.add_nodes(self.recovery.iter_voter_records());
         let recovered = self.recovery.poll(&mut self.context, &self.genesis, &self.directory);
-        if let Some(RecoveredState { ballot, mut state, boot_nonces }) = recovered
+        if let Some(RecoveredState { ballot, mut state, boot_nonces, stalled_voters }) = recovered
             && self.voter.is_fenced(ballot)
         {
             if state.lineage.is_none() {
@@ -62,7 +65,8 @@ impl Sequencer {
                 permit.initialize_state(&mut state);
             }
             tracing::info!(round = ballot.round, block = %state.last_block, "starting a sequencer generation");
-            self.voter.start_generation(&self.context, ballot, state, &boot_nonces);
+            state.start_generation(ballot, &boot_nonces, stalled_voters);
+            self.voter.start_generation(&self.context, state);
             self.schedule_poll();
         }
     }

@@ -10,8 +10,10 @@ use mergeledger_types::{BlockNumber, NodeId, ShardId};
 
 use crate::process::compute_stream_hash;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Checker {
+    /// It runs on the disk of a copy of the cluster.
+    pub foreign_node: Option<NodeId>,
     pub cuts: BTreeMap<BlockNumber, Arc<Cut>>,
     pub configs: BTreeMap<u64, Arc<ClusterConfig>>,
     /// By last block: the watermark, and the newest configuration seen with it.
@@ -59,6 +61,7 @@ impl Checker {
         update: &FeedUpdate,
         cut_window: u64,
     ) {
+        assert_ne!(Some(node), self.foreign_node, "a node serves from the directory of a copy");
         assert!(update.watermark <= update.last_block);
         assert!(update.last_block <= update.watermark + cut_window, "the cut window is exceeded");
         match previous {

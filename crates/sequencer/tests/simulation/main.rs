@@ -6,6 +6,7 @@
 mod checker;
 mod clocks;
 mod cluster;
+mod copies;
 mod failover;
 mod known_bugs;
 mod placement;

@@ -13,6 +13,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use crate::cluster::{Cluster, Conditions, create_genesis, create_record, from_millis, from_secs};
+use crate::copies::run_copy;
 
 /// Node count and row count.
 const TOPOLOGIES: [(u32, u8); 11] =
@@ -81,6 +82,45 @@ impl Scenario {
 
     fn run_round(&mut self) {
         self.select_unreliable_nodes();
+        self.inject_faults();
+        self.heal_cluster();
+    }
+
+    /// One node gets the disk of a copy of the cluster, amid the faults that destroy no data.
+    fn run_wrong_directory_round(&mut self) {
+        self.cluster.start_all_processes();
+        self.cluster.wait_for_progress(HEALING_TIMEOUT);
+        if self.cluster.list_voters().len() < 3 {
+            return;
+        }
+        self.inject_faults();
+        let cluster = &mut self.cluster;
+        if cluster.random.random_bool(0.5) {
+            cluster.crash_all_machines();
+        }
+        let start_count = cluster.random.random_range(1..6);
+        let mut foreign_disks = run_copy(cluster, start_count);
+        if cluster.random.random_bool(0.5) {
+            self.restart_nodes(1.0);
+            self.inject_faults();
+        }
+        let node = self.draw_node();
+        let cluster = &mut self.cluster;
+        cluster.crash_machine(node);
+        let own_disk = cluster.get_machine(node).disk.clone();
+        cluster.replace_disk(node, foreign_disks.remove(&node).unwrap());
+        cluster.checker.foreign_node = Some(node);
+        self.restart_nodes(1.0);
+        self.inject_faults();
+
+        let cluster = &mut self.cluster;
+        let is_emptied = cluster.random.random_bool(0.3);
+        cluster.replace_disk(node, if is_emptied { MemoryDisk::new(0) } else { own_disk });
+        (cluster.get_machine(node).stop_reason, cluster.checker.foreign_node) = (None, None);
+        self.heal_cluster();
+    }
+
+    fn inject_faults(&mut self) {
         let Cluster { random, conditions, .. } = &mut self.cluster;
         *conditions = Conditions {
             latency_micros: 100..*[1000, 10_000, 60_000].choose(random).unwrap(),
@@ -98,7 +138,6 @@ impl Scenario {
             let duration = Duration::from_micros(self.cluster.random.random_range(0..max_micros));
             self.cluster.run_for(duration);
         }
-        self.heal_cluster();
     }
 
     fn select_unreliable_nodes(&mut self) {
@@ -366,15 +405,12 @@ fn run_seed(seed: u64, adjust_limits: fn(&mut SequencerLimits)) -> u64 {
 }
 
 /// Returns the panic message of each seed that fails.
-fn find_failures(
-    default_count: u64,
-    adjust_limits: fn(&mut SequencerLimits),
-) -> BTreeMap<u64, String> {
+fn find_failures(default_count: u64, run_seed: fn(u64) -> u64) -> BTreeMap<u64, String> {
     let read_variable = |name| std::env::var(name).ok().map(|text: String| text.parse().unwrap());
     let first_seed = read_variable("FIRST_SEED").unwrap_or(0);
     let seeds = first_seed..first_seed + read_variable("SEED_COUNT").unwrap_or(default_count);
     let failures = seeds.filter_map(|seed| {
-        let payload = catch_unwind(|| run_seed(seed, adjust_limits)).err()?;
+        let payload = catch_unwind(|| run_seed(seed)).err()?;
         let message = payload.downcast_ref::<String>().map_or("a panic", |message| message);
         Some((seed, message.lines().next().unwrap_or_default().to_owned()))
     });
@@ -383,7 +419,17 @@ fn find_failures(
 
 #[test]
 fn keeps_one_history_and_recovers() {
-    let failures = find_failures(150, |_| {});
+    let failures = find_failures(150, |seed| run_seed(seed, |_| {}));
+    assert!(failures.is_empty(), "failures by seed: {failures:#?}");
+}
+
+#[test]
+fn refuses_a_directory_of_a_copy_and_recovers() {
+    let failures = find_failures(60, |seed| {
+        let mut scenario = Scenario { can_resize: false, ..Scenario::new(seed, |_| {}) };
+        scenario.run_wrong_directory_round();
+        scenario.cluster.trace_hash
+    });
     assert!(failures.is_empty(), "failures by seed: {failures:#?}");
 }
 
@@ -411,7 +457,9 @@ fn replays_a_seed_exactly() {
 #[cfg(feature = "planted-bugs")]
 #[test]
 fn detects_a_restarted_voter_that_votes_at_once() {
-    let failures = find_failures(150, |limits| limits.restarted_voter_votes_at_once = true);
+    let failures = find_failures(150, |seed| {
+        run_seed(seed, |limits| limits.restarted_voter_votes_at_once = true)
+    });
     println!("failures by seed: {failures:#?}");
     assert!(!failures.is_empty());
 }

@@ -5,7 +5,8 @@ use mergeledger_sequencer::SequencerLimits;
 use mergeledger_storage::MemoryDisk;
 use mergeledger_types::{BlockNumber, NodeId};
 
-use crate::cluster::{Cluster, create_genesis, from_secs};
+use crate::cluster::{Cluster, create_genesis, create_record, from_millis, from_secs};
+use crate::copies::copy_disks;
 
 fn empty_disks(cluster: &mut Cluster, nodes: &[NodeId]) {
     nodes.iter().for_each(|&node| cluster.replace_disk(node, MemoryDisk::new(0)));
@@ -13,7 +14,7 @@ fn empty_disks(cluster: &mut Cluster, nodes: &[NodeId]) {
 
 /// Asserts that no cut commits, and that every running node gives a reason with `expected_text`.
 #[track_caller]
-fn assert_halted(cluster: &mut Cluster, expected_text: &str) {
+pub fn assert_halted(cluster: &mut Cluster, expected_text: &str) {
     let block = cluster.checker.get_last_block();
     cluster.run_for(from_secs(20));
     assert_eq!(cluster.checker.get_last_block(), block);
@@ -309,4 +310,76 @@ fn handover_does_not_vouch_for_a_second_recovery_or_for_a_kill() {
     cluster.conditions.blocked_links.clear();
     cluster.start_process(restarted);
     assert_halted(&mut cluster, "an answer from node 0");
+}
+
+/// Returns a cluster whose voters are stopped and rolled back, and its non-voter, which runs on.
+fn roll_back_voters(node_count: u32) -> (Cluster, NodeId) {
+    let mut cluster = Cluster::launch(&create_genesis(node_count, 3, 12));
+    let voters = cluster.list_voters();
+    let copy_disk = |node| (node, cluster.machines[&node].disk.create_deep_copy());
+    let old_disks: Vec<_> = voters.into_iter().map(copy_disk).collect();
+    cluster.run_for(from_secs(3));
+    old_disks.into_iter().for_each(|(node, disk)| cluster.replace_disk(node, disk));
+    cluster.run_for(from_secs(5));
+    (cluster, NodeId(node_count - 1))
+}
+
+#[test]
+fn recovery_awaits_a_non_voter_with_newer_blocks() {
+    for (node_count, pause_millis) in [(4, 0), (4, 500), (6, 1000), (6, 4000)] {
+        let (mut cluster, non_voter) = roll_back_voters(node_count);
+        (1..non_voter.0).for_each(|id| cluster.start_process(NodeId(id)));
+        cluster.run_for(from_secs(2));
+        cluster.pause_process(non_voter);
+        cluster.start_process(NodeId(0));
+        cluster.run_for(from_millis(pause_millis));
+        cluster.resume_process(non_voter);
+        assert_halted(&mut cluster, &format!("node {non_voter} has block"));
+
+        // Neither its own further pause nor the coordinator's makes it unreachable.
+        cluster.pause_process(NodeId(0));
+        cluster.run_for(from_secs(20));
+        cluster.pause_process(non_voter);
+        cluster.resume_process(NodeId(0));
+        cluster.run_for(from_secs(3));
+        cluster.resume_process(non_voter);
+        assert_halted(&mut cluster, &format!("node {non_voter} has block"));
+    }
+}
+
+#[test]
+fn recovery_awaits_a_node_that_was_added_after_the_voters_were_copied() {
+    let mut cluster = Cluster::launch(&create_genesis(3, 3, 12));
+    let old_disks = copy_disks(&cluster);
+    cluster.execute_command(NodeId(0), AdminCommand::AddNode(create_record(3, 0))).unwrap();
+    cluster.add_machine(NodeId(3), ClusterConfig::clone(&cluster.get_config()));
+    cluster.start_process(NodeId(3));
+    cluster.run_for(from_secs(3));
+    old_disks.into_iter().for_each(|(node, disk)| cluster.replace_disk(node, disk));
+    cluster.run_for(from_secs(5));
+    cluster.start_all_processes();
+    assert_halted(&mut cluster, "node 3 has block");
+}
+
+#[test]
+fn recovery_proceeds_once_a_non_voter_has_timed_out() {
+    let mut cluster = Cluster::launch(&create_genesis(4, 3, 12));
+    cluster.crash_all_machines();
+    (0..3).for_each(|id| cluster.start_process(NodeId(id)));
+    cluster.run_for(from_secs(4));
+    assert!(cluster.get_status(NodeId(1)).waiting_for.unwrap().contains("node 3 to report"));
+    cluster.wait_for_progress(from_secs(2));
+}
+
+#[test]
+fn a_restarted_non_voter_stops_when_all_voters_were_rolled_back() {
+    let (mut cluster, non_voter) = roll_back_voters(4);
+    cluster.crash_machine(non_voter);
+    // The fork is beyond the fault model, so only its detection is checked.
+    cluster.checker = Default::default();
+    (0..3).for_each(|id| cluster.start_process(NodeId(id)));
+    cluster.run_for(from_secs(20));
+    cluster.start_process(non_voter);
+    cluster.run_for(from_secs(1));
+    assert!(cluster.get_machine(non_voter).stop_reason.as_ref().unwrap().contains("lost data"));
 }
