@@ -9,11 +9,8 @@ Status: fixed
 **Cause.** `Database::new` checked only that the URL had one of the two schemes.
 
 **Fix.** `http://` needs `localhost` or a loopback address, and the error does not quote the URL. The indexer follows no redirect, which could lead to plain HTTP.
-The Python client and `bench --http-url` sent their token to any `http://` host too, and now have the same rule.
+The Python client and `bench --http-url` sent their token to any `http://` host too, and an S3 archive its payments. All now have the same rule.
 
-**Tests.** `plain_http_is_limited_to_loopback` in the indexer, and its namesake in Python.
+**Tests.** `plain_http_is_limited_to_loopback` in the indexer, and its namesakes in the archive and in Python.
 
-**Cost.** A remote ClickHouse needs `https://`, or a tunnel that starts on the machine of the indexer.
-
-**Related.** An archive's S3 `endpoint` still accepts `http://` for any host. S3 signs requests and sends no password, but the objects have payments. The manual shows only `https://`. A running ledger stores that location,
-so a refusal would stop its archive at the upgrade.
+**Cost.** A remote ClickHouse, gateway or S3 server needs `https://`, or a tunnel that starts on the calling machine.

@@ -1,7 +1,9 @@
 //! Configures `object_store` from an archive's URL and the environment.
 
+use mergeledger_types::is_loopback_host;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, S3ConditionalPut};
 use object_store::{ClientConfigKey, RetryConfig};
+use url::Url;
 
 use super::transport::Connector;
 use crate::location::{S3Location, parse_endpoint};
@@ -44,7 +46,9 @@ fn configure_s3(
     // An endpoint from the environment appears in error messages too.
     let mut keys = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint].into_iter();
     if let Some(endpoint) = keys.find_map(|key| builder.get_config_value(&key)) {
-        builder = builder.with_config(AmazonS3ConfigKey::S3Endpoint, parse_endpoint(&endpoint)?);
+        let endpoint = parse_endpoint(&endpoint)?;
+        check_encryption(&endpoint)?;
+        builder = builder.with_config(AmazonS3ConfigKey::S3Endpoint, endpoint);
     }
     if let Some(region) = &location.region {
         builder = builder.with_region(region);
@@ -53,6 +57,17 @@ fn configure_s3(
         check_setting(name, &builder.get_config_value(&key).unwrap_or_default())?;
     }
     Ok(builder.with_bucket_name(&location.bucket).with_conditional_put(S3ConditionalPut::ETagMatch))
+}
+
+fn check_encryption(endpoint: &str) -> Result<(), String> {
+    let url = Url::parse(endpoint).map_err(|error| error.to_string())?;
+    if url.scheme() == "https" || url.host_str().is_some_and(is_loopback_host) {
+        return Ok(());
+    }
+    Err(format!(
+        "endpoint {endpoint} is not localhost or a loopback address, so it would get all payments \
+         in clear; use https://, or a tunnel on this machine"
+    ))
 }
 
 /// The error does not quote `value`, which may be a secret.
@@ -69,6 +84,21 @@ fn check_setting(name: &str, value: &str) -> Result<(), String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn plain_http_is_limited_to_loopback() {
+        // This opens no connection.
+        for (endpoint, is_accepted) in
+            [("http://[::1]:9", true), ("https://192.0.2.1", true), ("http://192.0.2.1", false)]
+        {
+            let builder = AmazonS3Builder::new().with_access_key_id("key");
+            let location = S3Location { endpoint: Some(endpoint.to_owned()), ..Default::default() };
+            assert_eq!(configure_s3(builder.clone(), &location).is_ok(), is_accepted, "{endpoint}");
+            let from_environment = builder.with_endpoint(endpoint).with_allow_http(true);
+            let result = configure_s3(from_environment, &S3Location::default());
+            assert_eq!(result.is_ok(), is_accepted, "{endpoint}");
+        }
+    }
 
     #[test]
     fn missing_keys_are_an_error() {
