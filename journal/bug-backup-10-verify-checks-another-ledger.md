@@ -1,12 +1,23 @@
 # backup-10: `backup verify --profile` succeeds with another ledger's backup
 
-Status: not reached
+Status: fixed
 
-**Found by** the tester `backup`, a model acting as a tester. **Promise:** K2.
+## Who found it, and how it showed
 
-**How it shows.** A cluster's own backup is gone from an archive that holds another ledger's: `backup verify --profile` succeeds with the other one.
+The backup tester, a model acting as a tester. All objects of a restored cluster were lost, and `backup verify` succeeded with those of its origin.
 
-**Suspected cause,** from reading the code. `ArchiveOption::resolve_url` (`crates/cli/src/commands/backup/mod.rs`) takes the URL from the cluster, but `RestoreTarget::lineage` stays `None`.
-`select_point` then chooses among all ledgers in the archive.
+## Cause
 
-**Test.** [`test_verification_rejects_the_backup_of_another_ledger`](../tests/known_bugs/test_backup.py), an expected failure.
+The command took the archive's URL from the cluster, but not the lineage.
+
+## Fix
+
+Without `--archive` and `--lineage`, it verifies the cluster's lineage.
+
+## Tests and scripts
+
+`verification_does_not_accept_the_backup_of_the_origin`. The script exits with 1 on be566a7, and with 0 now.
+
+## Cost
+
+None.

@@ -1,15 +1,28 @@
 # backup-2: A restore gives a wrong supply, so that `audit` fails on the new ledger
 
-Status: not reached
+Status: fixed
 
-**Found by** the tester `backup`, a model acting as a tester. **Promise:** K4, K6, K10, L3, O10.
+## Who found it, and how it showed
 
-**How it shows.** A ledger that changed its shard count is restored again, and a shard has no checkpoint: the supply is wrong, so `audit` fails on the new ledger.
+The backup tester, a model acting as a tester. A ledger that had changed its shard count was restored from a backup in which only some shards had a
+checkpoint. The new ledger had minted 934,000 instead of 1,000,000.
 
-**Suspected cause,** from reading the code. `Replay::find_supply_target` (`crates/executor`) gives the whole supply of a source shard to its first overlapping target. From then on, a shard's
-supply is not the sum of the mints and burns in its own history; only the total is right. In a later restore, `Replay::load_checkpoint` takes the supply
-of some shards from their checkpoints, while `Replay::apply_body` computes that of the shards without a checkpoint from their history.
-`Plan::new` (`crates/backup/src/plan.rs`) accepts checkpoint block 0 although it precedes `replay_start_block`. Neither `finish_replay` nor
-`verify_backup` compares the supply with the balances.
+## Cause
 
-**Test.** [`test_restore_without_a_checkpoint_keeps_the_supply`](../tests/known_bugs/test_backup.py), an expected failure.
+After a restore into another shard count, a shard's supply is not that of its own history. The next restore took the supply of some shards from
+checkpoints, and that of the others from history.
+
+## Fix
+
+If any shard lacks a checkpoint, all supply comes from history. Each node also reports its balances minus its supply, and `bootstrap` founds the ledger only if
+these sum to 0 in each row. `backup verify` makes the same check.
+
+## Tests and scripts
+
+`supply_of_a_resharded_ledger_survives_a_missing_checkpoint` and `supply_must_equal_the_balances_of_each_asset_over_all_nodes`.
+The script exits with 1 on be566a7 and with 0 now, also with `--corrupt-checkpoint`.
+
+## Cost
+
+If a shard lacks a checkpoint, every node reads the whole history. The backup of a ledger whose supply is already wrong is refused. The error names the remedy:
+without one shard's checkpoints, the supply is computed again.

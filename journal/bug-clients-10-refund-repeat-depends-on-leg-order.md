@@ -1,12 +1,25 @@
 # clients-10: A repeated refund with an equal `legs` mapping is reported as refused
 
-Status: not reached
+Status: fixed
 
-**Found by** the tester `clients`, a model acting as a tester. **Promise:** S4, S8.
+## Who found it, and how it showed
 
-**How it shows.** A refund is repeated with its `legs` in another order: the committed refund is reported as refused.
+The clients tester, a model acting as a tester. A committed refund of two legs was repeated with the legs in the other order, and got `id_conflict`.
 
-**Suspected cause,** from reading the code. `Fingerprint::new` in `crates/client/src/settlement/encoding.rs` hashes the portions in the caller's order, although `plan_legs` sorts
-them. `Client.refund_payment` in `client.py` sends the mapping in iteration order.
+## Cause
 
-**Test.** [`test_repeated_refund_ignores_the_order_of_its_legs`](../tests/known_bugs/test_python_client.py), an expected failure.
+The stored hash covers the portions in the caller's order.
+
+## Fix
+
+A repeat tries every order of up to 7 portions, so the hashes that any release has stored match. More portions are hashed in sorted order, and their
+repeat also tries its own order. Sorting always was rejected: during an upgrade, an earlier gateway would refuse an identical repeat.
+
+## Tests and scripts
+
+`repeat_may_list_its_legs_in_another_order`. The script exits with 1 on be566a7, and with 0 now.
+
+## Cost
+
+Up to 5,040 hashes, only if the legs match and the first hash does not. A refund of more than 7 unsorted portions that an earlier release stored still needs its
+original order, and an earlier release recognizes a new one only in sorted order.

@@ -1,12 +1,23 @@
 # clients-14: A refund key answers `committed` to another amount whose request hash collides
 
-Status: not reached
+Status: fixed
 
-**Found by** the tester `clients`, a model acting as a tester. **Promise:** S4.
+## Who found it, and how it showed
 
-**How it shows.** A refund key is reused with another amount that has the same 32-bit request hash: the answer is `committed`, although that amount is not refunded.
+The clients tester, a model acting as a tester. After a refund of 24,074, one of 27,599 with the same key was answered as its repeat.
 
-**Suspected cause,** from reading the code. `find_key_outcome` in `crates/client/src/settlement/mod.rs` compares only `Fingerprint`, whose `request_hash` has 32 bits. It does not compare an explicit
-amount or `to` with the stored legs.
+## Cause
 
-**Test.** [`test_refund_key_rejects_another_amount_with_the_same_hash`](../tests/known_bugs/test_gateway.py), an expected failure.
+A repeat was recognized only by 32 bits of the request's hash.
+
+## Fix
+
+Each amount, leg index and payee that the request states must also equal the stored legs. The encoding is unchanged.
+
+## Tests and scripts
+
+`key_rejects_another_amount_with_the_same_request_hash`. The script exits with 1 on be566a7, and with 0 now.
+
+## Cost
+
+None.

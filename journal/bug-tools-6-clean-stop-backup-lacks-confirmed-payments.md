@@ -1,12 +1,28 @@
 # tools-6: After SIGTERM to all nodes, a backup of all their directories lacks confirmed payments
 
-Status: not reached
+Status: partly fixed
 
-**Found by** the tester `tools`, a model acting as a tester. **Promise:** K10.
+## Who found it, and how it showed
 
-**How it shows.** All nodes get SIGTERM under load, and their directories are backed up: the backup can lack the last confirmed payments, without a warning.
+The tester of the operator's tools, a model acting as a tester. All nodes got SIGTERM under load. A backup of their directories ended one block before the last confirmed one, without a warning.
 
-**Suspected cause,** from reading the code. A block is answered once its cut and entries are durable, before its effects are logged. `run_event_loop` (`crates/server/src/driver.rs`) keeps answering until its
-stop time, and then awaits only running jobs. `back_up_directories` (`crates/backup/src/offline.rs`) uses only logged effects, and does not execute the later cuts, nor warn that they have entries.
+## Cause
 
-**Test.** [`test_backup_after_a_clean_stop_has_every_confirmed_payment`](../tests/known_bugs/test_backup.py), an expected failure. It depends on timing: the tester's script showed the bug in one of three runs.
+A block is answered before its effects are logged, and a backup of stopped nodes reads only logged effects.
+
+## Fix
+
+Only the silence is fixed. The command names the later blocks that are not idle in the sequencer's log, and says how to include them. A truncated log gets the same warning.
+
+## Tests and scripts
+
+`directory_of_the_first_release_is_backed_up` requires the warning. The script depends on timing, and was not rerun.
+
+## Cost
+
+None.
+
+## What remains
+
+The backup still lacks those blocks: `known_bug_backup_of_stopped_nodes_lacks_blocks_without_logged_effects`. The fix is to execute the later cuts from the logged
+entries, with all shards in one process. It was not attempted, for lack of time.

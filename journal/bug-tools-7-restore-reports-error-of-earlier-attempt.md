@@ -1,11 +1,23 @@
 # tools-7: A repeated restore fails with the error of an earlier attempt
 
-Status: not reached
+Status: fixed
 
-**Found by** the tester `tools`, a model acting as a tester. **Promise:** K5.
+## Who found it, and how it showed
 
-**How it shows.** A failing restore is interrupted, and repeated after the repair: it reports the earlier error.
+The tester of the operator's tools, a model acting as a tester. `bootstrap` was interrupted while an object was missing. After the object was put back, its repeat reported it as missing.
 
-**Suspected cause,** from reading the code. `Restore::handle_request` (`crates/node/src/backup/restore.rs`) gives the error of `Stage::Incomplete(Some(_))` to the next request, whatever its plan and whenever it comes.
+## Cause
 
-**Test.** [`test_repeated_restore_does_not_report_an_earlier_error`](../tests/known_bugs/test_backup.py), an expected failure.
+A node gave the error of its last attempt to the next request, whatever its plan and its time.
+
+## Fix
+
+A node gives the error only to an equal request. `bootstrap` ignores an error in a node's first response, so the node starts again.
+
+## Tests and scripts
+
+`repeated_restore_does_not_fail_with_the_error_of_an_earlier_attempt`. The script exits with 1 on be566a7, and with 0 now.
+
+## Cost
+
+None.

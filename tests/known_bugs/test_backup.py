@@ -136,7 +136,6 @@ def test_backup_of_nodes_stopped_in_turn_is_restorable():
         check_success(restore_backup(archive), "does not record the order of the updates")
 
 
-@pytest.mark.known_bug("backup-2")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=40)
 def test_restore_without_a_checkpoint_keeps_the_supply():
@@ -273,7 +272,6 @@ def test_corrupt_backup_leaves_an_earlier_one_restorable():
     check_success(restore_backup(archive, "--to-block", first_block), "is corrupt")
 
 
-@pytest.mark.known_bug("backup-10")
 def test_verification_rejects_the_backup_of_another_ledger():
     archive = resolve_path("archive")
     origin = start_local_cluster("--archive", archive, "--shards", 2)
@@ -472,7 +470,6 @@ def start_empty_nodes(**settings):
     return cluster
 
 
-@pytest.mark.known_bug("tools-7")
 @pytest.mark.timing_dependent
 def test_repeated_restore_does_not_report_an_earlier_error():
     archive = resolve_path("archive")

@@ -34,7 +34,6 @@ def format_multi_leg_batch(payment_count):
     return json.dumps({"operations": operations}, separators=(",", ":"))
 
 
-@pytest.mark.known_bug("clients-14")
 def test_refund_key_rejects_another_amount_with_the_same_hash():
     cluster, path = start_local_cluster("--nodes", 1), "/v1/payments/order/refunds"
     pay_order(cluster, 100_000, 100_000)

@@ -100,7 +100,6 @@ def test_committed_payment_with_a_non_string_id_raises_no_error():
             check_promise(is_unpaid, f"id={payment_id!r} was paid, but raised {error!r}")
 
 
-@pytest.mark.known_bug("clients-10")
 def test_repeated_refund_ignores_the_order_of_its_legs():
     client = create_funded_client(start_local_cluster("--nodes", 1))
     order = client.submit(Transfer([Leg(7, 8, 970, 1), Leg(7, 9, 30, 1)]))

@@ -25,6 +25,6 @@ pub use replay::{
     LedgerModel, ReplayPlan, ReplayPlanner, ReplayScope, ReplayStep, Suspension, SuspensionPhase,
     UpdateOrder, list_named_accounts,
 };
-pub use restore::restore_shards;
+pub use restore::{check_supply, restore_shards};
 pub use uploader::Uploader;
 pub use verification::{Verification, verify_backup};

@@ -20,11 +20,12 @@ const THREAD_COUNT: usize = 4;
 /// The backup ends at the last block that the directories have logged for every shard. It has an
 /// ID of its own, and its restore point is written last, so an interrupted one is never used.
 /// `report_progress` gets the number of finished shards, and that of all.
+/// Also returns the last block that may have a confirmed outcome, by the sequencer's log.
 pub fn back_up_directories(
     directories: &[PathBuf],
     archive: &Archive,
     report_progress: impl Fn(u64, u64) + Sync,
-) -> anyhow::Result<RestorePoint> {
+) -> anyhow::Result<(RestorePoint, BlockNumber)> {
     let nodes = map_in_parallel(directories, THREAD_COUNT, |path| {
         open_node(path, archive).with_context(|| format!("cannot read {}", path.display()))
     })?;
@@ -59,7 +60,7 @@ pub fn back_up_directories(
     let last_cut = (log_end.last_block, log_end.timestamp_micros);
     let point = RestorePoint::new((objects.id, lineage), &log_end.config, positions, last_cut);
     objects.write_point(&point)?;
-    Ok(point)
+    Ok((point, log_end.last_active_block))
 }
 
 fn open_node(path: &PathBuf, archive: &Archive) -> anyhow::Result<StoppedNode> {

@@ -141,6 +141,7 @@ pub fn plan_restore(
         // The other half of the margin is for the clocks.
         min_skipped_block_count: convert_to_block_count(point, CLOCK_MARGIN / 2),
         losses: plan.losses.clone(),
+        supply_differences: Vec::new(),
     };
     let plan = extensible::encode(&plan);
 

@@ -3,16 +3,17 @@
 //! Outcomes are stored by payment ID and accounts by account ID, so the node reads every shard's
 //! outcomes since its checkpoints. It only reads the archive, and needs no other node.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc;
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use mergeledger_archive::Archive;
 use mergeledger_executor::{HashSeed, Replay, find_overlapping_shards};
 use mergeledger_node::{RestoreJob, write_ledger_checkpoint};
 use mergeledger_protocol::extensible;
 use mergeledger_storage::{CatalogWriter, ShardStore};
-use mergeledger_types::{BlockNumber, DecidedBlock, ShardCount, ShardId};
+use mergeledger_types::{AssetId, BlockNumber, DecidedBlock, ShardCount, ShardId};
 
 use crate::history::ShardHistory;
 use crate::objects::BackupObjects;
@@ -34,7 +35,8 @@ struct NodeRestore<'a> {
     replay_permille: AtomicU64,
 }
 
-pub fn restore_shards(job: &RestoreJob, core_count: usize) -> anyhow::Result<()> {
+/// Returns the node's part of the argument of [`check_supply`].
+pub fn restore_shards(job: &RestoreJob, core_count: usize) -> anyhow::Result<Vec<(AssetId, i64)>> {
     let plan: Plan = extensible::decode(&job.plan).context("the restore plan is malformed")?;
     let archive = &Archive::open(&plan.url)?;
     let (copy_step_count, replay_permille) = Default::default();
@@ -49,9 +51,28 @@ pub fn restore_shards(job: &RestoreJob, core_count: usize) -> anyhow::Result<()>
         (replay.join().expect("the replay does not panic"), stores)
     });
     let (stores, base_block) = (stores?, job.origin.base_block);
-    let checkpoints = replay?.finish_replay(plan.point.replay_start_block, base_block)?;
+    let replay = replay?;
+    let supply_differences = replay.compute_supply_differences();
+    let checkpoints = replay.finish_replay(plan.point.replay_start_block, base_block)?;
     for (store, checkpoint) in std::iter::zip(stores, checkpoints) {
         write_ledger_checkpoint(&store, base_block, &checkpoint?)?;
+    }
+    Ok(supply_differences)
+}
+
+/// `differences` are the results of [`Replay::compute_supply_differences`] that cover each shard once.
+pub fn check_supply(differences: impl IntoIterator<Item = (AssetId, i64)>) -> anyhow::Result<()> {
+    let mut sums = BTreeMap::<_, i64>::new();
+    for (asset, difference) in differences {
+        let sum = sums.entry(asset).or_default();
+        *sum = sum.wrapping_add(difference);
+    }
+    if let Some((asset, sum)) = sums.into_iter().find(|&(_, sum)| sum != 0) {
+        bail!(
+            "the backup is inconsistent: the balances of asset {asset} differ from its supply by \
+             {sum}; in a copy of the archive without one shard's checkpoints, a restore computes \
+             the supply from history"
+        );
     }
     Ok(())
 }
@@ -71,7 +92,7 @@ pub(crate) fn replay_outcomes(
     for &(source, block) in checkpoints.iter().filter(|(_, block)| block.0 > 0) {
         replay.load_checkpoint(source, &objects.read_checkpoint(source, block)?)?;
     }
-    let earliest_block = checkpoints.iter().map(|&(_, block)| block).min();
+    let earliest_block = replay.find_earliest_block();
     let Some(earliest_block) = earliest_block.filter(|&block| block < last_block) else {
         return Ok(replay);
     };
@@ -203,4 +224,17 @@ fn complete_maintenance(store: &ShardStore) -> anyhow::Result<()> {
         store.run_maintenance(store.get_last_block())?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn supply_must_equal_the_balances_of_each_asset_over_all_nodes() {
+        let [first, second] = [1, 2].map(AssetId);
+        check_supply([(first, i64::MAX), (first, 1), (first, i64::MIN)]).unwrap();
+        let error = check_supply([(first, 5), (second, -5)]).unwrap_err();
+        assert!(error.to_string().contains("asset 1 differ from its supply by 5"), "{error}");
+    }
 }

@@ -16,7 +16,7 @@ use crate::plan::{Plan, RestoreTarget, find_restore_point};
 use crate::repairs::{
     describe_needed_loss, find_needed_loss, list_repairs, request_object_audit, select_losses,
 };
-use crate::restore::replay_outcomes;
+use crate::restore::{check_supply, replay_outcomes};
 
 /// Each thread holds one object in memory.
 const THREAD_COUNT: usize = 8;
@@ -76,9 +76,11 @@ pub fn verify_backup(
         HashSeed(rand::random()),
         |_| (),
     )?;
+    let supply_differences = replay.compute_supply_differences();
     replay
         .finish_replay(point.replay_start_block, block)?
         .try_for_each(|result| result.map(drop))?;
+    check_supply(supply_differences)?;
     let errors = failures.into_iter().map(|(_, error)| error).collect();
     Ok(Verification {
         lineage: point.lineage,

@@ -10,8 +10,8 @@ use std::ops::Range;
 
 use mergeledger_protocol::DecodeError;
 use mergeledger_types::{
-    Account, AccountId, BlockNumber, Body, BodyView, DecidedBlock, Limits, LimitsPatch, PaymentId,
-    ShardCount, ShardId,
+    Account, AccountId, AssetId, BlockNumber, Body, BodyView, DecidedBlock, Limits, LimitsPatch,
+    PaymentId, ShardCount, ShardId,
 };
 
 use crate::effects::Supply;
@@ -36,6 +36,8 @@ pub enum ReplayError {
 pub struct Replay {
     /// Indexed by source shard. Block 0 needs no checkpoint.
     checkpoint_blocks: Vec<BlockNumber>,
+    /// Indexed by source shard: the block of the checkpoint that has its supply, or 0.
+    supply_blocks: Vec<BlockNumber>,
     seed: HashSeed,
     /// Indexed by target shard; `None` for those that are not computed.
     targets: Vec<Option<Target>>,
@@ -85,11 +87,16 @@ impl Replay {
             })
         };
         let targets = target_count.iter_shards().map(create_target).collect();
-        Self { checkpoint_blocks, seed, targets, updates: Vec::new() }
+        // After a restore into another shard count, a checkpoint has the supply of other shards'
+        // histories. So either all checkpoints supply it, or none.
+        let supply_blocks = match checkpoint_blocks.contains(&BlockNumber(0)) {
+            true => vec![BlockNumber(0); checkpoint_blocks.len()],
+            false => checkpoint_blocks.clone(),
+        };
+        Self { checkpoint_blocks, supply_blocks, seed, targets, updates: Vec::new() }
     }
 
     /// Returns the source shards whose accounts the targets need, with their checkpoints' blocks.
-    /// Every shard's outcomes after the earliest of those blocks must be applied.
     pub fn list_needed_checkpoints(&self) -> Vec<(ShardId, BlockNumber)> {
         let is_needed = |&source: &ShardId| {
             find_overlapping_shards(source, self.get_source_count(), self.get_target_count())
@@ -97,6 +104,32 @@ impl Replay {
         };
         let sources = self.get_source_count().iter_shards().filter(is_needed);
         sources.map(|source| (source, self.checkpoint_blocks[source.to_index()])).collect()
+    }
+
+    /// Every shard's outcomes after this block must be applied. Returns `None` without a target.
+    pub fn find_earliest_block(&self) -> Option<BlockNumber> {
+        let sources = self.list_needed_checkpoints().into_iter();
+        sources.map(|(source, _)| self.supply_blocks[source.to_index()]).min()
+    }
+
+    /// Returns the targets' balances minus their supply, modulo 2^64, once all outcomes are applied.
+    /// Over all shards, each asset's sum must be 0.
+    pub fn compute_supply_differences(&self) -> Vec<(AssetId, i64)> {
+        let mut differences = BTreeMap::<_, i64>::new();
+        let mut add_amount = |asset, amount| {
+            let difference = differences.entry(asset).or_default();
+            *difference = difference.wrapping_add(amount);
+        };
+        for Target { state: LedgerState { table, supply, .. }, .. } in self.targets.iter().flatten()
+        {
+            for account in (0..table.get_account_count()).map(|index| table.get_account(index)) {
+                add_amount(account.asset, account.balance);
+            }
+            for (&asset, supply) in supply {
+                add_amount(asset, supply.burned.wrapping_sub(supply.minted) as i64);
+            }
+        }
+        differences.into_iter().filter(|&(_, difference)| difference != 0).collect()
     }
 
     /// Must precede all outcomes. Drops the deferred queue, whose payments have no outcome.
@@ -112,7 +145,9 @@ impl Replay {
                     )),
                 })
                 .map_err(|error| ReplayError::Checkpoint(source, error))?;
-        if let Some(target) = self.find_supply_target(source) {
+        if self.supply_blocks[source.to_index()] == state.block
+            && let Some(target) = self.find_supply_target(source)
+        {
             for (asset, supply) in state.supply {
                 target.state.supply.entry(asset).or_default().add_supply(supply);
             }
@@ -176,7 +211,7 @@ impl Replay {
         body: &Body,
     ) -> Result<(), ReplayError> {
         if let Some((asset, change)) = Supply::from_body(body)
-            && block > self.checkpoint_blocks[source.to_index()]
+            && block > self.supply_blocks[source.to_index()]
             && let Some(target) = self.find_supply_target(source)
         {
             target.state.supply.entry(asset).or_default().add_supply(change);

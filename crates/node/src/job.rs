@@ -32,7 +32,7 @@ pub(crate) enum Completion {
     Log(Box<LogWriteResult>),
     Sequencer(mergeledger_sequencer::WriteResult),
     Replica(ShardId, ReplicaEvent),
-    Restored(Result<(), String>),
+    Restored(crate::backup::RestoreResult),
     Archive(ShardId, Box<ArchiveEvent>),
 }
 

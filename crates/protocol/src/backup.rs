@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use mergeledger_types::{BlockNumber, Lineage, ShardCount};
+use mergeledger_types::{AssetId, BlockNumber, Lineage, ShardCount};
 use serde::{Deserialize, Serialize};
 
 use crate::archive::{ArchiveState, ShardBlocks};
@@ -54,6 +54,9 @@ pub struct OriginDetails {
     /// The declared losses through the restored block. A lookup of their IDs gets no answer.
     #[serde(default)]
     pub losses: Vec<ShardBlocks>,
+    /// Only in a node's status: the balances of the shards that it has restored, minus their supply.
+    #[serde(default)]
+    pub supply_differences: Vec<(AssetId, i64)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

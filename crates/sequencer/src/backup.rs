@@ -54,6 +54,8 @@ pub struct StoredLedger {
 pub struct StoredLogEnd {
     pub config: Arc<ClusterConfig>,
     pub last_block: BlockNumber,
+    /// No later block has an outcome.
+    pub last_active_block: BlockNumber,
     pub timestamp_micros: u64,
 }
 
@@ -64,8 +66,15 @@ pub fn read_stored_ledger(disk: Arc<dyn Disk>) -> Result<StoredLedger, StorageEr
         Marker::Absent | Marker::Corrupt => None,
     };
     let log_end = stored.log.map(|log| {
-        let State { config, last_block, last_timestamp_micros, .. } = log.compute_final_state();
-        StoredLogEnd { config, last_block, timestamp_micros: last_timestamp_micros }
+        let State { config, last_block, last_timestamp_micros, idle_blocks, .. } =
+            log.compute_final_state();
+        let last_active_block = last_block.saturating_sub(idle_blocks.count_final_blocks());
+        StoredLogEnd {
+            config,
+            last_block,
+            last_active_block,
+            timestamp_micros: last_timestamp_micros,
+        }
     });
     Ok(StoredLedger { lineage, log_end })
 }

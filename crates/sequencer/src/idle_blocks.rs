@@ -27,6 +27,11 @@ impl IdleBlocks {
         }
     }
 
+    /// Returns how many of the last cuts are known to be idle.
+    pub fn count_final_blocks(&self) -> u64 {
+        self.empty_cut_count.saturating_sub(MAX_DEFERRAL_COUNT).into()
+    }
+
     pub fn list_blocks(&self) -> Vec<BlockNumber> {
         self.blocks.clone()
     }

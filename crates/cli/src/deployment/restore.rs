@@ -1,11 +1,14 @@
 //! Has the running nodes of a new cluster restore a backup.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
 use futures_util::future::try_join_all;
 use mergeledger_archive::ArchiveUrl;
-use mergeledger_backup::{RestoreTarget, find_restore_point, list_declared_losses, plan_restore};
+use mergeledger_backup::{
+    RestoreTarget, check_supply, find_restore_point, list_declared_losses, plan_restore,
+};
 use mergeledger_client::{Client, ClientError};
 use mergeledger_protocol::backup::{Origin, RestoreProgress};
 use mergeledger_types::{BlockNumber, Lineage, NodeId};
@@ -46,10 +49,13 @@ pub(super) async fn restore_nodes(client: &Client, target: &RestoreTarget) -> an
     let bar = create_progress_bar(&message, Some(1000 * nodes.len() as u64));
     let restore_node = async |node: NodeId| {
         let (mut shown_permille, mut response_time) = (0, std::time::Instant::now());
+        let mut is_first_response = true;
         while shown_permille < 1000 {
             let permille = match client.restore_backup(node, request.clone()).await {
                 Ok(RestoreProgress::Complete) => 1000,
                 Ok(RestoreProgress::Running { permille }) => permille.clamp(shown_permille, 999),
+                // The error of an earlier command's attempt. The next request starts another one.
+                Ok(RestoreProgress::Failed(_)) if is_first_response => 0,
                 Ok(RestoreProgress::Failed(error)) => bail!("node {node} cannot restore: {error}"),
                 Err(ClientError::Timeout | ClientError::NodeUnreachable(_))
                     if response_time.elapsed() < NODE_OUTAGE_TIMEOUT =>
@@ -59,6 +65,7 @@ pub(super) async fn restore_nodes(client: &Client, target: &RestoreTarget) -> an
                 }
                 Err(error) => return Err(error).context(format!("node {node} cannot restore")),
             };
+            is_first_response = false;
             bar.inc((permille - shown_permille).into());
             (shown_permille, response_time) = (permille, std::time::Instant::now());
             tokio::time::sleep(POLL_INTERVAL).await;
@@ -67,7 +74,14 @@ pub(super) async fn restore_nodes(client: &Client, target: &RestoreTarget) -> an
     };
     let result = try_join_all(nodes.iter().map(|&node| restore_node(node))).await;
     bar.finish_and_clear();
-    result.map(drop)
+    result?;
+    let mut row_differences = BTreeMap::<_, Vec<_>>::new();
+    for (record, status) in client.get_node_statuses().await {
+        let status = status.with_context(|| format!("node {} must be running", record.id))?;
+        let differences = status.origin_details.into_iter().flat_map(|it| it.supply_differences);
+        row_differences.entry(record.row).or_default().extend(differences);
+    }
+    row_differences.into_values().try_for_each(check_supply)
 }
 
 /// Inherited history has no copy outside the archive, which only a cluster that deletes local

@@ -14,7 +14,9 @@ use mergeledger_types::{AccountId, BlockNumber, Body, LimitsPatch, NodeId, Opera
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::harness::{BackgroundProcess, RecordedLoad, TestCluster, parse_output, wait_until};
+use crate::harness::{
+    BackgroundProcess, RecordedLoad, TestCluster, get_stderr, parse_output, wait_until,
+};
 use crate::ledger_content::LedgerContent;
 
 const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
@@ -66,6 +68,43 @@ async fn restore_node(
         }
         tokio::time::sleep(std::time::Duration::from_millis(50)).await;
     }
+}
+
+/// Starts a restore of node 1, and returns without its result, as an interrupted `bootstrap` does.
+#[tokio::main]
+async fn start_node_restore(cluster: &TestCluster, archive: &str) {
+    let target = RestoreTarget { url: archive.parse().unwrap(), lineage: None, block: None };
+    let (request, client) = (plan_restore(&target, false).unwrap(), cluster.connect_client().await);
+    let progress = client.restore_backup(NodeId(1), request).await.unwrap();
+    assert_eq!(progress, RestoreProgress::Running { permille: 0 });
+}
+
+#[test]
+fn repeated_restore_does_not_fail_with_the_error_of_an_earlier_attempt() {
+    let origin = TestCluster::start(&format!("{SMALL_CLUSTER} --archive archive"));
+    origin.import_accounts([(1, 5)]);
+    create_backup(&origin);
+    origin.run_json("local stop --directory .");
+    let archive = get_archive_path(&origin);
+    let mut files = read_files(&archive).into_iter();
+    let (path, bytes) = files.rfind(|(path, _)| path.iter().any(|name| name == "history")).unwrap();
+    fs::remove_file(&path).unwrap();
+    let cluster = TestCluster::create_directory();
+    cluster.run_text(
+        &format!("local start --directory . {SMALL_CLUSTER} --restore-from {archive}"),
+        1,
+    );
+
+    let (log_path, mut command) =
+        (cluster.get_directory().join("second.log"), cluster.create_command("start node-1.toml"));
+    let _process = BackgroundProcess::spawn(command.stderr(fs::File::create(&log_path).unwrap()));
+    wait_until("the node runs", || cluster.get_node_statuses().len() == 1);
+    start_node_restore(&cluster, &archive);
+    wait_until("the restore fails", || {
+        fs::read_to_string(&log_path).unwrap().contains("the restore failed")
+    });
+    fs::write(&path, &bytes).unwrap();
+    cluster.run_json(&format!("bootstrap --restore-from {archive}"));
 }
 
 /// Sends updates whose result depends on their order, within one block and one shard.
@@ -325,16 +364,35 @@ fn one_row_of_stopped_nodes_is_backed_up_without_changes() {
     cluster.assert_audit_passes();
 }
 
-#[test]
-fn directory_of_the_first_release_is_backed_up() {
+/// Returns the directory of a killed cluster, and the block of its backup.
+fn back_up_first_release() -> (TestCluster, BlockNumber) {
     let origin = TestCluster::create_directory();
     let fixture = get_disk_directory(1).with_file_name("killed-cluster-v1.tar.xz");
     let mut tar = Command::new("tar");
     assert!(
         tar.arg("-xf").arg(fixture).current_dir(origin.get_directory()).status().unwrap().success()
     );
-    origin.run_json("backup create --archive archive --data-directory node-2/data");
+    let output =
+        origin.run_command("--json backup create --archive archive --data-directory node-2/data");
+    assert!(get_stderr(&output).contains("may have confirmed payments that this backup lacks"));
+    (origin, parse_block(&parse_output(output)["block"]))
+}
 
+#[test]
+#[should_panic(expected = "the backup lacks a confirmed outcome")]
+fn known_bug_backup_of_stopped_nodes_lacks_blocks_without_logged_effects() {
+    let (origin, block) = back_up_first_release();
+    read_history_file(&origin.get_directory().join("bench.jsonl"), |event| {
+        if let HistoryEvent::Submission { result: SubmissionResult::Decided(outcome), .. } = event {
+            assert!(outcome.get_block() <= block, "the backup lacks a confirmed outcome");
+        }
+    })
+    .unwrap();
+}
+
+#[test]
+fn directory_of_the_first_release_is_backed_up() {
+    let (origin, _) = back_up_first_release();
     let (cluster, block) = restore_cluster(&get_archive_path(&origin), SMALL_CLUSTER);
     let (content, mut outcome_count) = (LedgerContent::read(&cluster), 0);
     read_history_file(&origin.get_directory().join("bench.jsonl"), |event| {

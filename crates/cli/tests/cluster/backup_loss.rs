@@ -190,3 +190,17 @@ fn verification_reports_the_block_that_a_restore_reaches() {
     let text = origin.run_text("backup verify --archive archive", 1);
     assert!(text.contains(&format!("needs --to-block {}", block.saturating_sub(1))), "{text}");
 }
+
+#[test]
+fn verification_does_not_accept_the_backup_of_the_origin() {
+    let origin = TestCluster::start(&format!("{SMALL_CLUSTER} --archive archive"));
+    origin.import_accounts([(1, 5)]);
+    create_backup(&origin);
+    origin.run_json("local stop --directory .");
+    let archive = get_archive_path(&origin);
+    let (cluster, _) = restore_cluster(&archive, &format!("{SMALL_CLUSTER} --archive {archive}"));
+    let lineage = cluster.run_json("backup create")["lineage"].as_str().unwrap().to_owned();
+    assert_eq!(cluster.run_json("backup verify")["lineage"], lineage);
+    fs::rename(format!("{archive}/{lineage}"), origin.get_directory().join("lost")).unwrap();
+    assert!(cluster.run_text("backup verify", 1).contains("no restore point of lineage"));
+}

@@ -9,9 +9,12 @@
 use mergeledger_types::{Body, Leg, MAX_LEG_COUNT, Operation, PaymentId};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::SettlementRequest;
+use super::{LegPortion, SettlementRequest};
 
 const FEISTEL_ROUNDS: [u32; 4] = [0, 1, 2, 3];
+/// A refund with more portions is hashed in sorted order. One with fewer keeps the caller's order,
+/// which earlier releases hash, and a repeat tries every order.
+const MAX_UNSORTED_PORTION_COUNT: usize = 7;
 
 /// The result is pseudorandom, so its duplicate check needs no archive however old the payment is.
 pub fn derive_settlement_id(payment: PaymentId, index: u32) -> PaymentId {
@@ -40,12 +43,47 @@ pub struct Fingerprint {
 
 impl Fingerprint {
     pub fn new(key: PaymentId, request: &SettlementRequest) -> Self {
-        let request_bytes = postcard::to_stdvec(request).expect("a request serializes");
-        Self {
-            key_hash: xxh3_64(&key.0.to_le_bytes()),
-            request_hash: xxh3_64(&request_bytes) as u32,
-        }
+        let request_hash = match request {
+            SettlementRequest::Refund(portions) if portions.len() > MAX_UNSORTED_PORTION_COUNT => {
+                let mut portions = portions.clone();
+                portions.sort_by_key(|portion| portion.leg_index);
+                hash_request(&SettlementRequest::Refund(portions))
+            }
+            _ => hash_request(request),
+        };
+        Self { key_hash: xxh3_64(&key.0.to_le_bytes()), request_hash }
     }
+
+    /// Returns whether the request's hash is that of `request`, with its portions in any order.
+    pub fn matches_request(self, request: &SettlementRequest) -> bool {
+        self.request_hash == hash_request(request)
+            || match request {
+                SettlementRequest::Refund(portions)
+                    if portions.len() <= MAX_UNSORTED_PORTION_COUNT =>
+                {
+                    self.matches_permutation(&mut portions.clone(), 0)
+                }
+                _ => self.request_hash == Self::new(PaymentId(0), request).request_hash,
+            }
+    }
+
+    /// Tries every order of the portions from `start` on.
+    fn matches_permutation(self, portions: &mut [LegPortion], start: usize) -> bool {
+        if start == portions.len() {
+            return self.request_hash
+                == hash_request(&SettlementRequest::Refund(portions.to_vec()));
+        }
+        (start..portions.len()).any(|index| {
+            portions.swap(start, index);
+            let is_match = self.matches_permutation(portions, start + 1);
+            portions.swap(start, index);
+            is_match
+        })
+    }
+}
+
+fn hash_request(request: &SettlementRequest) -> u32 {
+    xxh3_64(&postcard::to_stdvec(request).expect("a request serializes")) as u32
 }
 
 /// A transfer, interpreted as a settlement.

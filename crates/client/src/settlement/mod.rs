@@ -90,7 +90,7 @@ async fn settle_payment(
     let fingerprint = Fingerprint::new(key, request);
     let mut state = SettlementState::read(ledger, payment).await?;
     loop {
-        if let Some(stored) = find_key_outcome(&state, fingerprint)? {
+        if let Some(stored) = find_key_outcome(&state, fingerprint.key_hash, request)? {
             return Ok(Settlement { stored: stored.clone(), is_replay: true });
         }
         let legs = request.plan_legs(&state.legs)?;
@@ -124,17 +124,19 @@ async fn settle_payment(
     }
 }
 
-fn find_key_outcome(
-    state: &SettlementState,
-    fingerprint: Fingerprint,
-) -> Result<Option<&StoredOperation>, SettlementError> {
+fn find_key_outcome<'a>(
+    state: &'a SettlementState,
+    key_hash: u64,
+    request: &SettlementRequest,
+) -> Result<Option<&'a StoredOperation>, SettlementError> {
     for stored in state.settlements.values() {
-        match SettlementRecord::decode_operation(&stored.operation) {
-            Some(record) if record.fingerprint == fingerprint => return Ok(Some(stored)),
-            Some(record) if record.fingerprint.key_hash == fingerprint.key_hash => {
-                return Err(SettlementError::KeyConflict);
-            }
-            _ => {}
+        if let Some(record) = SettlementRecord::decode_operation(&stored.operation)
+            && record.fingerprint.key_hash == key_hash
+        {
+            // The request's hash has only 32 bits.
+            let is_repeat =
+                request.matches_legs(&record.legs) && record.fingerprint.matches_request(request);
+            return if is_repeat { Ok(Some(stored)) } else { Err(SettlementError::KeyConflict) };
         }
     }
     Ok(None)

@@ -35,6 +35,24 @@ impl SettlementRequest {
         }
     }
 
+    /// Returns whether `legs`, a result of [`Self::plan_legs`], has every value that the request states.
+    pub(super) fn matches_legs(&self, legs: &[(usize, Leg)]) -> bool {
+        let matches_portion = |portion: &LegPortion, (leg_index, leg): &(usize, Leg)| {
+            portion.leg_index.is_none_or(|index| usize::from(index) == *leg_index)
+                && portion.amount.is_none_or(|amount| amount == leg.amount)
+        };
+        match self {
+            Self::RefundRemainder => true,
+            Self::Refund(portions) => {
+                portions.len() == legs.len()
+                    && portions.iter().all(|it| legs.iter().any(|leg| matches_portion(it, leg)))
+            }
+            Self::Capture { portion, to, .. } => {
+                legs.first().is_some_and(|leg| matches_portion(portion, leg) && leg.1.to == *to)
+            }
+        }
+    }
+
     /// Returns the settlement's legs, each with its index in `payment_legs`, sorted by that index.
     pub(super) fn plan_legs(
         &self,

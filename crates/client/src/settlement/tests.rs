@@ -312,6 +312,35 @@ async fn replayed_settlement_is_read_after_any_number_of_unused_indices() {
 }
 
 #[tokio::test]
+async fn key_rejects_another_amount_with_the_same_request_hash() {
+    let ledger = FakeLedger::new(&[(1, HOLDS, 100_000)]);
+    let [first, second] = [24_074, 27_599].map(|amount| {
+        Fingerprint::new(PaymentId(0), &SettlementRequest::create_refund(Some(amount)))
+    });
+    assert!(first == second);
+    ledger.refund_amount(0, Some(24_074)).await.unwrap();
+    assert_eq!(ledger.refund_amount(0, Some(27_599)).await, Err(SettlementError::KeyConflict));
+}
+
+#[tokio::test]
+async fn repeat_may_list_its_legs_in_another_order() {
+    for leg_count in [2, 7, 8, 16] {
+        let ledger = FakeLedger::new(&vec![(1, HOLDS, 100); leg_count]);
+        let create_portion = |index| LegPortion {
+            leg_index: Some(index),
+            amount: (index > 0).then_some(index.into()),
+        };
+        let mut portions = Vec::from_iter((0..leg_count as u16).rev().map(create_portion));
+        for is_repeat in [false, true, true] {
+            let request = SettlementRequest::Refund(portions.clone());
+            let settlement = settle_payment(&ledger, PAYMENT, PaymentId(7), &request).await;
+            assert_eq!(settlement.map(|settlement| settlement.is_replay), Ok(is_repeat));
+            portions.rotate_left(1);
+        }
+    }
+}
+
+#[tokio::test]
 async fn encoding_is_stable() {
     let ledger = FakeLedger::new(&[(1, HOLDS, 100), (2, HOLDS, 100)]);
     let requests = [

@@ -119,3 +119,40 @@ fn outcomes_that_no_ledger_can_have_are_rejected() {
         assert_eq!(result.err(), Some(ReplayError::Inconsistent(account, expected)));
     }
 }
+
+#[test]
+fn supply_of_a_resharded_ledger_survives_a_missing_checkpoint() {
+    let (count, asset) = (ShardCount(2), AssetId(1));
+    let bodies = (0..20).map(AccountId).flat_map(|account| {
+        [Body::create_account(account, asset), Body::create_mint(account, 5, asset)]
+    });
+    let operations =
+        Vec::from_iter((1..).zip(bodies).map(|(id, body)| Operation { id: PaymentId(id), body }));
+    let select_block = |count: ShardCount, shard| {
+        let operations = operations.iter().filter(|it| count.get_payment_shard(it.id) == shard);
+        let operations = operations.cloned().collect();
+        DecidedBlock { block: BlockNumber(1), operations, ..Default::default() }
+    };
+    let shards = Vec::from_iter(count.iter_shards());
+    let mut first = Replay::new(vec![BlockNumber(0)], (&shards, count), SEED);
+    first.apply_block(ShardId(0), &select_block(ShardCount(1), ShardId(0))).unwrap();
+    let checkpoints = Vec::from_iter(first.finish_replay(None, BASE_BLOCK).unwrap());
+
+    for &kept in &shards {
+        let blocks =
+            shards.iter().map(|&shard| if shard == kept { BASE_BLOCK } else { BlockNumber(0) });
+        let blocks = Vec::from_iter(blocks);
+        let compute_differences = |targets: &[ShardId]| {
+            let mut second = Replay::new(blocks.clone(), (targets, count), SEED);
+            second.load_checkpoint(kept, checkpoints[kept.to_index()].as_ref().unwrap()).unwrap();
+            assert_eq!(second.find_earliest_block(), Some(BlockNumber(0)));
+            for &source in &shards {
+                second.apply_block(source, &select_block(count, source)).unwrap();
+            }
+            second.compute_supply_differences()
+        };
+        assert_eq!(compute_differences(&shards), []);
+        let parts = shards.iter().flat_map(|&shard| compute_differences(&[shard]));
+        assert_eq!(parts.map(|part| part.1).sum::<i64>(), 0);
+    }
+}

@@ -13,7 +13,7 @@ use mergeledger_protocol::client::Rejection;
 use mergeledger_protocol::extensible;
 use mergeledger_sequencer::{FoundingPermit, Sequencer};
 use mergeledger_storage::{Disk, StorageError, Store, read_atomic_file, write_atomic_file};
-use mergeledger_types::{BlockNumber, ShardCount, ShardId};
+use mergeledger_types::{AssetId, BlockNumber, ShardCount, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::NodeError;
@@ -22,8 +22,11 @@ use crate::job::{Completion, Task};
 
 const FILE_NAME: &str = "restore";
 
-/// Blocks until the shards of the job are durable. An error is for an operator.
-pub type Restorer = Arc<dyn Fn(&RestoreJob) -> Result<(), String> + Send + Sync>;
+/// Blocks until the shards of the job are durable.
+pub type Restorer = Arc<dyn Fn(&RestoreJob) -> RestoreResult + Send + Sync>;
+
+/// [`OriginDetails::supply_differences`], or an error for an operator.
+pub type RestoreResult = Result<Vec<(AssetId, i64)>, String>;
 
 pub struct RestoreJob {
     pub origin: Origin,
@@ -40,13 +43,15 @@ pub struct RestoreJob {
 struct RestoreFile {
     /// `None` while the restore is incomplete.
     request: Option<RestoreRequest>,
+    #[serde(default)]
+    supply_differences: Vec<(AssetId, i64)>,
 }
 
 enum Stage {
     /// The directory has never been restored into.
     Absent,
-    /// With the error that the next request gets.
-    Incomplete(Option<String>),
+    /// With the request that has failed, and the error that its next repeat gets.
+    Incomplete(Option<(Box<RestoreRequest>, String)>),
     Requested(Box<RestoreRequest>),
     Running(Box<RestoreRequest>, Arc<AtomicU32>),
     Complete(Box<RestoreRequest>),
@@ -56,6 +61,8 @@ pub(crate) struct Restore {
     pub restorer: Option<Restorer>,
     disk: Arc<dyn Disk>,
     stage: Stage,
+    /// Of a complete restore.
+    supply_differences: Vec<(AssetId, i64)>,
     /// The newest block in the directory at the start, unless a restore wrote it.
     stored_block: BlockNumber,
 }
@@ -69,6 +76,8 @@ impl Restore {
             Err(StorageError::Corrupt { .. }) => None,
             Err(error) => return Err(error),
         };
+        let supply_differences =
+            file.as_ref().map_or(Vec::new(), |file| file.supply_differences.clone());
         let (stage, is_restored_block) = match file.map(|file| file.request) {
             None => (Stage::Absent, false),
             Some(None) => (Stage::Incomplete(None), true),
@@ -78,7 +87,7 @@ impl Restore {
             }
         };
         let stored_block = if is_restored_block { BlockNumber(0) } else { stored_block };
-        Ok(Self { restorer: None, disk, stage, stored_block })
+        Ok(Self { restorer: None, disk, stage, supply_differences, stored_block })
     }
 
     pub fn get_stored_block(&self) -> BlockNumber {
@@ -87,7 +96,8 @@ impl Restore {
 
     pub fn get_origin_details(&self) -> Option<OriginDetails> {
         let Stage::Complete(request) = &self.stage else { return None };
-        request.origin_details.clone()
+        let supply_differences = self.supply_differences.clone();
+        Some(OriginDetails { supply_differences, ..request.origin_details.clone()? })
     }
 
     /// Starts the restore of `request`, unless it is complete or any restore is running.
@@ -111,8 +121,10 @@ impl Restore {
             Stage::Running(_, permille) => {
                 RestoreProgress::Running { permille: permille.load(Ordering::Relaxed) }
             }
-            Stage::Incomplete(error @ Some(_)) => {
-                RestoreProgress::Failed(error.take().unwrap_or_default())
+            Stage::Incomplete(Some((failed, error))) if *failed == request => {
+                let error = std::mem::take(error);
+                self.stage = Stage::Incomplete(None);
+                RestoreProgress::Failed(error)
             }
             _ => {
                 sequencer.set_founding_permit(None);
@@ -162,13 +174,16 @@ impl Restore {
         Some(Task::new(move || Completion::Restored(run_job(&*disk, restorer, &job, *request))))
     }
 
-    pub fn handle_result(&mut self, result: Result<(), String>) {
+    pub fn handle_result(&mut self, result: RestoreResult) {
         let Stage::Running(request, _) = &self.stage else { unreachable!("no restore is running") };
         self.stage = match result {
-            Ok(()) => Stage::Complete(request.clone()),
+            Ok(supply_differences) => {
+                self.supply_differences = supply_differences;
+                Stage::Complete(request.clone())
+            }
             Err(error) => {
                 tracing::warn!(%error, "the restore failed");
-                Stage::Incomplete(Some(error))
+                Stage::Incomplete(Some((request.clone(), error)))
             }
         };
     }
@@ -179,15 +194,18 @@ fn run_job(
     restorer: Option<Restorer>,
     job: &RestoreJob,
     request: RestoreRequest,
-) -> Result<(), String> {
+) -> RestoreResult {
     let restorer = restorer.ok_or("this process cannot restore a backup")?;
-    let write_file =
-        |request| write_atomic_file(disk, FILE_NAME, &extensible::encode(&RestoreFile { request }));
+    let write_file = |request, supply_differences| {
+        let file = RestoreFile { request, supply_differences };
+        write_atomic_file(disk, FILE_NAME, &extensible::encode(&file))
+    };
     let remove_shards = || {
-        write_file(None)?;
+        write_file(None, Vec::new())?;
         job.store.list_shards()?.into_iter().try_for_each(|shard| job.store.remove_shard(shard))
     };
     remove_shards().map_err(|error| error.to_string())?;
-    restorer(job)?;
-    write_file(Some(request)).map_err(|error| error.to_string())
+    let supply_differences = restorer(job)?;
+    write_file(Some(request), supply_differences.clone()).map_err(|error| error.to_string())?;
+    Ok(supply_differences)
 }

@@ -31,7 +31,17 @@ pub fn create_offline_backup(
         bar.set_position(count);
     });
     bar.finish_and_clear();
-    result.and_then(|point| print_backup(options, url, point.lineage, point.get_block()))
+    let (point, last_active_block) = result?;
+    let block = point.get_block();
+    if last_active_block > block {
+        eprintln!(
+            "warning: blocks {} to {last_active_block} may have confirmed payments that this backup \
+             lacks; to include them, start the cluster without callers, stop it once it is healthy, \
+             and repeat the command",
+            block + 1
+        );
+    }
+    print_backup(options, url, point.lineage, block)
 }
 
 /// `handle_statuses` gets each sample of the nodes' statuses while the backup is incomplete.

@@ -45,7 +45,7 @@ pub enum Arguments {
         /// The last block to verify [default: that of the newest restore point]
         #[arg(long, value_name = "BLOCK")]
         to_block: Option<BlockNumber>,
-        /// The ledger to verify, if the archive has several
+        /// The ledger to verify, if the archive has several [default: the cluster's, without --archive]
         #[arg(long, value_name = "ID")]
         lineage: Option<Lineage>,
     },
@@ -67,11 +67,17 @@ pub struct ArchiveOption {
 }
 
 impl ArchiveOption {
-    async fn resolve_url(self, options: &GlobalOptions) -> anyhow::Result<ArchiveUrl> {
-        match self.archive {
-            Some(url) => Ok(url),
-            None => find_archive_url(&get_statuses(&options.connect_client().await?).await),
+    /// Returns the cluster's archive with its lineage, because it may hold other ledgers too.
+    async fn resolve_url(
+        self,
+        options: &GlobalOptions,
+    ) -> anyhow::Result<(ArchiveUrl, Option<Lineage>)> {
+        if let Some(url) = self.archive {
+            return Ok((url, None));
         }
+        let statuses = get_statuses(&options.connect_client().await?).await;
+        let lineage = statuses.iter().find_map(|status| status.sequencer.lineage);
+        Ok((find_archive_url(&statuses)?, lineage))
     }
 }
 
@@ -84,15 +90,13 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
             create_online_backup(options, &options.connect_client().await?, |_| Ok(())).await?;
         }
         Arguments::List(archive) => {
-            let url = archive.resolve_url(options).await?;
+            let (url, _) = archive.resolve_url(options).await?;
             block_in_place(|| print_restore_points(options, &url))?;
         }
         Arguments::Verify { archive, to_block, lineage } => {
-            let target = RestoreTarget {
-                url: archive.resolve_url(options).await?,
-                lineage,
-                block: to_block,
-            };
+            let (url, cluster_lineage) = archive.resolve_url(options).await?;
+            let target =
+                RestoreTarget { url, lineage: lineage.or(cluster_lineage), block: to_block };
             return block_in_place(|| verify::run_command(options, &target));
         }
         Arguments::Recreate { declare_lost } => {
