@@ -31,6 +31,9 @@ It now requires the refusal, runs `backup recreate`, and makes the same checks.
 
 **Script.** It shows the bug on be566a7, and passes now, also with `--without-progress`; one run each.
 
+**Upgrade.** Clusters of e72dacc and of be566a7 with `local_history_mib` were upgraded a row at a time, once each, with payments and a backup after each row. No archive request failed,
+a restore had as many export rows as the ledger, and a copy from before the upgrade was refused.
+
 **Cost.** Up to one more small object per history object, and two more small reads per deleted segment. An archive whose newest progress markers were deleted needs `backup recreate`.
 
 **What remains.** Shards upload concurrently. A copy that is made meanwhile can have the newest marker and lack another shard's object that ends no later. If it takes the archive's

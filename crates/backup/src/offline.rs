@@ -13,6 +13,7 @@ use mergeledger_types::{BlockNumber, Lineage, ShardCount, ShardId};
 
 use crate::objects::{BackupObjects, RestorePoint};
 use crate::parallel::map_in_parallel;
+use crate::repairs::{describe_needed_loss, select_losses};
 
 /// Each thread holds one shard's accounts in memory.
 const THREAD_COUNT: usize = 4;
@@ -57,6 +58,7 @@ pub fn back_up_directories(
         report_progress(finished_count.fetch_add(1, Ordering::Relaxed) + 1, shard_count.0.into());
         Ok(position)
     })?;
+    check_losses(objects, shard_count)?;
     let last_cut = (log_end.last_block, log_end.timestamp_micros);
     let point = RestorePoint::new((objects.id, lineage), &log_end.config, positions, last_cut);
     objects.write_point(&point)?;
@@ -106,8 +108,21 @@ fn upload_shard(
             watermark: block,
             object_bytes,
         };
-        let step = store.advance_archive(objects.archive, task)?;
-        base = step.with_context(|| format!("history ends before block {block}"))?.position;
+        base = match store.advance_archive(objects.archive, task) {
+            Err(error) if error.is_object_loss() => {
+                store.copy_declared_loss(objects.archive, task)?.ok_or(error)?
+            }
+            step => step?.with_context(|| format!("history ends before block {block}"))?.position,
+        };
     }
     Ok(base)
+}
+
+/// Outcomes cannot be replayed across a declared loss, so every shard then needs its checkpoint.
+fn check_losses(objects: BackupObjects, shard_count: ShardCount) -> anyhow::Result<()> {
+    let Some(loss) = select_losses(&objects.list_repairs()?).pop() else { return Ok(()) };
+    for shard in shard_count.iter_shards() {
+        ensure!(!objects.list_checkpoints(shard)?.is_empty(), describe_needed_loss(&loss));
+    }
+    Ok(())
 }

@@ -117,3 +117,31 @@ fn node_without_its_index_and_an_object_serves_once_the_loss_is_declared() {
     cluster.run_json("account create 5 --asset 1 --id open-5");
     cluster.run_text("account create 6 --asset 1 --id open-1 --timeout 2s", 4);
 }
+
+#[test]
+fn backup_of_stopped_nodes_keeps_a_declared_loss_and_its_ids() {
+    let (cluster, paths) = start_cluster_with_objects(1);
+    exceed_local_history(&cluster);
+    let (archive, balances) = (get_archive_path(&cluster), cluster.export_balances());
+    fs::remove_file(&paths[1]).unwrap();
+    cluster.run_json("local stop --directory .");
+    let back_up = "backup create --archive archive --data-directory node-1/data";
+    assert!(cluster.run_text(back_up, 1).contains("is missing"));
+    cluster.restart_nodes();
+    cluster.run_json("backup recreate --declare-lost --timeout 2m");
+    cluster.run_json("local stop --directory .");
+    cluster.run_json(back_up);
+
+    // Only the backup of the stopped node remains.
+    fs::remove_dir_all(paths[0].ancestors().nth(3).unwrap()).unwrap();
+    let (restored, _) =
+        restore_cluster(&archive, &format!("{OPTIONS} --nodes 1 --archive {archive}"));
+    assert_eq!(restored.export_balances(), balances);
+    restored.run_json("account create 987654321 --asset 1");
+    restored.run_text("account create 987654322 --asset 1 --id open-2 --timeout 2s", 4);
+    for account in [1, 3] {
+        let result =
+            restored.run_json(&format!("account create {account} --asset 1 --id open-{account}"));
+        assert_eq!(result["status"], "committed");
+    }
+}

@@ -4,13 +4,15 @@
 //! *ID list*, from which a new replica builds its index. So only those IDs wait, on every replica.
 
 use bytes::{BufMut, Bytes};
+use mergeledger_protocol::archive::ArchivePosition;
 use mergeledger_protocol::{decode, encode};
 use mergeledger_types::{BlockNumber, PaymentId};
 use serde::{Deserialize, Serialize};
 
 use super::marker::check_archive_marker;
 use super::name::{HistoryObjectId, RepairKind, RepairListing};
-use super::object::HistoryObject;
+use super::object::{HistoryObject, UNKNOWN_HASH};
+use super::upload::ArchiveTask;
 use crate::history::ShardStore;
 use crate::history::files::BlockRange;
 use crate::history::key::{IdHash, IndexEntry, KeyRange, MAX_BLOCK};
@@ -69,6 +71,45 @@ impl ShardStore {
             range.first = blocks.last + 1;
         }
         Ok(())
+    }
+
+    /// For a copy of the history under `task.lineage` whose next block is unreadable: declares it lost
+    /// there too, with its IDs. Returns the copy's new end, or `None` unless that loss is declared.
+    pub fn copy_declared_loss(
+        &self,
+        archive: &dyn ObjectStore,
+        ArchiveTask { lineage, base, watermark, .. }: ArchiveTask,
+    ) -> Result<Option<ArchivePosition>, StorageError> {
+        let first = base.block + 1;
+        let Some((_, entry)) = self.find_catalog_entry(first)? else { return Ok(None) };
+        let listing = RepairListing::read(archive, entry.object)?;
+        let mut declarations = listing.iter_ranges(RepairKind::LossDeclaration);
+        let declared = declarations.find(|range| range.contains_block(first));
+        let Some((declared, (listed, mut list))) =
+            declared.zip(IdList::find(archive, &listing, first)?)
+        else {
+            return Ok(None);
+        };
+        let mut range = BlockRange { first, last: watermark };
+        range =
+            [declared, listed, entry.blocks].into_iter().fold(range, BlockRange::intersect_range);
+        range.last = range.find_prefix_end(entry.object.list_first_blocks(archive)?);
+        range.last = listing.find_gap_end(range);
+
+        list.index_entries.retain(|&it| range.contains_block(IndexEntry(it).get_block()));
+        list.dense_ranges.retain(|(blocks, _)| blocks.intersects_range(&(first..=range.last)));
+        // An operator's list may omit IDs that only these ranges keep in use.
+        list.dense_ranges.extend(entry.dense_ranges.iter().map(|&keys| (range, keys)));
+        // The empty blocks before `first` belong to no object yet.
+        range.first = base.object_block + 1;
+        let listing = RepairListing::read(archive, HistoryObjectId { lineage, ..entry.object })?;
+        list.write_object(archive, &listing, range)?;
+        write_declaration(archive, &listing, range)?;
+        Ok(Some(ArchivePosition {
+            block: range.last,
+            object_block: range.last,
+            object_hash: UNKNOWN_HASH,
+        }))
     }
 
     /// Returns a prefix of `range` and its list, unless the catalog or the index lacks that prefix.
@@ -213,8 +254,14 @@ pub fn declare_blocks_lost(
         IdList { index_entries, ..IdList::default() }.write_object(archive, &listing, blocks)?;
         remainder.first = last_block + 1;
     }
+    Ok(write_declaration(archive, &listing, range)?)
+}
+
+fn write_declaration(
+    archive: &dyn ObjectStore,
+    listing: &RepairListing,
+    range: BlockRange,
+) -> Result<(), StorageError> {
     let content = Bytes::from_static(b"An operator has declared these blocks lost.\n");
-    Ok(listing
-        .format_name(RepairKind::LossDeclaration, range)
-        .overwrite_object(archive, content)?)
+    listing.format_name(RepairKind::LossDeclaration, range).overwrite_object(archive, content)
 }
