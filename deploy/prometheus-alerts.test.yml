@@ -102,6 +102,22 @@ tests:
         exp_samples:
           - {labels: '{alertname="MergeledgerDivergence"}', value: 1}
 
+  - name: a dispute that has outlasted a restart, and a mismatch of decisions
+    interval: 1m
+    input_series:
+      - {series: 'mergeledger_watermark_block{instance="a"}', values: 0+300x60}
+      - {series: 'mergeledger_disputed_replicas{instance="a"}', values: 1x20 0x40}
+      - {series: 'mergeledger_decision_mismatches_total{instance="a"}', values: 0x40 1x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="MergeledgerDivergence"}', value: 1}
+      - expr: *firing
+        eval_time: 50m
+        exp_samples:
+          - {labels: '{alertname="MergeledgerDivergence"}', value: 1}
+
   - name: an overloaded node
     interval: 1m
     input_series:

@@ -35,7 +35,10 @@ groups:
           summary: "{{ $labels.instance }} found an ID with two outcomes. `mergeledger audit --from-block 1` lists all."
 
       - alert: MergeledgerDivergence
-        expr: max_over_time(mergeledger_digest_ties_total[1d]) > 0
+        expr: >-
+          max_over_time(mergeledger_digest_ties_total[1d]) > 0
+          or max_over_time(mergeledger_decision_mismatches_total[1d]) > 0
+          or mergeledger_disputed_replicas > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} saw replicas with different results. If no node stopped, `mergeledger audit` names them."

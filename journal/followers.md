@@ -154,6 +154,8 @@ with such siblings, 2.96M/s commit, and 3.12M/s if two siblings must be faster. 
 
 ## What remains
 
+This was the state of 0.3.0. See [known-3](bug-known-3-tied-replicas-answer.md) and [leads-1](bug-leads-1-follower-vote-finishes-move-loses-blocks.md) for the later changes.
+
 If two replicas diverge while the third is down for longer than the hold, or before a restarted one has compared a digest, the third may have copied either side.
 Nobody is then outvoted. At first the copy's vote stopped one of them, and half of the time the correct one. Then the hold expired after 3.2 s
 and both went on, which was a lasting fork. An unlimited hold alone does not end it: the third replica joins one side, and the watermark then no longer needs the other.

@@ -64,7 +64,7 @@ pub struct NodeHealth {
     pub id: NodeId,
     pub row: u8,
     pub address: String,
-    /// `serving`, `corrupt`, `recovering` or `unreachable`.
+    /// `serving`, `disputed`, `corrupt`, `recovering` or `unreachable`.
     pub state: &'static str,
     pub lag_blocks: Option<u64>,
     pub status: Option<NodeStatus>,
@@ -212,6 +212,7 @@ impl NodeHealth {
             row: record.row,
             address: record.address,
             state: match &status {
+                Some(status) if status.disputed_replica_count > 0 => "disputed",
                 Some(status) if status.corrupt_replica_count > 0 => "corrupt",
                 Some(status) if status.is_serving => "serving",
                 Some(_) => "recovering",

@@ -27,6 +27,7 @@ mod error;
 mod feed;
 mod feed_cache;
 mod feed_page;
+mod history_audit;
 mod id_audit;
 pub mod index;
 mod options;
@@ -41,6 +42,7 @@ pub use client::{Client, ResultStream};
 pub use error::ClientError;
 pub use feed::PaymentFeed;
 pub use feed_page::{FeedPage, FeedPosition};
+pub use history_audit::HistoryAuditReport;
 pub use id_audit::{DuplicateId, IdAuditReport};
 pub use mergeledger_protocol::client::Rejection;
 pub use mergeledger_protocol::config::{

@@ -112,6 +112,11 @@ impl ShardLedger {
         self.state.may_have_deferrals
     }
 
+    /// Returns the chained digest of the last finished block.
+    pub fn get_digest(&self) -> u128 {
+        self.state.digest
+    }
+
     /// Returns the demands of the deferred queue for the next block, which has `rules_version`. Its
     /// step 0 takes them [before](Inbox::prepend_messages) those of the block's own operations.
     pub fn compute_deferred_demands(&self, rules_version: RulesVersion) -> Outbox {

@@ -8,6 +8,7 @@ use mergeledger_protocol::status::NodeCounters;
 use mergeledger_storage::Store;
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
 
+use crate::disputes::Disputes;
 use crate::log::LogWriter;
 use crate::outgoing::Outgoing;
 use crate::sequencer_view::SequencerView;
@@ -22,6 +23,7 @@ pub(crate) struct Context {
     pub feed: SequencerView,
     pub log: LogWriter,
     pub store: Store,
+    pub disputes: Disputes,
     pub outgoing: Outgoing,
     pub snapshot_throttle: SnapshotThrottle,
     pub counters: NodeCounters,

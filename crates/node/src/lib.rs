@@ -10,6 +10,8 @@ mod context;
 mod control;
 mod counters;
 mod data_directory;
+mod disputes;
+mod divergence;
 mod error;
 mod exchange;
 mod flush_cycle;

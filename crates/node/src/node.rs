@@ -19,6 +19,7 @@ use crate::archive::{Archiver, request_checks};
 use crate::backup::{BackupSource, Restore, Restorer};
 use crate::context::Context;
 use crate::data_directory::{DataDirectory, check_compatibility};
+use crate::divergence::DivergenceExit;
 use crate::exchange::Exchange;
 use crate::flush_cycle::{append_due_batches, flush_due_batches, send_due_report};
 use crate::identity::Identity;
@@ -81,6 +82,7 @@ pub struct Node {
     /// The start time of each lane's job in flight.
     busy_lanes: BTreeMap<Lane, MonotonicTime>,
     next_tick: MonotonicTime,
+    divergence_exit: Option<DivergenceExit>,
 }
 
 impl Node {
@@ -92,7 +94,7 @@ impl Node {
     ) -> Result<Self, NodeError> {
         let NodeOptions { node, boot_nonce, hash_seed, genesis, limits, archive } = options;
         let identity = Identity { cluster_id: genesis.cluster_id, node, divergence: None };
-        let DataDirectory { log, store, replicas, archiver, restore } =
+        let DataDirectory { log, store, disputes, replicas, archiver, restore } =
             DataDirectory::open(identity, &disk, archive, &limits, now)?;
         let sequencer_options = SequencerOptions {
             node,
@@ -119,6 +121,7 @@ impl Node {
             trace: TraceRing::default(),
             busy_lanes: BTreeMap::new(),
             next_tick: now,
+            divergence_exit: None,
             context: Context {
                 node,
                 now,
@@ -127,6 +130,7 @@ impl Node {
                 feed: SequencerView::new(genesis),
                 log,
                 store,
+                disputes,
                 outgoing: Outgoing::new(node),
                 snapshot_throttle: SnapshotThrottle::default(),
                 counters: NodeCounters::default(),
@@ -230,6 +234,13 @@ impl Node {
     /// Returns what the inputs and the time have caused. After an error, the process must exit.
     pub fn poll(&mut self, now: MonotonicTime, unix_micros: u64) -> Result<Outputs, NodeError> {
         self.context.now = now;
+        if let Some(exit) = &mut self.divergence_exit {
+            // No vote, response or job leaves the node any more.
+            let (peer_frames, next_deadline) =
+                exit.poll(self.sequencer.get_lineage(), &self.context)?;
+            let (response_frames, jobs) = Default::default();
+            return Ok(Outputs { peer_frames, response_frames, jobs, next_deadline });
+        }
         self.requests.reset_unmetered_request_counts();
         let mut jobs = Vec::new();
         self.create_peer_router().deliver_local_messages();
@@ -253,9 +264,17 @@ impl Node {
         self.exchange.forward_bundles(&mut self.context);
         self.create_peer_router().deliver_local_messages();
         self.create_jobs(&mut jobs);
-        self.check_failure()?;
-
         let lineage = self.sequencer.get_lineage();
+        match self.context.failure.take() {
+            Some(NodeError::Diverged { shard, block }) => {
+                let exit = DivergenceExit::begin((shard, block), &*self.disk, &mut self.context)?;
+                self.divergence_exit = Some(exit);
+                return self.poll(now, unix_micros);
+            }
+            Some(error) => return Err(error),
+            None => self.context.disputes.store_changes(&*self.disk)?,
+        }
+
         Ok(Outputs {
             peer_frames: self.context.outgoing.take_peer_frames(lineage),
             response_frames: create_response_frames(
@@ -502,15 +521,5 @@ impl Node {
                 tasks.into_iter().map(Task::from).collect()
             }
         }
-    }
-
-    fn check_failure(&mut self) -> Result<(), NodeError> {
-        let Some(error) = self.context.failure.take() else { return Ok(()) };
-        if let NodeError::Diverged { shard, block } = error {
-            let (cluster_id, node) = (self.context.feed.config.cluster_id, self.context.node);
-            Identity { cluster_id, node, divergence: Some((shard, block)) }
-                .write_file(self.disk.as_ref())?;
-        }
-        Err(error)
     }
 }

@@ -178,7 +178,9 @@ fn estimate_response_bytes(response: &Response) -> usize {
             Answer::ExportedBlocks { blocks, .. } => {
                 blocks.iter().map(|block| block.batches.len()).sum()
             }
-            Answer::Pinned | Answer::Summary(_) | Answer::BlockTime(_) => 0,
+            Answer::Pinned | Answer::Summary(_) | Answer::BlockTime(_) | Answer::HistoryHash(_) => {
+                0
+            }
         },
         Response::Config(config) => 32 * (config.shards.len() + config.nodes.len()),
         Response::Status(_) | Response::Restore(_) => 512,

@@ -52,6 +52,8 @@ pub enum PlantedBug {
     CopyNeedsAllSiblings,
     /// A follower executes only when the routes say so.
     FollowerHasNoTimeout,
+    /// While a replica is leaving, a needed follower reports its logged blocks despite a gap before them.
+    FollowerReportSkipsGap,
     CopiedDigestVotes,
     /// The watermark advances during a tie, so the tied block's messages are dropped.
     TieRetainsNoMessages,

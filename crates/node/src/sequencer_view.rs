@@ -81,6 +81,11 @@ impl SequencerView {
         self.config.get_rules_version(self.last_block + 1) >= RulesVersion::PROTOCOL_3
     }
 
+    /// Returns whether every node knows the messages of peer protocol 4.
+    pub fn has_protocol_4(&self) -> bool {
+        self.config.get_rules_version(self.last_block + 1) >= RulesVersion::PROTOCOL_4
+    }
+
     /// Returns whether `node` applies its siblings' effects instead of executing.
     pub fn is_following(&self, node: NodeId) -> bool {
         self.routes.is_substituted(node) && self.can_follow()

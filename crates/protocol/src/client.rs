@@ -115,6 +115,11 @@ pub enum Query {
     },
     /// Returns the time of a block of any age, up to the selected one.
     GetBlockTime(BlockNumber),
+    /// Hashes the outcomes from `first_block` up to the selected block, or a prefix of that range. It reads
+    /// no archive. Sent only from rules version 4 on.
+    HashHistory {
+        first_block: BlockNumber,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -206,6 +211,17 @@ pub enum Answer {
     },
     /// Microseconds since the Unix epoch. `None` if the shard has no outcome in the block.
     BlockTime(Option<u64>),
+    /// `None` if the replica has deleted the first block locally.
+    HistoryHash(Option<HistoryHash>),
+}
+
+/// Of the blocks from the requested first block to `last_block`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryHash {
+    pub last_block: BlockNumber,
+    pub operation_count: u64,
+    /// The wrapping sum of the non-empty blocks' hashes, so that it does not depend on the pages.
+    pub hash_sum: u128,
 }
 
 /// The wire form of a `DecidedBlock`.
@@ -215,6 +231,12 @@ pub struct ExportedBlock {
     pub timestamp_micros: u64,
     pub batches: Bytes,
     pub refusals: Vec<(u32, Refusal)>,
+}
+
+impl ExportedBlock {
+    pub fn compute_hash(&self) -> u128 {
+        xxhash_rust::xxh3::xxh3_128(&crate::encode(self))
+    }
 }
 
 /// Ends a request without an outcome. After `Unavailable`, a submitted batch may still execute.

@@ -136,6 +136,18 @@ pub enum ReplicaMessage {
         block: BlockNumber,
         digest: u128,
     },
+    /// Replaces `CopiedDigest` from rules version 4 on. The sender has executed every block after
+    /// `copied_block`, so it is a vote for a receiver whose digest of that block is `copied_digest`.
+    DigestAfterCopy {
+        block: BlockNumber,
+        digest: u128,
+        copied_block: BlockNumber,
+        copied_digest: u128,
+    },
+    /// The sender's chain differs from a sibling's at or before `block`. Sent from rules version 4 on.
+    Disagreement {
+        block: BlockNumber,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -18,6 +18,8 @@ pub struct NodeStatus {
     pub serving_replica_count: u32,
     /// Replicas that serve with a corrupt history file, until their siblings can do without them.
     pub corrupt_replica_count: u32,
+    /// Replicas that disagree with a sibling, and answer no client until a majority confirms them.
+    pub disputed_replica_count: u32,
     pub last_cut_block: BlockNumber,
     /// Of `last_cut_block`.
     pub rules_version: u16,
@@ -125,7 +127,7 @@ pub struct NodeCounters {
     /// Per replica and block.
     pub executed_block_count: u64,
     pub copied_block_count: u64,
-    /// Times that a shard's digests differed without a majority. Above 0 only after a divergence.
+    /// Times that a shard's replicas differed. Above 0 only after a divergence.
     pub digest_tie_count: u64,
     /// Blocks whose first demands were sent before their predecessor was finished.
     pub pipelined_block_count: u64,

@@ -152,7 +152,7 @@ impl ReplicaReader {
                 state.lookups = lookups;
                 return None;
             }
-            Answer::Accounts(_) | Answer::BlockTime(_) => {
+            Answer::Accounts(_) | Answer::BlockTime(_) | Answer::HistoryHash(_) => {
                 panic!("node {} answered a query that was not sent", self.node)
             }
         })

@@ -6,19 +6,27 @@ use std::time::Duration;
 
 use mergeledger_protocol::client::OperationResult;
 use mergeledger_protocol::peer::{PeerFrame, PeerMessage, ReplicaMessage};
-use mergeledger_types::{NodeId, Outcome};
+use mergeledger_protocol::rules::RulesVersion;
+use mergeledger_types::{BlockNumber, NodeId, Outcome};
 
 use crate::{Cluster, NodeAction};
 
 const DETECTION_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// Converts `frame` between the view of a diverged node and that of its siblings.
-pub(crate) fn alter_digests(frame: &mut PeerFrame) {
+/// Converts `frame` between the view of a diverged node and that of its siblings. Their chains were equal
+/// up to `fork_block`, if that is known.
+pub(crate) fn alter_digests(frame: &mut PeerFrame, fork_block: Option<BlockNumber>) {
     for message in &mut frame.messages {
         let PeerMessage::Replica { message, .. } = message else { continue };
         match message {
             ReplicaMessage::Digest { digest, .. } | ReplicaMessage::CopiedDigest { digest, .. } => {
                 *digest = !*digest
+            }
+            ReplicaMessage::DigestAfterCopy { digest, copied_block, copied_digest, .. } => {
+                *digest = !*digest;
+                if Some(*copied_block) > fork_block {
+                    *copied_digest = !*copied_digest;
+                }
             }
             // No operation has this index.
             ReplicaMessage::Decisions(decisions) => {
@@ -60,9 +68,42 @@ pub fn check_divergence_detection(cluster: &mut Cluster, node: NodeId) {
     cluster.wait_until("the diverged node stops", DETECTION_TIMEOUT, |cluster| {
         cluster.get_status(node).is_none()
     });
+    assert_siblings_raise_alert(cluster, node);
     cluster.apply_to_node(node, NodeAction::CutPower);
     cluster.apply_to_node(node, NodeAction::Start);
     assert!(cluster.get_status(node).is_none(), "node {node} restarted on its diverged disk");
     cluster.apply_to_node(node, NodeAction::EmptyDisk);
     cluster.apply_to_node(node, NodeAction::Start);
+}
+
+/// Like [`check_divergence_detection`], for a fault after `fork_block`. A sibling that has copied a
+/// later block cannot vote against `node`, which may then stay disputed instead of stopping.
+pub(crate) fn check_detection_after_block(
+    cluster: &mut Cluster,
+    node: NodeId,
+    fork_block: BlockNumber,
+) {
+    let timeout = cluster.scale_duration(DETECTION_TIMEOUT);
+    let has_stopped = cluster.run_until(timeout, |cluster| cluster.get_status(node).is_none());
+    if has_stopped || !cluster.has_sibling_copied_after(node, fork_block) {
+        return check_divergence_detection(cluster, node);
+    }
+    let status = cluster.get_status(node).expect("the node has not stopped");
+    assert!(status.disputed_replica_count > 0 && status.serving_replica_count == 0, "{status:?}");
+    assert_siblings_raise_alert(cluster, node);
+    cluster.apply_to_node(node, NodeAction::EmptyDisk);
+    cluster.apply_to_node(node, NodeAction::Start);
+}
+
+/// Under older rules, a node cannot announce its exit.
+fn assert_siblings_raise_alert(cluster: &Cluster, node: NodeId) {
+    if cluster.get_config().rules.iter().all(|rules| rules.version < RulesVersion::PROTOCOL_4) {
+        return;
+    }
+    let others = cluster.list_nodes().into_iter().filter(|&other| other != node);
+    let mut statuses = others.filter_map(|other| cluster.get_status(other));
+    assert!(
+        statuses.any(|status| status.counters.digest_tie_count > 0),
+        "no sibling of node {node} has counted its divergence"
+    );
 }

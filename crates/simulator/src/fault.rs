@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use mergeledger_node::Lane;
-use mergeledger_types::NodeId;
+use mergeledger_types::{BlockNumber, NodeId};
 
 use crate::{ArchiveAction, FrameFaults};
 
@@ -61,6 +61,8 @@ pub enum NodeAction {
     CorruptDisk,
     /// Makes the node's replicas disagree with their siblings, until its disk is replaced.
     Diverge,
+    /// Like `Diverge`, with a fault that lies after this block.
+    DivergeAfter(BlockNumber),
     /// Ends `Diverge`, as if the other nodes had copied this node's chain.
     EndDivergence,
 }

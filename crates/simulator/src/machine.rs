@@ -17,7 +17,7 @@ use mergeledger_protocol::decode;
 use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_protocol::status::NodeStatus;
 use mergeledger_storage::{MemoryDisk, StorageError};
-use mergeledger_types::{MonotonicTime, NodeId, Principal, Role};
+use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, Principal, Role};
 
 use crate::Probe;
 use crate::divergence::{alter_digests, alter_effects};
@@ -64,6 +64,8 @@ pub(crate) struct Machine {
     /// An operator has asked for the node's removal.
     pub is_decommissioned: bool,
     pub is_diverged: bool,
+    /// The last block before the divergence, if that is known.
+    pub fork_block: Option<BlockNumber>,
     pub is_reachable_by_clients: bool,
     /// Multiplies the durations of polls and jobs.
     pub slowdown: u32,
@@ -109,6 +111,7 @@ impl Machine {
             is_powered: true,
             is_decommissioned: false,
             is_diverged: false,
+            fork_block: None,
             is_reachable_by_clients: true,
             slowdown: 1,
             lane_delays: BTreeMap::new(),
@@ -178,6 +181,7 @@ impl Machine {
         self.disk.crash();
         if let Some(disk) = new_disk {
             (self.disk, self.is_disk_limited, self.is_diverged) = (disk, false, false);
+            self.fork_block = None;
         }
     }
 
@@ -326,7 +330,7 @@ impl Machine {
         let had_inputs = !process.inputs.is_empty();
         process.poll_time = None;
         for input in process.inputs.drain(..) {
-            deliver_input(&mut process.node, now, input, self.is_diverged);
+            deliver_input(&mut process.node, now, input, self.is_diverged, self.fork_block);
         }
         let unix_micros =
             environment.get_unix_micros().saturating_add_signed(self.clock_offset_micros);
@@ -413,12 +417,18 @@ impl Machine {
     }
 }
 
-fn deliver_input(node: &mut Node, now: MonotonicTime, input: Input, is_diverged: bool) {
+fn deliver_input(
+    node: &mut Node,
+    now: MonotonicTime,
+    input: Input,
+    is_diverged: bool,
+    fork_block: Option<BlockNumber>,
+) {
     match input {
         Input::Peer(from, bytes) => {
             let mut frame = decode(&bytes).expect("a peer frame decodes");
             if is_diverged {
-                alter_digests(&mut frame);
+                alter_digests(&mut frame, fork_block);
                 alter_effects(&mut frame);
             }
             node.handle_peer_frame(now, from, frame);

@@ -33,6 +33,8 @@ pub(crate) struct Monitor {
     /// The last status in which each node was serving.
     statuses: BTreeMap<NodeId, NodeStatus>,
     pub frame_counts: BTreeMap<NodeId, FrameCounts>,
+    /// By receiver, the newest block that a sibling's digest has named as copied.
+    pub copied_blocks: BTreeMap<NodeId, BlockNumber>,
 }
 
 impl Monitor {
@@ -82,13 +84,17 @@ impl Monitor {
                     shard,
                     message:
                         ReplicaMessage::Digest { block, digest }
-                        | ReplicaMessage::CopiedDigest { block, digest },
+                        | ReplicaMessage::CopiedDigest { block, digest }
+                        | ReplicaMessage::DigestAfterCopy { block, digest, .. },
                 } => {
-                    if matches!(
-                        message,
-                        PeerMessage::Replica { message: ReplicaMessage::CopiedDigest { .. }, .. }
-                    ) {
+                    if let PeerMessage::Replica {
+                        message: ReplicaMessage::DigestAfterCopy { copied_block, .. },
+                        ..
+                    } = *message
+                    {
                         probes.record_hit(Probe::CopiedDigest);
+                        let newest_block = self.copied_blocks.entry(to).or_default();
+                        *newest_block = copied_block.max(*newest_block);
                     }
                     let (other, expected) =
                         *self.digests.entry((shard, block)).or_insert((from, digest));

@@ -6,15 +6,13 @@ use std::time::Duration;
 use mergeledger_protocol::config::DEFAULT_BLOCK_INTERVAL;
 use mergeledger_types::NodeId;
 
+use crate::divergence::check_detection_after_block;
 use crate::nemesis::Nemesis;
 use crate::operator::Operator;
 use crate::outage::{SETTLING_TIME, begin_outage, check_call_latencies, check_settled_latency};
 use crate::random::Random;
 use crate::traffic::Traffic;
-use crate::{
-    Action, ArchiveAction, Cluster, ClusterParameters, NodeAction, ProbeCounts,
-    check_divergence_detection,
-};
+use crate::{Action, ArchiveAction, Cluster, ClusterParameters, NodeAction, ProbeCounts};
 
 /// Per 12 shards, because a node may move only one replica at a time.
 const MEMBERSHIP_CHANGE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -127,8 +125,6 @@ fn run_divergence(
 ) {
     cluster.heal_faults();
     cluster.wait_until_healthy();
-    // A replica that has copied blocks votes only after a comparison has confirmed them.
-    cluster.run_for(cluster.get_config().block_interval * 8 + Duration::from_secs(1));
     let placement = random.choose_item(&cluster.get_config().shards);
     let node = random.choose_item(&placement.replicas);
     // A move could take the node's last replica before the next comparison.
@@ -137,9 +133,10 @@ fn run_divergence(
             .data_loss_budget
             .admit_action(&Action::Node(node, NodeAction::EmptyDisk), cluster)
     {
-        cluster.apply_to_node(node, NodeAction::Diverge);
+        let fork_block = cluster.get_status(node).expect("the cluster is healthy").finished_block;
+        cluster.apply_to_node(node, NodeAction::DivergeAfter(fork_block));
         run_traffic(cluster, traffic, random.draw_millis(100..=600));
-        check_divergence_detection(cluster, node);
+        check_detection_after_block(cluster, node, fork_block);
     }
 }
 

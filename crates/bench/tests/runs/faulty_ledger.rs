@@ -103,7 +103,7 @@ impl FaultyLedger {
                 Answer::AccountPage { accounts, next_cursor }
             }
             Query::Summarize => Answer::Summary(self.ledger.summarize_block(block)?),
-            Query::ExportPayments { .. } | Query::GetBlockTime(_) => {
+            Query::ExportPayments { .. } | Query::GetBlockTime(_) | Query::HashHistory { .. } => {
                 panic!("the benchmark does not export")
             }
         })

@@ -1,7 +1,7 @@
 //! `mergeledger audit`.
 
 use anyhow::ensure;
-use mergeledger_client::{AuditReport, DuplicateId, IdAuditReport};
+use mergeledger_client::{AuditReport, Client, DuplicateId, HistoryAuditReport, IdAuditReport};
 use mergeledger_types::BlockNumber;
 use serde_json::json;
 
@@ -11,7 +11,7 @@ use crate::output::{Table, join_items, print_result};
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Also read history from this block on, and check that no ID has two outcomes in it
+    /// Compare all history from this block on, and check that no ID has two outcomes in it
     #[arg(long, value_name = "BLOCK")]
     from_block: Option<BlockNumber>,
     /// The last block of that check [default: the audited block]
@@ -22,36 +22,72 @@ pub struct Arguments {
 pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> CommandResult {
     let client = options.connect_client().await?;
     let mut report = client.audit().await?;
-    let Some(first_block) = arguments.from_block else {
-        print_result(options, &convert_to_json(&report), format_report(&report))?;
-        return Ok(ExitStatus::from_success(report.ok));
-    };
     let last_block = arguments.to_block.unwrap_or(report.block);
-    ensure!(
-        first_block <= last_block && last_block <= report.block,
-        "blocks {first_block} to {last_block} must be an ascending range within the current block {}",
-        report.block
-    );
-    let IdAuditReport { operation_count, duplicates } =
-        client.audit_ids(first_block..=last_block).await?;
-    report.ok &= duplicates.is_empty();
-    report.problems.extend(duplicates.iter().map(|DuplicateId { id, blocks: [first, second] }| {
-        format!("ID {id} has outcomes in the blocks {first} and {second}")
-    }));
-    let duplicate_count = duplicates.len();
+    if let Some(first_block) = arguments.from_block {
+        ensure!(
+            first_block <= last_block && last_block <= report.block,
+            "blocks {first_block} to {last_block} must be an ascending range within the current block {}",
+            report.block
+        );
+    }
+    add_disputes(&client, &mut report).await;
+    let mut details = serde_json::Map::new();
+    let mut lines = Vec::new();
+    match client.audit_histories(arguments.from_block, last_block).await? {
+        Some(HistoryAuditReport { first_block, problems, mut unreachable_nodes }) => {
+            report.problems.extend(problems);
+            unreachable_nodes.extend(&report.unreachable_nodes);
+            report.unreachable_nodes = unreachable_nodes.into_iter().collect();
+            if first_block <= last_block {
+                let range = json!({"from_block": first_block, "to_block": last_block});
+                details.insert("histories".into(), range);
+                lines.push(format!(
+                    "Blocks {first_block} to {last_block}: the replicas' histories are equal."
+                ));
+            }
+        }
+        None => lines.push("Histories are compared only once every node is upgraded.".into()),
+    }
+    if let Some(first_block) = arguments.from_block {
+        let IdAuditReport { operation_count, duplicates } =
+            client.audit_ids(first_block..=last_block).await?;
+        report.problems.extend(duplicates.iter().map(
+            |DuplicateId { id, blocks: [first, second] }| {
+                format!("ID {id} has outcomes in the blocks {first} and {second}")
+            },
+        ));
+        let duplicate_count = duplicates.len();
+        let ids = json!({
+            "from_block": first_block,
+            "to_block": last_block,
+            "operation_count": operation_count,
+            "duplicate_count": duplicate_count,
+        });
+        details.insert("ids".into(), ids);
+        lines.push(format!(
+            "Blocks {first_block} to {last_block}: {operation_count} operations, {duplicate_count} duplicate IDs."
+        ));
+    }
+    report.ok = report.problems.is_empty();
     let mut json = convert_to_json(&report);
-    json["ids"] = json!({
-        "from_block": first_block,
-        "to_block": last_block,
-        "operation_count": operation_count,
-        "duplicate_count": duplicate_count,
-    });
-    let text = format!(
-        "{}\nBlocks {first_block} to {last_block}: {operation_count} operations, {duplicate_count} duplicate IDs.",
-        format_report(&report)
-    );
-    print_result(options, &json, text)?;
+    details.into_iter().for_each(|(name, value)| json[name] = value);
+    lines.insert(0, format_report(&report));
+    print_result(options, &json, lines.join("\n"))?;
     Ok(ExitStatus::from_success(report.ok))
+}
+
+/// A disputed replica answers no query, so no comparison shows it.
+async fn add_disputes(client: &Client, report: &mut AuditReport) {
+    if report.unreachable_nodes.is_empty() {
+        return;
+    }
+    for (record, status) in client.get_node_statuses().await {
+        if let Ok(count @ 1..) = status.map(|status| status.disputed_replica_count) {
+            report
+                .problems
+                .push(format!("node {}: {count} replicas disagree with a sibling", record.id));
+        }
+    }
 }
 
 pub fn convert_to_json(report: &AuditReport) -> serde_json::Value {

@@ -243,6 +243,7 @@ fn is_answer_complete(query: &Query, answer: &Answer) -> bool {
         (Query::PinBlock, Answer::Pinned)
         | (Query::ScanAccounts { .. }, Answer::AccountPage { .. })
         | (Query::GetBlockTime(_), Answer::BlockTime(_))
+        | (Query::HashHistory { .. }, Answer::HistoryHash(_))
         | (Query::Summarize, Answer::Summary(_))
         | (Query::ExportPayments { .. }, Answer::ExportedBlocks { .. }) => true,
         _ => false,

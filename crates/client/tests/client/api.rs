@@ -357,6 +357,37 @@ async fn audit_reports_divergence_and_supply_errors_but_tolerates_a_stopped_node
 }
 
 #[tokio::test]
+async fn history_audit_names_the_block_that_differs_within_the_local_histories() {
+    let server = FakeServer::start().await;
+    let client = server.connect_client().await;
+    let last_block = BlockNumber(90);
+    server.lock_cluster().finished_block = last_block;
+    let audit = async || client.audit_histories(None, last_block).await.unwrap().unwrap();
+    assert_eq!(
+        audit().await,
+        mergeledger_client::HistoryAuditReport {
+            first_block: BlockNumber(1),
+            ..Default::default()
+        }
+    );
+
+    server.lock_cluster().ledger.deleted_blocks =
+        [(1, BlockNumber(50)), (2, BlockNumber(20))].into();
+    assert_eq!(
+        audit().await,
+        mergeledger_client::HistoryAuditReport {
+            first_block: BlockNumber(21),
+            ..Default::default()
+        }
+    );
+
+    server.lock_cluster().ledger.diverged_blocks = [(3, BlockNumber(23))].into();
+    let report = audit().await;
+    assert_eq!(report.problems.len(), SHARD_COUNT.to_usize());
+    assert_eq!(report.problems[0], "shard 0: node 3 has other outcomes than node 2 in block 23");
+}
+
+#[tokio::test]
 async fn administration_updates_the_cached_configuration() {
     let server = FakeServer::start().await;
     let client = server.connect_client().await;

@@ -309,6 +309,7 @@ impl FakeCluster {
             || self.pins.contains(&(node, shard, block));
         match query {
             Query::ExportPayments { .. } => self.export_count += 1,
+            Query::HashHistory { .. } => {}
             _ if !is_readable => {
                 return Some(Response::Rejected(Rejection::BlockTooOld { newest_block }));
             }

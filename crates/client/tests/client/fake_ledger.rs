@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use mergeledger_protocol::batch::encode_batches;
-use mergeledger_protocol::client::{Answer, ExportedBlock, OperationResult, Query};
+use mergeledger_protocol::client::{Answer, ExportedBlock, HistoryHash, OperationResult, Query};
 use mergeledger_types::{
     Account, AccountId, AssetId, AssetTotals, BlockNumber, Body, Leg, Limits, Operation,
     OperationTable, Outcome, PaymentId, Refusal, RefusalReason, ShardCount, ShardId, ShardSummary,
@@ -37,6 +37,10 @@ pub struct FakeLedger {
     pub operations: BTreeMap<PaymentId, StoredOperation>,
     /// Added to each shard's balance sum in a summary.
     pub supply_error: i128,
+    /// By `replica_seed`, the one block with other outcomes.
+    pub diverged_blocks: BTreeMap<u64, BlockNumber>,
+    /// By `replica_seed`, the last block that is deleted locally.
+    pub deleted_blocks: BTreeMap<u64, BlockNumber>,
 }
 
 impl FakeLedger {
@@ -117,6 +121,21 @@ impl FakeLedger {
                 Answer::Summary(ShardSummary { assets: vec![totals], ..Default::default() })
             }
             Query::GetBlockTime(target) => Answer::BlockTime(Some(target.0)),
+            // Each block has one operation, and each replica has its own page size.
+            &Query::HashHistory { first_block } => {
+                let last_block = block.min(first_block + 100 * replica_seed);
+                let operation_count = last_block.0 + 1 - first_block.0;
+                let diverged_block = self.diverged_blocks.get(&replica_seed);
+                let has_diverged =
+                    diverged_block.is_some_and(|it| (first_block..=last_block).contains(it));
+                let hash_sum = u128::from(operation_count) + u128::from(has_diverged);
+                let is_local = self.deleted_blocks.get(&replica_seed) < Some(&first_block);
+                Answer::HistoryHash(is_local.then_some(HistoryHash {
+                    last_block,
+                    operation_count,
+                    hash_sum,
+                }))
+            }
             // Shards answer with prefixes of different lengths.
             &Query::ExportPayments { first_block, .. } => {
                 let last_block = block.min(first_block + u64::from(shard.0 % 4));

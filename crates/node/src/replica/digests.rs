@@ -3,8 +3,9 @@
 //! Copied effects repeat their source's faults. So a digest votes against a sibling only if this
 //! replica has itself executed every block since one on which the two agreed.
 //!
+//! A replica that disagrees with a sibling is [disputed](crate::disputes) until a majority confirms it.
 //! A tie that no vote decides must not leave two chains running. So a tied replica holds its report,
-//! and is suspended after `tie_timeout`. The ledger continues only on a chain that a majority has.
+//! and stops following after `tie_timeout`. The ledger continues only on a chain that a majority has.
 
 use std::collections::BTreeMap;
 
@@ -19,6 +20,8 @@ use crate::planted_bugs::{PlantedBug, is_planted};
 
 /// Digests are chained, so comparing every few blocks finds every difference.
 const COMPARISON_INTERVAL_BLOCK_COUNT: u64 = 4;
+/// A sibling's copy that is older than this many blocks was confirmed by a comparison.
+const OWN_DIGEST_COUNT: usize = 1024;
 
 #[derive(Clone, Copy)]
 pub(super) struct Digest {
@@ -33,8 +36,15 @@ pub(super) struct Digests {
     unsent: Option<(BlockNumber, u128)>,
     /// Of the last finished block.
     newest: Option<(BlockNumber, u128)>,
+    /// Of the last finished blocks, compared or not.
+    own_digests: BTreeMap<BlockNumber, u128>,
     /// The newest block that this process did not execute.
     copied_block: BlockNumber,
+    copied_digest: u128,
+    /// The newest block for which a majority voted for this replica's digest.
+    confirmed_block: BlockNumber,
+    /// The last block for which a difference was logged and counted.
+    counted_block: Option<BlockNumber>,
     /// For each sibling, the newest block for which it had this replica's digest.
     agreed_blocks: BTreeMap<NodeId, BlockNumber>,
     /// The first block on which active replicas differ without a majority, and when that was found.
@@ -51,22 +61,34 @@ struct Rejection {
 }
 
 impl Digests {
-    pub fn new(shard: ShardId, checkpoint_block: BlockNumber) -> Self {
+    pub fn new(shard: ShardId, checkpoint_block: BlockNumber, checkpoint_digest: u128) -> Self {
         let (digests, unsent, agreed_blocks, tie, rejection) = Default::default();
         Self {
             shard,
             digests,
             unsent,
             newest: None,
+            own_digests: BTreeMap::from([(checkpoint_block, checkpoint_digest)]),
             copied_block: checkpoint_block,
+            copied_digest: checkpoint_digest,
+            confirmed_block: BlockNumber(0),
+            counted_block: None,
             agreed_blocks,
             tie,
             rejection,
         }
     }
 
-    pub fn mark_copied(&mut self, block: BlockNumber) {
-        self.copied_block = block;
+    pub fn mark_copied(&mut self, block: BlockNumber, digest: u128) {
+        (self.copied_block, self.copied_digest) = (block, digest);
+    }
+
+    pub fn get_confirmed_block(&self) -> BlockNumber {
+        self.confirmed_block
+    }
+
+    pub fn has_own_digest(&self, block: BlockNumber, digest: u128) -> bool {
+        self.own_digests.get(&block) == Some(&digest)
     }
 
     /// A block with a follower is always compared, and at once, so that a tie is known before the
@@ -78,7 +100,11 @@ impl Digests {
         context: &mut Context,
     ) {
         self.newest = Some((block, value));
-        let is_urgent = has_follower || self.tie.is_some();
+        self.own_digests.insert(block, value);
+        if self.own_digests.len() > OWN_DIGEST_COUNT {
+            self.own_digests.pop_first();
+        }
+        let is_urgent = has_follower || self.is_suspended(context);
         if is_urgent || block.0.is_multiple_of(COMPARISON_INTERVAL_BLOCK_COUNT) {
             self.unsent = Some((block, value));
         } else if !self.digests.contains_key(&block) {
@@ -105,10 +131,23 @@ impl Digests {
             let agreed_block = self.agreed_blocks.entry(sibling).or_default();
             *agreed_block = block.max(*agreed_block);
         }
-        if self.tie.is_some() || digests.values().any(|other| other.value != digest.value) {
-            if own_value.zip(self.find_majority(block, context)).is_some_and(|(a, b)| a != b) {
-                context.stop_node(NodeError::Diverged { shard: self.shard, block });
+        let has_difference = digests.values().any(|other| other.value != digest.value);
+        match own_value.zip(self.find_majority(block, context)) {
+            Some((own_value, majority)) if own_value == majority => {
+                if block > self.confirmed_block {
+                    self.confirmed_block = block;
+                    // This chain has a majority, so it keeps pace until later blocks are compared too.
+                    self.tie = self.tie.map(|(tied_block, _)| (tied_block, context.now));
+                }
+                context.disputes.confirm_block(self.shard, block);
             }
+            Some(_) => context.stop_node(NodeError::Diverged { shard: self.shard, block }),
+            None => {}
+        }
+        if has_difference {
+            self.count_difference(block, context);
+        }
+        if self.tie.is_some() || has_difference {
             self.update_tie(context);
         }
         if self.digests.len() as u64 > 2 * context.get_buffer_window() {
@@ -121,26 +160,59 @@ impl Digests {
         self.tie.map(|(block, _)| block)
     }
 
-    /// A suspended replica answers no client, and does not keep pace with the watermark.
+    /// A suspended replica answers no client.
     pub fn is_suspended(&self, context: &Context) -> bool {
-        self.tie.is_some_and(|(_, time)| context.has_elapsed(time, context.feed.timing.tie_timeout))
+        self.tie.is_some() || context.disputes.contains_shard(self.shard)
     }
 
-    /// While the watermark is stalled, all replicas finish the last cut block and compare that.
+    /// A replica that stays tied does not keep pace with the watermark. While that is stalled, all
+    /// replicas finish the last cut block and compare it.
     pub fn permits_next_block(&self, context: &Context) -> bool {
-        !self.is_suspended(context) || is_watermark_stalled(context)
+        let timeout = context.feed.timing.tie_timeout;
+        self.tie.is_none_or(|(_, time)| !context.has_elapsed(time, timeout))
+            || is_watermark_stalled(context)
     }
 
-    /// Stops the node if a voting majority is among the `sources` of the effects of `block`.
+    /// The sender may have rejected this replica's effects, which then no digest shows.
+    pub fn handle_disagreement(&mut self, from: NodeId, block: BlockNumber, context: &mut Context) {
+        self.count_difference(block, context);
+        if context.feed.config.get_placement(self.shard).replicas.contains(&from) {
+            self.open_dispute(block, context);
+        }
+    }
+
+    /// The chains of `siblings` differ from this replica's at or before `block`. Stops the node if they
+    /// are a voting majority.
+    pub fn record_disagreement(
+        &mut self,
+        block: BlockNumber,
+        siblings: &[NodeId],
+        context: &mut Context,
+    ) {
+        let replicas = &context.feed.config.get_placement(self.shard).replicas;
+        let votes = siblings.iter().filter(|&it| replicas.contains(it) && self.is_voting(*it));
+        if votes.count() >= context.feed.config.get_quorum_size() {
+            return context.stop_node(NodeError::Diverged { shard: self.shard, block });
+        }
+        self.count_difference(block, context);
+        context.disputes.insert_dispute(self.shard, block);
+        if context.feed.has_protocol_4() {
+            for sibling in list_siblings(self.shard, context) {
+                let message = ReplicaMessage::Disagreement { block };
+                context.outgoing.send_to_sibling(sibling, self.shard, message);
+            }
+        }
+    }
+
+    /// `sources` have supplied effects of `block` that do not continue this replica's digest.
     pub fn record_rejection(
         &mut self,
         block: BlockNumber,
         sources: Vec<NodeId>,
         context: &mut Context,
     ) {
-        let vote_count = sources.iter().filter(|&&source| self.is_voting(source)).count();
-        if vote_count >= context.feed.config.get_quorum_size() {
-            context.stop_node(NodeError::Diverged { shard: self.shard, block });
+        if !sources.is_empty() {
+            self.record_disagreement(block, &sources, context);
         }
         let earlier = self.rejection.take().filter(|earlier| earlier.block == block);
         let first_time = earlier.map_or(context.now, |earlier| earlier.first_time);
@@ -187,6 +259,10 @@ impl Digests {
             let is_vote = is_vote || is_planted(PlantedBug::CopiedDigestVotes);
             let message = match is_vote {
                 true => ReplicaMessage::Digest { block, digest },
+                false if context.feed.has_protocol_4() => {
+                    let &mut Self { copied_block, copied_digest, .. } = self;
+                    ReplicaMessage::DigestAfterCopy { block, digest, copied_block, copied_digest }
+                }
                 false => ReplicaMessage::CopiedDigest { block, digest },
             };
             context.outgoing.send_to_sibling(sibling, self.shard, message);
@@ -215,11 +291,24 @@ impl Digests {
             .take_while(|&block| self.find_majority(block, context).is_none())
             .filter(is_disputed)
             .last();
-        if let (Some(block), None) = (tied_block, self.tie) {
+        self.tie = tied_block.map(|block| (block, self.tie.map_or(context.now, |tie| tie.1)));
+        tied_block.into_iter().for_each(|block| self.open_dispute(block, context));
+    }
+
+    /// A replica that has not reached `block` is on neither chain yet.
+    fn open_dispute(&self, block: BlockNumber, context: &mut Context) {
+        if block > self.confirmed_block && self.own_digests.range(block..).next().is_some() {
+            context.disputes.insert_dispute(self.shard, block);
+        }
+    }
+
+    /// Raises the alert. One divergence differs in every later block, so it counts only now and then.
+    fn count_difference(&mut self, block: BlockNumber, context: &mut Context) {
+        if self.counted_block.is_none_or(|counted| block > counted + context.get_buffer_window()) {
+            self.counted_block = Some(block);
             tracing::error!(shard = %self.shard, %block, "replicas have different digests");
             context.counters.digest_tie_count += 1;
         }
-        self.tie = tied_block.map(|block| (block, self.tie.map_or(context.now, |tie| tie.1)));
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use mergeledger_executor::Outbox;
 use mergeledger_protocol::client::{ArchiveReadState, Rejection, Response};
 use mergeledger_protocol::peer::{ReplicaMessage, RoundId};
-use mergeledger_storage::{ScrubStep, ShardStore, StorageError};
+use mergeledger_storage::{ScrubStep, ShardStore, SnapshotProgress, StorageError};
 use mergeledger_types::{BlockNumber, NodeId, ShardId, StoredOperation};
 
 use super::cross_check::report_duplicates;
@@ -64,6 +64,7 @@ impl Replica {
         context: &mut Context,
     ) -> Option<ReplicaOutput> {
         self.task_count -= 1;
+        self.reject_batches_if_suspended(context);
         self.apply_event(event, context).unwrap_or_else(|error| {
             self.handle_error(error, context).map(ReplicaOutput::ReadFailed)
         })
@@ -143,7 +144,7 @@ impl Replica {
             (ReplicaEvent::Applied(blocks, result), Phase::Open(open)) => {
                 open.execution.become_idle();
                 for mut completed in blocks {
-                    open.digests.mark_copied(completed.block);
+                    open.digests.mark_copied(completed.block, completed.digest);
                     open.record_block(&mut completed, context);
                     self.streams.answer_block(&completed, context);
                 }
@@ -184,6 +185,9 @@ impl Replica {
             }
             (ReplicaEvent::SnapshotAdvanced(result), Phase::Receiving(transfer)) => {
                 let (receiver, progress) = result?;
+                if let SnapshotProgress::HistoryDiffers(block) = progress {
+                    self.differing_histories.insert(transfer.get_source(), block);
+                }
                 if !transfer.handle_progress(receiver, progress, context) {
                     self.enter_phase(Phase::Closed(context.now), context);
                 }

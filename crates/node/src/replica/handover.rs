@@ -51,6 +51,8 @@ impl Replica {
         let phase = match (&self.phase, is_held) {
             (Phase::Releasing(_), true) => Phase::Closed(context.now),
             (_, true) | (Phase::Releasing(_) | Phase::Removing | Phase::Removed, false) => return,
+            // Its files may be the only copy of the correct chain, so they stay for the operator.
+            _ if context.disputes.contains_shard(self.id) => Phase::Removed,
             _ if context.store.has_archive() => {
                 let shard = self.get_open_shard().map(|open| Arc::clone(&open.shard));
                 Phase::Releasing(Release::Logged(shard))

@@ -9,6 +9,7 @@ use crate::context::Context;
 
 impl Replica {
     pub fn handle_message(&mut self, from: NodeId, message: ReplicaMessage, context: &mut Context) {
+        self.reject_batches_if_suspended(context);
         let can_log_entries = self.can_log_entries(context);
         match (message, &mut self.phase) {
             (_, Phase::Releasing(_) | Phase::Removing | Phase::Removed) => {}
@@ -68,6 +69,16 @@ impl Replica {
             ) => {
                 let is_vote = matches!(message, ReplicaMessage::Digest { .. });
                 open.digests.record_digest(from, block, Digest { value: digest, is_vote }, context);
+            }
+            (
+                ReplicaMessage::DigestAfterCopy { block, digest, copied_block, copied_digest },
+                Phase::Open(open),
+            ) => {
+                let is_vote = open.digests.has_own_digest(copied_block, copied_digest);
+                open.digests.record_digest(from, block, Digest { value: digest, is_vote }, context);
+            }
+            (ReplicaMessage::Disagreement { block }, Phase::Open(open)) => {
+                open.digests.handle_disagreement(from, block, context);
             }
             (ReplicaMessage::Follow { last_block, source }, Phase::Open(open)) => {
                 open.followers.insert_follower(from, last_block, source);

@@ -27,6 +27,7 @@ mod snapshot;
 mod streams;
 mod tasks;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use mergeledger_protocol::client::Rejection;
@@ -35,7 +36,7 @@ use mergeledger_protocol::flow::LagState;
 use mergeledger_protocol::status::NodeStatus;
 use mergeledger_sequencer::FeedUpdate;
 use mergeledger_storage::LogLocation;
-use mergeledger_types::{BlockNumber, MonotonicTime, ShardId};
+use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
 
 pub(crate) use self::events::{ReplicaEvent, ReplicaOutput};
 use self::log_leases::LogLeases;
@@ -77,6 +78,8 @@ pub(crate) struct Replica {
     handover_block: BlockNumber,
     /// Each snapshot transfer that times out selects the next sibling as the source.
     failed_transfer_count: usize,
+    /// The siblings whose snapshot does not continue this replica's history, with a block that differs.
+    differing_histories: BTreeMap<NodeId, BlockNumber>,
 }
 
 enum Phase {
@@ -108,6 +111,7 @@ impl Replica {
             log_leases: LogLeases::default(),
             handover_block: BlockNumber(0),
             failed_transfer_count: 0,
+            differing_histories: BTreeMap::new(),
         }
     }
 
@@ -205,6 +209,11 @@ impl Replica {
         }
         if let Phase::Open(open) = &mut self.phase {
             open.digests.send_digest(context);
+            self.differing_histories.retain(|_, block| *block > open.digests.get_confirmed_block());
+            if let Some(&block) = self.differing_histories.values().max() {
+                let siblings = Vec::from_iter(self.differing_histories.keys().copied());
+                open.digests.record_disagreement(block, &siblings, context);
+            }
         }
     }
 
@@ -217,9 +226,11 @@ impl Replica {
             open.has_complete_index = open.shard.store.is_index_complete();
             open.archive_queries.expire_queries(context);
             let (now, timeout) = (context.now, context.limits.query_timeout);
+            let is_suspended = open.digests.is_suspended(context);
             open.reject_queries(
                 &|query| {
-                    now - query.arrival_time >= timeout
+                    is_suspended
+                        || now - query.arrival_time >= timeout
                         || !is_current && query.get_required_block() > finished_block
                 },
                 context,
@@ -246,6 +257,7 @@ impl Replica {
                     context,
                 );
                 if let Some(source) = source.filter(|_| *free_transfer_count > 0)
+                    && !self.differing_histories.contains_key(&source)
                     && open.digests.permit_snapshot(open.execution.get_next_block(), context)
                 {
                     *free_transfer_count -= 1;
@@ -322,6 +334,13 @@ impl Replica {
         self.get_open_shard().is_some_and(|open| open.digests.is_suspended(context))
     }
 
+    /// No later decision then reaches a client, whichever replica has made it.
+    fn reject_batches_if_suspended(&mut self, context: &mut Context) {
+        if self.is_suspended(context) {
+            self.streams.reject_all(context);
+        }
+    }
+
     fn is_live(&self, context: &Context) -> bool {
         self.can_vote() && can_report(context) && !context.log.is_blocked()
     }
@@ -396,6 +415,7 @@ impl Replica {
             status.replica_count += 1;
             status.serving_replica_count += u32::from(self.is_serving(context));
         }
+        status.disputed_replica_count += u32::from(context.disputes.contains_shard(self.id));
         let durable_block = self.get_open_shard().map_or(BlockNumber(0), |open| open.durable_block);
         if self.membership.is_leaving_with_gaps(durable_block) {
             let reason = || format!("the move of shard {} from node {}", self.id, context.node);

@@ -46,14 +46,17 @@ pub(super) struct OpenShard {
 
 impl OpenShard {
     pub fn new(id: ShardId, shard: Arc<Shard>, checkpoint_block: BlockNumber) -> Self {
-        let may_have_deferrals = shard.lock_state().ledger.may_have_deferrals();
+        let (may_have_deferrals, digest) = {
+            let ledger = &shard.lock_state().ledger;
+            (ledger.may_have_deferrals(), ledger.get_digest())
+        };
         Self {
             has_complete_index: shard.store.is_index_complete(),
             shard,
             execution: Execution::new(id, checkpoint_block, may_have_deferrals),
             catch_up: CatchUp::new(id),
             followers: Followers::default(),
-            digests: Digests::new(id, checkpoint_block),
+            digests: Digests::new(id, checkpoint_block, digest),
             maintenance: Maintenance::default(),
             queries: QueryQueue::default(),
             history_queries: QueryQueue::default(),
@@ -79,12 +82,17 @@ impl OpenShard {
         *entry_count = completed.statistics.max_account_entry_count.max(*entry_count);
     }
 
-    /// A needed follower also reports the blocks above the watermark that it has only logged.
+    /// A needed follower also reports the blocks that it has only logged. It skips those at or below the
+    /// watermark, which a majority of the same placement has, except while a replica is leaving: the new
+    /// placement may lack them, and its reports let that replica delete the shard.
     /// A tie holds the watermark, so that the nodes retain the messages of the tied block.
     pub fn get_reported_block(&self, log: &ShardLog, context: &Context) -> BlockNumber {
         let is_needed = context.is_needed_follower(self.shard.id);
-        let later_blocks =
-            (self.durable_block.max(context.feed.watermark).0 + 1..).map(BlockNumber);
+        let may_skip_gap = context.feed.config.get_placement(self.shard.id).leaving.is_none();
+        #[cfg(feature = "planted-bugs")]
+        let may_skip_gap = may_skip_gap || is_planted(PlantedBug::FollowerReportSkipsGap);
+        let skipped_block = if may_skip_gap { context.feed.watermark } else { BlockNumber(0) };
+        let later_blocks = (self.durable_block.max(skipped_block).0 + 1..).map(BlockNumber);
         let logged_blocks = later_blocks
             .take_while(|&block| is_needed && log.has_block(block) && log.is_block_durable(block));
         let last_block = logged_blocks.last().unwrap_or(self.durable_block);

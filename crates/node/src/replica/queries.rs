@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use mergeledger_protocol::batch::encode_batches;
 use mergeledger_protocol::client::{
-    Answer, BlockSelector, ExportedBlock, MAX_READ_KEY_COUNT, Query, Rejection, Response,
+    Answer, BlockSelector, ExportedBlock, HistoryHash, MAX_READ_KEY_COUNT, Query, Rejection,
+    Response,
 };
 use mergeledger_storage::{ShardStore, StorageError};
 use mergeledger_types::{BlockNumber, DecidedBlock, MonotonicTime, PaymentId, StoredOperation};
@@ -56,7 +57,10 @@ impl PendingQuery {
     pub fn is_history_query(&self) -> bool {
         matches!(
             self.query,
-            Query::FindPayments(_) | Query::ExportPayments { .. } | Query::GetBlockTime(_)
+            Query::FindPayments(_)
+                | Query::ExportPayments { .. }
+                | Query::GetBlockTime(_)
+                | Query::HashHistory { .. }
         )
     }
 
@@ -67,7 +71,9 @@ impl PendingQuery {
             Query::ReadAccounts(ids) => ids.len() + 1,
             Query::FindPayments(ids) => ids.len() + 1,
             Query::PinBlock | Query::GetBlockTime(_) => 1,
-            Query::ScanAccounts { .. } | Query::Summarize => BULK_QUERY_COST,
+            Query::ScanAccounts { .. } | Query::Summarize | Query::HashHistory { .. } => {
+                BULK_QUERY_COST
+            }
             Query::ExportPayments { accounts, .. } => BULK_QUERY_COST.max(accounts.len() + 1),
         }
     }
@@ -196,6 +202,10 @@ fn answer_query(
             drop(state);
             Some(Answer::BlockTime(shard.store.find_block_time(target)?))
         }
+        Query::HashHistory { first_block } => {
+            drop(state);
+            Some(Answer::HistoryHash(hash_history(&shard.store, first_block, block, page_size)?))
+        }
         Query::ExportPayments { first_block, .. } if first_block > block => {
             Some(Answer::ExportedBlocks { blocks: Vec::new(), last_block: block })
         }
@@ -245,6 +255,24 @@ fn advance_lookup(
         .extend(result.unresolved_positions.iter().map(|&it| positions[it as usize]));
     unresolved_positions.sort_by_key(|&position| ids[position as usize]);
     Ok(Box::new(PartialLookup { payments, unresolved_positions, has_read_archive }))
+}
+
+fn hash_history(
+    store: &ShardStore,
+    first_block: BlockNumber,
+    last_block: BlockNumber,
+    page_size: usize,
+) -> Result<Option<HistoryHash>, StorageError> {
+    if first_block.max(BlockNumber(1)) < store.get_first_local_block() {
+        return Ok(None);
+    }
+    let (blocks, last_block) = store.read_blocks(first_block, last_block, page_size)?;
+    let mut hash = HistoryHash { last_block, ..HistoryHash::default() };
+    for decided in blocks {
+        hash.operation_count += decided.operations.len() as u64;
+        hash.hash_sum = hash.hash_sum.wrapping_add(encode_block(decided).compute_hash());
+    }
+    Ok(Some(hash))
 }
 
 fn encode_block(decided: DecidedBlock) -> ExportedBlock {

@@ -43,6 +43,10 @@ impl SnapshotTransfer {
         }
     }
 
+    pub fn get_source(&self) -> NodeId {
+        self.source
+    }
+
     pub fn get_store(&self) -> &ShardStore {
         &self.store
     }
@@ -66,8 +70,9 @@ impl SnapshotTransfer {
             let (store, history) = (context.store.clone(), self.store.clone());
             let (shard, watermark) = (self.shard, context.feed.watermark);
             let open_receiver = move || {
-                // The receiver reopens the shard, and blocks in memory may be needed to repair the archive.
-                if store.has_archive() && !history.is_closed() {
+                // The receiver reopens the shard. It must compare the blocks in memory with the
+                // source's, and they may be needed to repair the archive.
+                if !history.is_closed() {
                     history.flush_blocks(watermark)?;
                 }
                 let mut receiver = Box::new(SnapshotReceiver::new(&store, shard)?);
@@ -97,7 +102,9 @@ impl SnapshotTransfer {
         match progress {
             SnapshotProgress::Continue => (self.request_time, self.request_count) = (None, 0),
             SnapshotProgress::Ignored => {}
-            SnapshotProgress::SourceHasNoCheckpoint => return false,
+            SnapshotProgress::SourceHasNoCheckpoint | SnapshotProgress::HistoryDiffers(_) => {
+                return false;
+            }
             SnapshotProgress::Installed => {
                 context.counters.installed_snapshot_count += 1;
                 return false;

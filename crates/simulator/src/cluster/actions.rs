@@ -61,6 +61,7 @@ impl Cluster {
         }
         let Some(machine) = self.machines.get_mut(&node) else { return };
         tracing::info!(?action);
+        self.moves.record_action(node, action);
         let environment = &mut self.environment;
         match action {
             NodeAction::Start => {
@@ -99,6 +100,9 @@ impl Cluster {
                 }
             }
             NodeAction::Diverge => machine.is_diverged = true,
+            NodeAction::DivergeAfter(block) => {
+                (machine.is_diverged, machine.fork_block) = (true, Some(block))
+            }
             NodeAction::EndDivergence => machine.is_diverged = false,
             NodeAction::LimitDisk { free_bytes } => machine.limit_disk(free_bytes, environment),
             NodeAction::FailDisk { operation_count } if !machine.disk.has_failed() => {

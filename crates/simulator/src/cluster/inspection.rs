@@ -115,6 +115,10 @@ impl Cluster {
         text
     }
 
+    pub(crate) fn has_sibling_copied_after(&self, node: NodeId, block: BlockNumber) -> bool {
+        self.monitor.copied_blocks.get(&node).is_some_and(|&copied_block| copied_block > block)
+    }
+
     pub(crate) fn may_move_replicas(&self) -> bool {
         self.parameters.may_move_replicas
     }

@@ -9,6 +9,7 @@ mod archive_loss;
 mod calls;
 mod inspection;
 pub(crate) mod load;
+mod moves;
 mod storage;
 
 use std::collections::BTreeMap;
@@ -54,6 +55,7 @@ pub struct Cluster {
     history: History,
     monitor: Monitor,
     last_copies: archive_loss::LastCopyMonitor,
+    moves: moves::MoveMonitor,
     direct_responses: BTreeMap<RequestId, Response>,
     direct_request_count: RequestId,
 }
@@ -77,6 +79,7 @@ impl Cluster {
             history: History::default(),
             monitor: Monitor::default(),
             last_copies: Default::default(),
+            moves: Default::default(),
             direct_responses: BTreeMap::new(),
             direct_request_count: 0,
         };
@@ -214,21 +217,23 @@ impl Cluster {
     }
 
     fn send_outputs(&mut self, from: NodeId, outputs: Outputs) {
+        if let Some(node) = self.machines[&from].get_node()
+            && node.get_config().version > self.config.version
+        {
+            let config = Arc::clone(node.get_config());
+            self.check_moves(from, &config);
+            self.config = config;
+        }
         let environment = &mut self.environment;
         let machine = &self.machines[&from];
         if let Some((node, archive)) = machine.get_node().zip(environment.archive.as_ref()) {
             archive.observe_state(node.get_archive_state());
         }
-        if let Some(node) = machine.get_node()
-            && node.get_config().version > self.config.version
-        {
-            self.config = Arc::clone(node.get_config());
-        }
         for (to, mut frame) in outputs.peer_frames {
             assert_ne!(from, to, "a node sends no frame to itself");
             self.monitor.inspect_frame(from, to, &frame, &mut environment.probes);
             if machine.is_diverged {
-                alter_digests(&mut frame);
+                alter_digests(&mut frame, machine.fork_block);
             }
             let bytes = encode(&frame);
             environment.hash_frame(&bytes);

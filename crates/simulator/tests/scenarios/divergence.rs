@@ -1,13 +1,17 @@
 //! A replica stops if, and only if, it disagrees with a majority of its shard's voters.
 
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use mergeledger_node::{Lane, NodeLimits};
 use mergeledger_protocol::peer::{PeerFrame, PeerMessage, ReplicaMessage};
-use mergeledger_simulator::{ClusterParameters, NodeAction, check_divergence_detection};
+use mergeledger_simulator::{
+    Action, ClusterParameters, NodeAction, check_divergence_detection, list_partition_links,
+};
 use mergeledger_types::{BlockNumber, NodeId, ShardId};
 
 use crate::ledger::{Ledger, run_custom_scenario, run_scenario};
+use crate::routes::set_job_delay;
 
 #[test]
 fn diverged_replica_stops_while_executing() {
@@ -121,5 +125,133 @@ fn emptying_one_of_two_tied_nodes_ends_the_halt() {
         replace_diverged_disk(ledger);
         let payment = ledger.create_payment();
         ledger.commit_operation(&payment);
+    });
+}
+
+#[test]
+fn tied_replicas_answer_no_client_from_the_first_comparison_on() {
+    run_scenario(3, |ledger| {
+        ledger.cluster.apply_to_node(NodeId(3), NodeAction::Kill);
+        ledger.cluster.apply_to_node(NodeId(2), NodeAction::Diverge);
+        ledger.run_load(Duration::from_millis(1500));
+        for node in [NodeId(1), NodeId(2)] {
+            assert_eq!(ledger.cluster.get_status(node).unwrap().serving_replica_count, 0);
+        }
+        replace_diverged_disk(ledger);
+        ledger.cluster.heal_faults();
+    });
+}
+
+/// The restarted node hears no digest.
+#[test]
+fn suspension_survives_a_restart() {
+    // With some seeds, the partition keeps the node from registering.
+    let registered_count = AtomicU32::new(0);
+    run_scenario(6, |ledger| {
+        halt_ledger_by_tie(ledger);
+        ledger.cluster.apply_to_node(NodeId(1), NodeAction::CutPower);
+        ledger.cluster.heal_faults();
+        ledger.cluster.apply_action(Action::BlockLinks(list_partition_links(
+            &[NodeId(1)],
+            &[NodeId(2), NodeId(3)],
+        )));
+        for _ in 0..100 {
+            ledger.cluster.run_for(Duration::from_millis(50));
+            assert_eq!(ledger.cluster.get_status(NodeId(1)).unwrap().serving_replica_count, 0);
+        }
+        let status = ledger.cluster.get_status(NodeId(1)).unwrap();
+        assert_eq!(status.disputed_replica_count, status.replica_count);
+        registered_count.fetch_add(status.replica_count, Ordering::Relaxed);
+        replace_diverged_disk(ledger);
+        ledger.cluster.heal_faults();
+    });
+    assert!(registered_count.into_inner() > 0);
+}
+
+/// A restart counts as a copy, and no digest is compared between it and the fault.
+#[test]
+fn replica_that_diverges_right_after_a_catch_up_stops() {
+    run_scenario(3, |ledger| {
+        ledger.run_load(Duration::from_secs(1));
+        ledger.apply_to_all_nodes(NodeAction::Kill);
+        ledger.apply_to_all_nodes(NodeAction::Start);
+        ledger.cluster.wait_until("a block is cut", Duration::from_secs(10), |cluster| {
+            cluster.get_last_cut_block() > BlockNumber(0)
+        });
+        let fork_block = ledger.cluster.get_last_cut_block();
+        ledger.cluster.apply_to_node(NodeId(2), NodeAction::DivergeAfter(fork_block));
+        check_divergence_detection(&mut ledger.cluster, NodeId(2));
+    });
+}
+
+/// The follower rejects the effects of the only executor, which no digest of its own contradicts.
+#[test]
+fn executor_whose_effects_a_needed_follower_rejects_stops_serving() {
+    run_custom_scenario(crate::followers::create_parameters, |ledger| {
+        let [follower, failed_node, executor] = crate::followers::create_follower(ledger);
+        set_job_delay(ledger, follower, Duration::from_millis(400));
+        ledger.run_load(Duration::from_secs(3));
+        ledger.cluster.apply_to_node(failed_node, NodeAction::Kill);
+        ledger.run_load(Duration::from_secs(2));
+        ledger.cluster.apply_to_node(follower, NodeAction::Diverge);
+        ledger.run_load(Duration::from_secs(3));
+        let status = ledger.cluster.get_status(executor).unwrap();
+        assert!(status.counters.digest_tie_count > 0 && status.disputed_replica_count > 0);
+        ledger.cluster.apply_to_node(follower, NodeAction::EmptyDisk);
+        ledger.cluster.heal_faults();
+    });
+}
+
+#[test]
+#[should_panic(expected = "known-3: a diverged replica has answered")]
+fn known_bug_diverged_replica_answers_until_the_next_comparison() {
+    run_scenario(3, |ledger| {
+        ledger.cluster.apply_to_node(NodeId(3), NodeAction::Kill);
+        ledger.run_load(Duration::from_secs(2));
+        ledger.cluster.wait_until("a comparison is over", Duration::from_secs(5), |cluster| {
+            cluster.get_last_cut_block().0 % 4 == 1
+        });
+        ledger.cluster.apply_to_node(NodeId(2), NodeAction::Diverge);
+        let count_commits = |ledger: &Ledger| {
+            ledger.cluster.get_status(NodeId(2)).unwrap().counters.committed_count
+        };
+        let (commit_count, payment) = (count_commits(ledger), ledger.create_payment());
+        let request = ledger.create_submit_request(payment);
+        ledger.cluster.send_requests(vec![(NodeId(2), request)]);
+        ledger.cluster.run_for(Duration::from_secs(1));
+        assert_eq!(count_commits(ledger), commit_count, "known-3: a diverged replica has answered");
+        replace_diverged_disk(ledger);
+        ledger.cluster.heal_faults();
+    });
+}
+
+/// The executor's wrong decisions fit the follower's balances, so the follower shares its chain.
+#[test]
+#[should_panic(expected = "known-4: the watermark has passed unchecked blocks")]
+fn known_bug_needed_follower_votes_for_unchecked_decisions() {
+    run_custom_scenario(crate::followers::create_parameters, |ledger| {
+        let [follower, failed_node, executor] = crate::followers::create_follower(ledger);
+        set_job_delay(ledger, follower, Duration::from_millis(400));
+        ledger.run_load(Duration::from_secs(3));
+        ledger.cluster.apply_to_node(failed_node, NodeAction::Kill);
+        ledger.run_load(Duration::from_secs(2));
+        let fork_block = ledger.cluster.get_last_cut_block();
+        for node in [executor, follower] {
+            ledger.cluster.apply_to_node(node, NodeAction::Diverge);
+        }
+        let count_executions = |ledger: &Ledger| {
+            ledger.cluster.get_status(follower).unwrap().counters.executed_block_count
+        };
+        let execution_count = count_executions(ledger);
+        ledger.run_load(Duration::from_secs(3));
+        let watermark = ledger.cluster.get_status(executor).unwrap().watermark;
+        assert!(
+            watermark <= fork_block || count_executions(ledger) > execution_count,
+            "known-4: the watermark has passed unchecked blocks"
+        );
+        for node in [executor, follower] {
+            ledger.cluster.apply_to_node(node, NodeAction::EndDivergence);
+        }
+        ledger.cluster.heal_faults();
     });
 }

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use mergeledger_node::NodeLimits;
 use mergeledger_node::planted_bugs::{PlantedBug, plant_bug};
+use mergeledger_node::{Lane, NodeLimits};
+use mergeledger_protocol::config::AdminCommand;
 use mergeledger_simulator::{
     Action, ClusterParameters, NORMAL_LATENCY, NodeAction, check_divergence_detection,
     list_partition_links,
 };
-use mergeledger_types::{BlockNumber, NodeId};
+use mergeledger_types::{BlockNumber, NodeId, ShardId};
 
 use crate::ledger::{Ledger, OPENING_BALANCE, assert_scenario_fails, run_custom_scenario};
 use crate::routes::{
@@ -16,7 +17,7 @@ use crate::routes::{
 };
 
 /// The default limits retain the log, so no snapshot replaces the copying of blocks.
-fn create_parameters(seed: u64) -> ClusterParameters {
+pub fn create_parameters(seed: u64) -> ClusterParameters {
     ClusterParameters { limits: NodeLimits::default(), ..ClusterParameters::new(12, 3, 8, seed) }
 }
 
@@ -28,7 +29,7 @@ fn assert_bug_is_caught(bug: PlantedBug, expected_message: &str, scenario: fn(&m
 }
 
 /// Returns the follower, a sibling that does not lead the sequencer, and the other sibling.
-fn create_follower(ledger: &mut Ledger) -> [NodeId; 3] {
+pub fn create_follower(ledger: &mut Ledger) -> [NodeId; 3] {
     let mut replicas = list_replicas(&ledger.cluster, choose_node(ledger));
     set_job_delay(ledger, replicas[0], SLOW_JOB_DELAY);
     wait_for_substitution(ledger, &replicas[..1], Duration::from_secs(5));
@@ -121,6 +122,48 @@ fn blocks_that_a_needed_follower_only_logged_survive_the_loss_of_their_executor(
         ledger.cluster.wait_until_healthy();
         assert_eq!(ledger.read_balance(0), OPENING_BALANCE - 1);
     });
+}
+
+/// The follower misses blocks, and can fetch none. The destination of a move fails at the switch.
+fn switch_beside_follower_with_gap(ledger: &mut Ledger) {
+    let shard = ShardId(0);
+    let [source, follower, executor] =
+        ledger.cluster.get_config().get_placement(shard).replicas.clone().try_into().unwrap();
+    ledger.cluster.apply_to_node(follower, NodeAction::Pause);
+    ledger.run_load(Duration::from_secs(3));
+    ledger.cluster.decommission_node(source);
+    ledger.cluster.run_command(ledger.client, AdminCommand::RemoveNode(source));
+    while ledger.cluster.get_config().get_placement(shard).leaving.is_none() {
+        ledger.cluster.run_for(Duration::from_millis(1));
+        assert!(ledger.cluster.get_time() < Duration::from_secs(60), "the move did not switch");
+    }
+    let destination = ledger.cluster.get_config().get_placement(shard).replicas[0];
+    ledger.cluster.apply_to_node(destination, NodeAction::Kill);
+    let stall = NodeAction::SetLaneDelay(Lane::Transfer, Duration::from_secs(600));
+    for node in [source, executor] {
+        ledger.cluster.apply_to_node(node, stall);
+    }
+    ledger.cluster.apply_to_node(follower, NodeAction::Resume);
+    ledger.run_load(Duration::from_secs(5));
+
+    // A restart ends the stalled job.
+    ledger.cluster.apply_to_node(executor, NodeAction::Kill);
+    ledger.cluster.heal_faults();
+    ledger.cluster.wait_until("the source is removed", Duration::from_secs(60), |cluster| {
+        cluster.get_config().find_node(source).is_none()
+    });
+    ledger.cluster.apply_to_node(source, NodeAction::Destroy);
+}
+
+#[test]
+fn follower_with_a_gap_does_not_finish_a_move() {
+    run_custom_scenario(create_parameters, switch_beside_follower_with_gap);
+}
+
+#[test]
+fn report_that_skips_a_gap_fails_the_deletion_check() {
+    let bug = PlantedBug::FollowerReportSkipsGap;
+    assert_bug_is_caught(bug, "early deletion", switch_beside_follower_with_gap);
 }
 
 fn diverge_executor(ledger: &mut Ledger) {

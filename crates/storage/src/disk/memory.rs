@@ -170,8 +170,13 @@ impl MemoryDisk {
 
     /// Returns an independent disk on which the currently visible content is durable.
     pub fn create_deep_copy(&self) -> Self {
-        let mut state = self.0.lock();
-        let copy = Self::new(state.random.random());
+        let seed = self.0.lock().random.random();
+        self.create_seeded_copy(seed)
+    }
+
+    /// Like [`Self::create_deep_copy`], but does not advance this disk's random sequence.
+    pub fn create_seeded_copy(&self, seed: u64) -> Self {
+        let (state, copy) = (self.0.lock(), Self::new(seed));
         let mut copy_state = copy.0.lock();
         for (name, inode) in &state.files {
             let mut inode = inode.lock().clone();

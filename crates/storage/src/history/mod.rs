@@ -16,6 +16,7 @@ mod block;
 mod cache;
 mod candidates;
 mod checkpoint;
+mod comparison;
 mod container;
 mod dense_range;
 mod export;

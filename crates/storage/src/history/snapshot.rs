@@ -4,6 +4,8 @@
 //! its own segments, so it keeps all that it has, a crash loses at most its unflushed blocks, and
 //! the source can change at any time. The old checkpoint stays valid until the new one replaces it.
 //!
+//! Before it appends any, it [compares](super::comparison) its last blocks with the source's.
+//!
 //! In place of the blocks that it has deleted locally, the source sends its catalog entries.
 //!
 //! A [`repair`](super::repair) uses the same messages to pull one range of blocks.
@@ -19,6 +21,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::archive::{CatalogEntry, DeletionTask, export_entries};
 use super::checkpoint::{CheckpointDirectory, CheckpointId};
+use super::comparison::Comparison;
 use super::export::{BlockSequence, estimate_transfer_bytes, read_encoded_blocks};
 use super::files::{BlockRange, FileKind, ShardFiles};
 use super::state::View;
@@ -100,11 +103,38 @@ impl ShardStore {
                 Some(self.read_view(|files, view| read_snapshot(files, view, block, request))?)
             }
             Some(Request::Blocks(range)) => self
-                .read_intact_blocks(range, options.snapshot_chunk_bytes as u64)?
+                .read_requested_blocks(range, options.snapshot_chunk_bytes as u64)?
                 .map(|sequence| Response { history: Some(sequence), ..Response::default() }),
             None => None,
         };
         Ok(response.map_or_else(Vec::new, |response| encode_message(shard, &response)))
+    }
+
+    /// Like [`Self::read_intact_blocks`], but continues past the end of a small segment.
+    fn read_requested_blocks(
+        &self,
+        range: BlockRange,
+        byte_limit: u64,
+    ) -> Result<Option<BlockSequence>, StorageError> {
+        let Some(mut sequence) = self.read_intact_blocks(range, byte_limit)? else {
+            return Ok(None);
+        };
+        loop {
+            let sizes = sequence.blocks.iter().map(|block| estimate_transfer_bytes(&block.header));
+            let remaining_bytes = byte_limit.saturating_sub(sizes.sum());
+            let rest = BlockRange { first: sequence.range.last + 1, ..range };
+            let is_local = rest.first >= self.get_first_local_block();
+            if remaining_bytes > 0
+                && is_local
+                && rest.first <= rest.last
+                && let Some(next) = self.read_intact_blocks(rest, remaining_bytes)?
+            {
+                sequence.range.last = next.range.last;
+                sequence.blocks.extend(next.blocks);
+            } else {
+                return Ok(Some(sequence));
+            }
+        }
     }
 }
 
@@ -163,6 +193,8 @@ pub enum SnapshotProgress {
     /// The response was stale, repeated or malformed.
     Ignored,
     SourceHasNoCheckpoint,
+    /// The source has other outcomes for this block. The receiver has changed nothing.
+    HistoryDiffers(BlockNumber),
     /// The shard durably has the source's checkpoint, or kept a newer one of its own. Reopen it.
     Installed,
 }
@@ -184,6 +216,10 @@ pub struct SnapshotReceiver {
     shard_store: ShardStore,
     checkpoint: Option<(CheckpointId, Vec<u8>)>,
     archive_use: SnapshotArchiveUse,
+    /// The receiver's blocks that remain to be compared. `None` until a response would continue them.
+    compared_range: Option<BlockRange>,
+    /// The response that waits for that comparison.
+    deferred_response: Option<Response>,
 }
 
 impl SnapshotReceiver {
@@ -195,6 +231,8 @@ impl SnapshotReceiver {
             shard_store,
             checkpoint: None,
             archive_use: SnapshotArchiveUse::None,
+            compared_range: None,
+            deferred_response: None,
         })
     }
 
@@ -208,6 +246,9 @@ impl SnapshotReceiver {
     }
 
     pub fn create_request(&self) -> Vec<u8> {
+        if let Some(range) = self.find_uncompared_range() {
+            return encode_block_request(self.shard, range);
+        }
         let next_block = self.shard_store.get_last_block() + 1;
         let checkpoint = self.checkpoint.as_ref().map(|(id, bytes)| (*id, bytes.len() as u64));
         let first_catalog_block = match self.is_copying_from_archive() {
@@ -236,11 +277,37 @@ impl SnapshotReceiver {
         &mut self,
         Response { catalog, history, checkpoint_block, chunk }: Response,
     ) -> Result<SnapshotProgress, StorageError> {
+        if let Some(range) = self.find_uncompared_range() {
+            let Some(sequence) = history else { return Ok(SnapshotProgress::Ignored) };
+            return Ok(match self.shard_store.compare_blocks(range, sequence)? {
+                Comparison::Equal(block) => {
+                    self.compared_range = Some(BlockRange { first: block + 1, ..range });
+                    if let Some(response) = self.deferred_response.take_if(|_| block == range.last)
+                    {
+                        return self.apply_response(response);
+                    }
+                    SnapshotProgress::Continue
+                }
+                Comparison::Differs(block) => SnapshotProgress::HistoryDiffers(block),
+                Comparison::Unusable => SnapshotProgress::Ignored,
+            });
+        }
+        if catalog.is_none() && history.is_none() && chunk.is_none() {
+            return Ok(SnapshotProgress::SourceHasNoCheckpoint);
+        }
+        // An imported catalog supersedes the receiver's blocks, and an older checkpoint changes nothing.
+        let is_continuation = (catalog.is_none() || self.is_copying_from_archive())
+            && self.shard_store.get_checkpoint_block() <= Some(checkpoint_block);
+        if is_continuation && self.compared_range.is_none() {
+            self.compared_range = Some(self.shard_store.find_compared_range()?);
+            if self.find_uncompared_range().is_some() {
+                self.deferred_response =
+                    Some(Response { catalog, history, checkpoint_block, chunk });
+                return Ok(SnapshotProgress::Continue);
+            }
+        }
         if let Some((archived_block, entries)) = catalog {
             return self.import_catalog(archived_block, entries);
-        }
-        if history.is_none() && chunk.is_none() {
-            return Ok(SnapshotProgress::SourceHasNoCheckpoint);
         }
         if let SnapshotArchiveUse::SkipBlocks(task) = self.archive_use {
             let last_block = checkpoint_block.saturating_sub(task.retained_block_count);
@@ -282,6 +349,10 @@ impl SnapshotReceiver {
             }
             Err(error) => Err(error),
         }
+    }
+
+    fn find_uncompared_range(&self) -> Option<BlockRange> {
+        self.compared_range.filter(|range| range.first <= range.last)
     }
 
     fn is_copying_from_archive(&self) -> bool {

@@ -183,3 +183,33 @@ fn response_without_a_checkpoint_or_for_another_shard_is_not_installed() {
     let mut other_receiver = SnapshotReceiver::new(&target.store, ShardId(8)).unwrap();
     assert_eq!(other_receiver.handle_response(&response).unwrap(), SnapshotProgress::Ignored);
 }
+
+#[test]
+fn snapshot_does_not_continue_a_history_that_differs() {
+    let create_chain = |operation_counts: &[usize]| {
+        let mut chain = Chain::new(1);
+        for &count in operation_counts {
+            chain.push_block(count, &[IdKind::TimeOrdered]);
+        }
+        chain
+    };
+    let source = Replica::create_at_block(&create_chain(&[5, 5, 5, 0, 5, 5]), 6, TINY_OPTIONS);
+    // An operation more, a missing block, an additional one, and no operation at all.
+    for (operation_counts, block) in
+        [([5, 5, 6, 0], 3), ([5, 5, 0, 0], 3), ([5, 5, 5, 1], 4), ([0, 0, 0, 0], 1)]
+    {
+        let chain = create_chain(&operation_counts);
+        let mut target = Replica::create_at_block(&chain, 4, TINY_OPTIONS);
+        let mut receiver = SnapshotReceiver::new(&target.store, SHARD).unwrap();
+        let mut exchange_messages = || {
+            let response = source.history.serve_snapshot_request(&receiver.create_request());
+            receiver.handle_response(&response.unwrap()).unwrap()
+        };
+        let result =
+            (0..100).map(|_| exchange_messages()).find(|&it| it != SnapshotProgress::Continue);
+        assert_eq!(result, Some(SnapshotProgress::HistoryDiffers(BlockNumber(block))));
+        target.restart().unwrap();
+        assert_eq!(target.applied_block, BlockNumber(4));
+        target.verify_history(&chain).unwrap();
+    }
+}

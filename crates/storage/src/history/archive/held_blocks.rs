@@ -73,7 +73,7 @@ impl ShardStore {
     }
 
     /// Returns the first consecutive blocks of `range` that are intact here, up to about `byte_limit`.
-    pub(super) fn read_held_blocks(
+    pub(in crate::history) fn read_held_blocks(
         &self,
         mut range: BlockRange,
         mut byte_limit: u64,

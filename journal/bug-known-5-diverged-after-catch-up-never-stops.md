@@ -1,0 +1,20 @@
+# known-5: A node that diverges right after a catch-up never stops
+
+Status: fixed
+
+**Found in** the history of `run_divergence`, by a model: `e97302c` added a wait before the fault. **Promise:** F9.
+
+**How it showed.** Without that wait, seeds 44 and 722 timed out. The diverged node stayed up without serving, while its siblings went on.
+
+**Cause.** A digest voted against a sibling only if the two had compared one since the sender last copied a block, and a start counts as a copy. If the fault came
+before that comparison, they never agreed again. So the sender never voted, although it had itself executed the block that differs.
+
+**Fix.** Such a digest now names the sender's last copied block, and its digest of that block. The receiver keeps its own last 1,024 digests, and counts the vote if it has the same one.
+
+If the sibling has copied the very block that differs, the node must not stop. It then sees exactly what a correct node sees beside a faulty one and its copy, and F9 says
+that a copy cannot stop a correct node. That node is now [disputed](bug-known-3-tied-replicas-answer.md): it answers nothing, `status` names it, and the alert fires until it is emptied.
+
+**Tests.** `replica_that_diverges_right_after_a_catch_up_stops`, which fails without the fix. `run_divergence` has lost its wait. Its fault now starts after the node's last finished block,
+instead of changing all earlier digests too. It requires the exit, unless a sibling has copied a later block. Then it requires the dispute and the alert.
+
+**Cost.** Peer protocol 4 has one more message, and a replica keeps about 40 KiB of digests.
