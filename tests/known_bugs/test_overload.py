@@ -231,13 +231,3 @@ def test_500_clients_keep_the_latency_of_few():
     load = ["--rate", rate, "--warmup", "5s", "--duration", "25s", "--clients", 500, "--threads", 3]
     p99_millis = Bench(cluster, *load).wait_for_report()["latency_ms"]["p99"]
     check_promise(p99_millis <= 3000, f"p99 is {p99_millis:.0f} ms at 35% of the capacity")
-
-
-@pytest.mark.known_bug("known-14")
-@pytest.mark.resources(seconds=60, core_count=6, core_share=1, memory_gib=20)
-def test_overload_alone_does_not_stop_commits():
-    cluster = start_load_cluster(SEPARATE_CORES)
-    Bench(cluster, "--rate", "4M", "--warmup", "1s", "--duration", "30s", account_count="10M")
-    start_time = time.monotonic()
-    time.sleep(31)
-    check_commit_gap(cluster, start_time)

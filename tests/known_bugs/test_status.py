@@ -140,7 +140,8 @@ def test_status_without_a_quorum_does_not_show_block_0():
     cluster.kill_nodes(1, 2, 3)
     cluster.start_nodes(1)
     wait_until(lambda: cluster.get_node_status(1), 60, "the status of node 1")
-    check_promise(cluster.get_status()["block"] != 0, "status shows block 0")
+    status = json.loads(cluster.run_command("status", "--json", check=False).stdout)
+    check_promise(status["block"] != 0, "status shows block 0")
 
 
 @pytest.mark.known_bug("known-11")
