@@ -153,7 +153,6 @@ def test_restore_without_a_checkpoint_keeps_the_supply():
     check_success(third.run_command("audit", check=False), "was minted")
 
 
-@pytest.mark.known_bug("backup-4")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=70)
 def test_lost_object_can_be_put_back_after_a_restore():
@@ -203,7 +202,6 @@ def test_verified_block_is_not_one_that_a_restore_skipped():
     check_verified_block(archive, "no backup has that block")
 
 
-@pytest.mark.known_bug("backup-7")
 @pytest.mark.resources(seconds=40)
 def test_verification_as_root_does_not_block_the_repair():
     user_id, archive, cluster = 65534, resolve_path("archive"), LocalCluster("ledger")
@@ -325,7 +323,6 @@ def test_loss_of_inherited_history_is_declared_promptly():
         raise BugDetectedError(f"{loss_count} declarations for 40 objects in 110 s") from error
 
 
-@pytest.mark.known_bug("backup-14")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=50)
 def test_archive_object_with_an_unreadable_sector_is_repaired():
@@ -497,7 +494,6 @@ def test_repeated_restore_does_not_report_an_earlier_error():
     check_success(restored.run_command(*arguments, check=False), "is missing")
 
 
-@pytest.mark.known_bug("tools-9")
 @pytest.mark.timing_dependent
 def test_stopped_nodes_give_a_backup_after_a_declared_loss():
     archive = resolve_path("archive")
@@ -518,6 +514,7 @@ def test_stopped_nodes_give_a_backup_without_an_index_file():
     # A restore moves the history from the log into segments.
     cluster = start_empty_nodes(shard_count=1)
     cluster.run_command("bootstrap", "--restore-from", archive)
+    cluster.run_command("backup", "replay", "--skip")
     cluster.wait_for_healthy_state()
     cluster.try_mint(7).check_returncode()
     time.sleep(1)
