@@ -49,17 +49,14 @@ def check_resumed_export(flags, **first_run_options):
     check_exported_file(cluster, path, start_export(cluster, path, flags=flags).wait(60))
 
 
-@pytest.mark.known_bug("connectors-10")
 def test_resumed_export_without_o_append_keeps_earlier_rows():
     check_resumed_export(flags=0)
 
 
-@pytest.mark.known_bug("connectors-10")
 def test_resumed_export_replaces_a_partial_header():
     check_resumed_export(os.O_APPEND, preexec_fn=lambda: limit_file_size(40))
 
 
-@pytest.mark.known_bug("connectors-17")
 @pytest.mark.timing_dependent
 def test_export_that_resumes_after_a_failed_sync_loses_no_row():
     """The output is on a thinly provisioned volume whose backing store is full for one run."""

@@ -11,7 +11,7 @@ use mergeledger_client::{Client, ClientError, Consistency};
 use mergeledger_schema::Decimal;
 use mergeledger_schema::response::{AccountResponse, PaymentResponse};
 use mergeledger_types::{AccountId, BlockNumber, DecidedBlock};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
 use crate::encoder::{Format, RowEncoder};
@@ -72,7 +72,7 @@ pub async fn export_balances(
 }
 
 /// Yields every stored operation of the range once: by block, then by shard. Each chunk holds whole
-/// blocks.
+/// blocks. After an error, the stream continues with the first block that it has not yielded.
 pub fn export_payments(
     client: &Client,
     format: Format,
@@ -80,10 +80,25 @@ pub fn export_payments(
 ) -> impl Stream<Item = Result<Chunk, BulkError>> {
     let account_set = Arc::new(HashSet::from_iter(accounts.iter().copied()));
     let feed = client.export_payments(first_block, last_block).with_accounts(accounts);
-    let batches = stream::try_unfold(feed, async |mut feed| {
-        Ok(feed.next_blocks().await?.map(|blocks| (blocks, feed)))
+    let batches = stream::unfold(feed, async |mut feed| {
+        feed.next_blocks().await.transpose().map(|result| (result, feed))
     });
     encode_in_parallel(batches, move |blocks| encode_blocks(&blocks, &account_set, format))
+}
+
+/// Returns the format and the block of a `line` that [`export_payments`] may have encoded.
+pub fn parse_payment_row(line: &[u8]) -> Option<(Format, BlockNumber)> {
+    #[derive(Deserialize)]
+    struct BlockField {
+        block: u64,
+    }
+    if let Ok(BlockField { block }) = serde_json::from_slice(line) {
+        return Some((Format::JsonLines, BlockNumber(block)));
+    }
+    // No field of a row needs quotes.
+    let mut fields = PAYMENT_COLUMNS.split(',').zip(str::from_utf8(line).ok()?.split(','));
+    let (_, block) = fields.find(|&(column, _)| column == "block")?;
+    Some((Format::Csv, block.parse().ok()?))
 }
 
 fn encode_in_parallel<T: Send + 'static>(

@@ -8,6 +8,7 @@ mod deployment;
 mod durable_file;
 mod exit;
 mod export_cursor;
+mod export_output;
 mod health;
 mod indexer_health;
 mod local_cluster;

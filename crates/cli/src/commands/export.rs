@@ -1,7 +1,8 @@
 //! `mergeledger export`.
 
 use std::io::{self, Write};
-use std::{cell::Cell, path::PathBuf, pin::pin};
+use std::{cell::Cell, future::ready, path::PathBuf, pin::pin, time::Duration};
+use std::{fs::File, os::fd::AsFd};
 
 use anyhow::{Context, bail, ensure};
 use futures_util::{FutureExt, Stream, StreamExt, TryStreamExt};
@@ -10,17 +11,19 @@ use mergeledger_bulk::export::{
     export_payments,
 };
 use mergeledger_bulk::{BulkError, Format};
-use mergeledger_client::Client;
+use mergeledger_client::ClientError;
 use mergeledger_schema::parse_account_id;
 use mergeledger_types::{AccountId, BlockNumber};
 use tokio::task::block_in_place;
 
-use crate::durable_file::remove_partial_stdout_line;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::export_cursor::{ExportCursor, FeedScope};
 use crate::options::GlobalOptions;
 use crate::output::create_progress_bar;
 use crate::stop_signal::listen_for_stop_signal;
+
+/// Between the attempts of `--follow` to reach the cluster at its start.
+const RECONNECT_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -70,97 +73,119 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
         (Some(FormatArgument::Jsonl), _) | (None, true) => Format::JsonLines,
         (Some(FormatArgument::Csv), _) | (None, false) => Format::Csv,
     };
-    let client = options.connect_client().await?;
     match arguments.subject {
         Subject::Balances => {
+            let client = options.connect_client().await?;
             let chunks = export_balances(&client, format).await?;
             write_stdout(&encode_balance_header(format))?;
             write_chunks(chunks, None).await.context("the export is incomplete")?;
         }
-        Subject::Payments(arguments) => print_payments(&client, format, arguments).await?,
+        Subject::Payments(mut arguments) => {
+            let header = encode_payment_header(format, &arguments.accounts);
+            let cursor = arguments.cursor.take().map(|path| ExportCursor::acquire(path, header));
+            let cursor = cursor.transpose()?;
+            let remove_partial_line =
+                || cursor.iter().try_for_each(ExportCursor::remove_partial_line);
+            remove_partial_line()?;
+            let result = print_payments(options, format, arguments, cursor.as_ref()).await;
+            result.inspect_err(|_| drop(remove_partial_line()))?;
+        }
     }
     Ok(ExitStatus::Success)
 }
 
 async fn print_payments(
-    client: &Client,
+    options: &GlobalOptions,
     format: Format,
     arguments: PaymentArguments,
+    cursor: Option<&ExportCursor>,
 ) -> anyhow::Result<()> {
-    let PaymentArguments { from_block, to_block, follow, accounts, cursor } = arguments;
+    let PaymentArguments { from_block, to_block, follow, accounts, .. } = arguments;
     ensure!(to_block.is_none_or(|block| from_block <= block), "--to-block is before --from-block");
-    let cursor = match cursor {
-        Some(path) => {
-            let accounts = accounts.iter().map(|account| account.0).collect();
-            let scope = FeedScope { lineage: client.get_lineage().await?, accounts };
-            Some(ExportCursor::acquire(path, scope)?)
-        }
-        None => None,
+    let connect_client = async || {
+        let client = options.connect_client().await?;
+        let (lineage, block) = (client.get_lineage().await?, client.get_current_block().await?);
+        anyhow::Ok((client, lineage, block))
     };
-    let current_block = client.get_current_block().await?;
+    let (client, lineage, current_block) = loop {
+        match connect_client().await {
+            Err(error) if follow && error.downcast_ref().is_some_and(report_outage) => {
+                tokio::time::sleep(RECONNECT_DELAY).await;
+            }
+            result => break result?,
+        }
+    };
+    let scope = FeedScope { lineage, accounts: accounts.iter().map(|account| account.0).collect() };
+    let cursor = cursor.map(|cursor| (cursor, &scope));
     ensure!(
         follow || to_block.is_none_or(|block| block <= current_block),
         "--to-block is after the current block {current_block}; pass --follow to wait for it"
     );
     let last_block = to_block.or((!follow).then_some(current_block));
     let header = encode_payment_header(format, &accounts);
-    let first_block = start_output(&header, cursor.as_ref(), from_block, current_block)?;
+    let first_block = start_output(&header, cursor, from_block, current_block)?;
     let chunks =
-        export_payments(client, format, PaymentFilter { first_block, last_block, accounts });
-    let Some(cursor) = &cursor else {
+        export_payments(&client, format, PaymentFilter { first_block, last_block, accounts });
+    let chunks = chunks.filter(|result| {
+        ready(!matches!(result, Err(BulkError::Client(error)) if follow && report_outage(error)))
+    });
+    let Some((cursor, scope)) = cursor else {
         return write_chunks(chunks, None).await.context("the export is incomplete");
     };
     // A signal takes effect only between chunks, where the cursor matches the output.
     let is_interrupted = Cell::new(false);
     let chunks = chunks.take_until(listen_for_stop_signal()?.map(|()| is_interrupted.set(true)));
-    write_chunks(chunks, Some(cursor)).await.context("the export is incomplete")?;
+    write_chunks(chunks, Some((cursor, scope))).await.context("the export is incomplete")?;
     match last_block {
         Some(_) if is_interrupted.get() => {
             bail!("the export was interrupted; run it again to resume")
         }
-        Some(block) if block >= first_block => cursor.write_block(block),
+        Some(block) if block >= first_block => cursor.write_block(scope, block),
         _ => Ok(()),
     }
+}
+
+/// Returns whether `error` ends with an outage, and logs it if so.
+fn report_outage(error: &ClientError) -> bool {
+    let is_outage = matches!(error, ClientError::Timeout | ClientError::NoSeedReachable(_));
+    if is_outage {
+        tracing::warn!(%error, "the export keeps waiting for the next block");
+    }
+    is_outage
 }
 
 /// Prints the header, or prepares the output of an earlier run. Returns the first block to print.
 fn start_output(
     header: &[u8],
-    cursor: Option<&ExportCursor>,
+    cursor: Option<(&ExportCursor, &FeedScope)>,
     from_block: BlockNumber,
     current_block: BlockNumber,
 ) -> anyhow::Result<BlockNumber> {
-    if let Some(cursor) = cursor
-        && let Some(block) = cursor.read_block(from_block)?
-    {
-        ensure!(
-            block <= current_block || block == from_block.saturating_sub(1),
-            "the cursor is at block {block}, but the current block is {current_block}; \
-             does it belong to another cluster?"
-        );
-        match remove_partial_stdout_line() {
-            // A service manager may have opened a file that this user cannot read.
-            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
-                eprintln!("warning: cannot check the output for a partial row: {error}");
-            }
-            result => result.context("cannot remove a partial row from the output")?,
-        }
-        // This gives a cursor of version 0.1.0 its scope, even if no block follows.
-        let block = block.max(from_block.saturating_sub(1));
-        cursor.write_block(block)?;
-        return Ok(block + 1);
+    let Some((cursor, scope)) = cursor else {
+        write_stdout(header)?;
+        return Ok(from_block);
+    };
+    let position = cursor.read_position(scope, from_block)?;
+    let previous_block = from_block.saturating_sub(1);
+    let block = position.as_ref().map_or(previous_block, |position| position.block);
+    ensure!(
+        block <= current_block || block == previous_block,
+        "the cursor is at block {block}, but the current block is {current_block}; \
+         does it belong to another cluster?"
+    );
+    cursor.recover_output(position.as_ref())?;
+    if position.is_none() {
+        write_stdout(cursor.skip_printed_rows(header)?)?;
     }
-    write_stdout(header)?;
-    if let Some(cursor) = cursor {
-        // From here on a rerun resumes, and so does not repeat the header.
-        cursor.write_block(from_block.saturating_sub(1))?;
-    }
-    Ok(from_block)
+    // From here on a rerun resumes without a header, and a cursor of version 0.1.0 has its scope.
+    let block = block.max(previous_block);
+    cursor.write_block(scope, block)?;
+    Ok(block + 1)
 }
 
 async fn write_chunks(
     chunks: impl Stream<Item = Result<Chunk, BulkError>>,
-    cursor: Option<&ExportCursor>,
+    cursor: Option<(&ExportCursor, &FeedScope)>,
 ) -> anyhow::Result<()> {
     let bar = create_progress_bar("exporting", None);
     if io::IsTerminal::is_terminal(&io::stdout()) {
@@ -170,10 +195,10 @@ async fn write_chunks(
     let mut record_count = 0;
     while let Some(chunk) = chunks.try_next().await? {
         write_stdout(
-            cursor.map_or(Ok(&chunk.bytes[..]), |it| it.skip_printed_rows(&chunk.bytes))?,
+            cursor.map_or(Ok(&chunk.bytes[..]), |(it, _)| it.skip_printed_rows(&chunk.bytes))?,
         )?;
-        if let Some((cursor, block)) = cursor.zip(chunk.last_block) {
-            cursor.write_block(block)?;
+        if let Some(((cursor, scope), block)) = cursor.zip(chunk.last_block) {
+            cursor.write_block(scope, block)?;
         }
         record_count += chunk.record_count;
         bar.set_message(format!("exported {record_count} records"));
@@ -182,6 +207,7 @@ async fn write_chunks(
     Ok(())
 }
 
+/// Bypasses the buffer of `Stdout`, which would print the rest of a failed write at the exit.
 fn write_stdout(bytes: &[u8]) -> io::Result<()> {
-    block_in_place(|| io::stdout().write_all(bytes))
+    block_in_place(|| File::from(io::stdout().as_fd().try_clone_to_owned()?).write_all(bytes))
 }

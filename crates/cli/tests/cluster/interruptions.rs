@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::process::Command;
 
+use mergeledger_types::NodeId;
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 
 use crate::harness::{BackgroundProcess, TestCluster, get_stderr, wait_until};
@@ -61,6 +62,86 @@ fn resumed_export_skips_only_the_rows_that_its_output_has() {
     assert_eq!(resume_export(&complete[..complete.rfind(",125,").unwrap()]), complete);
     let edited = prefix.clone() + "another line\n";
     assert_eq!(resume_export(&edited), edited + &complete[prefix.len()..]);
+}
+
+#[test]
+fn resumed_export_finds_its_rows_after_a_message_a_rotation_or_a_lost_write() {
+    let cluster = start_cluster();
+    append_to_feed(&cluster, "", 0);
+    let (cursor, prefix) = (cluster.read_file("cursor"), cluster.read_file("feed"));
+    let [first, second] = [124, 125].map(|amount| {
+        cluster.run_json(&format!("pay --from 1 --to 2 --amount {amount}"));
+        cluster.run_text("export payments", 0).lines().last().unwrap().to_owned() + "\n"
+    });
+    let zeros = "\0".repeat(first.len());
+    let cursor_without_offset = cursor.lines().take(2).collect::<Vec<_>>().join("\n");
+    for (cursor, output, expected) in [
+        (&cursor, format!("{prefix}{first}error\n"), format!("{prefix}{first}error\n{second}")),
+        (&cursor, format!("{prefix}error\n{first}"), format!("{prefix}error\n{first}{second}")),
+        (&cursor, first.clone(), format!("{first}{second}")),
+        (&cursor, format!("{prefix}{zeros}{second}"), format!("{prefix}{first}{second}")),
+        (&cursor_without_offset, format!("{prefix}{first}"), format!("{prefix}{first}{second}")),
+    ] {
+        cluster.write_file("cursor", cursor);
+        cluster.write_file("feed", output);
+        append_to_feed(&cluster, "", 0);
+        assert_eq!(cluster.read_file("feed"), expected);
+    }
+    cluster.write_file("cursor", &cursor);
+    assert!(append_to_feed(&cluster, "--json", 1).contains("in another --format"));
+}
+
+#[test]
+fn resumed_export_writes_unconfirmed_rows_again() {
+    let cluster = start_cluster();
+    append_to_feed(&cluster, "", 0);
+    let cursor = cluster.read_file("cursor");
+    cluster.run_json("pay --from 1 --to 2 --amount 1");
+    append_to_feed(&cluster, "", 0);
+    cluster.write_file("cursor", cursor);
+    let feed = File::open(cluster.get_directory().join("feed")).unwrap();
+    feed.set_modified(std::time::UNIX_EPOCH).unwrap();
+    append_to_feed(&cluster, "", 0);
+    assert_eq!(cluster.read_file("feed"), cluster.run_text("export payments", 0));
+    assert_ne!(feed.metadata().unwrap().modified().unwrap(), std::time::UNIX_EPOCH);
+}
+
+#[test]
+fn first_export_completes_its_header_and_later_ones_append() {
+    let cluster = start_cluster();
+    let text = cluster.run_text("export payments", 0);
+    for header_length in [40, text.find('\n').unwrap() + 1] {
+        std::fs::remove_file(cluster.get_directory().join("cursor")).ok();
+        cluster.write_file("feed", &text[..header_length]);
+        append_to_feed(&cluster, "", 0);
+        assert_eq!(cluster.read_file("feed"), text);
+    }
+    cluster.run_json("pay --from 1 --to 2 --amount 1");
+    let feed = File::options().write(true).open(cluster.get_directory().join("feed")).unwrap();
+    assert!(create_feed_command(&cluster, "").stdout(feed).status().unwrap().success());
+    assert_eq!(cluster.read_file("feed"), cluster.run_text("export payments", 0));
+}
+
+#[test]
+fn follower_outlasts_an_outage() {
+    let cluster = start_cluster();
+    let mut command = create_feed_command(&cluster, "--follow --timeout 1s");
+    command.stderr(File::create(cluster.get_directory().join("log")).unwrap());
+    let mut follower = command.spawn().unwrap();
+    let mut wait_for_text = |name: &str, text: &str| {
+        wait_until(text, || {
+            cluster.read_file(name).contains(text) || follower.try_wait().unwrap().is_some()
+        });
+    };
+    wait_for_text("feed", "mint");
+    cluster.signal_node(NodeId(1), Signal::STOP);
+    wait_for_text("log", "keeps waiting");
+    cluster.signal_node(NodeId(1), Signal::CONT);
+    cluster.run_json("pay --from 1 --to 2 --amount 1");
+    wait_for_text("feed", "transfer");
+    follower.kill().unwrap();
+    follower.wait().unwrap();
+    assert_eq!(cluster.read_file("feed"), cluster.run_text("export payments", 0));
 }
 
 /// Starts a new feed, and sends SIGTERM while the follower is stopped after its first output.
