@@ -1,12 +1,17 @@
 # callers-3: `export payments --follow` exits if the ledger halts for over 30 s
 
-Status: not reached
+Status: fixed
 
 **Found by** the tester `callers`, a model acting as a tester. **Promise:** I11, K9.
 
-**How it shows.** The ledger halts for over 30 s: `export payments --follow` exits, so the saved feed cannot replay later payments after a restore.
+**How it showed.** Two of three nodes paused for 35 s. The command that saves the feed for `backup replay` exited, so later payments were not saved.
 
-**Suspected cause,** from reading the code. `fetch_page_until_stall` (`crates/client/src/feed.rs`) returns `Timeout` after the client's timeout without a page. `next_blocks` may be called again, but
-`export_payments` (`crates/bulk/src/export.rs`) ends its stream at the first error, whether or not it follows.
+**Cause.** The feed reports a timeout, and can be called again. The export ended at its first error.
 
-**Test.** [`test_followed_export_outlasts_a_halt`](../tests/known_bugs/test_export.py), an expected failure. The tester `tools` found the same bug, as tools-4.
+**Fix.** With `--follow`, a timeout is a warning, and the export continues at the same block. At its start, it also retries while no seed answers. Other errors still end it.
+
+**Test.** `follower_outlasts_an_outage` fails on 0.3.0. It does not cover a start during an outage.
+
+**Scripts.** Those of callers-3 and tools-4 show the bug on 0.3.0, and not with the fix.
+
+**Cost.** With a wrong address, `--follow` prints warnings instead of exiting.

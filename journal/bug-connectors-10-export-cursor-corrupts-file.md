@@ -1,14 +1,18 @@
 # connectors-10: A resumed export overwrites earlier rows, or keeps a partial header, and exits with 0
 
-Status: not reached
+Status: fixed
 
 **Found by** the tester `connectors`, a model acting as a tester. **Promise:** I12.
 
-**How it shows.** A resumed export writes without `O_APPEND`, or after a partial header: it overwrites earlier rows or keeps that header, and exits with 0.
+**How it showed.** With a stdout that lacks `O_APPEND`, new rows overwrote the oldest. After a failed write of the header, the rerun appended a second header to the partial one.
 
-**Suspected cause,** from reading the code.
+**Cause.** The export wrote at the inherited offset. It repaired the output only if a cursor existed, but writes the header before the first cursor.
 
-1. `crates/cli/src/durable_file.rs`: `sync_stdout` accepts any regular file, and `remove_partial_stdout_line` seeks to the end only if it has truncated.
-2. `crates/cli/src/commands/export.rs`, `start_output`, writes the header before the first cursor, and repairs the output only if a cursor exists.
+**Fix.** With `--cursor`, the export sets `O_APPEND` on stdout. Without a cursor file it removes a partial header, and does not repeat a complete one that no row follows. Any other
+partial last line is an error then, because it is not the export's.
 
-**Test.** [`test_resumed_export_without_o_append_keeps_earlier_rows`](../tests/known_bugs/test_export.py), [`test_resumed_export_replaces_a_partial_header`](../tests/known_bugs/test_export.py), all expected failures.
+**Tests.** `first_export_completes_its_header_and_later_ones_append` fails on 0.3.0. `test_resumed_export_without_o_append_keeps_earlier_rows` and `test_resumed_export_replaces_a_partial_header` use the report's triggers.
+
+**Script.** It shows the bug on 0.3.0. With the fix, both files equal a single export.
+
+**Cost.** None.

@@ -15,6 +15,8 @@ read, and add only their own rows that were stored after that block. A payments 
 **Test.** `any_order_within_stages_gives_the_outcomes_of_file_order` reads each window at another block while other runs commit. It fails with the old planner, and
 without `project_stored_operation`.
 
+Two runs could also overwrite each other's rows in one results file. A run now locks that file, and a second one exits before it submits (`results_file_of_a_running_import_is_not_overwritten`).
+
 **Script.** The bug showed in 3 of 3 runs on 0.3.0, and in 0 of 3 with the fix.
 
 **Cost.** The check no longer reads the accounts of several windows of payments at once. It still does so for their IDs.

@@ -1,13 +1,21 @@
 # connectors-17: After a failed sync, a resumed export loses rows and advances its cursor
 
-Status: not reached
+Status: fixed
 
 **Found by** the tester `connectors`, a model acting as a tester. **Promise:** I12.
 
-**How it shows.** A sync of `export payments --cursor` fails, and the export resumes: it loses rows, advances its cursor and exits with 0.
+**How it showed.** A sync of the output failed on a full thin volume. The rerun exited with 0, and after an unmount 969 of 3,002 lines were zeros.
 
-**Suspected cause,** from reading the code. After a failed writeback, Linux marks the pages clean, keeps their content, and reports the error once. `crates/cli/src/export_cursor.rs`,
-`skip_printed_rows`, reads the rows after the cursor's offset from those pages, finds them equal, and does not write them again. The next `sync_stdout` succeeds,
-so `write_block` records them as durable. Bytes after the cursor's offset were never confirmed by a sync, and have to be rewritten even if they match.
+**Cause.** After a failed writeback, Linux keeps the pages readable and marks them clean. The rerun read its rows from those pages, and did not write them again.
 
-**Test.** [`test_export_that_resumes_after_a_failed_sync_loses_no_row`](../tests/known_bugs/test_export.py), an expected failure.
+**Fix.** Before it advances the cursor, a resumed export writes every line after the cursor's block again, in place, and syncs (`ExportOutput::rewrite_lines`). If those bytes
+contain a NUL, the write was lost, and it truncates the file at that line.
+
+**Tests.** `resumed_export_writes_unconfirmed_rows_again` and `resumed_export_finds_its_rows_after_a_message_a_rotation_or_a_lost_write` fail on 0.3.0.
+`test_export_that_resumes_after_a_failed_sync_loses_no_row` uses the real fault.
+
+**Script.** 969 lines are missing on 0.3.0, and 0 with the fix.
+
+**Cost.** One more write of the unconfirmed rows. The cursor's format is unchanged.
+
+**Rejected design.** Truncating to the cursor's offset is simpler. But it deletes foreign data after a rotation, and confirmed payments that `backup replay` needs if the cluster is lost before they are printed again.

@@ -160,6 +160,10 @@ impl Record for AccountRecord {
         derive_operation_id(self.account, Step::Create)
     }
 
+    fn get_payment_body(&self) -> Option<&Body> {
+        None
+    }
+
     fn get_required_role(&self) -> Role {
         self.create_opening().get_required_role()
     }

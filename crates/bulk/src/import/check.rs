@@ -9,6 +9,7 @@ use mergeledger_types::{Account, BlockNumber, StoredOperation};
 
 use super::plan::Plan;
 use super::planner::{Planner, Prediction};
+use super::respelling::check_spellings;
 use super::{Entry, ImportReport, InputFile, Record};
 use crate::{BulkError, join_task};
 
@@ -94,6 +95,15 @@ async fn read_operations<R: Record>(
 ) -> Result<WindowState<R>, BulkError> {
     let ids: Vec<_> = iter_records(&state.entries).map(R::get_operation_id).collect();
     state.operations = client.find_payments(&ids, Consistency::AtLeast(state.block)).await?;
+    let valid_entries = state.entries.iter().filter(|entry| entry.record.is_ok());
+    let mut new_entries = Vec::new();
+    for (entry, stored) in valid_entries.zip(&state.operations) {
+        if stored.is_none() && entry.record.as_ref().is_ok_and(|it| it.get_payment_body().is_some())
+        {
+            new_entries.push(entry);
+        }
+    }
+    check_spellings(&client, &state.entries, &new_entries).await?;
     // Another run may still be committing rows, which the balances do not include.
     for operation in &mut state.operations {
         operation.take_if(|stored| stored.outcome.get_block() > state.block);

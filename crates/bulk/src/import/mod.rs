@@ -12,6 +12,7 @@ mod payments;
 mod plan;
 mod planner;
 mod report;
+mod respelling;
 mod results;
 mod stage;
 
@@ -21,7 +22,7 @@ use std::sync::Arc;
 use futures_util::StreamExt;
 use mergeledger_client::{Asset, Client, SubmitResult};
 use mergeledger_schema::FieldError;
-use mergeledger_types::{AccountId, PaymentId, Role, StoredOperation};
+use mergeledger_types::{AccountId, Body, PaymentId, Role, StoredOperation};
 
 use self::entry::Entry;
 use self::input_file::InputFile;
@@ -84,6 +85,8 @@ trait Record: Sized + Send + Sync + 'static {
     fn sum_amounts(&self) -> i128;
     fn iter_accounts(&self) -> impl Iterator<Item = AccountId>;
     fn get_operation_id(&self) -> PaymentId;
+    /// Returns `None` unless the operation's ID derives from the text of the column `id`.
+    fn get_payment_body(&self) -> Option<&Body>;
     fn get_required_role(&self) -> Role;
     /// `stored` is what the ledger holds under the operation's ID.
     fn predict_outcome(&self, stored: Option<StoredOperation>, planner: &mut Planner)

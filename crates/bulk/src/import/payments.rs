@@ -127,6 +127,10 @@ impl Record for PaymentRecord {
         self.0.id
     }
 
+    fn get_payment_body(&self) -> Option<&Body> {
+        Some(&self.0.body)
+    }
+
     fn get_required_role(&self) -> Role {
         self.0.get_required_role()
     }

@@ -1,6 +1,7 @@
 //! The results file: one row for each input row, in input order.
 
 use std::borrow::Cow;
+use std::fs::{OpenOptions, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -91,8 +92,8 @@ impl ResultsFile {
         if same_file::is_same_file(path, &options.input_path).unwrap_or(false) {
             return Err(convert_error(path, io::Error::other("it is the input file")));
         }
-        let file = File::create(path).await.map_err(|error| convert_error(path, error))?;
-        let mut results_file = Self(Some((path.clone(), file)));
+        let file = open_exclusively(path).map_err(|error| convert_error(path, error))?;
+        let mut results_file = Self(Some((path.clone(), file.into())));
         results_file.write_rows(&get_format(path).encode_header(COLUMNS)).await?;
         Ok(results_file)
     }
@@ -102,6 +103,19 @@ impl ResultsFile {
         file.write_all(bytes).await.map_err(|error| convert_error(path, error))?;
         file.flush().await.map_err(|error| convert_error(path, error))
     }
+}
+
+/// Truncates a regular file only after locking it, because two runs would overwrite each other's rows.
+fn open_exclusively(path: &Path) -> io::Result<std::fs::File> {
+    let file = OpenOptions::new().write(true).create(true).truncate(false).open(path)?;
+    if file.metadata()?.is_file() {
+        file.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => io::Error::other("another import is writing it"),
+            TryLockError::Error(error) => error,
+        })?;
+        file.set_len(0)?;
+    }
+    Ok(file)
 }
 
 fn convert_error(path: &Path, error: io::Error) -> BulkError {

@@ -129,3 +129,46 @@ fn change_of_the_file_stops_the_later_stages() {
     assert!(cluster.export_balances()[&2] < 2000);
     assert!(cluster.read_file("payments.csv.results.csv").contains("row-1999,skipped"));
 }
+
+#[test]
+fn id_that_lost_its_leading_zeros_does_not_pay_again() {
+    let cluster = start_cluster();
+    cluster.import_accounts([(1, 100), (2, 0)]);
+    let import_rows = |rows: &str, expected_code| {
+        cluster.write_file("p.csv", format!("id,from,to,amount,asset\n{rows}"));
+        cluster.run_text("import payments p.csv", expected_code)
+    };
+    import_rows("007,1,2,5,XTS\n", 0);
+    let text = import_rows("6,1,2,1,XTS\n7,1,2,5,XTS\n", 1);
+    assert!(
+        text.contains("line 3: the payment \"7\" was already paid under the id \"007\""),
+        "{text}"
+    );
+    assert_eq!(cluster.export_balances()[&2], 5);
+
+    import_rows("07,1,2,6,XTS\n", 0);
+    import_rows("007,1,2,5,XTS\n7,1,2,5,XTS\n", 0);
+    assert_eq!(cluster.export_balances()[&2], 16);
+}
+
+#[test]
+#[should_panic(expected = "known-10: a truncated amount was paid")]
+fn known_bug_truncated_file_imports_without_expected_total() {
+    let cluster = start_cluster();
+    cluster.import_accounts([(1, 2000), (2, 0)]);
+    let text = "id,from,to,asset,amount\na,1,2,XTS,1250\n";
+    cluster.write_file("p.csv", &text[..text.len() - 3]);
+    cluster.run_command("import payments p.csv");
+    assert!(cluster.export_balances()[&2] == 0, "known-10: a truncated amount was paid");
+}
+
+#[test]
+fn results_file_of_a_running_import_is_not_overwritten() {
+    let cluster = start_cluster();
+    cluster.write_file("a.csv", "id,asset\n3,XTS\n");
+    cluster.write_file("a.csv.results.csv", "rows of the first run");
+    let file = std::fs::File::open(cluster.get_directory().join("a.csv.results.csv")).unwrap();
+    file.lock().unwrap();
+    assert!(cluster.run_text("import accounts a.csv", 1).contains("another import is writing it"));
+    assert_eq!(cluster.read_file("a.csv.results.csv"), "rows of the first run");
+}

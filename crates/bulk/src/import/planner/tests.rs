@@ -254,3 +254,16 @@ fn refused_rows_that_would_commit_together_get_separate_stages() {
         assert_eq!(actual, [(0, true), (1, true)]);
     }
 }
+
+#[test]
+#[should_panic(expected = "connectors-16: the planner keeps every changed account")]
+fn known_bug_memory_grows_with_the_changed_accounts() {
+    let mut planner = Planner::new(true);
+    for id in 1..=100 {
+        let accounts = [0, id].map(|id| create_account(id, 100, Limits::default()));
+        planner.start_window(BlockNumber(0), accounts.into_iter(), std::iter::empty());
+        planner.plan_payment(&create_leg(0, id, 1).into());
+    }
+    let account_count = planner.projections.len();
+    assert!(account_count < 50, "connectors-16: the planner keeps every changed account");
+}
