@@ -91,9 +91,9 @@ acknowledgement, and `waiting_for` is set until the vote is back.
 | Waiting for every voter | 1 | fails |
 | Waiting for the barrier's commit | 0 | fails |
 | Raising the ballot floor | 0 | fails |
-| A fenced voter's refusal to join below its promise | 0 | none |
+| A fenced voter's refusal to join below its promise | 0 | fails |
 
-The last safeguard rests on the argument above. It matters only when a node that was declared lost is
+The last safeguard has a unit test. It matters only when a node that was declared lost is
 in fact running, and two messages race.
 
 ## Founding needs an operator

@@ -180,7 +180,6 @@ def measure_timestamp_error(cluster, node):
     return abs(commit_time - datetime.fromisoformat(timestamp).timestamp())
 
 
-@pytest.mark.known_bug("reports-3")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=50, core_share=0.125)
 def test_block_time_advances_with_one_voter_down_and_one_clock_behind():
@@ -330,7 +329,6 @@ def test_crashed_voter_rejoins_while_another_voter_is_down():
     check_commits_resume(cluster, [1, 2], 30)
 
 
-@pytest.mark.known_bug("core-1")
 @pytest.mark.timing_dependent
 def test_wrong_clocks_of_one_row_do_not_move_block_time_when_another_row_restarts():
     cluster = create_row_deployment([0, 1, 2, 0, 1])

@@ -42,7 +42,7 @@ impl CutScheduler {
         context: &mut Context,
         state: &State,
         reports: &ReportTable,
-        clocks: &MemberClocks,
+        clocks: &mut MemberClocks,
     ) -> Option<Entry> {
         if !context.poll_deadline(self.next_cut_time) {
             return None;
@@ -65,6 +65,7 @@ impl CutScheduler {
         self.last_cut_time = Some(context.now);
         let unix_micros = clocks.estimate_unix_micros(context, &state.membership.voters);
         let timestamp_micros = unix_micros.max(state.last_timestamp_micros);
+        clocks.record_block_time(context.now, timestamp_micros);
         let cut = Cut { block, timestamp_micros, ranges: collect_ranges(state, reports) };
         Some(Entry::Cut { cut: Arc::new(cut), watermark })
     }

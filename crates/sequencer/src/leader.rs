@@ -208,7 +208,7 @@ impl Leader {
         }
         self.distributor.min_commit_duration = member.commit_timer.get_min_duration();
         if let Some(entry) =
-            self.cuts.poll_cut(context, &self.state, &self.reports, member.get_clocks())
+            self.cuts.poll_cut(context, &self.state, &self.reports, member.get_clocks_mut())
         {
             if !self.archive_votes.is_empty() {
                 let votes = std::mem::take(&mut self.archive_votes).into_values().collect();

@@ -238,3 +238,34 @@ impl Voter {
         Some(applied)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use mergeledger_storage::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn fenced_voter_joins_only_a_group_whose_floor_has_reached_its_promise() {
+        let [generation, promised_ballot] = [1, 2].map(|round| Ballot { round, boot_nonce: 0 });
+        let [from, to] = [1, 2].map(|id| Member {
+            id: MemberId(id.into()),
+            node: NodeId(id),
+            boot_nonce: Some(7),
+        });
+        let context = Context::new(to.node, 7, Default::default(), MonotonicTime::default());
+        let (writes, _) = WriteQueue::open(Arc::new(MemoryDisk::new(0)), 4096).unwrap();
+        let mut voter = Voter::new(writes, None);
+        voter.handle_fence(from.node, promised_ballot, None);
+
+        for (ballot_floor, is_fenced) in [(generation, true), (promised_ballot, false)] {
+            let payload = Default::default();
+            let envelope =
+                RaftEnvelope { generation, ballot_floor, from, to, unix_micros: 0, payload };
+            voter.handle_envelope(&context, &envelope);
+            assert_eq!(voter.is_fenced(promised_ballot), is_fenced, "{ballot_floor:?}");
+        }
+    }
+}

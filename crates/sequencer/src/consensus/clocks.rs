@@ -17,9 +17,16 @@ struct ClockSample {
     receive_time: MonotonicTime,
 }
 
+impl ClockSample {
+    fn extrapolate_time(&self, context: &Context) -> u64 {
+        self.unix_micros.saturating_add((context.now - self.receive_time).as_micros() as u64)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct MemberClocks {
     samples: BTreeMap<NodeId, ClockSample>,
+    block_time: Option<ClockSample>,
 }
 
 impl MemberClocks {
@@ -28,26 +35,44 @@ impl MemberClocks {
         self.samples.insert(node, ClockSample { unix_micros, receive_time: now });
     }
 
+    /// Called when this member proposes a cut, or applies another member's.
+    pub fn record_block_time(&mut self, now: MonotonicTime, unix_micros: u64) {
+        self.block_time = Some(ClockSample { unix_micros, receive_time: now });
+    }
+
     /// Returns this node's clock if it is near the median of `voters`, and otherwise the median.
     ///
     /// Block time never decreases, so a time that is too late persists and one that is too early
-    /// does not. Hence the lower middle of an even count. A delayed sample is also too early.
+    /// does not. Hence a voter without a sample counts as the last cut's time plus the time since,
+    /// or else as the earliest clock, and only a majority of all voters can move block time ahead.
     pub fn estimate_unix_micros(&self, context: &Context, voters: &[Member]) -> u64 {
-        let mut times: Vec<_> =
+        let mut clocks: Vec<_> =
             voters.iter().filter_map(|voter| self.read_clock(context, voter.node)).collect();
-        times.sort_unstable();
+        clocks.sort_unstable();
+        let compute_median = |absent_micros| {
+            let mut times = clocks.clone();
+            times.resize(voters.len().max(1), absent_micros);
+            times.sort_unstable();
+            times[times.len() / 2]
+        };
+        let block_micros = self.block_time.as_ref().map_or(0, |it| it.extrapolate_time(context));
+        let (min_median, median) = (compute_median(0), compute_median(block_micros));
+        // The earliest clock nearby replaces the extrapolation, which a fast clock would drag along.
         let max_deviation_micros = MAX_CLOCK_DEVIATION.as_micros() as u64;
-        (times.get(times.len().saturating_sub(1) / 2).copied())
-            .filter(|median| median.abs_diff(context.unix_micros) > max_deviation_micros)
-            .unwrap_or(context.unix_micros)
+        let is_nearby =
+            |&time: &u64| time >= min_median && time.abs_diff(median) <= 2 * max_deviation_micros;
+        let median = clocks.iter().copied().find(is_nearby).unwrap_or(median);
+        if median.abs_diff(context.unix_micros) > max_deviation_micros {
+            median
+        } else {
+            context.unix_micros
+        }
     }
 
     fn read_clock(&self, context: &Context, node: NodeId) -> Option<u64> {
         if node == context.node {
             return Some(context.unix_micros);
         }
-        let sample = self.samples.get(&node)?;
-        let age = context.now - sample.receive_time;
-        Some(sample.unix_micros.saturating_add(age.as_micros() as u64))
+        Some(self.samples.get(&node)?.extrapolate_time(context))
     }
 }

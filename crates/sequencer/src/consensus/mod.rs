@@ -142,8 +142,8 @@ impl RaftMember {
     }
 
     /// A leader has samples of the majority that elected it.
-    pub fn get_clocks(&self) -> &MemberClocks {
-        &self.clocks
+    pub fn get_clocks_mut(&mut self) -> &mut MemberClocks {
+        &mut self.clocks
     }
 
     pub fn export_log(&self) -> Option<VoterLog> {
@@ -476,6 +476,11 @@ impl RaftMember {
         for index in self.node.store().get_applied_index() + 1..=commit_index {
             let log_entry = self.node.store().get_entry(index);
             let entry = log_entry.decode();
+            if let Entry::Cut { cut, .. } = &entry
+                && !self.is_leader()
+            {
+                self.clocks.record_block_time(context.now, cut.timestamp_micros);
+            }
             let state = self.node.mut_store().state.as_mut().expect("entries follow a snapshot");
             if applied.entries.is_empty() {
                 applied.base = state.position;

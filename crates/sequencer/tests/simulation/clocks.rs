@@ -6,11 +6,11 @@ use mergeledger_types::NodeId;
 
 use crate::cluster::{Cluster, create_genesis, from_millis, from_secs};
 
-const HOUR_MICROS: i64 = 3_600_000_000;
+pub const HOUR_MICROS: i64 = 3_600_000_000;
 const DAY_MICROS: i64 = 24 * HOUR_MICROS;
 
 /// Requires a cut per interval for `duration`, each dated `offset_micros` from the correct time.
-fn check_block_times(cluster: &mut Cluster, duration: Duration, offset_micros: i64) {
+pub fn check_block_times(cluster: &mut Cluster, duration: Duration, offset_micros: i64) {
     let end_time = cluster.now + duration;
     while cluster.now < end_time {
         let block = cluster.checker.get_last_block() + 1;
@@ -82,5 +82,53 @@ fn block_time_ignores_the_last_clock_sample_of_a_voter_that_stays_down() {
     cluster.crash_machine(follower);
     check_block_times(&mut cluster, from_secs(15), 0);
     cluster.get_machine(leader).clock_offset_micros = DAY_MICROS;
+    check_block_times(&mut cluster, from_secs(1), 0);
+}
+
+#[test]
+fn block_time_ignores_a_clock_that_is_behind_on_one_of_two_surviving_voters() {
+    // Offsets from the leader.
+    for (wrong_offset, down_offset) in [(1, 2), (0, 1), (1, 0), (2, 0)] {
+        let mut cluster = Cluster::launch(&create_genesis(3, 3, 12));
+        let leader = cluster.get_leader();
+        let get_node = |offset: u32| NodeId((leader.0 + offset) % 3);
+        cluster.get_machine(get_node(wrong_offset)).clock_offset_micros = -HOUR_MICROS;
+        cluster.run_for(from_secs(1));
+        cluster.crash_machine(get_node(down_offset));
+        cluster.wait_for_progress(from_secs(2));
+        check_block_times(&mut cluster, from_secs(15), 0);
+    }
+}
+
+#[test]
+fn block_time_ignores_a_row_of_clocks_that_are_ahead_while_another_row_is_down() {
+    // Rows 0 and 1 have two voters each.
+    for (wrong_nodes, down_nodes) in [([0, 3], [1, 4]), ([1, 4], [0, 3])] {
+        let mut cluster = Cluster::launch(&create_genesis(5, 3, 12));
+        for id in wrong_nodes {
+            cluster.get_machine(NodeId(id)).clock_offset_micros = DAY_MICROS;
+        }
+        down_nodes.into_iter().for_each(|id| cluster.crash_machine(NodeId(id)));
+        cluster.wait_for_progress(from_secs(2));
+        check_block_times(&mut cluster, from_secs(15), 0);
+
+        // The members of a new generation have neither samples nor a block time.
+        cluster.stop_machine(NodeId(2));
+        cluster.start_process(NodeId(2));
+        cluster.wait_for_progress(from_secs(3));
+        check_block_times(&mut cluster, from_secs(3), 0);
+    }
+}
+
+#[test]
+fn block_time_does_not_follow_a_fast_clock_while_a_voter_is_down() {
+    let mut cluster = Cluster::launch(&create_genesis(3, 3, 12));
+    let leader = cluster.get_leader();
+    cluster.crash_machine(NodeId((leader.0 + 1) % 3));
+    cluster.run_for(from_secs(11));
+    for _ in 0..30 {
+        cluster.get_machine(leader).clock_offset_micros += 200_000;
+        cluster.run_for(from_secs(1));
+    }
     check_block_times(&mut cluster, from_secs(1), 0);
 }
