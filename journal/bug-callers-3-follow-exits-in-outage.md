@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** With `--follow`, a timeout is a warning, and the export continues at the same block. At its start, it also retries while no seed answers. Other errors still end it.
 
-**Test.** `follower_outlasts_an_outage` fails on 0.3.0. It does not cover a start during an outage.
+**Test.** `follower_outlasts_an_outage` fails on 0.3.0. A start during an outage was checked by hand.
 
 **Scripts.** Those of callers-3 and tools-4 show the bug on 0.3.0, and not with the fix.
 

@@ -123,7 +123,6 @@ def test_audit_and_export_start_from_a_distant_host_with_short_blocks():
         check_success(cluster.run_command(*command, check=False), "can serve the block")
 
 
-@pytest.mark.known_bug("callers-3")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=45, core_share=0.125)
 def test_followed_export_outlasts_a_halt():
@@ -145,7 +144,6 @@ def check_unique_rows(text):
     check_promise(len(ids) == len(set(ids)), f"{len(ids) - len(set(ids))} rows are repeated")
 
 
-@pytest.mark.known_bug("callers-4")
 @pytest.mark.timing_dependent
 def test_resumed_export_whose_file_has_its_errors_repeats_no_row():
     cluster = start_local_cluster("--nodes", 1, "--block-interval", "20ms")
@@ -196,13 +194,11 @@ def check_export_after_failed_cursor_write(file_mode, is_rotated):
         check_unique_rows(rotated_text + path.read_text())
 
 
-@pytest.mark.known_bug("tools-8")
 @pytest.mark.timing_dependent
 def test_resumed_export_repeats_no_row_after_copytruncate():
     check_export_after_failed_cursor_write(0o600, is_rotated=True)
 
 
-@pytest.mark.known_bug("tools-8")
 @pytest.mark.timing_dependent
 def test_resumed_export_repeats_no_row_in_an_unreadable_file():
     check_export_after_failed_cursor_write(0o200, is_rotated=False)
