@@ -12,7 +12,8 @@ check failed, it only fetched the block again: no alert fired, and the executor 
 **Fix.** A rejection of a sibling's effects now makes both replicas [disputed](bug-known-3-tied-replicas-answer.md), and raises the alert. So an executor whose accounts are corrupt in
 memory stops answering when the follower reaches the first block that changes one. The votes also [no longer finish a move](bug-leads-1-follower-vote-finishes-move-loses-blocks.md) early.
 
-**Test.** `executor_whose_effects_a_needed_follower_rejects_stops_serving`, which fails without the fix.
+**Tests.** `executor_whose_effects_a_sibling_rejects_serves_only_after_a_confirmation` for the executor, and `diverged_replica_stops_while_copying_effects` for the sender.
+A first test with a real follower passed without the fix too, because the simulated fault also changes the digests of earlier blocks. It was replaced.
 
 **Cost.** None without a divergence.
 

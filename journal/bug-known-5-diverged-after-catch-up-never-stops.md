@@ -10,6 +10,7 @@ Status: fixed
 before that comparison, they never agreed again. So the sender never voted, although it had itself executed the block that differs.
 
 **Fix.** Such a digest now names the sender's last copied block, and its digest of that block. The receiver keeps its own last 1,024 digests, and counts the vote if it has the same one.
+That match also counts as a comparison in the other direction. Without it, 3 of 2,500 runs with a forced divergence did not stop a node whose own digests began after that block.
 
 If the sibling has copied the very block that differs, the node must not stop. It then sees exactly what a correct node sees beside a faulty one and its copy, and F9 says
 that a copy cannot stop a correct node. That node is now [disputed](bug-known-3-tied-replicas-answer.md): it answers nothing, `status` names it, and the alert fires until it is emptied.

@@ -245,12 +245,8 @@ impl BackupObjects<'_> {
     }
 
     fn read_object(self, name: &str) -> anyhow::Result<Vec<u8>> {
-        let mut bytes = match self.archive.read_object(name) {
-            Err(ArchiveError::Unreadable { message, .. }) => {
-                return Err(CorruptObject::new(name, message).into());
-            }
-            result => Vec::from(result?),
-        };
+        // A read error may be transient, so it is no `CorruptObject`, which the audit deletes.
+        let mut bytes = Vec::from(self.archive.read_object(name)?);
         let trailer = bytes.split_off(bytes.len().saturating_sub(8));
         ensure!(
             bytes.len() >= 4 && trailer == compute_checksum(name, &bytes),

@@ -87,8 +87,20 @@ impl Digests {
         self.confirmed_block
     }
 
-    pub fn has_own_digest(&self, block: BlockNumber, digest: u128) -> bool {
-        self.own_digests.get(&block) == Some(&digest)
+    /// Returns whether `sibling` has this replica's digest of the last block that it copied. Each may then
+    /// vote against the other, as after a comparison of that block.
+    pub fn compare_copied_digest(
+        &mut self,
+        sibling: NodeId,
+        block: BlockNumber,
+        digest: u128,
+    ) -> bool {
+        let is_equal = self.own_digests.get(&block) == Some(&digest);
+        if is_equal {
+            let agreed_block = self.agreed_blocks.entry(sibling).or_default();
+            *agreed_block = block.max(*agreed_block);
+        }
+        is_equal
     }
 
     /// A block with a follower is always compared, and at once, so that a tie is known before the
@@ -257,12 +269,16 @@ impl Digests {
             let is_vote = agreed_block >= self.copied_block || !context.feed.can_follow();
             #[cfg(feature = "planted-bugs")]
             let is_vote = is_vote || is_planted(PlantedBug::CopiedDigestVotes);
+            // It also lets a sibling vote that has not compared a digest since its own last copy.
+            if context.feed.has_protocol_4() && !(is_vote && self.is_voting(sibling)) {
+                let &mut Self { copied_block, copied_digest, .. } = self;
+                let message =
+                    ReplicaMessage::DigestAfterCopy { block, digest, copied_block, copied_digest };
+                context.outgoing.send_to_sibling(sibling, self.shard, message);
+            }
             let message = match is_vote {
                 true => ReplicaMessage::Digest { block, digest },
-                false if context.feed.has_protocol_4() => {
-                    let &mut Self { copied_block, copied_digest, .. } = self;
-                    ReplicaMessage::DigestAfterCopy { block, digest, copied_block, copied_digest }
-                }
+                false if context.feed.has_protocol_4() => continue,
                 false => ReplicaMessage::CopiedDigest { block, digest },
             };
             context.outgoing.send_to_sibling(sibling, self.shard, message);

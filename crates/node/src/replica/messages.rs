@@ -74,7 +74,7 @@ impl Replica {
                 ReplicaMessage::DigestAfterCopy { block, digest, copied_block, copied_digest },
                 Phase::Open(open),
             ) => {
-                let is_vote = open.digests.has_own_digest(copied_block, copied_digest);
+                let is_vote = open.digests.compare_copied_digest(from, copied_block, copied_digest);
                 open.digests.record_digest(from, block, Digest { value: digest, is_vote }, context);
             }
             (ReplicaMessage::Disagreement { block }, Phase::Open(open)) => {

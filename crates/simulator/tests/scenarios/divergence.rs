@@ -184,21 +184,27 @@ fn replica_that_diverges_right_after_a_catch_up_stops() {
     });
 }
 
-/// The follower rejects the effects of the only executor, which no digest of its own contradicts.
+/// A follower that rejects an executor's effects sends no digest that would contradict them.
 #[test]
-fn executor_whose_effects_a_needed_follower_rejects_stops_serving() {
-    run_custom_scenario(crate::followers::create_parameters, |ledger| {
-        let [follower, failed_node, executor] = crate::followers::create_follower(ledger);
-        set_job_delay(ledger, follower, Duration::from_millis(400));
-        ledger.run_load(Duration::from_secs(3));
-        ledger.cluster.apply_to_node(failed_node, NodeAction::Kill);
-        ledger.run_load(Duration::from_secs(2));
-        ledger.cluster.apply_to_node(follower, NodeAction::Diverge);
-        ledger.run_load(Duration::from_secs(3));
-        let status = ledger.cluster.get_status(executor).unwrap();
-        assert!(status.counters.digest_tie_count > 0 && status.disputed_replica_count > 0);
-        ledger.cluster.apply_to_node(follower, NodeAction::EmptyDisk);
-        ledger.cluster.heal_faults();
+fn executor_whose_effects_a_sibling_rejects_serves_only_after_a_confirmation() {
+    run_scenario(3, |ledger| {
+        let (cluster, executor, shard) = (&mut ledger.cluster, NodeId(1), ShardId(0));
+        cluster.wait_until(
+            "a block without a comparison ends",
+            Duration::from_secs(5),
+            |cluster| cluster.get_status(executor).unwrap().finished_block.0 % 4 == 2,
+        );
+        let block = cluster.get_status(executor).unwrap().finished_block;
+        let message = ReplicaMessage::Disagreement { block };
+        let frame =
+            PeerFrame { lineage: None, messages: vec![PeerMessage::Replica { shard, message }] };
+        cluster.inject_frame(NodeId(2), executor, &frame);
+        cluster.run_for(Duration::from_millis(20));
+        let status = cluster.get_status(executor).unwrap();
+        assert_eq!((status.counters.digest_tie_count, status.disputed_replica_count), (1, 1));
+        assert_eq!(status.serving_replica_count, status.replica_count - 1);
+        cluster.run_for(Duration::from_secs(1));
+        assert!(cluster.has_recovered(executor));
     });
 }
 

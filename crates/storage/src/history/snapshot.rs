@@ -247,7 +247,7 @@ impl SnapshotReceiver {
 
     pub fn create_request(&self) -> Vec<u8> {
         if let Some(range) = self.find_uncompared_range() {
-            return encode_block_request(self.shard, range);
+            return self.create_comparison_request(range);
         }
         let next_block = self.shard_store.get_last_block() + 1;
         let checkpoint = self.checkpoint.as_ref().map(|(id, bytes)| (*id, bytes.len() as u64));
@@ -278,6 +278,11 @@ impl SnapshotReceiver {
         Response { catalog, history, checkpoint_block, chunk }: Response,
     ) -> Result<SnapshotProgress, StorageError> {
         if let Some(range) = self.find_uncompared_range() {
+            if let Some((archived_block, _)) = catalog.filter(|(block, _)| *block >= range.first) {
+                let first = self.find_first_required_block(range).min(archived_block + 1);
+                self.compared_range = Some(BlockRange { first, ..range });
+                return Ok(SnapshotProgress::Continue);
+            }
             let Some(sequence) = history else { return Ok(SnapshotProgress::Ignored) };
             return Ok(match self.shard_store.compare_blocks(range, sequence)? {
                 Comparison::Equal(block) => {
@@ -348,6 +353,29 @@ impl SnapshotReceiver {
                 result.map(|_| SnapshotProgress::Continue)
             }
             Err(error) => Err(error),
+        }
+    }
+
+    /// The source reads the archive for a request of blocks, and answers that of a snapshot with its catalog.
+    fn create_comparison_request(&self, range: BlockRange) -> Vec<u8> {
+        let checkpoint_block = self.deferred_response.as_ref().map(|it| it.checkpoint_block);
+        if range.first >= self.find_first_required_block(range)
+            || Some(range.first) > checkpoint_block
+        {
+            return encode_block_request(self.shard, range);
+        }
+        let (next_block, first_catalog_block) = (range.first, range.first);
+        let request = SnapshotRequest { next_block, first_catalog_block, checkpoint: None };
+        encode_message(self.shard, &Request::Snapshot(request))
+    }
+
+    /// While the archive fails, the comparison skips the earlier blocks that the source has deleted. A
+    /// replica that has diverged finishes fewer blocks than are required here.
+    fn find_first_required_block(&self, range: BlockRange) -> BlockNumber {
+        let block_count = 4 * self.shard_store.get_files().options.recent_block_count;
+        match self.archive_use {
+            SnapshotArchiveUse::None => range.last.saturating_sub(block_count).max(range.first),
+            _ => range.first,
         }
     }
 

@@ -345,3 +345,22 @@ fn crash_at_every_operation_of_an_import_is_followed_by_a_complete_one() {
         target.verify_history(&chain).unwrap();
     }
 }
+
+#[test]
+fn snapshot_needs_no_archive_if_the_source_has_the_receivers_last_blocks() {
+    let mut chain = Chain::new(1);
+    (0..40).for_each(|_| _ = chain.push_block(5, &[IdKind::TimeOrdered]));
+    let options = HistoryOptions { snapshot_chunk_bytes: 1 << 20, cache_bytes: 0, ..TINY_OPTIONS };
+    let mut source = Replica::create_at_block(&chain, 20, options);
+    let recorded = archive_history([&source, &source], 1500);
+    source.apply_through(&chain, BlockNumber(40)).unwrap();
+    source.write_checkpoint().unwrap();
+    delete_segments(&source, recorded).unwrap();
+    assert!(source.history.get_first_local_block() > BlockNumber(1));
+    remove_all_objects(&source.archive);
+
+    let mut target = Replica::create_at_block(&chain, 30, options);
+    transfer_snapshot(&source, &mut target).unwrap();
+    assert_eq!(target.applied_block, BlockNumber(40));
+    target.verify_history(&chain).unwrap();
+}
