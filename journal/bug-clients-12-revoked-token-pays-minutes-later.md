@@ -18,7 +18,8 @@ settlement, and the client's capacity, queue and retries all wait after that.
 
 The result is unknown and not 401, because an earlier attempt may commit.
 
-**Tests.** The three in `client/tests/client/callers.rs`.
+**Tests.** The three in `client/tests/client/callers.rs`, and
+`token_is_revoked_while_a_lost_shard_halts_the_ledger_and_its_waiting_payment_is_dropped`.
 
 **Scripts.** `reproduce` fails on 0.3.0, and passes now.
 

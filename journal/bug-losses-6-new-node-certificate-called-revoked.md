@@ -1,15 +1,18 @@
-# losses-6: A node that missed `node add` calls the new node's certificate revoked, and its gateway does not fail over
+# losses-6: A node that missed `node add` calls the new node's certificate revoked
 
-Status: not reached
+Status: fixed
 
-**Found by** the tester `losses`, a model acting as a tester. **Promise:** F12, C1, H1.
+**Found by** the tester `losses`, a model acting as a tester.
 
-**How it shows.** A node is cut off during `node add`: it calls the new node's certificate revoked, and that node's gateway returns the error.
+**How it showed.** The gateway of a new node got `the client certificate is revoked` from a node that was cut off, and did not fail over.
 
-**Suspected cause,** from reading the code.
+**Cause.** A node took every node that its configuration lacked for a removed one. So did the indexer.
 
-- `authenticate_principal` (`crates/node/src/requests.rs`) returns `Revoked` for every node that its configuration lacks,
-  although `removed_nodes` distinguishes a removed node from a new one.
-- `Dispatcher::handle_rejection` (`crates/client/src/core/dispatcher.rs`) fails the task at one node's `Revoked`.
+**Fix.** A node answers `Revoked` only for a node that it knows as removed, and otherwise `Unavailable`, on which clients fail over. The indexer
+reads the current configuration before it rejects a node.
 
-**Test.** [`test_node_that_missed_node_add_does_not_call_the_certificate_revoked`](../tests/known_bugs/test_gateway.py), an expected failure.
+**Test.** `node_does_not_call_the_certificate_of_an_unknown_node_revoked` in `simulator/tests/scenarios/authority.rs`, which fails without the fix.
+
+**Scripts.** `reproduce` fails on 0.3.0, and passes now.
+
+**Cost.** None.

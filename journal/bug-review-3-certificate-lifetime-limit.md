@@ -1,12 +1,17 @@
-# review-3: After 10,000 certificates in a cluster's lifetime, no new name can be issued, even after revocations
+# review-3: After 10,000 certificates, no new name can be issued
 
-Status: not reached
+Status: fixed
 
-**Found by** the tester `review`, a model acting as a tester. **Promise:** E4.
+**Found by** the tester `review`, a model acting as a tester.
 
-**How it shows.** A cluster has issued 10,000 certificates: no new name can be issued, even after revocations.
+**How it showed.** `certificate issue` failed with `the cluster has the maximum of 10000 certificates`, also after revocations.
 
-**Suspected cause,** from reading the code. `execute_command` in `crates/sequencer/src/commands.rs` bounds `config.certificates` by `MAX_LIST_LENGTH`. `RevokeCertificate` adds the name to
-`revoked_certificates`, but leaves its record, and no command removes one. The CLI writes a profile only after `RecordCertificate` succeeds.
+**Cause.** The limit counted revoked certificates. The list of revocations had the same limit.
 
-**Test.** [`test_revocations_make_room_for_new_certificates`](../tests/known_bugs/test_deployment.py), an expected failure.
+**Fix.** From rules version 4 on, the limit counts unrevoked certificates, and a recorded one can always be revoked.
+
+**Test.** `certificates_can_be_rotated_beyond_the_list_limit` in `sequencer/src/commands.rs`.
+
+**Scripts.** `reproduce` passes now. It was not run again on 0.3.0.
+
+**Cost.** A revocation is permanent, so the configuration keeps growing by twice the name of each revoked certificate, and a node compares each request's name with that list.

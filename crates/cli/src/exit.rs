@@ -1,11 +1,13 @@
 //! Exit codes, which scripts rely on.
 
-use std::{io, process::ExitCode};
+use std::{fmt, io, process::ExitCode};
+
+use mergeledger_client::{AdminCommand, Client, ClientError};
 
 pub const EXIT_CODE_HELP: &str =
     "Exit codes: 0 success, 1 error, 2 usage, 3 refused, 4 unknown outcome.";
 
-/// How a command ended. An `Err` from a command means [`ExitStatus::Error`].
+/// How a command ended. An `Err` from a command means [`ExitStatus::Error`], unless its outcome is unknown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ExitStatus {
     Success = 0,
@@ -23,13 +25,32 @@ impl ExitStatus {
 
 pub type CommandResult = anyhow::Result<ExitStatus>;
 
+/// As the context of an error, it selects [`ExitStatus::Unknown`].
+#[derive(Debug)]
+struct UnknownOutcome;
+
+impl fmt::Display for UnknownOutcome {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .write_str("the command may still take effect; list the result before you repeat it")
+    }
+}
+
+/// A timeout gives [`ExitStatus::Unknown`], because a node may still hold the command.
+pub async fn run_admin_command(client: &Client, command: AdminCommand) -> anyhow::Result<()> {
+    client.administer(command).await.map_err(|error| match error {
+        ClientError::Timeout => anyhow::Error::new(error).context(UnknownOutcome),
+        _ => error.into(),
+    })
+}
+
 /// Prints an error with its causes to stderr, and returns the process's exit code.
 pub fn report_result(result: CommandResult) -> ExitCode {
     let status = result.unwrap_or_else(|error| {
         if !is_broken_pipe(&error) {
             eprintln!("error: {error:#}");
         }
-        ExitStatus::Error
+        if error.is::<UnknownOutcome>() { ExitStatus::Unknown } else { ExitStatus::Error }
     });
     ExitCode::from(status as u8)
 }

@@ -143,14 +143,15 @@ pub async fn run_connection(
     mut request_frames: mpsc::UnboundedReceiver<RequestFrame>,
     mut handle_frame: impl FnMut(ResponseFrame),
 ) -> Result<(), ConnectionError> {
-    let Connection { principal, mut reader, mut writer, .. } =
+    let Connection { principal, version, mut reader, mut writer, .. } =
         endpoint.connect(address, Purpose::Client).await?;
     if principal != Principal::Node(node) {
         return Err(ConnectionError::OtherNode(principal));
     }
     let write_frames = async {
         let mut buffer = Vec::new();
-        while let Some(frame) = request_frames.recv().await {
+        while let Some(mut frame) = request_frames.recv().await {
+            frame.convert_to_version(version);
             buffer.clear();
             encode_into(&frame, &mut buffer);
             writer.write_frame(&buffer).await?;

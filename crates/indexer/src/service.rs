@@ -2,13 +2,16 @@
 
 use std::{error::Error, sync::Arc, time::Duration};
 
+use mergeledger_client::ClientError;
+use mergeledger_protocol::client::REVOCATION_LEASE;
 use mergeledger_protocol::index::{IndexRejection, IndexRequest, IndexResponse};
 use mergeledger_protocol::{decode, encode};
 use mergeledger_transport::{Connection, Endpoint};
 use mergeledger_types::Principal;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Mutex, Semaphore};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout, timeout_at};
-use tokio::{sync::Semaphore, task::JoinSet};
 
 use crate::store::{Store, StoreError};
 use crate::{Indexer, Progress, answer_query};
@@ -25,6 +28,8 @@ struct Service {
     indexer: Arc<Indexer>,
     endpoint: Endpoint,
     query_permits: Semaphore,
+    /// When the last successful fetch of the configuration started. Locked during a fetch.
+    config_fetch_time: Mutex<Option<Instant>>,
 }
 
 pub(crate) async fn accept_connections(
@@ -36,6 +41,7 @@ pub(crate) async fn accept_connections(
         indexer: Arc::clone(indexer),
         endpoint: endpoint.clone(),
         query_permits: Semaphore::new(MAX_RUNNING_QUERY_COUNT),
+        config_fetch_time: Mutex::new(None),
     });
     let mut connections = JoinSet::new();
     loop {
@@ -60,13 +66,44 @@ impl Service {
         let Connection { principal, mut reader, mut writer, .. } =
             self.endpoint.accept(stream).await?;
         while let Some(frame) = timeout(IDLE_TIMEOUT, reader.read_frame()).await?? {
-            let response = self.answer_request(&principal, decode(&frame)?).await;
+            let mut response = Err(IndexRejection::Revoked);
+            if !self.is_revoked(&principal).await? {
+                let answer = self.answer_request(decode(&frame)?).await;
+                // The request may have waited for its block or for the store.
+                if !self.is_revoked(&principal).await? {
+                    response = answer;
+                }
+            }
             timeout(IDLE_TIMEOUT, writer.write_frame(&encode(&response))).await??;
         }
         Ok(())
     }
 
-    async fn answer_request(&self, principal: &Principal, request: IndexRequest) -> IndexResponse {
+    /// Fails, which closes the connection, if the cluster does not confirm the revocations.
+    async fn is_revoked(&self, principal: &Principal) -> Result<bool, ClientError> {
+        let (client, arrival_time) = (&self.indexer.client, Instant::now());
+        let is_listed = || client.get_cached_config().is_certificate_revoked(principal);
+        let max_age = match principal {
+            _ if !is_listed() => REVOCATION_LEASE,
+            Principal::Client { .. } => return Ok(true),
+            // The node may be newer than the configuration.
+            Principal::Node(_) => Duration::ZERO,
+        };
+        let confirm_config = async {
+            let mut fetch_time = self.config_fetch_time.lock().await;
+            if fetch_time.is_none_or(|time| time + max_age <= arrival_time) {
+                let start_time = Instant::now();
+                client.get_current_config().await?;
+                *fetch_time = Some(start_time);
+            }
+            Ok(is_listed())
+        };
+        let result = timeout(client.get_timeout(), confirm_config).await;
+        (result.unwrap_or(Err(ClientError::Timeout)))
+            .inspect_err(|error| tracing::warn!(%error, "cannot confirm the revoked certificates"))
+    }
+
+    async fn answer_request(&self, request: IndexRequest) -> IndexResponse {
         let IndexRequest { lineage, min_block, wait_time, period, query } = request;
         let indexer = &self.indexer;
         if lineage != indexer.lineage {
@@ -82,9 +119,6 @@ impl Service {
             };
             _ = timeout_at(deadline, progress.wait_for(is_ready)).await;
             let Progress { generation, indexed_block } = progress.borrow().clone();
-            if indexer.client.get_cached_config().is_certificate_revoked(principal) {
-                return Err(IndexRejection::Revoked);
-            }
             let indexed_block = indexed_block.map_err(IndexRejection::Store)?;
             if indexed_block < min_block {
                 return Err(IndexRejection::Behind { indexed_block, min_block });

@@ -31,6 +31,7 @@ mod replica_set;
 mod requests;
 mod response_frames;
 mod retention;
+mod revocation_gate;
 mod scrub;
 mod sequencer_view;
 mod status;

@@ -162,16 +162,8 @@ impl Node {
         if self.is_other_lineage(frame.lineage) {
             return self.context.outgoing.send_header(connection);
         }
-        let mut roles = Roles {
-            replicas: &mut self.replicas,
-            sequencer: &mut self.sequencer,
-            restore: &mut self.restore,
-            exchange: &self.exchange,
-            archiver: &self.archiver,
-            backup_status: self.backup_status.as_ref(),
-            trace: &self.trace,
-        };
-        self.requests.handle_frame(connection, principal, frame, &mut roles, &mut self.context);
+        let (requests, mut roles, context) = self.split_request_roles();
+        requests.handle_frame(connection, principal, frame, &mut roles, context);
     }
 
     pub fn handle_job_result(&mut self, now: MonotonicTime, result: JobResult) {
@@ -242,6 +234,7 @@ impl Node {
             return Ok(Outputs { peer_frames, response_frames, jobs, next_deadline });
         }
         self.requests.reset_unmetered_request_counts();
+        self.requests.gate.record_poll(now);
         let mut jobs = Vec::new();
         self.create_peer_router().deliver_local_messages();
         let Self { schedule, requests, replicas, sequencer, trace, context, .. } = self;
@@ -256,6 +249,8 @@ impl Node {
         append_due_batches(schedule, replicas, context);
         send_due_report(schedule, requests, replicas, sequencer, trace, context);
         self.poll_sequencer(unix_micros, &mut jobs);
+        let (requests, mut roles, context) = self.split_request_roles();
+        requests.handle_held_requests(&mut roles, context);
         if now >= self.next_tick {
             self.handle_tick();
         }
@@ -355,6 +350,19 @@ impl Node {
         lineage.zip(self.sequencer.get_lineage()).is_some_and(|(other, own)| other != own)
     }
 
+    fn split_request_roles(&mut self) -> (&mut RequestHandler, Roles<'_>, &mut Context) {
+        let roles = Roles {
+            replicas: &mut self.replicas,
+            sequencer: &mut self.sequencer,
+            restore: &mut self.restore,
+            exchange: &self.exchange,
+            archiver: &self.archiver,
+            backup_status: self.backup_status.as_ref(),
+            trace: &self.trace,
+        };
+        (&mut self.requests, roles, &mut self.context)
+    }
+
     fn create_peer_router(&mut self) -> PeerRouter<'_> {
         let Self { sequencer, replicas, exchange, archiver, context, .. } = self;
         PeerRouter { sequencer, replicas, exchange, archiver, context }
@@ -418,6 +426,12 @@ impl Node {
                         result.map_or_else(reject, |()| Response::Administered),
                         context,
                     );
+                }
+                SequencerOutput::CommandRevoked { request } => {
+                    control.answer_request(request, Response::Rejected(Rejection::Revoked), context)
+                }
+                SequencerOutput::CommandOutdated { request } => {
+                    control.answer_request(request, Response::CommandOutdated, context)
                 }
                 SequencerOutput::CurrentBlock { request, block } => {
                     #[cfg(feature = "planted-bugs")]

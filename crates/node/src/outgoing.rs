@@ -188,6 +188,7 @@ fn estimate_response_bytes(response: &Response) -> usize {
         Response::Trace(traces) => 64 * traces.len(),
         Response::CurrentBlock(_)
         | Response::Administered
+        | Response::CommandOutdated
         | Response::Pong
         | Response::Rejected(_) => 0,
     };

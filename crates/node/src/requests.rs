@@ -8,7 +8,7 @@ use mergeledger_protocol::client::{Rejection, Request, RequestFrame, Response};
 use mergeledger_protocol::config::AdminCommand;
 use mergeledger_protocol::flow::compute_batch_cost;
 use mergeledger_protocol::rules::RulesVersion;
-use mergeledger_sequencer::Sequencer;
+use mergeledger_sequencer::{CommandRequest, Sequencer};
 use mergeledger_types::{Principal, Role, ShardId};
 
 use crate::archive::Archiver;
@@ -17,8 +17,9 @@ use crate::context::Context;
 use crate::control::ControlRequests;
 use crate::ingest::{BatchPart, BatchValidator, Credits, LoadMeter};
 use crate::outgoing::{ConnectionId, ReplyAddress};
-use crate::replica::{PendingQuery, Replica, can_report};
+use crate::replica::{PendingQuery, Replica};
 use crate::replica_set::ReplicaSet;
+use crate::revocation_gate::{ClientRequest, RevocationGate, can_reach_leader};
 use crate::status::collect_status;
 use crate::trace::TraceRing;
 
@@ -33,6 +34,7 @@ pub(crate) struct RequestHandler {
     pub credits: Credits,
     pub load_meter: LoadMeter,
     pub control: ControlRequests,
+    pub gate: RevocationGate,
     validator: BatchValidator,
     /// Since the last poll.
     unmetered_request_counts: BTreeMap<ConnectionId, usize>,
@@ -59,6 +61,7 @@ impl RequestHandler {
             credits,
             load_meter: LoadMeter::default(),
             control: ControlRequests::default(),
+            gate: RevocationGate::default(),
             validator: BatchValidator::default(),
             unmetered_request_counts: BTreeMap::new(),
             unflushed_bytes: 0,
@@ -78,30 +81,55 @@ impl RequestHandler {
         roles: &mut Roles<'_>,
         context: &mut Context,
     ) {
-        let is_batch = |request: &Request| {
-            matches!(request, Request::Submit { .. } | Request::SubmitReplay { .. })
-        };
+        let is_batch = |request| find_batch_shard(request).is_some();
         if frame.requests.iter().any(|(_, request)| is_batch(request)) || frame.backlog_cost > 0 {
             self.credits.record_frame(context.now, connection, principal, frame.backlog_cost);
         }
         for (request_id, request) in frame.requests {
             let address = ReplyAddress { connection, request: request_id };
-            if let Err(rejection) = self.handle_request(address, principal, request, roles, context)
-            {
+            let request =
+                ClientRequest { address, request, arrival_time: context.now, was_held: false };
+            if let Err(rejection) = self.handle_request(principal, request, roles, context) {
                 context.outgoing.send_rejection(address, rejection);
             }
         }
     }
 
+    /// Checks each request that has waited for revocations like a new one.
+    pub fn handle_held_requests(&mut self, roles: &mut Roles<'_>, context: &mut Context) {
+        while let Some((principal, request)) = self.gate.release_request(roles.sequencer, context) {
+            let address = request.address;
+            if find_batch_shard(&request.request).is_some() {
+                self.credits.renew_caller(context.now, address.connection, &principal);
+            }
+            if let Err(rejection) = self.handle_request(&principal, request, roles, context) {
+                context.outgoing.send_rejection(address, rejection);
+            }
+        }
+        // They count towards this poll, not towards the inputs of the next one.
+        self.reset_unmetered_request_counts();
+    }
+
     fn handle_request(
         &mut self,
-        address: ReplyAddress,
         principal: &Principal,
-        request: Request,
+        request: ClientRequest,
         roles: &mut Roles<'_>,
         context: &mut Context,
     ) -> Result<(), Rejection> {
         let role = authenticate_principal(principal, roles.sequencer, context)?;
+        let is_confirmed = self.gate.check_request(&request, roles.sequencer, context)?;
+        // Only on arrival, as for a batch that waits in the intake. Under a slow sequencer, a node
+        // serves intermittently, and a second check could fail every attempt.
+        if let Some(shard) = find_batch_shard(&request.request).filter(|_| !request.was_held)
+            && !find_active_replica(roles.replicas, shard)?.is_serving(context)
+        {
+            return Err(Rejection::Unavailable);
+        }
+        if !is_confirmed {
+            return self.gate.hold_request(principal, request);
+        }
+        let ClientRequest { address, request, .. } = request;
         let unmetered_count = self.unmetered_request_counts.entry(address.connection).or_default();
         if *unmetered_count >= MAX_UNMETERED_REQUEST_COUNT {
             return Err(Rejection::Overloaded);
@@ -131,6 +159,7 @@ impl RequestHandler {
                 context.outgoing.send_response(address, Response::Trace(traces));
             }
             Request::Administer(_)
+            | Request::AdministerAt { .. }
             | Request::PermitFounding
             | Request::Restore(_)
             | Request::SubmitReplay { .. }
@@ -147,10 +176,15 @@ impl RequestHandler {
                 context.outgoing.send_response(address, Response::Restore(progress));
             }
             Request::Administer(command) => {
-                authorize_command(&command, principal, roles.sequencer, context)?;
-                roles
-                    .sequencer
-                    .submit_command(self.control.register_request(address, context.now)?, command);
+                let content =
+                    CommandRequest { command, principal: principal.clone(), base_version: None };
+                self.submit_command(address, content, roles.sequencer, context)?;
+            }
+            Request::AdministerAt { command, base_version } => {
+                let base_version = Some(base_version);
+                let content =
+                    CommandRequest { command, principal: principal.clone(), base_version };
+                self.submit_command(address, content, roles.sequencer, context)?;
             }
             // The genesis configuration lets an operator reach a cluster that is still recovering.
             Request::GetConfig => {
@@ -162,7 +196,7 @@ impl RequestHandler {
                 context.outgoing.send_response(address, Response::Config(config));
             }
             _ if !context.feed.is_registered() => return Err(Rejection::Unavailable),
-            Request::GetCurrentBlock if !can_report(context) => {
+            Request::GetCurrentBlock if !can_reach_leader(roles.sequencer, context) => {
                 return Err(Rejection::Unavailable);
             }
             Request::GetCurrentBlock => {
@@ -194,6 +228,22 @@ impl RequestHandler {
         Ok(())
     }
 
+    fn submit_command(
+        &mut self,
+        address: ReplyAddress,
+        content: CommandRequest,
+        sequencer: &mut Sequencer,
+        context: &Context,
+    ) -> Result<(), Rejection> {
+        authorize_command(&content.command, &content.principal, sequencer, context)?;
+        // Its client may have given up long ago. One that still waits sends it again.
+        if self.gate.is_resuming(context.now) {
+            return Err(Rejection::Unavailable);
+        }
+        sequencer.submit_command(self.control.register_request(address, context.now)?, content);
+        Ok(())
+    }
+
     fn accept_batch(
         &mut self,
         address: ReplyAddress,
@@ -204,7 +254,8 @@ impl RequestHandler {
         context: &mut Context,
     ) -> Result<(), Rejection> {
         let replica = find_active_replica(replicas, shard)?;
-        if !replica.is_serving(context) {
+        // That may have changed while the batch was held.
+        if !replica.can_accept_batches(context) {
             return Err(Rejection::Unavailable);
         }
         if !self.credits.can_admit_batch(principal)
@@ -242,7 +293,8 @@ pub(crate) fn authenticate_principal(
             Err(Rejection::Revoked)
         }
         Principal::Node(node) if config.find_node(*node).is_some() => Ok(Role::Admin),
-        Principal::Node(_) if !context.feed.is_registered() => Err(Rejection::Unavailable),
+        // This node may have missed its addition.
+        Principal::Node(_) if !sequencer.is_revoked(principal) => Err(Rejection::Unavailable),
         Principal::Client { name, role } if !config.revoked_certificates.contains(name) => {
             Ok(*role)
         }
@@ -270,6 +322,13 @@ fn authorize_command(
         _ => context.feed.is_registered(),
     };
     if is_available { Ok(()) } else { Err(Rejection::Unavailable) }
+}
+
+fn find_batch_shard(request: &Request) -> Option<ShardId> {
+    match request {
+        Request::Submit { shard, .. } | Request::SubmitReplay { shard, .. } => Some(*shard),
+        _ => None,
+    }
 }
 
 fn find_active_replica(

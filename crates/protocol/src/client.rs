@@ -19,6 +19,10 @@ pub const MAX_READ_KEY_COUNT: usize = 1 << 14;
 /// A node releases a pin that no request has used for this long.
 pub const PIN_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(10);
 
+/// A node or an indexer serves a request only if it knows every revocation that was committed this
+/// long before the request arrived.
+pub const REVOCATION_LEASE: std::time::Duration = std::time::Duration::from_secs(2);
+
 /// Chosen by the client; unique on its connection.
 pub type RequestId = u64;
 
@@ -81,6 +85,12 @@ pub enum Request {
         holder: u64,
         shard: ShardId,
         batch: Bytes,
+    },
+    /// Like `Administer`, but has no effect if what `command` depends on has changed after the
+    /// configuration of `base_version`. So a delayed copy never applies a second time.
+    AdministerAt {
+        command: AdminCommand,
+        base_version: u64,
     },
 }
 
@@ -155,6 +165,8 @@ pub enum Response {
         state: ArchiveReadState,
         indices: Vec<u32>,
     },
+    /// The `base_version` of an `AdministerAt` is too old. Another copy of it may have applied.
+    CommandOutdated,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -165,6 +177,17 @@ pub enum ArchiveReadState {
     Advanced,
     /// No result follows. The node itself still serves.
     Failed,
+}
+
+impl RequestFrame {
+    /// Replaces the requests that client protocol `version` lacks.
+    pub fn convert_to_version(&mut self, version: u16) {
+        for (_, request) in self.requests.iter_mut().filter(|_| version < 4) {
+            if let Request::AdministerAt { command, .. } = request {
+                *request = Request::Administer(command.clone());
+            }
+        }
+    }
 }
 
 impl ResponseFrame {

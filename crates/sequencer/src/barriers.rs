@@ -61,9 +61,14 @@ impl Barriers {
 
     pub fn answer_requests(&mut self, context: &mut Context, committed: &State) {
         if self.proposed_index <= committed.position.index {
+            let (block, config_version) = (committed.last_block, committed.config.version);
             for (node, id) in self.proposed.drain(..) {
-                context
-                    .send_message(node, Message::CurrentBlock { id, block: committed.last_block });
+                let message = if committed.has_protocol_4() {
+                    Message::CurrentState { id, block, config_version }
+                } else {
+                    Message::CurrentBlock { id, block }
+                };
+                context.send_message(node, message);
             }
         }
     }

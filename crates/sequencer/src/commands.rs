@@ -2,7 +2,7 @@
 //!
 //! A rejected command changes nothing, and so does the repetition of an accepted one.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use mergeledger_protocol::config::{
     AdminCommand, Asset, CertificateRecord, NodeRecord, TokenRecord,
@@ -81,14 +81,14 @@ pub(crate) fn execute_command(state: &mut State, command: &AdminCommand) -> Resu
         }
         AdminCommand::RecordCertificate(record) => {
             if !state.config.certificates.contains(record) {
-                check_capacity("certificates", &state.config.certificates)?;
+                check_capacity("unrevoked certificates", &list_limited_certificates(state))?;
                 state.edit_config().certificates.push(record.clone());
             }
             Ok(())
         }
         AdminCommand::RevokeCertificate { name } => {
             if !state.config.revoked_certificates.contains(name) {
-                check_capacity("revoked certificates", &state.config.revoked_certificates)?;
+                check_revocation_capacity(state, name)?;
                 state.edit_config().revoked_certificates.push(name.clone());
             }
             Ok(())
@@ -113,6 +113,25 @@ pub(crate) fn execute_command(state: &mut State, command: &AdminCommand) -> Resu
             Ok(())
         }
     }
+}
+
+/// From rules version 4 on, a revocation frees the capacity of its certificates.
+fn list_limited_certificates(state: &State) -> Vec<&CertificateRecord> {
+    let revoked_names = BTreeSet::from_iter(&state.config.revoked_certificates);
+    let is_freed = |name| state.has_protocol_4() && revoked_names.contains(name);
+    state.config.certificates.iter().filter(|record| !is_freed(&record.name)).collect()
+}
+
+/// From rules version 4 on, only names without a record are limited, so any issued one can be revoked.
+fn check_revocation_capacity(state: &State, name: &String) -> Result<(), String> {
+    let records = state.config.certificates.iter().filter(|_| state.has_protocol_4());
+    let recorded_names = BTreeSet::from_iter(records.map(|record| &record.name));
+    if recorded_names.contains(name) {
+        return Ok(());
+    }
+    let revoked_names = state.config.revoked_certificates.iter();
+    let limited_names = Vec::from_iter(revoked_names.filter(|name| !recorded_names.contains(name)));
+    check_capacity("revoked certificates", &limited_names)
 }
 
 fn create_asset(state: &mut State, id: AssetId, code: &str, scale: u8) -> Result<(), String> {
@@ -206,4 +225,29 @@ fn start_node_removal(state: &mut State, node: NodeId) -> Result<(), String> {
         record.accepts_replicas = false;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use mergeledger_types::Role;
+
+    use super::*;
+    use crate::fixtures::create_final_state;
+
+    #[test]
+    fn certificates_can_be_rotated_beyond_the_list_limit() {
+        let create_record =
+            |index| CertificateRecord { name: format!("c{index}"), role: Role::Pay };
+        let issue = |index| AdminCommand::RecordCertificate(create_record(index));
+        let mut state = create_final_state();
+        let config = state.edit_config();
+        config.certificates = (0..2 * MAX_LIST_LENGTH).map(create_record).collect();
+        config.revoked_certificates =
+            (0..MAX_LIST_LENGTH).map(|it| create_record(it).name).collect();
+
+        assert!(execute_command(&mut state, &issue(2 * MAX_LIST_LENGTH)).is_err());
+        let name = create_record(MAX_LIST_LENGTH).name;
+        assert_eq!(execute_command(&mut state, &AdminCommand::RevokeCertificate { name }), Ok(()));
+        assert_eq!(execute_command(&mut state, &issue(2 * MAX_LIST_LENGTH)), Ok(()));
+    }
 }

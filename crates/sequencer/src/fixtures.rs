@@ -10,7 +10,7 @@ use mergeledger_protocol::cut::{Cut, StreamId, StreamRange};
 use mergeledger_protocol::routes::Routes;
 use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_types::{
-    BlockNumber, ClusterId, Lineage, MonotonicTime, NodeId, ShardCount, ShardId,
+    BlockNumber, ClusterId, Lineage, MonotonicTime, NodeId, Principal, Role, ShardCount, ShardId,
 };
 
 use crate::ancestry::{Ancestry, PromisedBallots};
@@ -197,6 +197,16 @@ fn messages_match_fixtures() {
                 promised_ballots,
             },
         ),
+        Message::CommandRequest(
+            REQUEST,
+            CommandRequest {
+                command: AdminCommand::RemoveNode(NODE),
+                principal: Principal::Client { name: "admin".into(), role: Role::Admin },
+                base_version: Some(9),
+            },
+        ),
+        Message::CommandOutdated(REQUEST),
+        Message::CurrentState { id: REQUEST, block: BlockNumber(300), config_version: 9 },
     ];
     check_variants("sequencer-message", &messages);
 }

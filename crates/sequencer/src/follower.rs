@@ -62,6 +62,11 @@ impl Follower {
         self.delivered.is_some()
     }
 
+    /// Returns the configuration version and the last block of the previous update.
+    pub fn get_delivered_state(&self) -> Option<(u64, BlockNumber)> {
+        self.delivered
+    }
+
     /// Returns the newest committed position that this node is known to have followed.
     pub fn get_marker(&self) -> Marker {
         self.state.as_ref().map_or(self.boot_marker, |state| self.boot_marker.advance_to(state))

@@ -12,18 +12,19 @@ use mergeledger_protocol::archive::ArchiveVote;
 use mergeledger_protocol::config::AdminCommand;
 use mergeledger_protocol::routes::Routes;
 use mergeledger_protocol::status::PendingMoves;
-use mergeledger_types::{MonotonicTime, NodeId, ShardId};
+use mergeledger_types::{MonotonicTime, NodeId, Principal, ShardId};
 
 use crate::admission::AdmissionController;
 use crate::archive::evaluate_vote;
 use crate::barriers::Barriers;
+use crate::command_fence::CommandFence;
 use crate::commands::validate_command;
 use crate::consensus::RaftMember;
 use crate::context::Context;
 use crate::cuts::CutScheduler;
 use crate::distribution::FeedDistributor;
 use crate::follower::Follower;
-use crate::message::{Leadership, Message, NodeReport, RequestId};
+use crate::message::{CommandRequest, Leadership, Message, NodeReport, RequestId};
 use crate::placement::Placement;
 use crate::reconfiguration::{MembershipStep, plan_membership_step};
 use crate::reports::ReportTable;
@@ -45,6 +46,7 @@ pub(crate) struct Leader {
     admission: AdmissionController,
     routes: RoutePlanner,
     barriers: Barriers,
+    command_fence: CommandFence,
     distributor: FeedDistributor,
     pushed_position: LogPosition,
     /// The indexes of uncommitted entries that nodes must learn at once: all but barriers.
@@ -81,6 +83,7 @@ impl Leader {
             ),
             routes: RoutePlanner::new(context.now, Arc::clone(&routes)),
             barriers: Barriers::default(),
+            command_fence: CommandFence::new(state.config.version),
             distributor: FeedDistributor::new(leadership, admission_limit, routes),
             pushed_position: LogPosition { index, ..state.position },
             urgent_indexes: Vec::new(),
@@ -109,7 +112,11 @@ impl Leader {
     }
 
     fn propose_entry(&mut self, entry: Entry) {
+        let previous_version = self.state.config.version;
         self.state.apply_entry(&entry);
+        if self.state.config.version > previous_version {
+            self.command_fence.record_change(&entry, self.state.config.version);
+        }
         if entry != Entry::Barrier {
             self.urgent_indexes.push(self.state.position.index);
         }
@@ -145,7 +152,14 @@ impl Leader {
             Message::Register { boot_nonce, previous_count } => {
                 self.handle_registration(from, boot_nonce, previous_count);
             }
-            Message::Command { id, command } => self.handle_command(context, from, id, command),
+            // The sender repeats it as a `CommandRequest` once it has the current rules.
+            Message::Command { .. } if self.state.has_protocol_4() => {}
+            Message::Command { id, command } => {
+                let (principal, base_version) = (Principal::Node(from), None);
+                let request = CommandRequest { command, principal, base_version };
+                self.handle_command(context, from, id, request);
+            }
+            Message::CommandRequest(id, request) => self.handle_command(context, from, id, request),
             Message::ArchiveVotes(mut votes) => {
                 votes
                     .retain(|vote| vote.node == from && evaluate_vote(&self.state, vote).is_some());
@@ -181,22 +195,29 @@ impl Leader {
         }
     }
 
+    /// The checks hold at the index of the command's entry. `node` rejects a revoked principal itself,
+    /// once the feed has brought it the revocation.
     fn handle_command(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         node: NodeId,
         id: RequestId,
-        command: AdminCommand,
+        CommandRequest { command, principal, base_version }: CommandRequest,
     ) {
         let registration = self.state.find_registration(node, id.boot_nonce);
-        if registration.is_some_and(|registration| registration.last_command_sequence < id.sequence)
-            && validate_command(&command).is_ok()
+        if registration.is_none_or(|registration| registration.last_command_sequence >= id.sequence)
+            || validate_command(&command).is_err()
+            || self.state.config.is_certificate_revoked(&principal)
         {
-            if matches!(command, AdminCommand::AddNode(_) | AdminCommand::RemoveNode(_)) {
-                self.placement.delay_moves(context);
-            }
-            self.propose_entry(Entry::Command { node, sequence: id.sequence, command });
+            return;
         }
+        if base_version.is_some_and(|version| self.command_fence.is_outdated(&command, version)) {
+            return context.send_message(node, Message::CommandOutdated(id));
+        }
+        if matches!(command, AdminCommand::AddNode(_) | AdminCommand::RemoveNode(_)) {
+            self.placement.delay_moves(context);
+        }
+        self.propose_entry(Entry::Command { node, sequence: id.sequence, command });
     }
 
     /// Makes the decisions that are due, and hands all proposals to `member` as one batch.

@@ -6,7 +6,7 @@
 //! | --- | --- | --- |
 //! | Follower of the feed | Always | `follower`, `requests`, `router`, `relay`, `proxy` |
 //! | Member of the Raft group | When the leader selects it | `voter`, `consensus`, `persistence` |
-//! | Leader | When elected | `leader`, `cuts`, `admission`, `routes`, `distribution`, `relay_selection`, `reconfiguration`, `placement`, `rebalancing` |
+//! | Leader | When elected | `leader`, `command_fence`, `cuts`, `admission`, `routes`, `distribution`, `relay_selection`, `reconfiguration`, `placement`, `rebalancing` |
 //! | Participant in recovery | While it knows no leader | `recovery`, `ancestry`, `revocations` |
 //!
 //! The *feed* is the committed Raft log. Every node applies it to the same state machine (`state`).
@@ -21,6 +21,7 @@ mod archive;
 mod attestation;
 mod backup;
 mod barriers;
+mod command_fence;
 mod commands;
 mod consensus;
 mod context;
@@ -65,6 +66,7 @@ use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
 
 pub use backup::{FoundingPermit, StoredLedger, StoredLogEnd, read_stored_ledger};
 pub use limits::SequencerLimits;
+pub use message::CommandRequest;
 pub use persistence::{WriteJob, WriteResult};
 pub use sequencer::Sequencer;
 
@@ -96,7 +98,16 @@ pub enum SequencerOutput {
         request: u64,
         result: Result<(), String>,
     },
-    /// No later block was committed when the request was made.
+    /// Ends a command whose principal is revoked.
+    CommandRevoked {
+        request: u64,
+    },
+    /// Ends a command whose subject has changed after its `base_version`.
+    CommandOutdated {
+        request: u64,
+    },
+    /// No later block was committed when the request was made. From rules version 4 on, it follows an
+    /// update with every change of the configuration that was committed then.
     CurrentBlock {
         request: u64,
         block: BlockNumber,

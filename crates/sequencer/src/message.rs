@@ -8,7 +8,7 @@ use mergeledger_protocol::{
     config::AdminCommand, cut::ReplicaReport, extensible, flow::LoadReport, routes::Routes,
     rules::RulesVersion,
 };
-use mergeledger_types::{BlockNumber, MonotonicTime, NodeId};
+use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, Principal};
 use serde::{Deserialize, Serialize};
 
 use crate::ancestry::{Ancestry, PromisedBallots};
@@ -34,6 +34,7 @@ pub(crate) enum Message {
         boot_nonce: u64,
         previous_count: u64,
     },
+    /// Only before rules version 4, because the leader cannot check it.
     Command {
         id: RequestId,
         command: AdminCommand,
@@ -72,6 +73,23 @@ pub(crate) enum Message {
     ArchiveVotes(Vec<ArchiveVote>),
     /// Replaces `ProbeResponse` if the sender has a log, and the probe accepts its origin.
     ProbeResponseWithOrigin(ProbeId, Box<RecoveryStatus>, LogOrigin),
+    CommandRequest(RequestId, CommandRequest),
+    CommandOutdated(RequestId),
+    /// Replaces `CurrentBlock` from rules version 4 on.
+    CurrentState {
+        id: RequestId,
+        block: BlockNumber,
+        config_version: u64,
+    },
+}
+
+/// A command, and what the leader checks before it proposes it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CommandRequest {
+    pub command: AdminCommand,
+    pub principal: Principal,
+    /// The configuration version that the client knew. Without it, any copy of the command applies.
+    pub base_version: Option<u64>,
 }
 
 impl Message {
@@ -87,6 +105,9 @@ impl Message {
                 | Self::Command { .. }
                 | Self::FetchCurrentBlock(_)
                 | Self::CurrentBlock { .. }
+                | Self::CommandRequest(..)
+                | Self::CommandOutdated(_)
+                | Self::CurrentState { .. }
         )
     }
 }

@@ -196,6 +196,11 @@ impl State {
         self.registrations.get(&node).filter(|registration| registration.boot_nonce == boot_nonce)
     }
 
+    /// Returns whether every node accepts the messages of peer protocol 4.
+    pub fn has_protocol_4(&self) -> bool {
+        self.config.get_rules_version(self.last_block + 1) >= RulesVersion::PROTOCOL_4
+    }
+
     pub fn get_registration_count(&self, node: NodeId) -> u64 {
         self.registrations.get(&node).map_or(0, |registration| registration.count)
     }

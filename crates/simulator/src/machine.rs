@@ -32,7 +32,7 @@ const PAGE_BYTES: u64 = 4096;
 
 pub(crate) enum Input {
     Peer(NodeId, Vec<u8>),
-    Request { connection: ConnectionId, credential: usize, bytes: Vec<u8> },
+    Request { connection: ConnectionId, principal: Principal, bytes: Vec<u8> },
     JobResult(JobResult),
 }
 
@@ -417,6 +417,10 @@ impl Machine {
     }
 }
 
+pub(crate) fn create_principal(credential: usize) -> Principal {
+    Principal::Client { name: credential.to_string(), role: Role::Admin }
+}
+
 fn deliver_input(
     node: &mut Node,
     now: MonotonicTime,
@@ -433,9 +437,8 @@ fn deliver_input(
             }
             node.handle_peer_frame(now, from, frame);
         }
-        Input::Request { connection, credential, bytes } => {
+        Input::Request { connection, principal, bytes } => {
             let frame = decode(&bytes).expect("a request frame decodes");
-            let principal = Principal::Client { name: credential.to_string(), role: Role::Admin };
             node.handle_request_frame(now, connection, &principal, frame);
         }
         Input::JobResult(result) => node.handle_job_result(now, result),

@@ -50,7 +50,7 @@ impl FromStr for Role {
 }
 
 /// The identity in a verified certificate.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Principal {
     /// A node also acts as a client with the admin role, for its HTTP gateway.
     Node(NodeId),

@@ -77,12 +77,17 @@ impl FaultyLedger {
                 };
                 Response::Status(Box::new(status))
             }
-            Request::Administer(AdminCommand::CreateAsset { id, code, scale }) => {
+            Request::AdministerAt {
+                command: AdminCommand::CreateAsset { id, code, scale },
+                ..
+            } => {
                 self.config.assets = vec![Asset { id, code, scale, first_block: newest_block + 1 }];
                 self.config.version += 1;
                 Response::Administered
             }
-            Request::Administer(command) => panic!("the benchmark sent {command:?}"),
+            Request::Administer(command) | Request::AdministerAt { command, .. } => {
+                panic!("the benchmark sent {command:?}")
+            }
             Request::SubmitReplay { .. } => panic!("the benchmark sent a batch of a replay"),
         };
         reply(&self.config, response);

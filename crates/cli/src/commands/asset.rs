@@ -4,7 +4,7 @@ use mergeledger_client::AdminCommand;
 use mergeledger_types::AssetId;
 use serde_json::json;
 
-use crate::exit::{CommandResult, ExitStatus};
+use crate::exit::{CommandResult, ExitStatus, run_admin_command};
 use crate::options::GlobalOptions;
 use crate::output::{Table, print_result};
 
@@ -30,7 +30,8 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
     let client = options.connect_client().await?;
     match arguments {
         Arguments::Create { id, code, scale } => {
-            client.administer(AdminCommand::CreateAsset { id, code: code.clone(), scale }).await?;
+            run_admin_command(&client, AdminCommand::CreateAsset { id, code: code.clone(), scale })
+                .await?;
             let text = format!("registered asset {id} ({code}, scale {scale})");
             print_result(options, &json!({"id": id, "code": code, "scale": scale}), text)?;
         }

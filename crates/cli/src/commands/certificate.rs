@@ -4,12 +4,12 @@ use std::{collections::BTreeSet, path::PathBuf};
 
 use anyhow::ensure;
 use mergeledger_client::{AdminCommand, Client};
-use mergeledger_protocol::config::CertificateRecord;
+use mergeledger_protocol::{client::REVOCATION_LEASE, config::CertificateRecord};
 use mergeledger_types::{Principal, Role};
 use serde_json::json;
 
 use crate::deployment::{Deployment, DeploymentOption, create_profile, write_secret_toml};
-use crate::exit::{CommandResult, ExitStatus};
+use crate::exit::{CommandResult, ExitStatus, run_admin_command};
 use crate::options::GlobalOptions;
 use crate::output::{Table, print_result};
 
@@ -63,7 +63,7 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
             let path = output.unwrap_or_else(|| deployment.get_profile_path(&name));
             ensure!(!path.exists(), "{} exists", path.display());
             let record = CertificateRecord { name: name.clone(), role };
-            client.administer(AdminCommand::RecordCertificate(record)).await?;
+            run_admin_command(&client, AdminCommand::RecordCertificate(record)).await?;
             write_secret_toml(&path, &profile)?;
             let value = json!({"name": name, "role": role, "profile": path});
             print_result(options, &value, format!("wrote the profile {}", path.display()))?;
@@ -94,7 +94,9 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
                 !matches!(caller, Principal::Client { name: own_name, .. } if own_name == name),
                 "{name:?} is this profile's certificate; revoke it with another admin profile"
             );
-            client.administer(AdminCommand::RevokeCertificate { name: name.clone() }).await?;
+            run_admin_command(&client, AdminCommand::RevokeCertificate { name: name.clone() })
+                .await?;
+            tokio::time::sleep(REVOCATION_LEASE).await;
             let text = format!("revoked the certificates named {name:?}");
             print_result(options, &json!({"name": name, "revoked": true}), text)?;
         }

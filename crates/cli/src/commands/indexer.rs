@@ -7,7 +7,7 @@ use mergeledger_indexer::store::{ClickHouseStore, SqliteStore, Store};
 use mergeledger_indexer::{IndexerSettings, run_indexer};
 use mergeledger_protocol::config::{AdminCommand, NO_INDEXER_ADDRESS};
 
-use crate::exit::{CommandResult, ExitStatus};
+use crate::exit::{CommandResult, ExitStatus, run_admin_command};
 use crate::options::GlobalOptions;
 use crate::output::print_result;
 use crate::stop_signal::listen_for_stop_signal;
@@ -38,7 +38,7 @@ pub struct Arguments {
 pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> CommandResult {
     if arguments.unregister {
         let command = AdminCommand::SetIndexer { address: NO_INDEXER_ADDRESS.to_owned() };
-        options.connect_client().await?.administer(command).await?;
+        run_admin_command(&options.connect_client().await?, command).await?;
         print_result(options, &serde_json::json!({"indexer": null}), "the cluster has no indexer")?;
         return Ok(ExitStatus::Success);
     }

@@ -6,7 +6,7 @@ use mergeledger_gateway::{generate_token, limits::TOKEN_LEASE};
 use mergeledger_types::Role;
 use serde_json::json;
 
-use crate::exit::{CommandResult, ExitStatus};
+use crate::exit::{CommandResult, ExitStatus, run_admin_command};
 use crate::options::GlobalOptions;
 use crate::output::{Table, print_result};
 
@@ -32,7 +32,7 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
     match arguments {
         Arguments::Create { name, role } => {
             let (secret, record) = generate_token(&name, role);
-            client.administer(AdminCommand::CreateToken(record)).await?;
+            run_admin_command(&client, AdminCommand::CreateToken(record)).await?;
             print_result(options, &json!({"name": name, "role": role, "token": secret}), &secret)?;
         }
         Arguments::List => print_tokens(options, &client).await?,
@@ -41,7 +41,7 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
             // The command itself is idempotent, so it would succeed for a misspelled name.
             let is_known = config.tokens.iter().any(|token| token.name == name);
             ensure!(is_known, "no token is named {name:?}; see `mergeledger token list`");
-            client.administer(AdminCommand::RevokeToken { name: name.clone() }).await?;
+            run_admin_command(&client, AdminCommand::RevokeToken { name: name.clone() }).await?;
             tokio::time::sleep(TOKEN_LEASE + config.block_interval).await;
             let response = json!({"name": name, "revoked": true});
             print_result(options, &response, format!("revoked the token {name:?}"))?;

@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 use crate::harness::{
     BackgroundProcess, RecordedLoad, TestCluster, get_stderr, parse_output, wait_until,
 };
+use crate::http_client::HttpClient;
 
 fn add_node(cluster: &TestCluster) -> Value {
     add_node_with_options(cluster, "")
@@ -167,6 +168,30 @@ fn commands_do_not_answer_from_the_configuration_of_a_starting_node() {
     }
 }
 
+/// Nodes 1 and 2 share shards, and three of five voters remain.
+#[test]
+fn token_is_revoked_while_a_lost_shard_halts_the_ledger_and_its_waiting_payment_is_dropped() {
+    let cluster = TestCluster::start("--nodes 6 --shards 12");
+    cluster.run_json("account create 1 --asset 1");
+    let token = cluster.run_json("token create --name shop --role mint")["token"].take();
+    let http = HttpClient::new(&cluster, 5).with_token(token.as_str().unwrap());
+    [1, 2].into_iter().for_each(|id| cluster.kill_node(NodeId(id)));
+    wait_until("the cuts have stopped for so long that no node serves", || {
+        get_replica_counts(&cluster) == [(3, 0), (4, 0), (5, 0), (6, 0)]
+    });
+    let mint = json!({"id": "late", "type": "mint", "to": 1, "amount": 5, "asset": 1});
+    std::thread::scope(|scope| {
+        let payment = scope.spawn(|| http.send_request("POST /v1/payments", None, mint));
+        http.get_path("/v1/assets").expect_status(200);
+        cluster.run_json("token revoke shop");
+        http.get_path("/v1/assets").assert_problem(401, "invalid_token");
+        cluster.restart_nodes();
+        let reply = payment.join().unwrap();
+        assert!([401, 503].contains(&reply.status), "{reply:?}");
+    });
+    assert_eq!(HttpClient::new(&cluster, 5).get_balance(1), 0);
+}
+
 /// The disks of node 1, an emptied voter, and of node 6, which is no voter, lack the revocation.
 #[test]
 fn revoked_certificate_cannot_declare_a_node_lost_during_a_recovery() {
@@ -181,7 +206,10 @@ fn revoked_certificate_cannot_declare_a_node_lost_during_a_recovery() {
     wait_until("the minority answers", || cluster.get_node_statuses().len() == 3);
     for profile in ["former.toml", "admin.toml"] {
         let command = format!("--profile {profile} --timeout 2s node declare-lost 4");
-        assert_eq!(cluster.run_command(&command).status.code(), Some(1), "{profile}");
+        let output = cluster.run_command(&command);
+        // The disks of some nodes have the revocation. A timeout is an unknown outcome.
+        let is_revoked = profile == "former.toml" && get_stderr(&output).contains("revoked");
+        assert_eq!(output.status.code(), Some(if is_revoked { 1 } else { 4 }), "{output:?}");
     }
 
     let _others = [3, 5].map(|id| start_node(&cluster, id));

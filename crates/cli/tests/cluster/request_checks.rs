@@ -2,7 +2,9 @@
 
 use std::io::{Read, Write};
 
-use mergeledger_client::{Client, ClientOptions, Profile, find_settled_payment};
+use mergeledger_client::{
+    AdminCommand, Client, ClientOptions, Profile, Role, TokenRecord, find_settled_payment,
+};
 use mergeledger_types::{AccountId, AssetId, Body, Leg, Operation, PaymentId};
 use serde_json::json;
 
@@ -99,6 +101,17 @@ fn settlement_of_a_pay_token_cannot_use_the_id_of_an_account_import() {
         http.send_request(&route, Some("a"), body).assert_problem(403, "forbidden");
     }
     http.get_path(&format!("/v1/payments/{import_id}")).expect_status(404);
+}
+
+#[tokio::test]
+async fn command_of_a_client_with_an_old_configuration_applies() {
+    let (cluster, _) = start_cluster();
+    let client = cluster.connect_client().await;
+    cluster.run_json("token create --name shop --role pay");
+    cluster.run_json("token revoke shop");
+    let token = TokenRecord { name: "shop".into(), role: Role::Pay, secret_hash: [1; 32] };
+    client.administer(AdminCommand::CreateToken(token.clone())).await.unwrap();
+    assert!(client.get_cached_config().tokens.contains(&token));
 }
 
 #[tokio::test]

@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, time::Duration};
 use mergeledger_client::index::{
     IndexClient, IndexError, IndexRejection, Order, PageRequest, Period, RowPosition,
 };
-use mergeledger_types::{AccountId, BlockNumber};
+use mergeledger_protocol::client::REVOCATION_LEASE;
+use mergeledger_types::{AccountId, BlockNumber, NodeId};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
@@ -217,6 +218,20 @@ async fn indexer_rejects_a_revoked_certificate_and_the_store_of_another_ledger()
     }
     let output = other_cluster.run_command("local start --directory . --indexer");
     assert!(get_stderr(&output).contains("use an empty store"), "{output:?}");
+}
+
+#[tokio::test]
+async fn indexer_answers_nothing_while_it_cannot_learn_of_revocations() {
+    let cluster = TestCluster::start("--nodes 1 --shards 6 --indexer");
+    cluster.import_accounts([(1, 100)]);
+    let index = IndexClient::new(cluster.connect_client().await, TIMEOUT);
+    let get_balance = |min_block| index.get_balance(AccountId(1), Period::default(), min_block);
+    assert_eq!(get_balance(None).await.unwrap().balance, 100);
+    cluster.kill_node(NodeId(1));
+    tokio::time::sleep(REVOCATION_LEASE).await;
+    let answer =
+        tokio::time::timeout(Duration::from_secs(1), get_balance(Some(BlockNumber(0)))).await;
+    assert!(!matches!(answer, Ok(Ok(_))), "{answer:?}");
 }
 
 #[tokio::test]

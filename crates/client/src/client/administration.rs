@@ -7,6 +7,8 @@ use mergeledger_protocol::backup::{RestoreProgress, RestoreRequest};
 use mergeledger_protocol::client::{Request, Response};
 use mergeledger_types::{BlockNumber, Lineage, NodeId};
 
+use tokio::time::Instant;
+
 use super::NODE_TIMEOUT;
 use crate::core::ClientCore;
 use crate::{AdminCommand, BlockTrace, Client, ClientError, ClusterConfig, NodeRecord, NodeStatus};
@@ -21,11 +23,11 @@ impl Client {
         Ok(self.get_cached_config())
     }
 
-    /// Returns a configuration with every change that precedes the cut of the current block. It has
-    /// the later ones too, unless the sequencer's feed to the answering nodes is late.
+    /// Returns a configuration with every change that precedes the cut of the current block. From
+    /// rules version 4 on, it has every change that was committed before the call.
     pub async fn get_current_config(&self) -> Result<Arc<ClusterConfig>, ClientError> {
-        let block = self.get_current_block().await?;
-        // The leader answers a barrier outside its feed, so the barrier's frame can announce a stale
+        let block = self.fetch_current_block().await?;
+        // Before rules version 4, the barrier's frame can announce a stale
         // version. The feed orders changes and cuts, so a frame from a node with the cut cannot.
         self.await_response(|core, now| core.wait_for_cut(now, block)).await?;
         self.get_config().await
@@ -56,9 +58,35 @@ impl Client {
         self.send_request_to_all_nodes(Request::GetTrace(first_block), extract_traces).await
     }
 
-    /// After success, the cached configuration shows the change.
+    /// After success, the cached configuration shows the change. After [`ClientError::Timeout`], the
+    /// command may still take effect, but not after a later change of the token, nodes or indexer that it
+    /// concerns. A revoked certificate is rejected everywhere 2 s after the revocation.
     pub async fn administer(&self, command: AdminCommand) -> Result<(), ClientError> {
-        self.send_request(Request::Administer(command)).await?;
+        let start_time = Instant::now();
+        let mut config = match command {
+            AdminCommand::RevokeToken { .. } => self.get_current_config().await?,
+            _ => self.get_cached_config(),
+        };
+        let find_revoked_token = |config: &ClusterConfig| {
+            let AdminCommand::RevokeToken { name } = &command else { return None };
+            config.tokens.iter().find(|token| token.name == *name).cloned()
+        };
+        let revoked_token = find_revoked_token(&config);
+        loop {
+            let request =
+                Request::AdministerAt { command: command.clone(), base_version: config.version };
+            if self.send_request(request).await? != Response::CommandOutdated {
+                break;
+            }
+            if start_time.elapsed() >= self.get_timeout() {
+                return Err(ClientError::Timeout);
+            }
+            config = self.get_current_config().await?;
+            // The token is gone, possibly by an earlier copy of the command. Its successor must stay.
+            if find_revoked_token(&config) != revoked_token {
+                break;
+            }
+        }
         // The command has taken effect whether or not this refresh succeeds.
         _ = self.get_config().await;
         Ok(())
@@ -84,7 +112,7 @@ impl Client {
 
     /// Returns the lineage of the ledger. A client never follows another one.
     pub async fn get_lineage(&self) -> Result<Lineage, ClientError> {
-        self.get_current_block().await?;
+        self.fetch_current_block().await?;
         self.handle
             .drivers
             .get_first_driver()

@@ -207,6 +207,7 @@ impl Task {
             | (Request::Restore(_), Response::Restore(_))
             | (Request::GetTrace(_), Response::Trace(_))
             | (Request::GetStatus, Response::Status(_))
+            | (Request::AdministerAt { .. }, Response::Administered | Response::CommandOutdated)
             | (Request::Administer(_) | Request::PermitFounding, Response::Administered) => true,
             _ => false,
         }

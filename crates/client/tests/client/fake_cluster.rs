@@ -182,7 +182,10 @@ impl FakeCluster {
                 return;
             }
             Request::GetCurrentBlock => Response::CurrentBlock(self.cut_block),
-            Request::Administer(AdminCommand::CreateAsset { id, code, scale }) => {
+            Request::AdministerAt {
+                command: AdminCommand::CreateAsset { id, code, scale },
+                ..
+            } => {
                 self.config.assets.push(Asset {
                     id: *id,
                     code: code.clone(),
@@ -193,6 +196,7 @@ impl FakeCluster {
                 Response::Administered
             }
             Request::Administer(_)
+            | Request::AdministerAt { .. }
             | Request::Restore(_)
             | Request::SubmitReplay { .. }
             | Request::PermitFounding

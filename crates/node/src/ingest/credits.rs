@@ -106,6 +106,17 @@ impl Credits {
         caller.awaits_outcomes = true;
     }
 
+    /// Must precede a batch that has waited since its frame, because its caller may have expired.
+    pub fn renew_caller(
+        &mut self,
+        now: MonotonicTime,
+        connection: ConnectionId,
+        principal: &Principal,
+    ) {
+        let backlog_cost = self.callers.get(&connection).map_or(0, |caller| caller.backlog_cost);
+        self.record_frame(now, connection, principal, backlog_cost);
+    }
+
     /// The backstop for callers that ignore their credits. It never rejects a credential's first batch.
     pub fn can_admit_batch(&self, principal: &Principal) -> bool {
         let Credential { debt, credit, .. } = self.credentials[principal];

@@ -375,12 +375,18 @@ impl Replica {
     }
 
     pub fn get_lag_state(&self, context: &Context) -> LagState {
-        let has_caught_up =
-            self.can_vote() && self.can_check_ids(context) && self.has_complete_index();
-        if !has_caught_up || self.is_suspended(context) {
+        if !self.can_accept_batches(context) {
             return LagState::Lagging;
         }
         self.service.get_lag_state(self.find_oldest_request_block(), context)
+    }
+
+    /// The conditions of serving that concern this replica's own data, and not its links.
+    pub fn can_accept_batches(&self, context: &Context) -> bool {
+        self.can_vote()
+            && self.can_check_ids(context)
+            && self.has_complete_index()
+            && !self.is_suspended(context)
     }
 
     pub fn is_active(&self) -> bool {

@@ -53,8 +53,12 @@ impl Sequencer {
             }
             Message::RelayReport(report) => self.router.relay.collect_report(report),
             Message::CurrentBlock { id, block } => {
-                self.current_blocks.handle_response(context, id, block)
+                self.current_blocks.handle_response(context, id, block, None)
             }
+            Message::CurrentState { id, block, config_version } => {
+                self.current_blocks.handle_response(context, id, block, Some(config_version))
+            }
+            Message::CommandOutdated(id) => self.commands.handle_outdated(context, id),
             Message::Removed => stop_removed_node(context),
             Message::Probe(id) => {
                 if let Some(leader) = &mut self.leader {
@@ -108,6 +112,7 @@ impl Sequencer {
             | Message::ArchiveVotes(_)
             | Message::Register { .. }
             | Message::Command { .. }
+            | Message::CommandRequest(..)
             | Message::FetchCurrentBlock(_) => {
                 if let Some(leader) = &mut self.leader {
                     leader.handle_request(context, from, proxy, message);

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use mergeledger_protocol::archive::ArchiveVote;
-use mergeledger_protocol::config::{AdminCommand, ClusterConfig, NodeRecord};
+use mergeledger_protocol::config::{ClusterConfig, NodeRecord};
 use mergeledger_protocol::flow::LoadReport;
 use mergeledger_protocol::{cut::ReplicaReport, status::SequencerStatus};
 use mergeledger_storage::{Disk, StorageError};
@@ -20,13 +20,14 @@ use crate::directory::Directory;
 use crate::follower::Follower;
 use crate::leader::Leader;
 use crate::marker::Marker;
-use crate::message::{Leadership, Message};
+use crate::message::{CommandRequest, Leadership, Message};
 use crate::persistence::{WriteQueue, WriteResult};
 use crate::proxy::ProxySelector;
 use crate::recovery::Recovery;
 use crate::relay::REPORT_DELAY_DIVISOR;
 use crate::requests::{CommandQueue, CurrentBlockQueue, Reporter};
 use crate::router::Router;
+use crate::state::State;
 use crate::voter::Voter;
 use crate::{FoundingPermit, SequencerOptions, SequencerOutput};
 
@@ -104,16 +105,16 @@ impl Sequencer {
     /// Replaces the node's reports: the votes of its replicas that may vote, and the progress of
     /// its joining replicas.
     pub fn set_reports(&mut self, reports: Vec<ReplicaReport>, load: LoadReport) {
-        if self.reporter.set_reports(reports, load) {
+        if self.reporter.set_reports(self.context.now, reports, load) {
             self.schedule_poll();
         }
     }
 
-    /// Ends in a [`SequencerOutput::CommandResult`], or without an answer after `request_timeout`,
-    /// in which case the command may still take effect.
-    pub fn submit_command(&mut self, request: u64, command: AdminCommand) {
-        match validate_command(&command) {
-            Ok(()) => self.commands.push_command(request, command),
+    /// Ends in one of the `Command` outputs, or without an answer after `request_timeout`, in which
+    /// case the command may still take effect.
+    pub fn submit_command(&mut self, request: u64, content: CommandRequest) {
+        match validate_command(&content.command) {
+            Ok(()) => self.commands.push_command(request, content, self.has_feed()),
             result => self.context.outputs.push(SequencerOutput::CommandResult { request, result }),
         }
         self.schedule_poll();
@@ -123,6 +124,26 @@ impl Sequencer {
     pub fn request_current_block(&mut self, request: u64) {
         self.current_blocks.push_request(request);
         self.schedule_poll();
+    }
+
+    /// Returns a time before which every committed change of the configuration is in the last update.
+    /// Arrival times cannot show that, because a paused node reads old pushes after it resumes.
+    pub fn get_confirmation_time(&self) -> Option<MonotonicTime> {
+        self.current_blocks.get_confirmation_time()
+    }
+
+    /// Advances the confirmation time by a barrier, unless one was requested within `max_age`.
+    pub fn request_confirmation(&mut self, now: MonotonicTime, max_age: Duration) {
+        if self.current_blocks.push_confirmation(now, max_age) {
+            self.schedule_poll();
+        }
+    }
+
+    /// Returns whether a barrier can confirm the configuration even if no block is cut.
+    pub fn can_confirm_config(&self) -> bool {
+        self.has_feed()
+            && self.router.find_report_loss_time(&self.context).is_none()
+            && self.follower.get_state().is_some_and(State::has_protocol_4)
     }
 
     /// The votes may be lost. Their effect shows in a later update.
@@ -360,9 +381,15 @@ impl Sequencer {
         if let Some(state) = state {
             self.reporter.poll(context, state, &self.router, self.voter.get_status(context));
         }
-        let registration = (state.filter(|_| self.follower.has_delivered_update()))
-            .and_then(|state| state.find_registration(context.node, context.boot_nonce));
-        self.commands.poll(context, leader, registration);
+        let state = state.filter(|_| self.follower.has_delivered_update());
+        self.commands.poll(context, leader, state, self.directory.get_revocations());
+        if let Some(state) = state
+            && self.follower.get_delivered_state() == Some((state.config.version, state.last_block))
+            && let Some(time) = self.reporter.take_confirmation_time(context.node, state)
+        {
+            self.current_blocks.record_confirmation(time);
+        }
+        self.current_blocks.finish_requests(context, self.follower.get_delivered_state());
         self.current_blocks.poll(context, leader);
     }
 }

@@ -22,7 +22,11 @@ impl Sequencer {
     /// Returns whether the last update and the probed logs together have every committed revocation.
     pub fn knows_all_revocations(&self) -> bool {
         (self.has_feed() && self.follower.has_delivered_update())
-            || has_all_revocations(&self.recovery.collect_statuses(), self.directory.get_voters())
+            || self.has_probed_all_revocations()
+    }
+
+    fn has_probed_all_revocations(&self) -> bool {
+        has_all_revocations(&self.recovery.collect_statuses(), self.directory.get_voters())
     }
 
     pub(super) fn create_recovery_status(&mut self) -> RecoveryStatus {
@@ -54,9 +58,10 @@ impl Sequencer {
         if self.voter.get_member().is_none() {
             self.directory.record_position(&self.follower, &mut self.voter.writes);
         }
-        self.accept_loss_declarations();
         self.directory.add_nodes(self.recovery.iter_voter_records());
         let recovered = self.recovery.poll(&mut self.context, &self.genesis, &self.directory);
+        // That poll has discarded the expired probe responses.
+        self.accept_loss_declarations();
         if let Some(RecoveredState { ballot, mut state, boot_nonces, stalled_voters }) = recovered
             && self.voter.is_fenced(ballot)
         {
@@ -71,11 +76,19 @@ impl Sequencer {
         }
     }
 
+    /// No leader checks these, so the voters' logs must supply the revocations.
     fn accept_loss_declarations(&mut self) {
-        for (request, node) in self.commands.take_loss_declarations() {
+        for (request, node, principal) in
+            self.commands.take_loss_declarations(self.has_probed_all_revocations())
+        {
+            if self.is_revoked(&principal) {
+                self.context.outputs.push(SequencerOutput::CommandRevoked { request });
+                continue;
+            }
             let is_known = self.directory.contains_node(node);
             if is_known {
                 self.recovery.declare_node_lost(self.context.now, node);
+                self.schedule_poll();
             }
             let result = if is_known { Ok(()) } else { Err(describe_unknown_node(node)) };
             self.context.outputs.push(SequencerOutput::CommandResult { request, result });

@@ -9,11 +9,13 @@ use bytes::Bytes;
 use mergeledger_protocol::config::{AdminCommand, ClusterConfig, NodeRecord};
 use mergeledger_protocol::status::SequencerStatus;
 use mergeledger_sequencer::{
-    FeedUpdate, Sequencer, SequencerLimits, SequencerOptions, SequencerOutput, WriteJob,
-    WriteResult,
+    CommandRequest, FeedUpdate, Sequencer, SequencerLimits, SequencerOptions, SequencerOutput,
+    WriteJob, WriteResult,
 };
 use mergeledger_storage::MemoryDisk;
-use mergeledger_types::{BlockNumber, ClusterId, MonotonicTime, NodeId, ShardCount};
+use mergeledger_types::{
+    BlockNumber, ClusterId, MonotonicTime, NodeId, Principal, Role, ShardCount,
+};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -301,7 +303,9 @@ impl Cluster {
     pub fn submit_command(&mut self, node: NodeId, command: AdminCommand) -> u64 {
         let request = self.allocate_id();
         self.pending_commands.insert(request, command.clone());
-        self.call_sequencer(node, |sequencer| sequencer.submit_command(request, command));
+        let principal = Principal::Client { name: "admin".into(), role: Role::Admin };
+        let content = CommandRequest { command, principal, base_version: None };
+        self.call_sequencer(node, |sequencer| sequencer.submit_command(request, content));
         request
     }
 
@@ -547,6 +551,11 @@ impl Cluster {
                     assert!(asset.is_some_and(|asset| asset.first_block <= update.last_block + 1));
                 }
                 self.command_results.insert(request, result);
+            }
+            SequencerOutput::CommandRevoked { .. } | SequencerOutput::CommandOutdated { .. } => {
+                panic!(
+                    "expected a result for a command of a valid principal without a base version"
+                )
             }
             SequencerOutput::CurrentBlock { request, block } => {
                 let seen_block =

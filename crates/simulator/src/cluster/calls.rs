@@ -8,12 +8,12 @@ use mergeledger_client::{ClientOptions, ClientStatistics, SubmitResult};
 use mergeledger_protocol::client::{Request, RequestFrame, Response};
 use mergeledger_protocol::config::AdminCommand;
 use mergeledger_protocol::encode;
-use mergeledger_types::{BlockNumber, Body, NodeId, Operation, Outcome, Role};
+use mergeledger_types::{BlockNumber, Body, NodeId, Operation, Outcome, Principal, Role};
 
 use super::{Cluster, DIRECT_CONNECTION};
 use crate::audit::audit_replicas;
 use crate::client::SimulatedClient;
-use crate::machine::{Input, Machine};
+use crate::machine::{Input, Machine, create_principal};
 use crate::{Call, CallRecord, Probe, RunReport};
 
 /// Longer than the timeout of any client.
@@ -98,6 +98,14 @@ impl Cluster {
 
     /// Sends each request straight to its node, bypassing the client library and the history.
     pub fn send_requests(&mut self, requests: Vec<(NodeId, Request)>) -> Vec<Option<Response>> {
+        self.send_requests_as(&create_principal(0), requests)
+    }
+
+    pub fn send_requests_as(
+        &mut self,
+        principal: &Principal,
+        requests: Vec<(NodeId, Request)>,
+    ) -> Vec<Option<Response>> {
         let ids = self.direct_request_count..self.direct_request_count + requests.len() as u64;
         self.direct_request_count = ids.end;
         for (id, (node, request)) in ids.clone().zip(requests) {
@@ -106,7 +114,11 @@ impl Cluster {
                 backlog_cost: 0,
                 lineage: None,
             });
-            let input = Input::Request { connection: DIRECT_CONNECTION, credential: 0, bytes };
+            let input = Input::Request {
+                connection: DIRECT_CONNECTION,
+                principal: principal.clone(),
+                bytes,
+            };
             if let Some(machine) = self.machines.get_mut(&node) {
                 machine.push_input(input, &mut self.environment);
             }

@@ -28,7 +28,7 @@ use crate::connections::{ConnectionEvent, Connections};
 use crate::divergence::alter_digests;
 use crate::environment::{Environment, Event};
 use crate::history::History;
-use crate::machine::{Input, Machine};
+use crate::machine::{Input, Machine, create_principal};
 use crate::monitor::{Monitor, describe_frame};
 use crate::network::Network;
 use crate::random::Random;
@@ -201,7 +201,8 @@ impl Cluster {
             }
             (ConnectionEvent::Request(_), _) if connection.is_broken => {}
             (ConnectionEvent::Request(bytes), Some(machine)) if machine.accepts_connections() => {
-                let input = Input::Request { connection: id, credential: client.credential, bytes };
+                let principal = create_principal(client.credential);
+                let input = Input::Request { connection: id, principal, bytes };
                 machine.push_input(input, environment);
             }
             (ConnectionEvent::Request(_), machine) => {

@@ -6,6 +6,7 @@ mod ledger;
 
 mod archive;
 mod archive_loss;
+mod authority;
 mod backlog;
 mod clients;
 mod contention;

@@ -7,12 +7,13 @@ use std::collections::BTreeMap;
 use anyhow::ensure;
 use mergeledger_archive::ArchiveUrl;
 use mergeledger_client::{AdminCommand, Client, ClusterConfig, NodeRecord};
+use mergeledger_protocol::client::REVOCATION_LEASE;
 use mergeledger_types::NodeId;
 use serde_json::json;
 
 use super::backup::get_statuses;
 use crate::deployment::{Deployment, DeploymentOption, NodeSpecification};
-use crate::exit::{CommandResult, ExitStatus};
+use crate::exit::{CommandResult, ExitStatus, run_admin_command};
 use crate::health::ClusterHealth;
 use crate::options::GlobalOptions;
 use crate::output::print_result;
@@ -60,9 +61,11 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
         Arguments::Add(arguments) => add_node(options, &client, arguments).await?,
         Arguments::Remove { id, no_wait } => {
             ensure_member(&client, id).await?;
-            client.administer(AdminCommand::RemoveNode(id)).await?;
+            run_admin_command(&client, AdminCommand::RemoveNode(id)).await?;
             if !no_wait {
                 wait::wait_for_removal(&client, id).await?;
+                // Until then, a node that is cut off may accept the removed node's certificate.
+                tokio::time::sleep(REVOCATION_LEASE).await;
             }
             let text = format!("node {id} {}", if no_wait { "is leaving" } else { "is removed" });
             print_result(options, &json!({"id": id, "removed": !no_wait}), text)?;
@@ -72,7 +75,7 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
             print_result(options, &json!({"pending_move_count": 0}), "no replica has to move")?;
         }
         Arguments::DeclareLost { id } => {
-            client.administer(AdminCommand::DeclareNodeLost(id)).await?;
+            run_admin_command(&client, AdminCommand::DeclareNodeLost(id)).await?;
             let text = format!("declared node {id} lost; never start it with its old data");
             print_result(options, &json!({"id": id, "lost": true}), text)?;
         }
@@ -101,7 +104,7 @@ async fn add_node(
     let record = create_record(&config, &deployment, &arguments);
     let (id, row, path) = (record.id, record.row, deployment.get_node_file_path(record.id));
     ensure!(!path.exists(), "node {id} already has the node file {}", path.display());
-    client.administer(AdminCommand::AddNode(record)).await?;
+    run_admin_command(client, AdminCommand::AddNode(record)).await?;
 
     let genesis = client.get_config().await?;
     ensure!(genesis.find_node(id).is_some(), "node {id} is not visible yet; repeat this command");

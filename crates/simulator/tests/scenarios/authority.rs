@@ -1,0 +1,147 @@
+//! Requests of revoked certificates, and delayed copies of commands, at a node that missed a change.
+
+use std::time::Duration;
+
+use mergeledger_protocol::client::{
+    BlockSelector, Query, REVOCATION_LEASE, Rejection, Request, Response,
+};
+use mergeledger_protocol::config::{AdminCommand, TokenRecord};
+use mergeledger_simulator::NodeAction;
+use mergeledger_types::{BlockNumber, NodeId, Principal, Role};
+
+use crate::ledger::{ACCOUNTS, Ledger, run_scenario};
+
+const STALE_NODE: NodeId = NodeId(1);
+const OTHER_NODE: NodeId = NodeId(2);
+const REVOKED: Option<Response> = Some(Response::Rejected(Rejection::Revoked));
+const UNAVAILABLE: Option<Response> = Some(Response::Rejected(Rejection::Unavailable));
+
+/// Returns once `certificate revoke` would.
+fn revoke_certificate(ledger: &mut Ledger) {
+    let command = AdminCommand::RevokeCertificate { name: "leaked".into() };
+    ledger.cluster.run_command(ledger.client, command);
+    ledger.cluster.run_for(REVOCATION_LEASE);
+}
+
+fn send_leaked_request(ledger: &mut Ledger, request: Request) -> Option<Response> {
+    let principal = Principal::Client { name: "leaked".into(), role: Role::Admin };
+    ledger.cluster.send_requests_as(&principal, vec![(STALE_NODE, request)]).remove(0)
+}
+
+fn send_request(ledger: &mut Ledger, node: NodeId, request: &Request) -> Option<Response> {
+    ledger.cluster.send_requests(vec![(node, request.clone())]).remove(0)
+}
+
+fn create_token_command(secret_byte: u8) -> AdminCommand {
+    let secret_hash = [secret_byte; 32];
+    AdminCommand::CreateToken(TokenRecord { name: "shop".into(), role: Role::Admin, secret_hash })
+}
+
+fn heal_faults(ledger: &mut Ledger) {
+    ledger.cluster.heal_faults();
+    ledger.cluster.wait_until_healthy();
+    ledger.cluster.run_for(Duration::from_secs(1));
+}
+
+#[test]
+fn command_of_a_revoked_certificate_has_no_effect_when_a_partition_ends() {
+    run_scenario(3, |ledger| {
+        ledger.isolate_node(STALE_NODE);
+        revoke_certificate(ledger);
+        send_leaked_request(ledger, Request::Administer(create_token_command(1)));
+        heal_faults(ledger);
+        assert_eq!(ledger.cluster.get_config().tokens, []);
+    });
+}
+
+#[test]
+fn partitioned_node_answers_no_read_of_a_revoked_certificate() {
+    run_scenario(3, |ledger| {
+        let shard = ledger.cluster.get_config().get_shard_count().get_account_shard(ACCOUNTS[0]);
+        let (block, query) =
+            (BlockSelector::AtLeast(BlockNumber(0)), Query::ReadAccounts(ACCOUNTS[..1].into()));
+        let request = Request::Query { shard, block, query };
+        let response = send_leaked_request(ledger, request.clone());
+        assert!(matches!(response, Some(Response::Answer { .. })), "{response:?}");
+        ledger.isolate_node(STALE_NODE);
+        revoke_certificate(ledger);
+        assert_eq!(send_leaked_request(ledger, request), UNAVAILABLE);
+    });
+}
+
+#[test]
+fn copy_of_a_command_has_no_effect_after_a_later_change_also_under_a_new_leader() {
+    let set_indexer = |address: &str| AdminCommand::SetIndexer { address: address.into() };
+    run_scenario(3, |ledger| {
+        ledger.cluster.run_command(ledger.client, create_token_command(1));
+        let base_version = ledger.cluster.get_config().version;
+        let requests = [
+            AdminCommand::RevokeToken { name: "shop".into() },
+            set_indexer("old:1"),
+            AdminCommand::DeclareNodeLost(STALE_NODE),
+        ]
+        .map(|command| Request::AdministerAt { command, base_version });
+        for request in &requests {
+            assert_eq!(send_request(ledger, OTHER_NODE, request), Some(Response::Administered));
+        }
+        ledger.cluster.run_command(ledger.client, create_token_command(2));
+        ledger.cluster.run_command(ledger.client, set_indexer("new:1"));
+        for restarted_node in [STALE_NODE, ledger.cluster.find_leader().unwrap()] {
+            ledger.cluster.apply_to_node(restarted_node, NodeAction::Kill);
+            ledger.cluster.run_for(Duration::from_secs(1));
+            ledger.cluster.apply_to_node(restarted_node, NodeAction::Start);
+            heal_faults(ledger);
+            for request in &requests {
+                let response = send_request(ledger, STALE_NODE, request);
+                assert_eq!(response, Some(Response::CommandOutdated), "{request:?}");
+            }
+        }
+        let config = ledger.cluster.get_config();
+        assert_eq!((config.tokens.len(), config.find_indexer_address()), (1, Some("new:1")));
+    });
+}
+
+/// Clients of protocol 3 send no version.
+#[test]
+fn resumed_node_drops_an_abandoned_command_without_a_version() {
+    run_scenario(3, |ledger| {
+        ledger.cluster.apply_to_node(STALE_NODE, NodeAction::Pause);
+        let request = Request::Administer(AdminCommand::RevokeToken { name: "shop".into() });
+        assert_eq!(send_request(ledger, STALE_NODE, &request), None);
+        ledger.cluster.run_command(ledger.client, create_token_command(2));
+        heal_faults(ledger);
+        assert_eq!(ledger.cluster.get_config().tokens.len(), 1);
+    });
+}
+
+#[test]
+fn node_does_not_call_the_certificate_of_an_unknown_node_revoked() {
+    run_scenario(3, |ledger| {
+        let requests = vec![(STALE_NODE, Request::GetCurrentBlock)];
+        let responses = ledger.cluster.send_requests_as(&Principal::Node(NodeId(9)), requests);
+        assert_eq!(responses, [UNAVAILABLE]);
+    });
+}
+
+fn request_config_from_starting_node(ledger: &mut Ledger, is_isolated: bool) {
+    ledger.cluster.apply_to_node(STALE_NODE, NodeAction::Kill);
+    revoke_certificate(ledger);
+    if is_isolated {
+        ledger.isolate_node(STALE_NODE);
+    }
+    ledger.cluster.apply_to_node(STALE_NODE, NodeAction::Start);
+    let response = send_leaked_request(ledger, Request::GetConfig);
+    assert!(response == REVOKED, "a revoked certificate got the configuration");
+}
+
+#[test]
+fn starting_node_learns_the_revocations_before_it_gives_its_configuration() {
+    run_scenario(3, |ledger| request_config_from_starting_node(ledger, false));
+}
+
+/// The node cannot distinguish this from the loss of the quorum, in which operators need its answer.
+#[test]
+#[should_panic(expected = "a revoked certificate got the configuration")]
+fn known_bug_isolated_node_gives_its_configuration_to_a_certificate_whose_revocation_it_missed() {
+    run_scenario(3, |ledger| request_config_from_starting_node(ledger, true));
+}
