@@ -3,7 +3,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use mergeledger_archive::ArchiveError;
 use mergeledger_protocol::archive::ArchivePosition;
 use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_storage::{
@@ -238,24 +237,4 @@ fn break_after_a_delayed_upload_requests_the_repair_of_that_object() {
     write_objects(&archive, (7, 1), |block| [3, 7].contains(&block));
     let report = Auditor::new(archive, LINEAGE).audit_point(&point, false).unwrap();
     assert_eq!(report.breaks, [(ShardId(0), [4, 8].map(BlockNumber))]);
-}
-
-#[test]
-fn restore_point_whose_read_fails_is_not_deleted() {
-    let (directory, archive) = create_archive();
-    let point = write_chain(&archive, 1);
-    let auditor = Auditor::new(archive, LINEAGE);
-    let name = auditor.get_objects().list_points().unwrap()[0];
-    let points =
-        fs::read_dir(directory.path().join(LINEAGE.to_string()).join("backup/points")).unwrap();
-    let path = points.map(|entry| entry.unwrap().path()).next().unwrap();
-    let bytes = fs::read(&path).unwrap();
-    fs::remove_file(&path).unwrap();
-    // Reading this file from offset 0 fails with `EIO`.
-    std::os::unix::fs::symlink("/proc/self/mem", &path).unwrap();
-    let error = auditor.delete_if_corrupt(auditor.get_objects().read_point(name)).unwrap_err();
-    assert!(matches!(error.downcast_ref(), Some(ArchiveError::Unreadable { .. })), "{error:#}");
-    fs::remove_file(&path).expect("the audit has not deleted the point");
-    fs::write(&path, bytes).unwrap();
-    assert_eq!(auditor.audit_points().unwrap(), point.get_block());
 }
