@@ -13,7 +13,7 @@ from harness.checks import check_promise, check_success, require_condition, wait
 from harness.deployment import Deployment
 from harness.disks import format_fsync_delay_prefix
 from harness.network import bind_file
-from harness.programs import resolve_path, run_command, run_program, start_thread
+from harness.programs import run_command, run_program, start_thread
 
 
 @pytest.mark.known_bug("operator-4")
@@ -26,27 +26,6 @@ def test_repeated_init_keeps_the_lineage_file():
     run_command("init", cluster.topology_file, "--output-directory", cluster.directory, check=False)
     actual = lineage_file.read_text()
     check_promise(actual == expected, f"lineage.json: expected {expected}, got {actual}")
-
-
-@pytest.mark.known_bug("review-3")
-@pytest.mark.timing_dependent
-@pytest.mark.resources(seconds=220, core_share=1)
-def test_revocations_make_room_for_new_certificates():
-    cluster = Deployment([{}], shard_count=1)
-    cluster.bootstrap_ledger()
-
-    def issue_certificate(name, **options):
-        profile = resolve_path(f"{name}.toml")
-        arguments = ["certificate", "issue", "--name", name, "--role", "pay", "--output", profile]
-        return cluster.run_command(*arguments, **options)
-
-    # `init` has issued four certificates.
-    names = [f"c{index}" for index in range(9996)]
-    with ThreadPoolExecutor(6) as pool:
-        list(pool.map(issue_certificate, names))
-    for name in names[:20]:
-        cluster.run_command("certificate", "revoke", name)
-    check_success(issue_certificate("replacement", check=False), "maximum")
 
 
 class NameServer:

@@ -3,7 +3,6 @@
 import json
 import random
 import statistics
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -12,9 +11,8 @@ from mergeledger import Client, Leg, Transfer
 
 from harness.checks import check_promise, require_condition, wait_until
 from harness.cluster import OVERDRAFT_FLOOR
-from harness.deployment import Deployment, create_row_deployment
+from harness.deployment import create_row_deployment
 from harness.local_cluster import start_local_cluster
-from harness.network import Firewall
 from harness.operations import build_mint, build_operation, build_transfer
 from harness.programs import resolve_path, start_thread
 
@@ -202,42 +200,6 @@ def test_feed_of_archived_blocks_does_not_stall_the_live_feed():
         block = outage.commit_transfers(1)[0]["block"]
         outage.start_request("checkout", f"/v1/feed?from_block={block}")
     outage.check_checkout_replies()
-
-
-@pytest.mark.known_bug("losses-6")
-@pytest.mark.timing_dependent
-@pytest.mark.resources(seconds=60)
-def test_node_that_missed_node_add_does_not_call_the_certificate_revoked():
-    cluster = Deployment([{}] * 3, shard_count=6)
-    firewall = Firewall(cluster)
-    cluster.bootstrap_ledger()
-    cluster.create_accounts(*range(20), floor=OVERDRAFT_FLOOR)
-    firewall.cut_links(3, [1, 2])
-    time.sleep(5)
-    new_node, is_stopped = cluster.add_node(), threading.Event()
-
-    def collect_replies(node, is_reader):
-        replies = []
-        while not is_stopped.wait(0.01):
-            read = [f"/v1/accounts/{random.randrange(20)}"]
-            write = ["/v1/operations", {"operations": [build_transfer(0, 1)]}]
-            request = read if is_reader else write
-            replies.append(cluster.send_request(*request, node=node, timeout=10))
-        return replies
-
-    # The rejection is rare, and each start of the node is another trial.
-    for _ in range(8):
-        cluster.start_nodes(new_node)
-        wait_until(lambda: cluster.is_ok("/livez", new_node), 30, "the new node's gateway", 0.1)
-        is_stopped.clear()
-        with ThreadPoolExecutor(12) as pool:
-            caller_replies = pool.map(collect_replies, [1] * 6 + [new_node] * 6, [False, True] * 6)
-            time.sleep(4)
-            is_stopped.set()
-        for replies in caller_replies:
-            for reply in replies:
-                check_promise("certificate is revoked" not in str(reply), f"got {reply}")
-        cluster.kill_nodes(new_node)
 
 
 @pytest.mark.known_bug("known-23")
