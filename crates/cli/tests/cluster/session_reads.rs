@@ -17,6 +17,10 @@ async fn default_read_is_not_older_than_the_block_of_any_call() {
     let index = IndexClient::new(reader.clone(), TIMEOUT);
     let (accounts, period) = (Vec::from_iter((0..20).map(AccountId)), Period::default());
     let page = PageRequest { order: Order::NewestFirst, cursor: None, limit: 1 };
+    // Neither call returns a block, so the first default read must still be current.
+    reader.get_current_config().await.unwrap();
+    reader.get_lineage().await.unwrap();
+    assert_eq!(reader.get_newest_block(), None);
     for call_index in 0..4 {
         reader.read_accounts(&accounts, Consistency::Current).await.unwrap();
         writer.submit(Operation { id: PaymentId(call_index), body: Body::Cancel }).await;
