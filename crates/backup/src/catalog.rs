@@ -45,13 +45,23 @@ pub(crate) fn list_gaps(point: &RestorePoint, points: &[RestorePoint]) -> Vec<Ra
     gaps
 }
 
-/// Returns the last block of the ledger of `point`, or of a successor, among `points`, which ascend.
+/// Returns the last block that `points` have of the ledger of `point`. A successor can have a later one.
 pub(crate) fn find_last_backup_block(point: &RestorePoint, points: &[RestorePoint]) -> BlockNumber {
-    let (mut lineages, mut block) = (vec![point.lineage], point.get_block());
+    let origins = points.iter().filter_map(|other| other.origin);
+    let origins = origins.filter(|origin| origin.lineage == point.lineage);
+    origins.map(|origin| origin.restored_block).fold(point.get_block(), BlockNumber::max)
+}
+
+/// Returns the last block of a successor of the ledger of `point` among `points`, which ascend.
+pub(crate) fn find_last_successor_block(
+    point: &RestorePoint,
+    points: &[RestorePoint],
+) -> Option<BlockNumber> {
+    let (mut lineages, mut block) = (vec![point.lineage], None);
     for other in points {
         if other.origin.is_some_and(|origin| lineages.contains(&origin.lineage)) {
             lineages.push(other.lineage);
-            block = block.max(other.get_block());
+            block = Some(other.get_block());
         }
     }
     block

@@ -22,8 +22,8 @@ pub use objects::{PointName, RestorePoint};
 pub use offline::back_up_directories;
 pub use plan::{RestoreTarget, find_restore_point, list_declared_losses, plan_restore};
 pub use replay::{
-    LedgerModel, ReplayPlan, ReplayPlanner, ReplayScope, ReplayStep, Suspension, SuspensionPhase,
-    UpdateOrder, list_named_accounts,
+    LedgerModel, ReplayPlan, ReplayPlanner, ReplayScope, ReplayStep, RowHistory, Suspension,
+    SuspensionPhase, UpdateOrder, list_named_accounts,
 };
 pub use restore::{check_supply, restore_shards};
 pub use uploader::Uploader;

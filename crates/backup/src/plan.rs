@@ -13,7 +13,9 @@ use mergeledger_types::{BlockNumber, Lineage, ShardId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::catalog::{find_last_backup_block, list_backups, list_gaps, select_point};
+use crate::catalog::{
+    find_last_backup_block, find_last_successor_block, list_backups, list_gaps, select_point,
+};
 use crate::history::ShardHistory;
 use crate::objects::{BackupObjects, RestorePoint};
 use crate::parallel::{REQUEST_THREAD_COUNT, map_in_parallel};
@@ -137,6 +139,7 @@ pub fn plan_restore(
         shard_count: point.get_shard_count(),
         earlier_gaps,
         last_backup_block: find_last_backup_block(point, points),
+        last_successor_block: find_last_successor_block(point, points),
         replay_start_block: point.replay_start_block,
         // The other half of the margin is for the clocks.
         min_skipped_block_count: convert_to_block_count(point, CLOCK_MARGIN / 2),

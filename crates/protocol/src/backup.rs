@@ -41,10 +41,13 @@ pub struct OriginDetails {
     pub shard_count: ShardCount,
     /// The blocks before the restored one that earlier restores have skipped.
     pub earlier_gaps: Vec<Range<BlockNumber>>,
-    /// The last block that the archive had of the origin and its successors. The restore has
-    /// discarded the blocks from the restored one to this one. 0.3.0 recorded no further field.
+    /// The last block that the archive had of the origin. The restore has discarded the blocks from
+    /// the restored one to this one. 0.3.0 recorded no further field.
     #[serde(default)]
     pub last_backup_block: BlockNumber,
+    /// The last block that the archive had of the origin's successors, whose blocks are discarded too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_successor_block: Option<BlockNumber>,
     /// The origin's [`crate::config::ClusterConfig::find_replay_start_block`].
     #[serde(default)]
     pub replay_start_block: Option<BlockNumber>,

@@ -18,7 +18,7 @@ use mergeledger_types::{
 
 pub use self::model::{LedgerModel, list_named_accounts};
 use self::model::{Side, Usage, compute_deltas, compute_headroom};
-pub use self::scope::ReplayScope;
+pub use self::scope::{ReplayScope, RowHistory};
 use self::suspension::SuspensionKind;
 pub use self::suspension::{Suspension, SuspensionPhase};
 pub use self::update_order::UpdateOrder;

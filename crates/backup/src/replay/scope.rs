@@ -7,15 +7,65 @@ use std::collections::BTreeSet;
 
 use anyhow::{bail, ensure};
 use mergeledger_protocol::backup::{Origin, OriginDetails};
-use mergeledger_types::{BlockNumber, StoredOperation};
+use mergeledger_types::{BlockNumber, PaymentId, StoredOperation};
 
-use super::UpdateOrder;
+use super::{Suspension, SuspensionPhase, UpdateOrder};
 use crate::plan::BASE_BLOCK_MULTIPLE;
 
 pub struct ReplayScope {
     pub origin: Origin,
     /// `None` if no node that took part in the restore has answered.
     pub details: Option<OriginDetails>,
+}
+
+/// What the files show of the ledgers before this one.
+#[derive(Default)]
+pub struct RowHistory {
+    /// Of the last row of each ID that another ledger than this one has decided.
+    pub blocks: BTreeSet<BlockNumber>,
+    /// The ID and the block of each earlier row.
+    pub earlier_rows: Vec<(PaymentId, BlockNumber)>,
+    /// A result of [`Suspension::list_saved`], which includes the rows before `--from-block`.
+    pub suspensions: BTreeSet<Suspension>,
+}
+
+/// A pending row that reproduces a row of `earlier_block`, or suspends limits for one.
+struct ReplayedRow {
+    id: PaymentId,
+    block: BlockNumber,
+    earlier_block: BlockNumber,
+}
+
+impl RowHistory {
+    fn list_replayed_rows(&self, pending: &[StoredOperation]) -> Vec<ReplayedRow> {
+        let phases = [SuspensionPhase::Record, SuspensionPhase::Start, SuspensionPhase::End];
+        let updates = self
+            .suspensions
+            .iter()
+            .flat_map(|it| phases.map(|phase| (it.derive_id(phase), it.block)));
+        let create_row = |(id, earlier_block)| {
+            Some(ReplayedRow { id, block: find_block(pending, id)?, earlier_block })
+        };
+        self.earlier_rows.iter().copied().chain(updates).filter_map(create_row).collect()
+    }
+
+    /// Returns the first block in which `pending` suspends limits that it does not set again.
+    fn find_open_suspension_block(&self, pending: &[StoredOperation]) -> Option<BlockNumber> {
+        let find_phase = |it: &Suspension, phase| find_block(pending, it.derive_id(phase));
+        let open =
+            self.suspensions.iter().filter(|it| find_phase(it, SuspensionPhase::End).is_none());
+        open.filter_map(|it| find_phase(it, SuspensionPhase::Start)).min()
+    }
+}
+
+fn find_block(pending: &[StoredOperation], id: PaymentId) -> Option<BlockNumber> {
+    let index = pending.binary_search_by_key(&id, |stored| stored.operation.id).ok()?;
+    Some(pending[index].outcome.get_block())
+}
+
+/// Returns the last block before `block` that can be the base block of a restore.
+fn compute_previous_base(block: BlockNumber) -> BlockNumber {
+    BlockNumber(block.0.saturating_sub(1) / BASE_BLOCK_MULTIPLE * BASE_BLOCK_MULTIPLE)
 }
 
 impl ReplayScope {
@@ -36,12 +86,12 @@ impl ReplayScope {
             && losses.any(|it| (it.first_block..=it.last_block).contains(&block))
     }
 
-    /// Fails if the lost ledger may never have had one of `pending`, whose IDs are unused.
-    /// `blocks` are those of all rows that another ledger than this one has decided.
+    /// Fails unless `pending`, whose IDs are unused and ascend, are the lost rows of one ledger in
+    /// their order. With `includes_discarded`, rows that this ledger never had may precede them.
     pub fn check_rows(
         &self,
         pending: &[StoredOperation],
-        blocks: &BTreeSet<BlockNumber>,
+        history: &RowHistory,
         includes_discarded: bool,
     ) -> anyhow::Result<()> {
         let Origin { restored_block, base_block, .. } = self.origin;
@@ -57,31 +107,96 @@ impl ReplayScope {
                 operation.id
             );
         }
-        let last_backup_block = (self.details.as_ref())
-            .map_or(restored_block, |details| details.last_backup_block.max(restored_block));
-        let first_lost_block = self.iter_ledger_starts(last_backup_block, blocks).last();
-        let first_lost_block = first_lost_block.unwrap_or(last_backup_block + 1);
-        let pending_blocks = pending.iter().map(|stored| stored.outcome.get_block());
-        let discarded = Vec::from_iter(pending_blocks.filter(|&block| block < first_lost_block));
-        if let Some((first, last)) = discarded.iter().min().zip(discarded.iter().max())
-            && !includes_discarded
-        {
-            let cause = match *first {
-                block if block <= restored_block => "an earlier restore has skipped",
-                block if block <= last_backup_block => "the backup had, and this restore discarded",
-                _ => "precede the rows of another restored ledger, which did not replay them",
-            };
-            bail!(
-                "the ledger lacks {} saved operation(s) of blocks {first} to {last}, which {cause}. \
-                 To apply only later rows, pass --from-block {first_lost_block} or a later block. \
-                 Only if these must apply too, pass --include-discarded",
-                discarded.len()
+        let replayed_rows = history.list_replayed_rows(pending);
+        for &ReplayedRow { id, block, earlier_block } in &replayed_rows {
+            ensure!(
+                earlier_block <= compute_previous_base(block),
+                "operation {id} of block {block} repeats a row of block {earlier_block}, so the files \
+                 have two restored ledgers that used the same block numbers; pass the rows of at \
+                 most one of these ledgers"
             );
         }
-        Ok(())
+        let details = self.details.as_ref();
+        let last_backup_block =
+            details.map_or(restored_block, |details| details.last_backup_block.max(restored_block));
+        let last_successor_block =
+            details.and_then(|it| it.last_successor_block).unwrap_or_default();
+        let starts = Vec::from_iter(self.iter_ledger_starts(last_backup_block, &history.blocks));
+        let first_lost_block = starts
+            .last()
+            .map_or(last_backup_block + 1, |&start| start.max(last_successor_block + 1));
+        let iter_pending_blocks = || pending.iter().map(|stored| stored.outcome.get_block());
+        let mut discarded =
+            Vec::from_iter(iter_pending_blocks().filter(|&block| block < first_lost_block));
+        discarded.sort_unstable();
+
+        // A plan would apply such a row after a discarded one that has followed it.
+        let is_reordered = |row: &&ReplayedRow| {
+            let index = discarded.partition_point(|&block| block < row.earlier_block);
+            discarded.get(index).is_some_and(|&block| block <= compute_previous_base(row.block))
+        };
+        let reordered_block = replayed_rows.iter().filter(is_reordered).map(|row| row.block).min();
+        let open_block = history.find_open_suspension_block(pending);
+        let incomplete_block = reordered_block.or(open_block);
+        if incomplete_block.is_none() && (includes_discarded || discarded.is_empty()) {
+            return Ok(());
+        }
+
+        let mut message = if let Some((&first, last)) = discarded.first().zip(discarded.last()) {
+            let is_successor_block = starts
+                .first()
+                .is_some_and(|&start| (start..=last_successor_block).contains(&first));
+            let cause = if first <= restored_block {
+                "an earlier restore has skipped"
+            } else if first <= last_backup_block || is_successor_block {
+                "the backup had, and this restore discarded"
+            } else {
+                "precede the rows of another restored ledger, which did not replay them"
+            };
+            let count = discarded.len();
+            format!(
+                "the ledger lacks {count} saved operation(s) of blocks {first} to {last}, which {cause}"
+            )
+        } else {
+            "the files end during the replay of another restored ledger, while limits are suspended"
+                .to_owned()
+        };
+        let has_lost_rows_before = |start: &BlockNumber| {
+            let mut blocks =
+                iter_pending_blocks().chain(replayed_rows.iter().map(|it| it.earlier_block));
+            blocks.any(|block| last_backup_block < block && block < *start)
+        };
+        let later_ledger_block =
+            incomplete_block.or(starts.last().copied().filter(has_lost_rows_before));
+        if let Some(base) = later_ledger_block.map(compute_previous_base) {
+            let replayed_ids = BTreeSet::from_iter(replayed_rows.iter().map(|row| row.id));
+            let later_rows = pending.iter().filter(|stored| stored.outcome.get_block() > base);
+            let new_count =
+                later_rows.filter(|it| !replayed_ids.contains(&it.operation.id)).count();
+            ensure!(
+                new_count > 0,
+                "{message}. The rows after block {base} only replay earlier ones, so pass --to-block {base}"
+            );
+            message += &format!(
+                ". To reproduce the ledger that ended before block {base}, and lose the {new_count} \
+                 operation(s) that only later rows have, pass --to-block {base}"
+            );
+        }
+        if open_block.is_none() && history.blocks.last() >= Some(&first_lost_block) {
+            message += &format!(
+                ". To apply only later rows, and lose those of the earlier blocks, pass --from-block \
+                 {first_lost_block} or a later block"
+            );
+        } else if later_ledger_block.is_none() {
+            message += ". The files have no later row. If none of these may apply, pass --skip instead of the files";
+        }
+        if incomplete_block.is_none() {
+            message += ". To apply all rows, pass --include-discarded";
+        }
+        bail!(message)
     }
 
-    /// `blocks` is as for [`Self::check_rows`].
+    /// `blocks` is [`RowHistory::blocks`].
     pub fn find_update_order(&self, blocks: &BTreeSet<BlockNumber>) -> UpdateOrder {
         let restored_block = self.origin.restored_block;
         let end_block = self.iter_ledger_starts(restored_block, blocks).next();
@@ -101,9 +216,8 @@ impl ReplayScope {
     ) -> impl Iterator<Item = BlockNumber> {
         let min_count = self.details.as_ref().map_or(0, |details| details.min_skipped_block_count);
         blocks.range(previous + 1..).copied().filter(move |&block| {
-            let base_block = (block.0 - 1) / BASE_BLOCK_MULTIPLE * BASE_BLOCK_MULTIPLE;
             let previous = std::mem::replace(&mut previous, block);
-            previous.0 + min_count < base_block
+            previous + min_count < compute_previous_base(block)
         })
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! The three updates have derived IDs, so a later run can end an interrupted suspension.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 
 use mergeledger_protocol::encode;
 use mergeledger_types::{
@@ -27,6 +27,8 @@ pub(super) enum SuspensionKind {
     /// Sets the debit cap to 0, so that the ledger stores a settlement and its key with a refusal.
     Debits,
 }
+
+const SUSPENSION_KINDS: [SuspensionKind; 2] = [SuspensionKind::Range, SuspensionKind::Debits];
 
 impl SuspensionKind {
     pub fn is_in_effect(self, limits: Limits) -> bool {
@@ -68,12 +70,36 @@ impl Suspension {
             let (block, ids) =
                 (stored.outcome.get_block(), list_named_accounts(&stored.operation.body));
             for account in ids.iter().filter_map(|id| model.accounts.get(id)) {
-                let kinds = [SuspensionKind::Range, SuspensionKind::Debits].into_iter();
+                let kinds = SUSPENSION_KINDS.into_iter();
                 let kinds = kinds.filter(|kind| kind.is_in_effect(account.limits));
                 candidates.extend(kinds.map(|kind| Self { block, account: account.id, kind }));
             }
         }
         candidates
+    }
+
+    /// Returns those whose record is among `saved`, because a consumer has saved a replay's updates.
+    pub fn list_saved<'a>(
+        saved: impl Iterator<Item = &'a StoredOperation> + Clone,
+    ) -> BTreeSet<Self> {
+        let (ids, accounts): (HashSet<_>, HashSet<_>) = (saved.clone())
+            .filter_map(|stored| match stored.operation.body {
+                Body::UpdateAccount { account, .. } => Some((stored.operation.id, account)),
+                _ => None,
+            })
+            .unzip();
+        let mut suspensions = BTreeSet::new();
+        for StoredOperation { operation, outcome } in saved {
+            let block = outcome.get_block();
+            for account in list_named_accounts(&operation.body) {
+                let kinds = SUSPENSION_KINDS.into_iter().filter(|_| accounts.contains(&account));
+                let candidates = kinds.map(|kind| Self { block, account, kind });
+                suspensions.extend(
+                    candidates.filter(|it| ids.contains(&it.derive_id(SuspensionPhase::Record))),
+                );
+            }
+        }
+        suspensions
     }
 
     pub fn derive_id(self, phase: SuspensionPhase) -> PaymentId {

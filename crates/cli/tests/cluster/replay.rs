@@ -220,6 +220,31 @@ fn interrupted_suspension_is_ended_by_the_next_run() {
 }
 
 #[test]
+fn saved_suspension_without_its_end_is_not_replayed() {
+    let (origin, copy) =
+        create_origin_and_copy(SMALL_CLUSTER, "--nodes 1 --shards 1 --block-interval 1s");
+    let rows = CSV_HEADER.to_owned() + &create_deadlocking_rows().concat();
+    copy.write_file("rows.csv", &rows);
+    kill_replay_during_suspension(&copy);
+    let (third, _) =
+        restore_cluster(&format!("{}/copy", origin.get_directory().display()), SMALL_CLUSTER);
+    third.write_file("rows.csv", rows);
+    save_export(&copy, &third, "feed.jsonl", "--format jsonl");
+    for arguments in ["", "--include-discarded", "--from-block 1000001"] {
+        let command = format!("backup replay rows.csv feed.jsonl --to-block 2000000 {arguments}");
+        let text = third.run_text(&command, 1);
+        assert!(
+            text.contains("pass --to-block 1000000") && !text.contains("--from-block"),
+            "{text}"
+        );
+    }
+    third.run_text("backup replay rows.csv feed.jsonl --to-block 1000000 --from-block 1000001", 1);
+    third.run_json("backup replay rows.csv feed.jsonl --to-block 1000000");
+    let accounts = LedgerContent::read(&third).accounts;
+    assert!(accounts.values().all(|account| account.limits == Limits::default()));
+}
+
+#[test]
 #[should_panic(expected = "the restored account has no floor")]
 fn known_bug_backup_during_a_replay_keeps_suspended_limits() {
     let arguments = "--nodes 1 --shards 1 --block-interval 1s --archive archive";

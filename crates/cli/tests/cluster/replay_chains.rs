@@ -20,11 +20,12 @@ fn restore_with_feed(cluster: &TestCluster, arguments: &str, feed: &str) -> Test
 }
 
 #[track_caller]
-fn assert_replay_fails(cluster: &TestCluster, arguments: &str, expected: &str) {
+fn assert_replay_fails(cluster: &TestCluster, arguments: &str, expected: &str) -> String {
     let content = LedgerContent::read(cluster);
     let text = cluster.run_text(&format!("backup replay feed.jsonl {arguments}"), 1);
     assert!(text.contains(expected), "{text}");
     LedgerContent::read(cluster).assert_equal(&content);
+    text
 }
 
 #[test]
@@ -38,7 +39,7 @@ fn operation_that_a_restore_discarded_is_not_replayed() {
     let mut feed = export_feed(&first);
 
     let second = restore_with_feed(&first, &format!("{arguments} --to-block {block}"), &feed);
-    assert_replay_fails(&second, "", "this restore discarded");
+    assert!(!assert_replay_fails(&second, "", "this restore discarded").contains("--from-block"));
     let report = second.run_json("backup replay feed.jsonl --include-discarded --dry-run");
     assert_eq!(report["committed"], 1);
     create_backup(&second);
@@ -72,6 +73,63 @@ fn feed_of_a_restored_ledger_without_a_restore_point_is_replayed() {
     assert_eq!(third.export_balances(), second.export_balances());
     third.write_file("feed.jsonl", feed + &export_feed(&third));
     assert_eq!(third.run_json("backup replay feed.jsonl")["committed"], 0);
+}
+
+#[test]
+fn rows_of_an_incomplete_replay_do_not_reorder_the_lost_rows() {
+    let (first, second) = create_origin_and_copy(SMALL_CLUSTER, SMALL_CLUSTER);
+    let create_update = |is_frozen| Body::UpdateAccount {
+        account: AccountId(2),
+        patch: LimitsPatch { debits_frozen: Some(is_frozen), ..LimitsPatch::default() },
+    };
+    submit_bodies(&first, [create_update(false)]);
+    second.write_file("feed.jsonl", export_feed(&first));
+    second.run_json("backup replay feed.jsonl");
+    submit_bodies(&first, [create_update(true)]);
+    let feed = export_feed(&first) + &export_feed(&second);
+
+    let archive = format!("{}/copy", first.get_directory().display());
+    let (third, _) = restore_cluster(&archive, SMALL_CLUSTER);
+    third.write_file("feed.jsonl", &feed);
+    for arguments in ["--include-discarded", ""] {
+        let text = assert_replay_fails(&third, arguments, "so pass --to-block 1000000");
+        assert!(!text.contains("--from-block") && !text.contains("--include-discarded"), "{text}");
+    }
+    // A further restore of the same backup has replayed the first update in another block.
+    let row = export_feed(&second).lines().last().unwrap().to_owned();
+    let mut row: serde_json::Value = serde_json::from_str(&row).unwrap();
+    row["block"] = "1900000".into();
+    third.write_file("feed.jsonl", format!("{feed}{row}\n"));
+    assert_replay_fails(&third, "", "used the same block numbers");
+
+    third.run_json("backup replay feed.jsonl --to-block 1000000");
+    assert_eq!(LedgerContent::read(&third).accounts, LedgerContent::read(&first).accounts);
+}
+
+#[test]
+fn restore_point_of_an_abandoned_restore_discards_no_lost_row() {
+    let first = TestCluster::start(&format!("{SMALL_CLUSTER} --archive archive"));
+    first.import_accounts([(1, 100), (2, 0)]);
+    let lineage = first.run_json("backup create")["lineage"].as_str().unwrap().to_owned();
+    first.run_json("local stop --directory .");
+    let archive = get_archive_path(&first);
+    let (second, block) =
+        restore_cluster(&archive, &format!("{SMALL_CLUSTER} --archive {archive}"));
+    let payment = second.run_json("pay --from 1 --to 2 --amount 30 --asset 1");
+    create_backup(&second);
+    let discarded_row = export_feed(&second).lines().last().unwrap().to_owned();
+    let mut lost_row: serde_json::Value = serde_json::from_str(&discarded_row).unwrap();
+    assert_eq!(lost_row["id"], payment["id"]);
+    lost_row["block"] = (block + 1).to_string().into();
+    lost_row["id"] = mergeledger_client::generate_payment_id().to_string().into();
+
+    let (third, _) = restore_cluster(&archive, &format!("{SMALL_CLUSTER} --lineage {lineage}"));
+    third.write_file("feed.jsonl", &discarded_row);
+    assert_replay_fails(&third, "", "this restore discarded");
+    third.write_file("feed.jsonl", format!("{lost_row}\n{discarded_row}"));
+    assert!(!assert_replay_fails(&third, "", "--to-block 1000000").contains("--from-block"));
+    third.write_file("feed.jsonl", lost_row.to_string());
+    assert_eq!(third.run_json("backup replay feed.jsonl")["committed"], 1);
 }
 
 #[test]

@@ -83,6 +83,12 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
             "a replay needs the role admin, got {role}"
         );
     }
+    if let Some((first, last)) = arguments.from_block.zip(arguments.to_block) {
+        ensure!(
+            first <= last,
+            "--from-block {first} is after --to-block {last}, so no row would apply"
+        );
+    }
     let holder = Some(rand::random());
     let client_options =
         ClientOptions { replay_lock_holder: holder, ..options.create_client_options() };
@@ -151,7 +157,7 @@ async fn create_plan(
     arguments: &Arguments,
     expected_input_hash: Option<u64>,
 ) -> anyhow::Result<Replay> {
-    let rows = block_in_place(|| read_distinct_rows(arguments))?;
+    let (rows, saved_suspensions) = block_in_place(|| read_distinct_rows(arguments))?;
     let config = client.get_current_config().await?;
     let origin = config.origin.context("this ledger was not restored from a backup")?;
     let details = get_statuses(client).await.into_iter().find_map(|status| status.origin_details);
@@ -177,10 +183,11 @@ async fn create_plan(
         model.accounts.extend(accounts.into_iter().flatten().map(|account| (account.id, account)));
     }
     let candidates = Suspension::list_candidates(iter_lost(), &model);
-    let Comparison { pending, stored_count: already_stored, stored_updates, blocks } =
+    let Comparison { pending, stored_count: already_stored, stored_updates, mut history } =
         compare_rows(client, rows, &scope).await?;
-    scope.check_rows(&pending, &blocks, arguments.include_discarded)?;
-    let update_order = scope.find_update_order(&blocks);
+    history.suspensions = saved_suspensions;
+    scope.check_rows(&pending, &history, arguments.include_discarded)?;
+    let update_order = scope.find_update_order(&history.blocks);
     let stored_updates = stored_updates.iter().map(|(stored, block)| (stored, Some(*block)));
     update_order
         .check_updates(pending.iter().map(|stored| (stored, None)).chain(stored_updates))?;

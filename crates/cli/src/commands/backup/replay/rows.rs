@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, bail, ensure};
-use mergeledger_backup::ReplayScope;
+use mergeledger_backup::{ReplayScope, RowHistory, Suspension};
 use mergeledger_bulk::saved_outcomes::{Omission, SavedOutcome, read_saved_outcomes};
 use mergeledger_client::{Client, Consistency};
 use mergeledger_types::{BlockNumber, Body, StoredOperation};
@@ -19,12 +19,14 @@ pub struct Comparison {
     pub stored_count: usize,
     /// The lost updates that the ledger has decided again, each with its new block.
     pub stored_updates: Vec<(StoredOperation, BlockNumber)>,
-    /// Of the rows that other ledgers have decided.
-    pub blocks: BTreeSet<BlockNumber>,
+    pub history: RowHistory,
 }
 
 /// Returns one row per ID and block, in that order. An ID has a block in each ledger that decided it.
-pub fn read_distinct_rows(arguments: &Arguments) -> anyhow::Result<Vec<SavedOutcome>> {
+/// Also returns the suspensions of earlier replays that the files show.
+pub fn read_distinct_rows(
+    arguments: &Arguments,
+) -> anyhow::Result<(Vec<SavedOutcome>, BTreeSet<Suspension>)> {
     let mut saved = Vec::new();
     for path in &arguments.files {
         saved.extend(
@@ -32,6 +34,7 @@ pub fn read_distinct_rows(arguments: &Arguments) -> anyhow::Result<Vec<SavedOutc
                 .with_context(|| path.display().to_string())?,
         );
     }
+    let suspensions = Suspension::list_saved(saved.iter().map(|row| &row.stored));
     if let Some(first_block) = arguments.from_block {
         saved.retain(|saved| saved.stored.outcome.get_block() >= first_block);
     }
@@ -56,7 +59,7 @@ pub fn read_distinct_rows(arguments: &Arguments) -> anyhow::Result<Vec<SavedOutc
         );
     }
     saved.dedup_by_key(|row| get_key(row));
-    Ok(saved)
+    Ok((saved, suspensions))
 }
 
 /// Identifies the lost payments, whose blocks and accounts locate every suspension. The rows that a
@@ -96,7 +99,11 @@ pub async fn compare_rows(
             };
             // The last ledger that decided the ID before this one is the lost one.
             let id_rows = std::iter::from_fn(|| rows.next_if(|row| row.stored.operation.id == id));
-            if let Some(row) = id_rows.filter(|row| !is_own_row(row)).last() {
+            let replace_row = |earlier: SavedOutcome, row| {
+                comparison.history.earlier_rows.push((id, earlier.stored.outcome.get_block()));
+                row
+            };
+            if let Some(row) = id_rows.filter(|row| !is_own_row(row)).reduce(replace_row) {
                 comparison.add_row(row, found, scope)?;
             }
         }
@@ -114,7 +121,7 @@ impl Comparison {
     ) -> anyhow::Result<()> {
         let (id, outcome) = (row.stored.operation.id, row.stored.outcome);
         let block = outcome.get_block();
-        self.blocks.insert(block);
+        self.history.blocks.insert(block);
         match (found, row.omission) {
             (None, None) => self.pending.push(row.stored),
             (None, Some(omission)) => {
