@@ -40,6 +40,9 @@ impl Replica {
                 ReplicaMessage::BlocksUnavailable { first_block, checkpoint_block },
                 Phase::Open(open),
             ) => {
+                // Only another sibling's snapshot can then continue this replica's history.
+                let is_usable = !self.differing_histories.contains_key(&from);
+                let checkpoint_block = if is_usable { checkpoint_block } else { BlockNumber(0) };
                 open.catch_up.handle_blocks_unavailable(
                     from,
                     first_block,

@@ -130,6 +130,8 @@ impl Replica {
             std::mem::take(&mut self.pings.has_slow_write) || !context.feed.can_follow();
         let work = PendingWork {
             execution_block: (is_lag_visible && self.can_vote()).then(|| self.get_finished_block()),
+            caught_up_block: (self.can_vote() && self.can_check_ids(context))
+                .then(|| self.get_finished_block()),
             request_block: self.find_oldest_request_block(),
             id_check_block: self.streams.intake.find_running_check_block(),
             own_ping_block: self
@@ -257,7 +259,6 @@ impl Replica {
                     context,
                 );
                 if let Some(source) = source.filter(|_| *free_transfer_count > 0)
-                    && !self.differing_histories.contains_key(&source)
                     && open.digests.permit_snapshot(open.execution.get_next_block(), context)
                 {
                     *free_transfer_count -= 1;
@@ -378,7 +379,11 @@ impl Replica {
         if !self.can_accept_batches(context) {
             return LagState::Lagging;
         }
-        self.service.get_lag_state(self.find_oldest_request_block(), context)
+        self.service.get_lag_state(
+            self.find_oldest_request_block(),
+            self.get_finished_block(),
+            context,
+        )
     }
 
     /// The conditions of serving that concern this replica's own data, and not its links.

@@ -30,6 +30,8 @@ pub(super) struct PendingWork {
     pub own_ping_block: Option<BlockNumber>,
     /// The finished block, if a lag of the execution would delay this replica's callers.
     pub execution_block: Option<BlockNumber>,
+    /// The finished block, once the replica votes and can check IDs.
+    pub caught_up_block: Option<BlockNumber>,
 }
 
 /// `request_block` was the last cut when the replica sent its oldest entry or ping
@@ -38,11 +40,18 @@ pub(super) struct PendingWork {
 pub(super) struct ServiceMonitor {
     /// The last two advances of the watermark that found a request late, oldest first.
     late_times: [Option<MonotonicTime>; 2],
+    /// The last feed update before the replica had caught up, until it has reached the watermark.
+    catch_up_time: Option<MonotonicTime>,
     watermark: BlockNumber,
 }
 
 impl ServiceMonitor {
-    pub fn get_lag_state(&self, request_block: Option<BlockNumber>, context: &Context) -> LagState {
+    pub fn get_lag_state(
+        &self,
+        request_block: Option<BlockNumber>,
+        finished_block: BlockNumber,
+        context: &Context,
+    ) -> LagState {
         let can_certify =
             !is_overdue(request_block, context.feed.timing.certification_timeout, context);
         if !(can_write(context) && can_report(context) && can_certify) {
@@ -50,6 +59,10 @@ impl ServiceMonitor {
         } else if is_recent(self.late_times[0], context) {
             // A majority that needs a slow disk answers some requests in time. The node still
             // accepts batches, because its siblings may have the same fault.
+            LagState::Recovering
+        } else if is_recent(self.catch_up_time, context) && finished_block < context.feed.watermark
+        {
+            // It has had no request yet that would show whether it is slow.
             LagState::Recovering
         } else {
             LagState::Current
@@ -60,6 +73,11 @@ impl ServiceMonitor {
         let is_late = |block| is_overdue(block, context.feed.timing.max_serving_lag, context);
         let has_advanced =
             std::mem::replace(&mut self.watermark, context.feed.watermark) < self.watermark;
+        match work.caught_up_block {
+            None => self.catch_up_time = Some(context.now),
+            Some(block) if block >= context.feed.watermark => self.catch_up_time = None,
+            Some(_) => {}
+        }
         // An idle writer has no clients that a false report could move.
         if is_late(work.own_ping_block)
             || is_overdue(work.request_block, context.feed.timing.certification_timeout, context)
