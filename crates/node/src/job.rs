@@ -1,11 +1,14 @@
 //! Blocking work that the node hands to its driver.
 
-use mergeledger_types::ShardId;
+use mergeledger_types::{AssetId, ShardId};
 
 use crate::archive::ArchiveEvent;
 use crate::lane::{Lane, ShardWork};
 use crate::log::LogWriteResult;
 use crate::replica::ReplicaEvent;
+
+/// The restored balances minus their supply, by asset, or an error for an operator.
+pub type RestoreResult = Result<Vec<(AssetId, i64)>, String>;
 
 /// Independent tasks, which may run in parallel.
 pub struct Job {
@@ -32,7 +35,7 @@ pub(crate) enum Completion {
     Log(Box<LogWriteResult>),
     Sequencer(mergeledger_sequencer::WriteResult),
     Replica(ShardId, ReplicaEvent),
-    Restored(crate::backup::RestoreResult),
+    Restored(RestoreResult),
     Archive(ShardId, Box<ArchiveEvent>),
 }
 

@@ -12,7 +12,7 @@ use mergeledger_sequencer::Sequencer;
 use mergeledger_storage::{Checkpoint, ShardStore, StorageError, Store};
 use mergeledger_types::{BlockNumber, Lineage, NodeId, ShardId};
 
-pub(crate) use self::restore::{Restore, RestoreResult};
+pub(crate) use self::restore::Restore;
 pub use self::restore::{RestoreJob, Restorer};
 pub use self::stopped_node::StoppedNode;
 use crate::NodeError;

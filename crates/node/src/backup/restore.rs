@@ -18,15 +18,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::NodeError;
 use crate::context::Context;
-use crate::job::{Completion, Task};
+use crate::job::{Completion, RestoreResult, Task};
 
 const FILE_NAME: &str = "restore";
 
 /// Blocks until the shards of the job are durable.
 pub type Restorer = Arc<dyn Fn(&RestoreJob) -> RestoreResult + Send + Sync>;
-
-/// [`OriginDetails::supply_differences`], or an error for an operator.
-pub type RestoreResult = Result<Vec<(AssetId, i64)>, String>;
 
 pub struct RestoreJob {
     pub origin: Origin,
