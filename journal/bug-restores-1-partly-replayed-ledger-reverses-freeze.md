@@ -25,7 +25,8 @@ Taking an ID's first row was rejected: after a complete replay, the later ledger
 ## Tests and scripts
 
 `rows_of_an_incomplete_replay_do_not_reorder_the_lost_rows` and `saved_suspension_without_its_end_is_not_replayed`.
-The script exits with 1 before the fix and with 0 now, also with `--suspension --from-block`.
+The script exits with 1 before the fix and with 0 now, also with `--suspension --from-block`. It accepts a refusal, so a stricter copy
+followed the advised `--to-block`, and got the lost accounts in both variants.
 
 ## Cost
 

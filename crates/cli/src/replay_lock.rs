@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::Context;
 use mergeledger_client::{Client, Consistency};
-use mergeledger_protocol::config::AdminCommand;
+use mergeledger_protocol::config::{AdminCommand, ClusterConfig};
 use mergeledger_protocol::replay_lock::ReplayLock;
 use mergeledger_protocol::rules::{MAX_DEFERRAL_COUNT, RulesVersion};
 use mergeledger_types::AccountId;
 
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(10);
+const RULES_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub struct LockState<'a> {
@@ -28,16 +29,30 @@ impl<'a> LockState<'a> {
         if lock == self.lock {
             return Ok(());
         }
-        let config = self.client.get_cached_config();
-        ensure!(
-            config.rules.last().is_some_and(|rules| rules.version >= RulesVersion::PROTOCOL_4),
-            "a node of an earlier release cannot lock the ledger for a replay; upgrade all nodes"
-        );
+        tokio::time::timeout(RULES_TIMEOUT, self.wait_for_rules()).await.context(
+            "the lock for a replay needs rules version 4; upgrade and start all nodes",
+        )??;
         self.client.administer(AdminCommand::SetReplayLock { expected: self.lock, lock }).await?;
         self.lock = lock;
         if lock.is_none() {
             // The lock is released even if a node is late to learn of that.
             _ = tokio::time::timeout(RELEASE_TIMEOUT, self.wait_for_serving_nodes()).await;
+        }
+        Ok(())
+    }
+
+    /// A ledger that was just founded from the node files of an earlier release has older rules.
+    async fn wait_for_rules(&self) -> anyhow::Result<()> {
+        let has_rules = |config: &ClusterConfig| {
+            config.rules.last().is_some_and(|rules| rules.version >= RulesVersion::PROTOCOL_4)
+        };
+        let mut config = self.client.get_cached_config();
+        while !has_rules(&config) {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            config = self.client.get_current_config().await?;
+            if has_rules(&config) {
+                self.wait_for_serving_nodes().await?;
+            }
         }
         Ok(())
     }

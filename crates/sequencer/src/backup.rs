@@ -6,7 +6,6 @@ use mergeledger_protocol::archive::ArchiveState;
 use mergeledger_protocol::backup::Origin;
 use mergeledger_protocol::config::{Asset, ClusterConfig};
 use mergeledger_protocol::replay_lock::ReplayLock;
-use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_storage::{Disk, StorageError};
 use mergeledger_types::{BlockNumber, Lineage};
 
@@ -37,9 +36,8 @@ impl FoundingPermit {
         let config = state.edit_config();
         (config.origin, config.assets) = (self.origin, self.assets.clone());
         // A retry that precedes the replay can get another outcome than it had, and that is final.
-        if config.get_rules_version(origin.base_block) >= RulesVersion::PROTOCOL_4 {
-            config.set_replay_lock(Some(ReplayLock::default()));
-        }
+        // The genesis may have the rules version of an earlier release's `init`, which rises later.
+        config.set_replay_lock(Some(ReplayLock::default()));
     }
 }
 

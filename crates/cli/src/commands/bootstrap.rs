@@ -32,6 +32,11 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
         if config.find_replay_lock().is_some() {
             text += "\nThe ledger is locked until `mergeledger backup replay FILE` has succeeded. \
                      Without a saved feed, run `mergeledger backup replay --skip`.";
+        } else {
+            eprintln!(
+                "warning: a node of an earlier release has founded the ledger without a lock; stop \
+                 all callers until `mergeledger backup replay FILE` has succeeded"
+            );
         }
     }
     print_result(options, &value, text)?;

@@ -10,6 +10,7 @@ use mergeledger_checker::{HistoryEvent, SubmissionResult, read_history_file};
 use mergeledger_client::{ClientError, generate_payment_id};
 use mergeledger_fixtures::get_disk_directory;
 use mergeledger_protocol::backup::RestoreProgress;
+use mergeledger_server::NodeFile;
 use mergeledger_types::{AccountId, BlockNumber, Body, LimitsPatch, NodeId, Operation};
 use rustix::process::Signal;
 use serde_json::Value;
@@ -339,6 +340,33 @@ fn bootstrap_continues_an_interrupted_restore() {
     let error = restore_node(&cluster, NODES[0], &archive, Some(BlockNumber(1))).unwrap_err();
     assert!(error.to_string().contains("node 1 belongs to a ledger"), "{error}");
     cluster.assert_audit_passes();
+}
+
+#[test]
+fn node_files_of_an_earlier_release_found_a_locked_ledger() {
+    let origin = TestCluster::start(&format!("{SMALL_CLUSTER} --archive archive"));
+    origin.import_accounts([(1, 100), (2, 0)]);
+    create_backup(&origin);
+    origin.run_json("local stop --directory .");
+    let file = NodeFile::load(&origin.get_directory().join("node-1.toml")).unwrap();
+    let (port, http_port) = (file.listen_address.port(), file.http_address.port());
+    let node =
+        format!("{{host = '127.0.0.1', port = {port}, http_port = {http_port}, worker_count = 1}}");
+    origin.write_file("topology.toml", format!("row_count = 1\nshard_count = 4\nnodes = [{node}]"));
+    let cluster = TestCluster::create_directory();
+    let directory = cluster.get_directory().display();
+    origin.run_json(&format!("init topology.toml --output-directory {directory}"));
+    let text = cluster.read_file("node-1.toml");
+    assert!(text.contains(r#""rules":[{"version":4"#));
+    let text = text.replace(r#""rules":[{"version":4"#, r#""rules":[{"version":3"#);
+    cluster.write_file("node-1.toml", text);
+    let _process = BackgroundProcess::spawn(&mut cluster.create_command("start node-1.toml"));
+    wait_until("the node runs", || cluster.get_node_statuses().len() == 1);
+
+    let bootstrap = format!("bootstrap --restore-from {}", get_archive_path(&origin));
+    assert!(cluster.run_text(&bootstrap, 0).contains("is locked"));
+    cluster.run_json("backup replay --skip");
+    cluster.run_json("pay --from 1 --to 2 --amount 1 --asset 1");
 }
 
 #[test]
