@@ -132,6 +132,19 @@ impl BatchPart {
         true
     }
 
+    /// Sends the stored results that wait for the first response. The part's own stay `Deferred`.
+    pub(super) fn send_stored_results(&mut self, context: &mut Context) {
+        let mut results = self.first_response.iter().flat_map(|response| &response.other_results);
+        if let Some(block) = self.checked_block
+            && results.any(|entry| entry.1 != OperationResult::Deferred)
+        {
+            let indices = 0..self.ids.len() as u32;
+            let deferred =
+                Vec::from_iter(indices.clone().map(|it| (it, OperationResult::Deferred)));
+            self.send_results(block, indices, &deferred, context);
+        }
+    }
+
     /// Sends the results of `block` for the ascending `indices`, and returns those that remain
     /// `Deferred`. For a first response, `indices` must be all of the part's.
     pub(super) fn send_results(

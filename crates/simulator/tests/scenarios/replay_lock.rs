@@ -44,6 +44,29 @@ fn only_the_current_holder_submits_new_ids() {
 }
 
 #[test]
+fn stored_ids_get_their_outcomes_in_a_batch_with_new_ids() {
+    run_scenario(3, |ledger| {
+        let mut payments = Vec::from_iter((0..60).map(|_| ledger.create_payment()));
+        let outcomes = ledger.decide_operations(payments[..40].to_vec());
+        set_holder(ledger, None, Some(1));
+        // After the restart, the check of a stored ID needs a read from disk.
+        for is_restarted in [false, true] {
+            if is_restarted {
+                ledger.cluster.run_for(Duration::from_secs(30));
+                ledger.apply_to_all_nodes(NodeAction::Kill);
+                ledger.cluster.heal_faults();
+                ledger.cluster.wait_until_healthy();
+            }
+            payments.push(ledger.create_payment());
+            let call = ledger.cluster.run_call(ledger.client, Call::Submit(payments.clone()));
+            let actual = Vec::from_iter(call.results.values().filter_map(|it| it.get_outcome()));
+            assert_eq!(actual, outcomes);
+        }
+        set_holder(ledger, Some(1), None);
+    });
+}
+
+#[test]
 fn payment_that_a_paused_node_accepted_before_the_lock_does_not_commit_under_it() {
     run_scenario(3, |ledger| {
         let leader = ledger.cluster.find_leader();
