@@ -57,8 +57,36 @@ def test_resumed_export_replaces_a_partial_header():
     check_resumed_export(os.O_APPEND, preexec_fn=lambda: limit_file_size(40))
 
 
+def test_export_resumes_in_an_append_only_file():
+    image_path, volume = resolve_path("volume.img"), resolve_path("volume")
+    image_path.write_bytes(bytes(16 << 20))
+    run_program("mkfs.ext4", "-q", image_path)
+    mount_image(image_path, volume)
+    cluster, path = start_local_cluster("--nodes", 1, "--workers", 1), volume / "feed.csv"
+    cluster.create_accounts(7)
+    require_condition(start_export(cluster, path).wait(60) == 0, "the first export failed")
+    run_program("chattr", "+a", path)
+    cursor = resolve_path("feed.cursor").read_text()
+    cluster.commit_operations([build_mint(7, 1)])
+    require_condition(start_export(cluster, path).wait(60) == 0, "the second export failed")
+    # A kill before the cursor advances leaves this state.
+    resolve_path("feed.cursor").write_text(cursor)
+    exit_code = start_export(cluster, path).wait(60)
+    check_promise(exit_code == 0, f"the resumed export exited with code {exit_code}")
+    check_exported_file(cluster, path, exit_code)
+
+
 @pytest.mark.timing_dependent
 def test_export_that_resumes_after_a_failed_sync_loses_no_row():
+    check_export_after_failed_sync(is_append_only=False)
+
+
+@pytest.mark.timing_dependent
+def test_append_only_export_that_resumes_after_a_failed_sync_loses_no_row():
+    check_export_after_failed_sync(is_append_only=True)
+
+
+def check_export_after_failed_sync(is_append_only):
     """The output is on a thinly provisioned volume whose backing store is full for one run."""
     backing_directory, volume = resolve_path("backing"), resolve_path("volume")
     image_path, filler_path = backing_directory / "volume.img", backing_directory / "filler"
@@ -77,6 +105,8 @@ def test_export_that_resumes_after_a_failed_sync_loses_no_row():
 
     cluster.create_accounts(7)
     require_condition(export_new_mints() == 0, "the first export failed")
+    if is_append_only:
+        run_program("chattr", "+a", path)
     with contextlib.suppress(OSError):
         filler_path.write_bytes(bytes(80 << 20))
     require_condition(export_new_mints() == 1, "the full backing store did not fail the export")

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::os::{fd::AsFd, unix::fs::FileExt, unix::fs::MetadataExt};
 
 use mergeledger_bulk::export::parse_payment_row;
-use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
+use rustix::fs::{Advice, OFlags, fadvise, fcntl_getfl, fcntl_setfl};
 
 /// No row of an export is longer.
 const MAX_ROW_BYTES: u64 = 64 << 10;
@@ -91,7 +91,18 @@ impl ExportOutput {
 
     /// Writes the lines from `start` on again, so that the next sync covers them, and returns their
     /// range. Truncates the file at the first line with a NUL, which is what a lost write leaves.
+    ///
+    /// An append-only file cannot be written again, so its lines are read from the device instead.
     pub fn rewrite_lines(&self, start: u64) -> io::Result<Range<u64>> {
+        let is_append_only = match self.set_append_mode(false) {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => true,
+            result => result.and_then(|()| self.set_append_mode(true)).map(|()| false)?,
+        };
+        if is_append_only {
+            // After the sync every page is clean, so Linux evicts also those whose writeback failed.
+            self.sync_file()?;
+            fadvise(&self.file, 0, None, Advice::DontNeed)?;
+        }
         let (mut buffer, mut offset, mut end) = (vec![0; 1 << 16], start, self.get_length()?);
         while offset < end {
             let byte_count = (end - offset).min(buffer.len() as u64);
@@ -101,13 +112,15 @@ impl ExportOutput {
                 end = self.find_line_start(offset + index as u64)?;
                 self.file.set_len(end)?;
             }
-            // In append mode, Linux ignores the offset of a write.
-            self.set_append_mode(false)?;
-            let result = self.file.write_all_at(
-                &bytes[..end.saturating_sub(offset).min(byte_count) as usize],
-                offset,
-            );
-            self.set_append_mode(true).and(result)?;
+            if !is_append_only {
+                // In append mode, Linux ignores the offset of a write.
+                self.set_append_mode(false)?;
+                let result = self.file.write_all_at(
+                    &bytes[..end.saturating_sub(offset).min(byte_count) as usize],
+                    offset,
+                );
+                self.set_append_mode(true).and(result)?;
+            }
             offset += byte_count;
         }
         Ok(start..end)
