@@ -31,12 +31,29 @@ pub(super) struct InputFile<R: Record> {
     version: OnceLock<(u64, SystemTime)>,
     has_changed: AtomicBool,
     is_stopped: AtomicBool,
+    has_forbidden_row: AtomicBool,
 }
 
 impl<R: Record> InputFile<R> {
     pub fn new(options: ImportOptions, assets: Vec<Asset>, role: Role) -> Self {
         let (plan, repeated_keys, version, has_changed, is_stopped) = Default::default();
-        Self { options, assets, role, plan, repeated_keys, version, has_changed, is_stopped }
+        let has_forbidden_row = AtomicBool::new(false);
+        Self {
+            options,
+            assets,
+            role,
+            plan,
+            repeated_keys,
+            version,
+            has_changed,
+            is_stopped,
+            has_forbidden_row,
+        }
+    }
+
+    /// Returns whether a row that was read needs a higher role.
+    pub fn has_forbidden_row(&self) -> bool {
+        self.has_forbidden_row.load(Ordering::Relaxed)
     }
 
     /// Takes one key per entry, and returns whether that has changed the repeated keys.
@@ -157,6 +174,7 @@ impl<R: Record> InputFile<R> {
         if let Ok(required_role) = entry.record.as_ref().map(R::get_required_role)
             && required_role > self.role
         {
+            self.has_forbidden_row.store(true, Ordering::Relaxed);
             let message =
                 format!("needs the role {required_role}, but the profile has {}", self.role);
             entry.record = Err(RowError::new(entry.lines[0], FieldError::new("row", message)));

@@ -128,7 +128,8 @@ async fn import_records<R: Record>(
         check::check_file(client, input, is_netted, on_check_progress).await?;
     let input = Arc::new(input);
     let options = &input.options;
-    let is_valid = report.invalid == 0 || options.skips_invalid_rows;
+    // Another profile can apply a forbidden row, and later rows may depend on it.
+    let is_valid = report.invalid == 0 || options.skips_invalid_rows && !input.has_forbidden_row();
     if is_valid
         && let Some(expected) = options.expected_total
         && expected != report.file_total
@@ -148,6 +149,7 @@ async fn import_records<R: Record>(
             report = ImportReport { predicted_refusals: report.predicted_refusals, ..results };
         }
     }
+    report.is_forbidden |= input.has_forbidden_row();
     report.finish_report(options, &input.assets);
     Ok(report)
 }

@@ -58,7 +58,7 @@ impl CsvDecoder {
         while records.read_record(input)? && !records.is_header() {
             if records.get_bytes().iter().any(u8::is_ascii_digit) {
                 let fields = Vec::from_iter(records.iter_fields().map(String::from));
-                let has_row_values = has_row_values(&records.raw_bytes, &columns);
+                let has_row_values = has_row_values(&records, delimiter, &columns);
                 let has_integer = records.has_integer();
                 preceding_records.push((records.record_line, fields, has_integer, has_row_values));
             }
@@ -242,36 +242,63 @@ impl CsvDecoder {
     }
 }
 
-/// Returns whether `line` has too many numbers and asset codes for a title, under any delimiter and
-/// in any order of columns. It may be a row with a defect, or a row of another file.
-fn has_row_values(line: &[u8], columns: &Columns) -> bool {
-    let (line, required_count) = (String::from_utf8_lossy(line), columns.required_names.len());
+/// Returns whether `record` has too many numbers and asset codes for a title, in any order of columns.
+/// It may be a row with a defect, or a row of another file, which has another delimiter or is one field.
+fn has_row_values(record: &RecordReader, delimiter: u8, columns: &Columns) -> bool {
+    let required_count = columns.required_names.len();
     let is_number =
         |text: &str| text.contains(|it: char| it.is_ascii_digit()) && text.parse::<f64>().is_ok();
-    let is_code = |text| columns.asset_codes.iter().any(|code| code.eq_ignore_ascii_case(text));
-    DELIMITERS.into_iter().any(|delimiter| {
-        let fields = line.split(char::from(delimiter)).map(|text| text.trim().trim_matches('"'));
-        let values = Vec::from_iter(fields.map(str::trim).filter(|text| !text.is_empty()));
-        let typed_count = values.iter().filter(|text| is_number(text) || is_code(text)).count();
-        typed_count >= 2 && (typed_count >= required_count || values.len() > required_count)
+    let is_code =
+        |text: &str| columns.asset_codes.iter().any(|code| code.eq_ignore_ascii_case(text));
+    let count_typed =
+        |values: &[String]| values.iter().filter(|it| is_number(it) || is_code(it)).count();
+    let values = record.list_values();
+    let typed_count = count_typed(&values);
+    if typed_count >= 2 && (typed_count >= required_count || values.len() > required_count) {
+        return true;
+    }
+    // A title's prose or number can contain a delimiter, so these readings need more evidence.
+    let is_row = |values: &[String]| {
+        let (typed_count, has_code) = (count_typed(values), values.iter().any(|it| is_code(it)));
+        typed_count >= 2
+            && (typed_count >= required_count && 2 * typed_count > values.len()
+                || has_code && values.len() >= required_count)
+    };
+    DELIMITERS.into_iter().any(|other| {
+        let has_quoted_row = matches!(&values[..], [field] if {
+            let values = split_values(field.as_bytes(), other);
+            is_row(&values) && values.iter().any(|it| is_code(it))
+        });
+        has_quoted_row || other != delimiter && is_row(&split_values(&record.raw_bytes, other))
     })
 }
 
+fn split_values(mut line: &[u8], delimiter: u8) -> Vec<String> {
+    let mut record = RecordReader::new(delimiter);
+    if record.read_record(&mut line).unwrap_or(false) { record.list_values() } else { Vec::new() }
+}
+
 /// Returns whether each required column has a value of its type. A misformatted number counts as one.
-/// An integer `id` needs only a second field.
+/// Beside an integer `id`, so does a word that may be a misspelled asset code.
 fn may_be_data_row(fields: &[String], targets: &[Target], columns: &Columns) -> bool {
     let Some(integer_name) = columns.required_integer_name else { return true };
-    let has_integer_id = |(text, target): (&String, &Target)| {
-        *target == Target::Column(0) && text.trim().parse::<u64>().is_ok()
+    let has_integer_id = integer_name == "id"
+        && (fields.iter().zip(targets)).any(|(text, target)| {
+            *target == Target::Column(0) && text.trim().parse::<u64>().is_ok()
+        });
+    let may_be_code = |text: &str| {
+        let has_code_length = columns.asset_codes.iter().any(|code| code.len() == text.len());
+        !text.is_empty()
+            && !text.contains(char::is_whitespace)
+            && (has_code_length || !text.contains(char::is_lowercase))
     };
-    if integer_name == "id" && fields.len() > 1 && fields.iter().zip(targets).any(has_integer_id) {
-        return true;
-    }
     let has_required_value = |&(text, target): &(&String, &Target)| {
         let Target::Column(column) = *target else { return false };
         let name = columns.names[column];
         let has_type = if name == "asset" {
-            columns.is_asset_code(column, text) || text.trim().parse::<f64>().is_ok()
+            columns.is_asset_code(column, text)
+                || text.trim().parse::<f64>().is_ok()
+                || has_integer_id && may_be_code(text.trim())
         } else if name == integer_name {
             text.bytes().any(|byte| byte.is_ascii_digit())
         } else {
@@ -410,6 +437,12 @@ impl RecordReader {
 
     fn iter_fields(&self) -> impl Iterator<Item = std::borrow::Cow<'_, str>> {
         self.iter_bytes().map(String::from_utf8_lossy)
+    }
+
+    /// Returns the trimmed fields that are not empty.
+    fn list_values(&self) -> Vec<String> {
+        let values = self.iter_fields().map(|text| text.trim().trim_matches('"').trim().to_owned());
+        values.filter(|text| !text.is_empty()).collect()
     }
 
     fn count_trailing_empty_fields(&self) -> usize {

@@ -78,14 +78,41 @@ fn line_above_the_header_is_a_title_unless_it_may_be_a_row() {
         "Payroll,May,2027",
         "2027",
         ",500,1",
+        "Total,\"1,250,000\",,,",
+        "\"1,250,000\",,,",
+        "\"Period: May 1, 2027, to May 31, 2027\",,,,",
     ] {
         assert_eq!(read_with_line(title).unwrap(), ["3:a/5"], "for {title:?}");
     }
     let defective_rows = ["b,100,7,5000,XST", "b,100,7,5000,", "b;100;7;5000;XTS", ",8,\"5\",XTS"];
-    for row in ["b,7,1", "b,7,xts", "b,$12.50,1", "b,7,1,surplus"].into_iter().chain(defective_rows)
+    for row in ["b,7,1", "b,7,xts", "b,$12.50,1", "b,7,1,surplus", "\"b,100,7,50,XTS\""]
+        .into_iter()
+        .chain(defective_rows)
     {
         let message = read_with_line(row).unwrap_err().to_string();
         assert!(message.starts_with("line 1: this row is above the header"), "{message}");
+    }
+}
+
+#[test]
+fn year_above_a_header_with_an_integer_id_is_a_title() {
+    let read_header = |line: &str, delimiter: &str| {
+        let columns = Columns {
+            names: &["id", "asset", "floor"],
+            required_names: &["id", "asset"],
+            required_integer_name: Some("id"),
+            ignored_names: Vec::new(),
+            asset_codes: vec!["XTS".to_owned()],
+        };
+        let text = format!("{line}\n{}\n", ["id", "asset", "floor"].join(delimiter));
+        RowReader::new(Cursor::new(text.into_bytes()), columns).is_ok()
+    };
+    for title in ["2027,Opening balances,", "2027,,", "2027,Balances,"] {
+        assert!(read_header(title, ","), "for {title:?}");
+    }
+    assert!(read_header("Period: May 1, 2027, to May 31, 2027\t\t", "\t"));
+    for row in ["7,XTS,", "7,XST,", "7,xst,", "7,USDT,", "7,,0", "7;XTS;", "7;XST;0"] {
+        assert!(!read_header(row, ","), "for {row:?}");
     }
 }
 

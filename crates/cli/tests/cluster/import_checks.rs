@@ -103,6 +103,7 @@ fn row_above_the_role_is_invalid_before_any_row_is_applied() {
     for (arguments, expected) in [
         ("payments p.csv --dry-run", "line 2: row: needs the role mint"),
         ("payments p.csv", "line 2: row: needs the role mint"),
+        ("payments p.csv --skip-invalid", "again with another profile"),
         ("accounts a.csv --dry-run", "line 2: row: needs the role admin"),
     ] {
         let text = cluster.run_text(&format!("--profile pay.toml import {arguments}"), 1);
