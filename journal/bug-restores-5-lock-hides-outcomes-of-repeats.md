@@ -9,7 +9,8 @@ Status: fixed
 **Cause.** The [replay lock](bug-known-8-killed-replay-leaves-limits-lifted.md) rejected the whole request. The stored outcomes waited for its first response, or for a read from disk.
 
 **Fix.** The node sends the stored outcomes first, and rejects the request once no part of it awaits a check on disk or in the archive. An import names the lock.
+The gauge `mergeledger_locked_for_replay` and its alert show a lock that a killed replay has left.
 
 **Test.** The simulator's `stored_ids_get_their_outcomes_in_a_batch_with_new_ids`. **Script.** It exits with 1 before the fix, and with 0 now.
 
-**Cost.** One map entry per batch during a check on disk. `status` and the commands name the lock, but no HTTP result or metric does.
+**Cost.** One map entry per batch during a check on disk. An HTTP caller gets the documented `unknown` for a new ID, without its cause.

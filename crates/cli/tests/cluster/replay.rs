@@ -205,6 +205,9 @@ fn interrupted_suspension_is_ended_by_the_next_run() {
     kill_replay_during_suspension(&copy);
     let overdraft = "pay --id overdraft --from 2 --to 1 --amount 1000 --asset 1";
     assert!(copy.run_text(overdraft, 4).contains("is locked"));
+    assert!(
+        copy.send_http_get(NodeId(1), "/metrics").1.contains("mergeledger_locked_for_replay 1")
+    );
     copy.write_file("other.csv", CSV_HEADER.to_owned() + &rows[0]);
     for arguments in ["--skip", "other.csv --to-block 9000"] {
         let text = copy.run_text(&format!("backup replay {arguments}"), 1);
