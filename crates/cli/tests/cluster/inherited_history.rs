@@ -1,6 +1,7 @@
 //! A restored cluster with a limit on local history keeps old history in its origin's objects.
 
 use std::fs;
+use std::path::PathBuf;
 
 use mergeledger_client::generate_payment_id;
 use mergeledger_types::{AccountId, AssetId, Body, Leg, NodeId, Operation, PaymentId};
@@ -8,6 +9,8 @@ use mergeledger_types::{AccountId, AssetId, Body, Leg, NodeId, Operation, Paymen
 use crate::backup::{create_backup, get_archive_path, parse_block, read_files, restore_cluster};
 use crate::harness::{TestCluster, wait_until};
 use crate::ledger_content::LedgerContent;
+
+const SINGLE_NODE_OPTIONS: &str = "--nodes 1 --shards 1 --block-interval 50ms";
 
 /// Half of the IDs are random, so that only the index finds them.
 #[tokio::main]
@@ -99,4 +102,45 @@ fn history_is_inherited_over_two_restores_and_copied_by_a_third() {
     let (fourth, _) = restore_cluster(&archive, "--nodes 1 --shards 3");
     assert_eq!(count_catalog_files(&fourth, NodeId(1)), 0);
     LedgerContent::read(&fourth).assert_equal(&content);
+}
+
+/// Returns a ledger that inherits from a backup of a stopped node, and that backup's directory.
+fn inherit_offline_backup(origin: &TestCluster) -> (TestCluster, PathBuf) {
+    origin.run_json("account create 1 --asset 1 --id open-1");
+    origin.run_json("local stop --directory .");
+    origin.run_json("backup create --archive archive --data-directory node-1/data");
+    let archive = get_archive_path(origin);
+    let directory = fs::read_dir(&archive).unwrap().next().unwrap().unwrap().path();
+    let options = format!("{SINGLE_NODE_OPTIONS} --local-history-mib 1 --archive {archive}");
+    let (cluster, _) = restore_cluster(&archive, &options);
+    create_backup(&cluster);
+    (cluster, directory)
+}
+
+#[test]
+fn lost_archive_with_inherited_history_is_recreated() {
+    let origin = TestCluster::start(SINGLE_NODE_OPTIONS);
+    let (cluster, _) = inherit_offline_backup(&origin);
+    fs::rename(get_archive_path(&origin), origin.get_directory().join("lost")).unwrap();
+    cluster.run_json("backup recreate --declare-lost");
+    assert_eq!(cluster.run_json("backup verify")["declared_losses"][0]["first_block"], "1");
+    cluster.run_text("account create 2 --asset 1 --id open-1 --timeout 1s", 4);
+}
+
+#[test]
+fn loss_is_declared_in_an_inherited_lineage_without_a_marker() {
+    let origin = TestCluster::start(SINGLE_NODE_OPTIONS);
+    let (cluster, directory) = inherit_offline_backup(&origin);
+    let archive = get_archive_path(&origin);
+    let path = directory.join("history/00000/000000000001");
+    fs::remove_file(&path).unwrap();
+    cluster.run_text("account create 2 --asset 1 --id open-1 --timeout 1s", 4);
+    wait_until("the node reports the loss", || {
+        String::from_utf8_lossy(&cluster.run_command("status").stdout).contains("lacks the blocks")
+    });
+    let name = path.strip_prefix(&archive).unwrap().display();
+    let declare = format!("archive declare-lost {name} --last-block 1 --archive");
+    fs::create_dir(cluster.get_directory().join("empty")).unwrap();
+    assert!(cluster.run_text(&format!("{declare} empty"), 1).contains("is mounted"));
+    cluster.run_json(&format!("{declare} {archive}"));
 }

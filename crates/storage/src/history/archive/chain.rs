@@ -10,7 +10,7 @@ use mergeledger_protocol::archive::ArchivePosition;
 use mergeledger_types::{BlockNumber, Lineage};
 use serde::{Deserialize, Serialize};
 
-use super::marker::ExpectedMarkers;
+use super::marker::{ExpectedMarkers, create_lineage_directory};
 use super::name::{HistoryObjectId, RepairKind, RepairListing};
 use super::object::{
     HistoryObject, HistoryObjectHeader, ReadDepth, UNKNOWN_HASH, encode_object, is_hash_compatible,
@@ -147,6 +147,12 @@ impl<'a> ChainReader<'a> {
             Err(error) => return Err(error),
         };
         self.check_markers()?;
+        // The markers prove the mount, so a missing directory of inherited history is a loss too.
+        if id.lineage != self.chain.lineage {
+            create_lineage_directory(self.archive, id.lineage)?;
+            // The directory may have been created after a loss of the mount.
+            self.check_markers()?;
+        }
         let mut range = BlockRange { first: id.first_block, last: expected.max_block };
         range.last = range.find_prefix_end(id.list_first_blocks(self.archive)?);
         let listing = RepairListing::read(self.archive, id)?;

@@ -9,7 +9,7 @@ use mergeledger_protocol::{decode, encode};
 use mergeledger_types::{BlockNumber, PaymentId};
 use serde::{Deserialize, Serialize};
 
-use super::marker::check_archive_marker;
+use super::marker::check_lineage_exists;
 use super::name::{HistoryObjectId, RepairKind, RepairListing};
 use super::object::{HistoryObject, UNKNOWN_HASH};
 use super::upload::ArchiveTask;
@@ -200,7 +200,7 @@ pub fn check_blocks_are_missing(
     if range.first.0 == 0 || !(range.first..=MAX_BLOCK).contains(&last_block) {
         return Err(DeclarationError::InvalidRange { first_block: range.first, last_block });
     }
-    check_archive_marker(archive, id.lineage)?;
+    check_lineage_exists(archive, id.lineage)?;
     let has_block = |first_block, block| {
         let id = HistoryObjectId { first_block, ..id };
         match HistoryObject::read_or_replacement(archive, id, last_block) {

@@ -54,6 +54,18 @@ pub fn check_archive_marker(
     Err(create_error(format_name(lineage), io::Error::other(message)))
 }
 
+/// Like [`check_archive_marker`], but any object of `lineage` suffices. Inherited history need not
+/// have a marker, and a backup of stopped nodes has none.
+pub(super) fn check_lineage_exists(
+    archive: &dyn ObjectStore,
+    lineage: Lineage,
+) -> Result<(), StorageError> {
+    check_archive_marker(archive, lineage).or_else(|error| {
+        let names = archive.list_object_names(&lineage.to_string());
+        names.is_ok_and(|names| !names.is_empty()).then_some(()).ok_or(error)
+    })
+}
+
 /// States that `archive` is the ledger's archive as of `block`.
 pub fn create_progress_marker(
     archive: &dyn ObjectStore,
