@@ -1,10 +1,11 @@
 //! A backup from the data directories of stopped nodes.
 
-use std::path::PathBuf;
+use std::cmp::Reverse;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use mergeledger_archive::Archive;
 use mergeledger_node::{ArchiveLimits, HashSeed, StoppedNode};
 use mergeledger_protocol::archive::ArchivePosition;
@@ -17,6 +18,12 @@ use crate::repairs::{describe_needed_loss, select_losses};
 
 /// Each thread holds one shard's accounts in memory.
 const THREAD_COUNT: usize = 4;
+
+struct StoppedReplica<'a> {
+    node: &'a StoppedNode,
+    directory: &'a Path,
+    last_block: BlockNumber,
+}
 
 /// The backup ends at the last block that the directories have logged for every shard. It has an
 /// ID of its own, and its restore point is written last, so an interrupted one is never used.
@@ -39,9 +46,10 @@ pub fn back_up_directories(
     )?;
 
     let shard_count = log_end.config.get_shard_count();
-    let replicas = shard_count.iter_shards().map(|shard| select_replica(&nodes, shard));
+    let replicas = shard_count.iter_shards().map(|shard| list_replicas(&nodes, directories, shard));
     let replicas = replicas.collect::<anyhow::Result<Vec<_>>>()?;
-    let block = replicas.iter().map(|&(.., block)| block).min().unwrap_or_default();
+    let block =
+        replicas.iter().map(|(_, replicas)| replicas[0].last_block).min().unwrap_or_default();
     ensure!(
         block <= log_end.last_block,
         "the shards reach block {block}, but the sequencer's log ends at block {}; add the \
@@ -52,8 +60,8 @@ pub fn back_up_directories(
     let objects = BackupObjects { archive, id: Lineage(rand::random()) };
     create_lineage_directory(archive, objects.id)?;
     let finished_count = AtomicU64::new(0);
-    let positions = map_in_parallel(&replicas, THREAD_COUNT, |&(shard, node, _)| {
-        let position = upload_shard(objects, node, (shard, shard_count), block)
+    let positions = map_in_parallel(&replicas, THREAD_COUNT, |(shard, replicas)| {
+        let position = upload_shard(objects, replicas, (*shard, shard_count), block)
             .with_context(|| format!("cannot back up shard {shard}"))?;
         report_progress(finished_count.fetch_add(1, Ordering::Relaxed) + 1, shard_count.0.into());
         Ok(position)
@@ -70,52 +78,79 @@ fn open_node(path: &PathBuf, archive: &Archive) -> anyhow::Result<StoppedNode> {
     Ok(StoppedNode::open(Arc::new(FileDisk::open(path)?), Arc::new(archive.clone()))?)
 }
 
-/// Returns the node whose replica of `shard` reaches the latest block, and that block.
-fn select_replica(
-    nodes: &[StoppedNode],
+/// Returns the replicas of `shard` that have a block, the one with the latest block first.
+fn list_replicas<'a>(
+    nodes: &'a [StoppedNode],
+    directories: &'a [PathBuf],
     shard: ShardId,
-) -> anyhow::Result<(ShardId, &StoppedNode, BlockNumber)> {
-    let replicas =
-        nodes.iter().filter_map(|node| Some((shard, node, node.find_last_block(shard)?)));
-    replicas.filter(|&(.., block)| block.0 > 0).max_by_key(|&(.., block)| block).with_context(
-        || {
-            format!(
-                "no directory has an intact replica of shard {shard}; pass those of a whole row"
-            )
-        },
-    )
+) -> anyhow::Result<(ShardId, Vec<StoppedReplica<'a>>)> {
+    let mut replicas =
+        Vec::from_iter(nodes.iter().zip(directories).filter_map(|(node, directory)| {
+            let last_block = node.find_last_block(shard).filter(|block| block.0 > 0)?;
+            Some(StoppedReplica { node, directory, last_block })
+        }));
+    ensure!(
+        !replicas.is_empty(),
+        "no directory has an intact replica of shard {shard}; pass those of a whole row"
+    );
+    replicas.sort_by_key(|replica| Reverse(replica.last_block));
+    Ok((shard, replicas))
 }
 
+/// After a failure, the next replica that reaches `block` continues the upload.
 fn upload_shard(
+    objects: BackupObjects,
+    replicas: &[StoppedReplica],
+    shard: (ShardId, ShardCount),
+    block: BlockNumber,
+) -> anyhow::Result<ArchivePosition> {
+    let (mut position, mut errors) = (ArchivePosition::default(), Vec::new());
+    for StoppedReplica { node, directory, last_block } in replicas {
+        let directory = directory.display();
+        if *last_block < block {
+            errors
+                .push(format!("{directory}: it ends at block {last_block}, before block {block}"));
+            continue;
+        }
+        match upload_replica(objects, node, shard, block, &mut position) {
+            Ok(()) => return Ok(position),
+            Err(error) => errors.push(format!("{directory}: {error:#}")),
+        }
+    }
+    bail!(errors.join("; "))
+}
+
+/// Advances `base` to `block`.
+fn upload_replica(
     objects: BackupObjects,
     node: &StoppedNode,
     (shard, shard_count): (ShardId, ShardCount),
     block: BlockNumber,
-) -> anyhow::Result<ArchivePosition> {
+    base: &mut ArchivePosition,
+) -> anyhow::Result<()> {
     let (store, checkpoint) =
         node.load_shard((shard, shard_count), block, HashSeed(rand::random()))?;
     if let Some(bytes) = checkpoint {
         objects.write_checkpoint(shard, block, bytes)?;
     }
-    let (mut base, object_bytes) =
-        (ArchivePosition::default(), ArchiveLimits::default().object_bytes);
+    let object_bytes = ArchiveLimits::default().object_bytes;
     while base.block < block {
         let task = ArchiveTask {
             lineage: objects.id,
-            base,
+            base: *base,
             proposed: None,
             may_rewrite_object: true,
             watermark: block,
             object_bytes,
         };
-        base = match store.advance_archive(objects.archive, task) {
+        *base = match store.advance_archive(objects.archive, task) {
             Err(error) if error.is_object_loss() => {
                 store.copy_declared_loss(objects.archive, task)?.ok_or(error)?
             }
             step => step?.with_context(|| format!("history ends before block {block}"))?.position,
         };
     }
-    Ok(base)
+    Ok(())
 }
 
 /// Outcomes cannot be replayed across a declared loss, so every shard then needs its checkpoint.

@@ -204,3 +204,36 @@ fn verification_does_not_accept_the_backup_of_the_origin() {
     fs::rename(format!("{archive}/{lineage}"), origin.get_directory().join("lost")).unwrap();
     assert!(cluster.run_text("backup verify", 1).contains("no restore point of lineage"));
 }
+
+#[test]
+fn stopped_nodes_give_a_backup_without_an_index_and_beside_a_corrupt_replica() {
+    let options = "--nodes 1 --shards 1 --block-interval 50ms";
+    let origin = TestCluster::start(&format!("{options} --archive archive"));
+    // These IDs are random, and exceed one flush.
+    origin.import_accounts((1..=150_000).map(|id| (id, 100)));
+    create_backup(&origin);
+    // A restored shard has a checkpoint, so its log cannot replace the segments.
+    let (cluster, _) = restore_cluster(&get_archive_path(&origin), options);
+    let (balances, directory) = (cluster.export_balances(), cluster.get_data_directory(NodeId(1)));
+    let list_files = |directory: &Path, extension: &str| {
+        let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+        Vec::from_iter(paths.filter(|path| path.extension() == Some(extension.as_ref())))
+    };
+    cluster.run_json("local stop --directory .");
+    assert!(!list_files(&directory, "index").is_empty(), "the shard has no index file");
+    list_files(&directory, "index").iter().for_each(|path| fs::remove_file(path).unwrap());
+    let copy = cluster.get_directory().join("copy");
+    fs::create_dir(&copy).unwrap();
+    for (path, bytes) in read_files(&directory) {
+        fs::write(copy.join(path.file_name().unwrap()), bytes).unwrap();
+    }
+    list_files(&copy, "segment").iter().for_each(|path| fs::remove_file(path).unwrap());
+
+    let back_up = "backup create --archive archive --data-directory";
+    assert!(cluster.run_text(&format!("{back_up} copy"), 1).contains("copy: "));
+    for directories in ["node-1/data", "node-1/data copy", "copy node-1/data"] {
+        cluster.run_json(&format!("{back_up} {directories}"));
+    }
+    let (restored, _) = restore_cluster(&get_archive_path(&cluster), options);
+    assert_eq!(restored.export_balances(), balances);
+}

@@ -31,7 +31,8 @@ impl StoppedNode {
         }
         let limits = NodeLimits::default();
         let (log, mut shard_logs) = LogWriter::open(Arc::clone(&disk), &limits)?;
-        let store = Store::new(Arc::clone(&disk), limits.history).with_archive(Some(archive));
+        let store = Store::new(Arc::clone(&disk), limits.history);
+        let store = store.with_archive(Some(archive)).without_index();
         store.check_format_versions()?;
         for shard in store.list_shards()? {
             shard_logs.entry(shard).or_default();

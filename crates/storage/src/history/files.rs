@@ -108,6 +108,8 @@ pub(super) struct ShardFiles {
     pub index_memory: Arc<IndexMemory>,
     pub merge_throttle: Arc<MergeThrottle>,
     pub options: HistoryOptions,
+    /// See [`super::Store::without_index`].
+    pub has_index: bool,
     pub manifest: Manifest,
     /// Answers the first listing, if no file of the shard has changed since the node's start.
     pub startup_names: Mutex<Option<Vec<String>>>,

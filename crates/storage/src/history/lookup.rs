@@ -122,6 +122,7 @@ struct CandidateSearch<'a> {
 
 impl<'a> CandidateSearch<'a> {
     fn new(files: &'a ShardFiles, view: &'a View, blocks: RangeInclusive<BlockNumber>) -> Self {
+        assert!(files.has_index, "shard {} was opened without its index", files.shard);
         let memory_blocks = view.get_memory_blocks_through(*blocks.end());
         let earlier_count =
             memory_blocks.partition_point(|block| block.get_block() < *blocks.start());

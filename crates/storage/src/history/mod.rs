@@ -118,6 +118,7 @@ pub struct Store {
     disk: Arc<dyn Disk>,
     archive: Option<Arc<dyn ObjectStore>>,
     options: HistoryOptions,
+    has_index: bool,
     cache: Arc<cache::Cache>,
     index_memory: Arc<index::IndexMemory>,
     merge_throttle: Arc<segment_merge::MergeThrottle>,
@@ -140,6 +141,7 @@ impl Store {
             disk,
             archive: None,
             options,
+            has_index: true,
             cache,
             index_memory,
             merge_throttle: Arc::default(),
@@ -151,6 +153,12 @@ impl Store {
     /// Without an archive, every read of a locally deleted block fails.
     pub fn with_archive(self, archive: Option<Arc<dyn ObjectStore>>) -> Self {
         Self { archive, ..self }
+    }
+
+    /// For reading blocks from a disk that cannot be written: a shard opens without rebuilding its
+    /// missing index runs. A lookup of an ID then panics.
+    pub fn without_index(self) -> Self {
+        Self { has_index: false, ..self }
     }
 
     /// Replaces [`HistoryOptions::index_memory_bytes`]. Each shard frees its excess at its next flush.
@@ -248,6 +256,7 @@ impl Store {
             disk,
             archive,
             options,
+            has_index: self.has_index,
             cache,
             index_memory,
             merge_throttle,

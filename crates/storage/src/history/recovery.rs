@@ -256,6 +256,9 @@ fn attach_runs(
     state: &Mutex<HistoryState>,
     maintenance: &mut Maintenance,
 ) -> Result<(), StorageError> {
+    if !files.has_index {
+        return Ok(());
+    }
     let push_run = |run| Arc::make_mut(&mut state.lock().view.runs).push(Arc::new(run));
     loop {
         let next_run = runs.pop_front_if(|run| run.blocks.first <= segment.blocks.last);
