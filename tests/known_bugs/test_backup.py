@@ -360,6 +360,25 @@ def test_archive_object_with_an_unreadable_sector_is_repaired():
     check_success(restore_backup(archive), "Input/output error")
 
 
+def test_restore_point_whose_read_fails_is_not_deleted():
+    archive = resolve_path("archive")
+    cluster = start_local_cluster("--nodes", 1, "--shards", 1, "--archive", archive)
+    cluster.create_accounts(1)
+    cluster.run_command("backup", "create")
+    cluster.signal_nodes(signal.SIGSTOP, 1)
+    paths = list(archive.glob("*/backup/points/0*"))
+    # Without a readable marker, the node writes no newer point.
+    options = [f"--trace-path={path}" for path in archive.rglob("*") if path.is_file()]
+    options += ["-y", "-f", "-qq", "-o", "trace", "-e", "trace=read", "-e", "inject=read:error=EIO"]
+    start_program("strace", *options, "-p", cluster.get_process_id(1))
+    wait_until(resolve_path("trace").exists, 30, "the start of strace")
+    time.sleep(1)
+    cluster.signal_nodes(signal.SIGCONT, 1)
+    wait_until(lambda: "/points/" in resolve_path("trace").read_text(), 120, "a read of a point")
+    is_deleted = poll_until(lambda: not all(path.exists() for path in paths), 5)
+    check_promise(not is_deleted, "the audit has deleted a restore point that it could not read")
+
+
 @pytest.mark.known_bug("backup-16")
 @pytest.mark.timing_dependent
 def test_node_killed_during_a_local_deletion_gives_a_backup():
@@ -501,7 +520,6 @@ def test_stopped_nodes_give_a_backup_after_a_declared_loss():
     check_success(back_up_directories(LocalCluster("ledger"), archive, 1, 2, 3), "is missing")
 
 
-@pytest.mark.known_bug("tools-10")
 @pytest.mark.timing_dependent
 def test_stopped_nodes_give_a_backup_without_an_index_file():
     origin, archive = start_local_cluster("--nodes", 1, "--shards", 1), resolve_path("archive")

@@ -1,13 +1,20 @@
-"""History, the duplicate check and the log."""
+"""History, the duplicate check, the scrub and the log."""
 
 import itertools
 import random
 import shutil
 import time
+from pathlib import Path
 
 import pytest
 
-from harness.checks import check_promise, poll_until, require_condition, wait_until
+from harness.checks import (
+    BugDetectedError,
+    check_promise,
+    poll_until,
+    require_condition,
+    wait_until,
+)
 from harness.cluster import OVERDRAFT_FLOOR
 from harness.deployment import Deployment, create_row_deployment
 from harness.disks import mount_tmpfs, resize_tmpfs
@@ -22,12 +29,21 @@ def start_single_shard_cluster(nodes, **settings):
     return cluster
 
 
+def build_random_transfers(transfer_count):
+    ids = (format_id(random.getrandbits(128)) for _ in range(transfer_count))
+    return [build_transfer(1, 2, id=transfer_id) for transfer_id in ids]
+
+
 def build_large_transfers(id_values):
     """The references only make history reach its first segments sooner."""
     return [
         build_transfer(1, 2, id=format_id(value), reference=str(random.getrandbits(128)))
         for value in id_values
     ]
+
+
+def find_first_segment(cluster, node):
+    return min(cluster.get_data_directory(node).glob("shard-*.segment"), default=None)
 
 
 def check_batch_latency(cluster, id_values):
@@ -48,6 +64,66 @@ def test_ids_from_two_counters_do_not_search_all_history():
         id_values = (next(frequent_ids if index % 5 else rare_ids) for index in range(100))
         cluster.submit_operations(build_large_transfers(id_values))
     check_batch_latency(cluster, itertools.islice(rare_ids, 100_000))
+
+
+@pytest.mark.timing_dependent
+@pytest.mark.resources(seconds=110)
+def test_id_of_a_corrupt_block_leaves_other_ids_their_outcomes():
+    cluster = start_single_shard_cluster([{"worker_count": 2, "history_cache_mib": 1}])
+    marker = b"corrupt-this-row"
+    # This transfer is alone in its block.
+    corrupt_transfer = build_random_transfers(1)[0]
+    corrupt_transfer["reference"] = str(int.from_bytes(marker, "little"))
+    cluster.submit_operations([corrupt_transfer])
+    intact_transfers = build_random_transfers(20)
+    cluster.submit_operations(intact_transfers)
+    for _ in range(15):
+        cluster.submit_operations(build_random_transfers(100_000))
+    time.sleep(6)
+    cluster.stop_nodes(1)
+    with find_first_segment(cluster, 1).open("r+b") as segment_file:
+        segment_file.seek(segment_file.read().index(marker))
+        segment_file.write(b"x")
+    cluster.start_nodes(1)
+    require_condition(cluster.poll_for_commit([1], 60, 60), "no commit after the restart")
+    batch = [*intact_transfers, *build_random_transfers(40), corrupt_transfer]
+    cluster.submit_operations(batch)
+    statuses = [result["status"] for result in cluster.submit_operations(batch)[:60]]
+    check_promise(
+        "unknown" not in statuses, f"{statuses.count('unknown')} of 60 other IDs are unknown"
+    )
+
+
+@pytest.mark.timing_dependent
+@pytest.mark.resources(seconds=60)
+def test_node_repairs_a_sector_that_the_scrub_cannot_read():
+    """A direct read of a bad sector fails with ENODATA on Linux."""
+    cluster = start_single_shard_cluster([{}] * 3)
+    for _ in range(6):
+        cluster.submit_operations(build_random_transfers(50_000))
+    wait_until(lambda: find_first_segment(cluster, 1), 30, "the first segment")
+    time.sleep(5)
+    cluster.stop_nodes(1)
+    # strace counts per thread. With random IDs, only the scrub reads the segment four times.
+    options = ["-P", find_first_segment(cluster, 1), "-e", "trace=pread64,fcntl"]
+    options += ["-e", "inject=pread64:error=ENODATA:when=4"]
+    cluster.node_prefixes[1] = ["strace", "-D", "-f", "-qq", "-o", "trace", *options]
+
+    def has_exited():
+        return cluster.processes[1].poll() is not None
+
+    def has_exited_or_quarantined():
+        return has_exited() or any(cluster.get_data_directory(1).glob("quarantine-*"))
+
+    for _ in range(3):
+        cluster.start_nodes(1)
+        wait_until(has_exited_or_quarantined, 90, "an exit or a repair")
+        *earlier_calls, failed_read = Path("trace").read_text().split("INJECTED")[0].splitlines()
+        thread_calls = [call for call in earlier_calls if call.split()[0] == failed_read.split()[0]]
+        require_condition("O_DIRECT" in str(thread_calls), f"{failed_read} is a buffered read")
+        if not has_exited():
+            return cluster.wait_for_healthy_state()
+    raise BugDetectedError(f"node 1 exited 3 times: {cluster.read_log(1).splitlines()[-1]}")
 
 
 @pytest.mark.known_bug("storage-6")

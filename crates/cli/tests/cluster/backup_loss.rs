@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use mergeledger_types::NodeId;
+use mergeledger_types::{Body, NodeId, Operation, PaymentId};
 
 use crate::archive::create_cluster_with_deleted_history;
 use crate::backup::{
@@ -205,12 +205,23 @@ fn verification_does_not_accept_the_backup_of_the_origin() {
     assert!(cluster.run_text("backup verify", 1).contains("no restore point of lineage"));
 }
 
+/// They exceed one flush, and the dense ranges of the first blocks.
+#[tokio::main]
+async fn cancel_random_ids(cluster: &TestCluster) {
+    let client = cluster.connect_client().await;
+    let create_operation = |_| Operation { id: PaymentId(rand::random()), body: Body::Cancel };
+    for _ in 0..30 {
+        let results = client.submit_batch((0..10_000).map(create_operation).collect()).await;
+        assert!(results.iter_results().all(|result| result.get_outcome().is_some()));
+    }
+}
+
 #[test]
 fn stopped_nodes_give_a_backup_without_an_index_and_beside_a_corrupt_replica() {
     let options = "--nodes 1 --shards 1 --block-interval 50ms";
     let origin = TestCluster::start(&format!("{options} --archive archive"));
-    // These IDs are random, and exceed one flush.
-    origin.import_accounts((1..=150_000).map(|id| (id, 100)));
+    origin.import_accounts([(1, 100)]);
+    cancel_random_ids(&origin);
     create_backup(&origin);
     // A restored shard has a checkpoint, so its log cannot replace the segments.
     let (cluster, _) = restore_cluster(&get_archive_path(&origin), options);

@@ -123,7 +123,7 @@ fn lost_archive_with_inherited_history_is_recreated() {
     let (cluster, _) = inherit_offline_backup(&origin);
     fs::rename(get_archive_path(&origin), origin.get_directory().join("lost")).unwrap();
     cluster.run_json("backup recreate --declare-lost");
-    assert_eq!(cluster.run_json("backup verify")["declared_losses"][0]["first_block"], "1");
+    assert_eq!(cluster.run_json("backup verify")["declared_losses"][0]["first_block"], 1);
     cluster.run_text("account create 2 --asset 1 --id open-1 --timeout 1s", 4);
 }
 

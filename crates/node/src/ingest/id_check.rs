@@ -97,20 +97,43 @@ impl IdCheckResult {
                 self.distribute_lookup(parts, &lookup)
             }
             // A corrupt page fails only the IDs that need it.
-            Err(StorageError::Corrupt { .. }) if parts.len() > 1 || parts[0].ids.len() > 1 => {
-                let parts = match <[_; 1]>::try_from(parts) {
-                    Ok([part]) => split_in_half(part).into(),
-                    Err(parts) => parts,
-                };
-                for part in parts {
-                    self.check_parts(store, vec![part], blocks.clone());
-                }
+            Err(StorageError::Corrupt { .. }) if parts.len() > 1 => {
+                parts.into_iter().for_each(|it| self.check_parts(store, vec![it], blocks.clone()));
+            }
+            Err(error @ StorageError::Corrupt { .. }) => {
+                self.error.get_or_insert(error);
+                parts
+                    .into_iter()
+                    .for_each(|it| self.fail_unreadable_ids(store, it, blocks.clone()));
             }
             Err(error) => {
                 self.error.get_or_insert(error);
                 self.failed_parts.extend(parts);
             }
         }
+    }
+
+    /// Checks the other IDs again. The number of lookups does not grow with the number of failed IDs,
+    /// because other callers' parts wait behind this one.
+    fn fail_unreadable_ids(
+        &mut self,
+        store: &ShardStore,
+        mut part: BatchPart,
+        blocks: RangeInclusive<BlockNumber>,
+    ) {
+        let failed_indices =
+            store.find_unreadable_positions(&part.ids, blocks.clone()).unwrap_or_default();
+        if failed_indices.is_empty() || failed_indices.len() == part.ids.len() {
+            return self.failed_parts.push(part);
+        }
+        let operations = part.decode_operations();
+        let mut other_indices = Vec::from_iter(0..part.ids.len() as u32);
+        other_indices.retain(|index| failed_indices.binary_search(index).is_err());
+        let mut other_part = part.select_operations(&operations, &other_indices);
+        let deferred = failed_indices.iter().map(|&index| (index, OperationResult::Deferred));
+        part.transfer_first_response(&mut other_part, &Vec::from_iter(deferred));
+        self.failed_parts.push(part.select_operations(&operations, &failed_indices));
+        self.check_parts(store, vec![other_part], blocks);
     }
 
     fn distribute_lookup(&mut self, parts: Vec<BatchPart>, lookup: &MemoryLookup) {
@@ -188,17 +211,6 @@ impl IdCheckResult {
     }
 }
 
-/// The first half sends the first response, in which the second half is deferred.
-fn split_in_half(mut part: BatchPart) -> [BatchPart; 2] {
-    let (operations, indices) =
-        (part.decode_operations(), Vec::from_iter(0..part.ids.len() as u32));
-    let (head, tail) = indices.split_at(indices.len() / 2);
-    let mut halves = [head, tail].map(|indices| part.select_operations(&operations, indices));
-    let deferred = Vec::from_iter(tail.iter().map(|&index| (index, OperationResult::Deferred)));
-    part.transfer_first_response(&mut halves[0], &deferred);
-    halves
-}
-
 fn find_ids(
     store: &ShardStore,
     parts: &[BatchPart],
@@ -222,6 +234,7 @@ fn find_ids(
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
     use std::sync::Arc;
 
     use mergeledger_protocol::batch::encode_batches;
@@ -237,13 +250,13 @@ mod tests {
         ids.map(|id| Operation { id: PaymentId(id << 90), body: Body::Cancel }).collect()
     }
 
-    #[test]
-    fn id_of_a_corrupt_block_fails_alone() {
+    /// Checks the IDs 0 to 19 against a corrupt block 1 and an intact block 2, which has 0 to 4.
+    fn check_ids_with_corruption(corrupt_ids: Range<u128>) -> IdCheckResult {
         let disk = MemoryDisk::new(0);
         let options = HistoryOptions { recent_file_bytes: 0, ..HistoryOptions::default() };
         let (store, _) =
             Store::new(Arc::new(disk.clone()), options).open_shard(ShardId(0)).unwrap();
-        for (block, ids) in [(BlockNumber(1), 5..6), (BlockNumber(2), 0..5)] {
+        for (block, ids) in [(BlockNumber(1), corrupt_ids), (BlockNumber(2), 0..5)] {
             let operations = create_operations(ids);
             store.append_block(DecidedBlock { block, operations, ..DecidedBlock::default() });
         }
@@ -254,14 +267,27 @@ mod tests {
         let address = ReplyAddress { connection: 1, request: 1 };
         let part =
             BatchPart::from_batch(address, bytes.into(), &operations, 0, MonotonicTime::default());
+        check_ids(&store, vec![part], BlockNumber(2), LookupScope::Disk)
+    }
 
-        let result = check_ids(&store, vec![part], BlockNumber(2), LookupScope::Disk);
-        let list_indices = |parts: &[BatchPart]| -> Vec<u32> {
-            let list_part = |part: &BatchPart| {
-                Vec::from_iter((0..part.ids.len() as u32).map(|it| part.get_client_index(it)))
-            };
-            parts.iter().flat_map(list_part).collect()
+    fn list_indices(parts: &[BatchPart]) -> Vec<u32> {
+        let list_part = |part: &BatchPart| {
+            Vec::from_iter((0..part.ids.len() as u32).map(|it| part.get_client_index(it)))
         };
+        parts.iter().flat_map(list_part).collect()
+    }
+
+    #[test]
+    fn ids_of_a_corrupt_block_fail_as_one_part() {
+        let result = check_ids_with_corruption(5..15);
+        assert_eq!(list_indices(&result.failed_parts), Vec::from_iter(5..15));
+        assert_eq!(result.failed_parts.len(), 1, "each failed part takes a lookup");
+        assert_eq!(list_indices(&result.new_parts), Vec::from_iter(15..20));
+    }
+
+    #[test]
+    fn id_of_a_corrupt_block_fails_alone() {
+        let result = check_ids_with_corruption(5..6);
         assert_eq!(list_indices(&result.failed_parts), [5]);
         assert_eq!(list_indices(&result.new_parts), Vec::from_iter(6..20));
         let answers = result.answers.iter().flat_map(|(_, results)| results);

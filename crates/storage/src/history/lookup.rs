@@ -69,6 +69,53 @@ pub(super) fn find_operations(
     Ok((resolver.into_hits(), archive_search))
 }
 
+/// See [`super::ShardStore::find_unreadable_positions`].
+pub(super) fn find_unreadable_positions(
+    files: &ShardFiles,
+    view: &View,
+    ids: &[PaymentId],
+    blocks: RangeInclusive<BlockNumber>,
+) -> Vec<u32> {
+    let list_positions = |range: KeyRange| -> Vec<u32> {
+        (0..).zip(ids).filter(|(_, id)| range.contains_key(id.0)).map(|(it, _)| it).collect()
+    };
+    let mut search = CandidateSearch::new(files, view, blocks);
+    for mut list in QueryList::split_ids(ids, search.compute_key_range()) {
+        if search.search_memory_blocks(&list)
+            && search.search_segments(&mut list).and_then(|()| search.search_index(list)).is_err()
+        {
+            return list_positions(search.last_read_range);
+        }
+    }
+    let (mut resolver, mut positions) = (CandidateResolver::new(ids), Vec::new());
+    let candidates = search.into_candidates();
+    for group in group_by_block(&candidates) {
+        let block = group[0].block;
+        let segment = view.segments.get_segments_from(block).first();
+        let Some(segment) = segment.filter(|it| it.blocks.contains_block(block)) else { continue };
+        let source = segment.open_reader(files).ok().and_then(|reader| {
+            let part = *reader.select_parts(BlockRange { first: block, last: block }).first()?;
+            let directory = reader.load_directory(&part).ok()?;
+            let header = &directory.iter().find(|it| it.header.block == block)?.header;
+            Some((header.dense_range, reader, part))
+        });
+        let dense_range = source.as_ref().map_or(segment.dense_range, |source| source.0);
+        for &candidate in group {
+            if source.as_ref().is_none_or(|(_, reader, part)| {
+                resolver.resolve_in_part(reader, part, &[candidate]).is_err()
+            }) {
+                match candidate.position {
+                    Some(position) => positions.push(position),
+                    None => positions.extend(list_positions(dense_range)),
+                }
+            }
+        }
+    }
+    positions.sort_unstable();
+    positions.dedup();
+    positions
+}
+
 pub(super) fn find_operations_in_memory(
     files: &ShardFiles,
     view: &View,
@@ -118,6 +165,8 @@ struct CandidateSearch<'a> {
     /// Those within `blocks`.
     memory_blocks: &'a [Arc<MemoryBlock>],
     candidates: CandidateList,
+    /// The IDs that need the section that was read last.
+    last_read_range: KeyRange,
 }
 
 impl<'a> CandidateSearch<'a> {
@@ -127,7 +176,8 @@ impl<'a> CandidateSearch<'a> {
         let earlier_count =
             memory_blocks.partition_point(|block| block.get_block() < *blocks.start());
         let memory_blocks = &memory_blocks[earlier_count..];
-        Self { files, view, blocks, memory_blocks, candidates: CandidateList::default() }
+        let (candidates, last_read_range) = (CandidateList::default(), KeyRange::FULL);
+        Self { files, view, blocks, memory_blocks, candidates, last_read_range }
     }
 
     /// Returns a range that contains every ID of the searched blocks. Most new time-ordered IDs are
@@ -184,6 +234,7 @@ impl<'a> CandidateSearch<'a> {
                 if segment.blocks.intersects_range(&self.blocks)
                     && !list.select_range(segment.dense_range).is_empty()
                 {
+                    self.last_read_range = segment.dense_range;
                     let reader = segment.open_reader(self.files)?;
                     for part in reader.select_parts(BlockRange::from(&self.blocks)) {
                         if !list.select_range(part.dense_range).is_empty() {
@@ -202,6 +253,7 @@ impl<'a> CandidateSearch<'a> {
         part: &Part,
         list: &mut QueryList,
     ) -> Result<(), StorageError> {
+        self.last_read_range = part.dense_range;
         for block in reader.load_directory(part)?.iter() {
             let header = &block.header;
             let queries = list.select_range(header.dense_range);
@@ -210,6 +262,7 @@ impl<'a> CandidateSearch<'a> {
             } else {
                 let extent = header.filter.add_offset(block.body_offset);
                 let key = (reader.segment.file_id, extent.offset);
+                self.last_read_range = header.dense_range;
                 let filter =
                     self.files.cache.get_or_load(key, || reader.file.read_section(extent))?;
                 self.candidates.probe_block(header, queries, header.dense_range, &filter);
@@ -219,6 +272,7 @@ impl<'a> CandidateSearch<'a> {
     }
 
     fn search_index(&mut self, list: QueryList) -> Result<(), StorageError> {
+        self.last_read_range = list.get_bounds();
         let index_range = list.get_bounds().to_index_range();
         let is_single_query = list.get_queries().len() == 1;
         let mut runs = Vec::new();

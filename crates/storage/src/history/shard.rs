@@ -124,6 +124,19 @@ impl ShardStore {
         Ok(MemoryLookup { stored, unresolved_positions })
     }
 
+    /// After a lookup has failed on a corrupt file, returns the sorted positions of IDs that need an
+    /// unreadable section. It costs about one lookup. The list may be incomplete, so only another
+    /// lookup decides the remaining IDs.
+    pub fn find_unreadable_positions(
+        &self,
+        ids: &[PaymentId],
+        blocks: RangeInclusive<BlockNumber>,
+    ) -> Result<Vec<u32>, StorageError> {
+        self.read_view(|files, view| {
+            Ok(lookup::find_unreadable_positions(files, view, ids, blocks))
+        })
+    }
+
     /// Answers as much of [`Self::find_operations_in_range`] as it can without reading a file.
     pub fn find_operations_in_memory(
         &self,
