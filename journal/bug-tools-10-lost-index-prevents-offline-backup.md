@@ -14,6 +14,6 @@ The error names each directory and its failure.
 **Tests.** `stopped_nodes_give_a_backup_without_an_index_and_beside_a_corrupt_replica` (`cli`), which failed without the fix, and
 [`test_stopped_nodes_give_a_backup_without_an_index_file`](../tests/known_bugs/test_backup.py).
 
-**Script.** RESULT
+**Script.** Its `mint` now meets the replay lock of a restored ledger. The second test is that script with the unlocking step, and passes; one run.
 
 **Cost.** None. If the only replica that reaches the last block is corrupt, the command fails instead of ending earlier. Repeat it without that directory.

@@ -118,7 +118,7 @@ impl IdCheckResult {
     fn fail_unreadable_ids(
         &mut self,
         store: &ShardStore,
-        mut part: BatchPart,
+        part: BatchPart,
         blocks: RangeInclusive<BlockNumber>,
     ) {
         let failed_indices =
@@ -129,9 +129,8 @@ impl IdCheckResult {
         let operations = part.decode_operations();
         let mut other_indices = Vec::from_iter(0..part.ids.len() as u32);
         other_indices.retain(|index| failed_indices.binary_search(index).is_err());
-        let mut other_part = part.select_operations(&operations, &other_indices);
-        let deferred = failed_indices.iter().map(|&index| (index, OperationResult::Deferred));
-        part.transfer_first_response(&mut other_part, &Vec::from_iter(deferred));
+        // The rejection replaces an unsent first response, so stored results wait for no commit.
+        let other_part = part.select_operations(&operations, &other_indices);
         self.failed_parts.push(part.select_operations(&operations, &failed_indices));
         self.check_parts(store, vec![other_part], blocks);
     }
