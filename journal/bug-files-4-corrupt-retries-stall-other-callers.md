@@ -13,6 +13,8 @@ So an error of that pass can make no ID new.
 
 **Test.** `ids_of_a_corrupt_block_fail_as_one_part` in `node/src/ingest/id_check.rs`.
 
-**Script.** RESULT
+**Script.** On an overloaded machine, its longest latency was 10.9 s before the fix. With it, four runs had 1.8, 2.7, 3.0 and 7.2 s; the script's limit is 3 s.
+Beside the last three, on the same cores, 0.3.0 had 1.4, 1.7 and 3.4 s. The fixed build had debug assertions, and 0.3.0 had none.
 
-**Cost.** A corrupt index run fails all IDs of a part that need the index, until its rebuild, and a corrupt filter all IDs in its block's dense range. Both are as in 0.3.0.
+**Cost.** A failed part takes about three lookups, where 0.3.0 took one and failed its intact IDs too. In the script, the median latency was 1.5 to 1.9 s, against 0.4 to 0.6 s.
+A corrupt index run fails all IDs of a part that need the index, until its rebuild, and a corrupt filter all IDs in its block's dense range. Both are as in 0.3.0.
