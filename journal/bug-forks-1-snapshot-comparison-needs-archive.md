@@ -9,9 +9,12 @@ Status: fixed
 **Cause.** The comparison began at the receiver's first local block, or 1,024 non-empty blocks back. The source had deleted some of those locally, and needed the archive for them.
 
 **Fix.** While the receiver's archive is not current, it first asks with a snapshot's request, which the source answers from its catalog. It then skips the deleted blocks, except for its
-last four ID windows. Those are 64 blocks at the default interval, twice what a diverged replica can finish. If the source has deleted some of them and not all, the receiver
-still waits for the archive, because it would otherwise keep blocks that nobody has checked.
+last four ID windows. Those are 64 blocks at the default interval, twice what a diverged replica can finish. If the source has deleted some of those, the receiver imports the source's
+catalog, as it would if it were further behind. Its own unchecked blocks are then only retained for repairs, and answer no lookup.
 
-**Test.** `snapshot_needs_no_archive_if_the_source_has_the_receivers_last_blocks` (`storage`).
+**Failed attempt.** The first fix waited for the archive in that last case, which I took for rare. The script still failed, twice in two runs: when a node and the archive fail together,
+the deletions end just there.
 
-**Cost.** One more request per transfer that skips blocks.
+**Test.** `snapshot_needs_no_archive_wherever_the_receivers_history_ends` (`storage`).
+
+**Cost.** One more request per transfer that skips blocks. A receiver that imports the catalog needs the archive for those blocks from then on.

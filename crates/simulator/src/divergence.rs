@@ -91,6 +91,12 @@ pub(crate) fn check_detection_after_block(
     let status = cluster.get_status(node).expect("the node has not stopped");
     assert!(status.disputed_replica_count > 0 && status.serving_replica_count == 0, "{status:?}");
     assert_siblings_raise_alert(cluster, node);
+    cluster.apply_to_node(node, NodeAction::CutPower);
+    cluster.apply_to_node(node, NodeAction::Start);
+    let is_serving = |cluster: &Cluster| {
+        cluster.get_status(node).is_some_and(|status| status.serving_replica_count > 0)
+    };
+    assert!(!cluster.run_until(timeout, is_serving), "node {node} serves after a restart");
     cluster.apply_to_node(node, NodeAction::EmptyDisk);
     cluster.apply_to_node(node, NodeAction::Start);
 }

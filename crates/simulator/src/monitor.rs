@@ -33,8 +33,8 @@ pub(crate) struct Monitor {
     /// The last status in which each node was serving.
     statuses: BTreeMap<NodeId, NodeStatus>,
     pub frame_counts: BTreeMap<NodeId, FrameCounts>,
-    /// By receiver, the newest block that a sibling's digest has named as copied.
-    pub copied_blocks: BTreeMap<NodeId, BlockNumber>,
+    /// By receiver and shard, the newest block that a sibling's digest has named as copied.
+    pub copied_blocks: BTreeMap<(NodeId, ShardId), BlockNumber>,
 }
 
 impl Monitor {
@@ -93,7 +93,7 @@ impl Monitor {
                     } = *message
                     {
                         probes.record_hit(Probe::CopiedDigest);
-                        let newest_block = self.copied_blocks.entry(to).or_default();
+                        let newest_block = self.copied_blocks.entry((to, shard)).or_default();
                         *newest_block = copied_block.max(*newest_block);
                     }
                     let (other, expected) =

@@ -6,7 +6,7 @@ use std::time::Duration;
 use mergeledger_protocol::config::DEFAULT_BLOCK_INTERVAL;
 use mergeledger_types::NodeId;
 
-use crate::divergence::check_detection_after_block;
+use crate::divergence::{check_detection_after_block, check_divergence_detection};
 use crate::nemesis::Nemesis;
 use crate::operator::Operator;
 use crate::outage::{SETTLING_TIME, begin_outage, check_call_latencies, check_settled_latency};
@@ -111,7 +111,9 @@ pub fn run_modified_seed(seed: u64, modify: impl FnOnce(&mut ClusterParameters))
         );
     }
     if random.draw_bool(0.05) {
-        run_divergence(&mut cluster, &mut traffic, &mut nemesis, &mut random);
+        for has_comparison in [false, true] {
+            run_divergence(&mut cluster, &mut traffic, &mut nemesis, has_comparison, &mut random);
+        }
     }
     RunReport { limit_usage_percent, ..cluster.verify_run() }
 }
@@ -121,10 +123,15 @@ fn run_divergence(
     cluster: &mut Cluster,
     traffic: &mut Traffic,
     nemesis: &mut Nemesis,
+    has_comparison: bool,
     random: &mut Random,
 ) {
     cluster.heal_faults();
     cluster.wait_until_healthy();
+    if has_comparison {
+        // Every sibling then votes, whichever blocks it has copied, so the node must stop.
+        cluster.run_for(cluster.get_config().block_interval * 8 + Duration::from_secs(1));
+    }
     let placement = random.choose_item(&cluster.get_config().shards);
     let node = random.choose_item(&placement.replicas);
     // A move could take the node's last replica before the next comparison.
@@ -134,9 +141,14 @@ fn run_divergence(
             .admit_action(&Action::Node(node, NodeAction::EmptyDisk), cluster)
     {
         let fork_block = cluster.get_status(node).expect("the cluster is healthy").finished_block;
-        cluster.apply_to_node(node, NodeAction::DivergeAfter(fork_block));
+        let fault =
+            if has_comparison { NodeAction::Diverge } else { NodeAction::DivergeAfter(fork_block) };
+        cluster.apply_to_node(node, fault);
         run_traffic(cluster, traffic, random.draw_millis(100..=600));
-        check_detection_after_block(cluster, node, fork_block);
+        match has_comparison {
+            true => check_divergence_detection(cluster, node),
+            false => check_detection_after_block(cluster, node, fork_block),
+        }
     }
 }
 

@@ -115,8 +115,12 @@ impl Cluster {
         text
     }
 
+    /// Returns whether that holds in every shard of `node`.
     pub(crate) fn has_sibling_copied_after(&self, node: NodeId, block: BlockNumber) -> bool {
-        self.monitor.copied_blocks.get(&node).is_some_and(|&copied_block| copied_block > block)
+        let shards = self.config.get_shard_count().iter_shards();
+        let mut shards =
+            shards.filter(|&it| self.config.get_placement(it).replicas.contains(&node));
+        shards.all(|shard| self.monitor.copied_blocks.get(&(node, shard)) > Some(&block))
     }
 
     pub(crate) fn may_move_replicas(&self) -> bool {

@@ -1,5 +1,6 @@
 //! A replica stops if, and only if, it disagrees with a majority of its shard's voters.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
@@ -8,7 +9,8 @@ use mergeledger_protocol::peer::{PeerFrame, PeerMessage, ReplicaMessage};
 use mergeledger_simulator::{
     Action, ClusterParameters, NodeAction, check_divergence_detection, list_partition_links,
 };
-use mergeledger_types::{BlockNumber, NodeId, ShardId};
+use mergeledger_storage::Store;
+use mergeledger_types::{BlockNumber, DecidedBlock, NodeId, ShardId};
 
 use crate::ledger::{Ledger, run_custom_scenario, run_scenario};
 use crate::routes::set_job_delay;
@@ -59,6 +61,39 @@ fn diverged_replica_stops_instead_of_copying_a_snapshot() {
             false
         });
         check_divergence_detection(&mut ledger.cluster, NodeId(2));
+    });
+}
+
+/// No sibling's log has the node's next block, so it rejects no effects.
+#[test]
+fn replica_whose_history_differs_from_both_siblings_stops_without_a_snapshot() {
+    let create_parameters = |seed| {
+        let mut parameters = ClusterParameters::new(3, 3, 1, seed);
+        let limits = &mut parameters.limits;
+        (limits.log_segment_bytes, limits.retained_log_bytes) = (4096, 0);
+        limits.max_checkpoint_interval = Duration::from_millis(500);
+        parameters
+    };
+    run_custom_scenario(create_parameters, |ledger| {
+        let node = NodeId(2);
+        ledger.run_load(Duration::from_secs(2));
+        ledger.cluster.apply_to_node(node, NodeAction::Kill);
+        let store = Store::new(Arc::new(ledger.cluster.get_disk(node).clone()), Default::default());
+        let (history, _) = store.open_shard(ShardId(0)).unwrap();
+        let (block, payment) = (history.get_last_block() + 1, ledger.create_payment());
+        let operations = [payment].into_iter().collect();
+        history.append_block(DecidedBlock { block, operations, ..DecidedBlock::default() });
+        history.flush_blocks(block).unwrap();
+        ledger.run_load(Duration::from_secs(8));
+
+        ledger.cluster.apply_to_node(node, NodeAction::Diverge);
+        ledger.cluster.apply_to_node(node, NodeAction::Start);
+        ledger.cluster.wait_until("node 2 stops", Duration::from_secs(20), |cluster| {
+            let Some(status) = cluster.get_status(node) else { return true };
+            assert_eq!(status.counters.installed_snapshot_count, 0);
+            false
+        });
+        check_divergence_detection(&mut ledger.cluster, node);
     });
 }
 

@@ -278,10 +278,8 @@ impl SnapshotReceiver {
         Response { catalog, history, checkpoint_block, chunk }: Response,
     ) -> Result<SnapshotProgress, StorageError> {
         if let Some(range) = self.find_uncompared_range() {
-            if let Some((archived_block, _)) = catalog.filter(|(block, _)| *block >= range.first) {
-                let first = self.find_first_required_block(range).min(archived_block + 1);
-                self.compared_range = Some(BlockRange { first, ..range });
-                return Ok(SnapshotProgress::Continue);
+            if let Some((block, entries)) = catalog.filter(|(block, _)| *block >= range.first) {
+                return self.handle_deleted_blocks(range, block, entries);
             }
             let Some(sequence) = history else { return Ok(SnapshotProgress::Ignored) };
             return Ok(match self.shard_store.compare_blocks(range, sequence)? {
@@ -346,9 +344,17 @@ impl SnapshotReceiver {
                 false => Ok(SnapshotProgress::Ignored),
             };
         }
+        self.import_entries(entries)
+    }
+
+    fn import_entries(
+        &mut self,
+        entries: Vec<CatalogEntry>,
+    ) -> Result<SnapshotProgress, StorageError> {
         match self.shard_store.import_entries(entries) {
             Ok(false) => Ok(SnapshotProgress::Ignored),
             result @ (Ok(true) | Err(StorageError::NoSpace)) => {
+                (self.compared_range, self.deferred_response) = (None, None);
                 self.shard_store = self.store.open_shard(self.shard)?.0;
                 result.map(|_| SnapshotProgress::Continue)
             }
@@ -359,24 +365,32 @@ impl SnapshotReceiver {
     /// The source reads the archive for a request of blocks, and answers that of a snapshot with its catalog.
     fn create_comparison_request(&self, range: BlockRange) -> Vec<u8> {
         let checkpoint_block = self.deferred_response.as_ref().map(|it| it.checkpoint_block);
-        if range.first >= self.find_first_required_block(range)
-            || Some(range.first) > checkpoint_block
-        {
+        let is_archive_current = !matches!(self.archive_use, SnapshotArchiveUse::None);
+        if is_archive_current || Some(range.first) > checkpoint_block {
             return encode_block_request(self.shard, range);
         }
-        let (next_block, first_catalog_block) = (range.first, range.first);
-        let request = SnapshotRequest { next_block, first_catalog_block, checkpoint: None };
+        let first_catalog_block = self.shard_store.get_first_local_block();
+        let request =
+            SnapshotRequest { next_block: range.first, first_catalog_block, checkpoint: None };
         encode_message(self.shard, &Request::Snapshot(request))
     }
 
-    /// While the archive fails, the comparison skips the earlier blocks that the source has deleted. A
-    /// replica that has diverged finishes fewer blocks than are required here.
-    fn find_first_required_block(&self, range: BlockRange) -> BlockNumber {
+    /// The source has deleted the start of the compared `range`, and the archive is not current.
+    ///
+    /// A replica that has diverged finishes fewer blocks than four ID windows, so the comparison may skip
+    /// earlier ones. A later one cannot be trusted, so the source's catalog supersedes it.
+    fn handle_deleted_blocks(
+        &mut self,
+        range: BlockRange,
+        archived_block: BlockNumber,
+        entries: Vec<CatalogEntry>,
+    ) -> Result<SnapshotProgress, StorageError> {
         let block_count = 4 * self.shard_store.get_files().options.recent_block_count;
-        match self.archive_use {
-            SnapshotArchiveUse::None => range.last.saturating_sub(block_count).max(range.first),
-            _ => range.first,
+        if archived_block + block_count < range.last {
+            self.compared_range = Some(BlockRange { first: archived_block + 1, ..range });
+            return Ok(SnapshotProgress::Continue);
         }
+        self.import_entries(entries)
     }
 
     fn find_uncompared_range(&self) -> Option<BlockRange> {

@@ -347,7 +347,7 @@ fn crash_at_every_operation_of_an_import_is_followed_by_a_complete_one() {
 }
 
 #[test]
-fn snapshot_needs_no_archive_if_the_source_has_the_receivers_last_blocks() {
+fn snapshot_needs_no_archive_wherever_the_receivers_history_ends() {
     let mut chain = Chain::new(1);
     (0..40).for_each(|_| _ = chain.push_block(5, &[IdKind::TimeOrdered]));
     let options = HistoryOptions { snapshot_chunk_bytes: 1 << 20, cache_bytes: 0, ..TINY_OPTIONS };
@@ -357,10 +357,27 @@ fn snapshot_needs_no_archive_if_the_source_has_the_receivers_last_blocks() {
     source.write_checkpoint().unwrap();
     delete_segments(&source, recorded).unwrap();
     assert!(source.history.get_first_local_block() > BlockNumber(1));
-    remove_all_objects(&source.archive);
+    let names = source.archive.list_objects();
+    let objects =
+        Vec::from_iter(names.iter().map(|name| source.archive.replace_object(name, None)));
 
-    let mut target = Replica::create_at_block(&chain, 30, options);
-    transfer_snapshot(&source, &mut target).unwrap();
-    assert_eq!(target.applied_block, BlockNumber(40));
-    target.verify_history(&chain).unwrap();
+    let targets = (1..=30).map(|block| {
+        let mut target = create_sibling(&source, block, options);
+        target.apply_through(&chain, BlockNumber(block)).unwrap();
+        target.write_checkpoint().unwrap();
+        transfer_snapshot(&source, &mut target).unwrap();
+        target
+    });
+    let targets = Vec::from_iter(targets);
+    assert_eq!(targets[29].history.get_first_local_block(), BlockNumber(1));
+    names
+        .iter()
+        .zip(objects)
+        .for_each(|(name, bytes)| _ = source.archive.replace_object(name, bytes));
+    for mut target in targets {
+        target.restart().unwrap();
+        assert_eq!(target.applied_block, BlockNumber(40));
+        complete_index(&target);
+        target.verify_history(&chain).unwrap();
+    }
 }
