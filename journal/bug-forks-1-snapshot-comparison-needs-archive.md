@@ -1,6 +1,6 @@
 # forks-1: A restarted node cannot install a snapshot while the archive is unavailable
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the `forks` tester, a model acting as a tester. **Promises:** F2, A6. No release has it: the fix of [operator-5](bug-operator-5-snapshot-keeps-diverged-history-pays-twice.md) caused it.
 
@@ -18,3 +18,8 @@ the deletions end just there.
 **Test.** `snapshot_needs_no_archive_wherever_the_receivers_history_ends` (`storage`).
 
 **Cost.** One more request per transfer that skips blocks. A receiver that imports the catalog needs the archive for those blocks from then on.
+
+**What remains.** Such a receiver votes, so commits continue when a second node is paused. But if the superseded blocks have IDs outside their time order, it accepts no batch until it has indexed them from
+the archive. 0.3.0 did that only for a receiver that lacked those blocks. The script therefore still fails, with one shard of two `recovering`.
+`known_bug_replica_whose_last_blocks_the_source_has_deleted_needs_the_archive` shows it. Keeping the unchecked blocks instead would bring back a case of operator-5, which is worse.
+A fix that is left to try: copy the source's index with its catalog, which known-15 needs too.

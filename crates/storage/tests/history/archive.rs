@@ -381,3 +381,16 @@ fn snapshot_needs_no_archive_wherever_the_receivers_history_ends() {
         target.verify_history(&chain).unwrap();
     }
 }
+
+#[test]
+#[should_panic(expected = "forks-1: the replica needs the archive")]
+fn known_bug_replica_whose_last_blocks_the_source_has_deleted_needs_the_archive() {
+    let (chain, source, recorded) = create_archived_replica(&[IdKind::Random]);
+    delete_segments(&source, recorded).unwrap();
+    remove_all_objects(&source.archive);
+    let mut target = create_sibling(&source, 2, TINY_OPTIONS);
+    target.apply_through(&chain, source.history.get_first_local_block()).unwrap();
+    target.write_checkpoint().unwrap();
+    transfer_snapshot(&source, &mut target).unwrap();
+    assert!(target.history.is_index_complete(), "forks-1: the replica needs the archive");
+}
