@@ -4,6 +4,8 @@ use std::{fmt, io, process::ExitCode};
 
 use mergeledger_client::{AdminCommand, Client, ClientError};
 
+use crate::output::print_diagnostic;
+
 pub const EXIT_CODE_HELP: &str =
     "Exit codes: 0 success, 1 error, 2 usage, 3 refused, 4 unknown outcome.";
 
@@ -48,7 +50,7 @@ pub async fn run_admin_command(client: &Client, command: AdminCommand) -> anyhow
 pub fn report_result(result: CommandResult) -> ExitCode {
     let status = result.unwrap_or_else(|error| {
         if !is_broken_pipe(&error) {
-            eprintln!("error: {error:#}");
+            print_diagnostic!("error: {error:#}");
         }
         if error.is::<UnknownOutcome>() { ExitStatus::Unknown } else { ExitStatus::Error }
     });

@@ -10,6 +10,15 @@ use tracing_subscriber::EnvFilter;
 
 use crate::options::GlobalOptions;
 
+/// Like `eprintln!`, but ignores a failed write. A panic would interrupt the command and replace its exit code.
+macro_rules! print_diagnostic {
+    ($($argument:tt)*) => {{
+        use std::io::Write as _;
+        _ = writeln!(std::io::stderr(), $($argument)*);
+    }};
+}
+pub(crate) use print_diagnostic;
+
 /// Prints `value` as one line of JSON under `--json`, and `text` otherwise.
 pub fn print_result(
     options: &GlobalOptions,

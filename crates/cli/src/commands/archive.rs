@@ -17,7 +17,7 @@ use super::backup::get_statuses;
 use crate::archive_health::find_common_losses;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::options::GlobalOptions;
-use crate::output::print_result;
+use crate::output::{print_diagnostic, print_result};
 
 #[derive(clap::Subcommand)]
 pub enum Arguments {
@@ -48,7 +48,7 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
     let recorded_block = if confirm_loss(options, object, last_block).await? {
         last_block
     } else {
-        eprintln!(
+        print_diagnostic!(
             "warning: no profile of this ledger is given, so a node may still have the blocks"
         );
         block_in_place(|| find_recorded_block(&archive, object))?

@@ -4,12 +4,12 @@ use mergeledger_bench::{BenchArguments, BenchError, run_bench};
 
 use crate::exit::{CommandResult, ExitStatus};
 use crate::options::GlobalOptions;
-use crate::output::print_result;
+use crate::output::{print_diagnostic, print_result};
 
 pub async fn run_command(options: &GlobalOptions, arguments: &BenchArguments) -> CommandResult {
     let report = match run_bench(&options.load_profile()?, arguments).await {
         Err(BenchError::Usage(message)) => {
-            eprintln!("error: {message}");
+            print_diagnostic!("error: {message}");
             return Ok(ExitStatus::Usage);
         }
         result => result?,

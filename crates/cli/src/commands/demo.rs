@@ -19,7 +19,7 @@ use crate::exit::{CommandResult, ExitStatus};
 use crate::health::{ClusterHealth, ClusterState};
 use crate::local_cluster::{LocalCluster, LocalLayout};
 use crate::options::GlobalOptions;
-use crate::output::{Table, print_result};
+use crate::output::{Table, print_diagnostic, print_result};
 
 const ACCOUNT_COUNT: u64 = 200_000;
 const PEAK_SECONDS: u64 = 10;
@@ -72,15 +72,18 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
 }
 
 async fn run_workloads(cluster: &mut LocalCluster, rate: u64) -> anyhow::Result<DemoReport> {
-    eprintln!("[1/4] Starting 3 node processes, with replication, fsync and mutual TLS");
+    print_diagnostic!("[1/4] Starting 3 node processes, with replication, fsync and mutual TLS");
     cluster.start_nodes(WAIT_TIMEOUT).await?;
     let profile = cluster.load_profile()?;
     let client = Client::connect(&profile, ClientOptions::default()).await?;
 
-    eprintln!("[2/4] Creating {} wallets, and running a payroll", HumanCount(ACCOUNT_COUNT));
+    print_diagnostic!(
+        "[2/4] Creating {} wallets, and running a payroll",
+        HumanCount(ACCOUNT_COUNT)
+    );
     let payroll = run_workload(&profile, "--workload payroll").await?;
 
-    eprintln!("[3/4] Sending {} payments/s for {PEAK_SECONDS} s", HumanCount(rate));
+    print_diagnostic!("[3/4] Sending {} payments/s for {PEAK_SECONDS} s", HumanCount(rate));
     let peak_arguments = format!("--workload peak --rate {rate} --duration {PEAK_SECONDS}s");
     let pause_commit_count = count_commits(&client).await + rate * PAUSE_START_SECOND;
     let (peak, paused_node) = tokio::try_join!(
@@ -88,7 +91,7 @@ async fn run_workloads(cluster: &mut LocalCluster, rate: u64) -> anyhow::Result<
         pause_leader(cluster, &client, pause_commit_count),
     )?;
 
-    eprintln!("[4/4] Auditing all replicas");
+    print_diagnostic!("[4/4] Auditing all replicas");
     Ok(DemoReport { payroll, peak, paused_node, audit: client.audit().await? })
 }
 
@@ -103,10 +106,10 @@ async fn pause_leader(
         .await?;
     let leader = ClusterHealth::fetch(client).await.leader.unwrap_or(NodeId(1));
     cluster.signal_node(leader, Signal::STOP)?;
-    eprintln!("      Paused node {leader}, the sequencer's leader, with SIGSTOP");
+    print_diagnostic!("      Paused node {leader}, the sequencer's leader, with SIGSTOP");
     tokio::time::sleep(Duration::from_secs(PAUSE_SECONDS)).await;
     cluster.signal_node(leader, Signal::CONT)?;
-    eprintln!("      Resumed node {leader} after {PAUSE_SECONDS} s");
+    print_diagnostic!("      Resumed node {leader} after {PAUSE_SECONDS} s");
     let has_caught_up = async || {
         let health = ClusterHealth::fetch(client).await;
         health.state == ClusterState::Healthy && health.lagging_nodes.is_empty()

@@ -14,7 +14,7 @@ use mergeledger_protocol::backup::{Origin, RestoreProgress};
 use mergeledger_types::{BlockNumber, Lineage, NodeId};
 use tokio::task::block_in_place;
 
-use crate::output::create_progress_bar;
+use crate::output::{create_progress_bar, print_diagnostic};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -99,14 +99,17 @@ async fn can_inherit_history(client: &Client, target: &RestoreTarget) -> anyhow:
     let is_compatible =
         has_same_archive && shard_count == client.get_cached_config().get_shard_count();
     if let Some(loss) = block_in_place(|| list_declared_losses(target))?.first() {
-        eprintln!("warning: the backup lacks history, such as {loss}; those IDs stay in use");
+        print_diagnostic!(
+            "warning: the backup lacks history, such as {loss}; those IDs stay in use"
+        );
         return Ok(is_compatible);
     }
     if deletes_local_history && !is_compatible {
-        eprintln!(
+        print_diagnostic!(
             "warning: all history is copied to the nodes' disks, despite local_history_mib; a cluster \
              with the archive {} and {} shards would avoid that",
-            target.url, shard_count.0
+            target.url,
+            shard_count.0
         );
     }
     Ok(deletes_local_history && is_compatible)

@@ -6,7 +6,7 @@ use mergeledger_types::NodeId;
 use serde_json::json;
 
 use crate::files::format_accounts;
-use crate::harness::{TestCluster, wait_until};
+use crate::harness::{TestCluster, create_command, wait_until};
 use crate::http_client::HttpClient;
 
 #[test]
@@ -119,4 +119,11 @@ fn exit_codes_distinguish_results() {
 
     cluster.run_json("local stop --directory .");
     cluster.run_text("account get 7 --timeout 1s", 1);
+}
+
+#[test]
+fn full_stderr_does_not_change_the_exit_code() {
+    let stderr = std::fs::File::options().write(true).open("/dev/full").unwrap();
+    let mut command = create_command("--profile missing.toml status");
+    assert_eq!(command.stderr(stderr).status().unwrap().code(), Some(1));
 }

@@ -14,7 +14,7 @@ use serde_json::json;
 use super::{find_archive_url, get_statuses};
 use crate::archive_health::find_restorable_block;
 use crate::options::GlobalOptions;
-use crate::output::{create_progress_bar, print_result};
+use crate::output::{create_progress_bar, print_diagnostic, print_result};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// After a failed audit, each new request makes the nodes replace what is missing, and audit again.
@@ -34,7 +34,7 @@ pub fn create_offline_backup(
     let (point, last_active_block) = result?;
     let block = point.get_block();
     if last_active_block > block {
-        eprintln!(
+        print_diagnostic!(
             "warning: blocks {} to {last_active_block} may have confirmed payments that this backup \
              lacks; to include them, start the cluster without callers, stop it once it is healthy, \
              and repeat the command",

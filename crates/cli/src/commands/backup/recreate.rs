@@ -15,6 +15,7 @@ use super::create::{create_online_backup, request_backup};
 use super::{find_archive_url, get_statuses};
 use crate::archive_health::find_common_losses;
 use crate::options::GlobalOptions;
+use crate::output::print_diagnostic;
 
 pub async fn recreate_archive(
     options: &GlobalOptions,
@@ -36,7 +37,7 @@ pub async fn recreate_archive(
                 && !declared_losses.contains(&loss)
                 && block_in_place(|| try_declare_loss(&archive, loss))?
             {
-                eprintln!("warning: {loss} are now declared lost");
+                print_diagnostic!("warning: {loss} are now declared lost");
                 declared_losses.insert(loss);
             }
         }

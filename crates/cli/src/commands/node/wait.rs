@@ -8,7 +8,7 @@ use mergeledger_client::Client;
 use mergeledger_types::NodeId;
 
 use crate::health::{ClusterHealth, ClusterState};
-use crate::output::{create_progress_bar, join_items};
+use crate::output::{create_progress_bar, join_items, print_diagnostic};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -82,7 +82,7 @@ impl MoveProgress {
         if let Some(blocker) = describe_blocker(&health)
             && self.reported_blocker.as_ref() != Some(&blocker)
         {
-            self.bar.suspend(|| eprintln!("waiting: {blocker}"));
+            self.bar.suspend(|| print_diagnostic!("waiting: {blocker}"));
             self.reported_blocker = Some(blocker);
         }
         Ok(health)
