@@ -23,7 +23,7 @@ The result is unknown and not 401, because an earlier attempt may commit.
 
 **Scripts.** `reproduce` fails on 0.3.0, and passes now.
 
-**Cost.** While a fetch takes over 0.5 s, the lease can have gaps in which payments wait. They are sent for at least 750 ms after each fetch.
+**Cost.** While a fetch takes over 0.5 s, the lease can have gaps in which payments wait. See [access-1](bug-access-1-paused-gateway-sends-revoked-payment.md) for the lease of a slow fetch.
 
 **Not built.** Ending all pending operations when the lease expires is simpler, but every slow election would have made them unknown.
 

@@ -15,7 +15,7 @@ slow node, so the client now moves requests for the current block, the status an
 
 **Scripts.** `reproduce` fails on 0.3.0. It passes now, in two of two runs, but its criterion is weak: three HTTP payments committed in 17 to 22 s, and one got no answer within 60 s.
 
-**What remains.** With commits this slow, nodes accept batches only intermittently, and the gateway sends only for 750 ms after each fetch
+**What remains.** With commits this slow, nodes accept batches only intermittently, and the gateway sends only for up to 1 s after each fetch
 ([clients-12](bug-clients-12-revoked-token-pays-minutes-later.md)). A node also holds each batch for a barrier ([operator-7](bug-operator-7-partitioned-node-serves-revoked-certificate.md)), so `mint`
 took 7 to 30 s instead of 4 to 10. A barrier that needs no disk write would remove both delays. No test shows this remainder.
 

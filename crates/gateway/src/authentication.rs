@@ -54,7 +54,7 @@ async fn run_read(
     if response.status().is_server_error() {
         return response;
     }
-    verify_token(tokens, secret_hash).await.map(|_| response).into_response()
+    verify_token(tokens, secret_hash).await.map(|()| response).into_response()
 }
 
 /// The client sends operations only under the lease, and drops those of a revoked token. Their result
@@ -72,15 +72,19 @@ async fn find_caller(tokens: &TokenCache, headers: &HeaderMap) -> Result<Caller,
         .and_then(|value| value.to_str().ok()?.split_once(' '))
         .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
         .ok_or_else(|| create_problem("missing_token", "send Authorization: Bearer TOKEN"))?;
-    verify_token(tokens, hash_secret(secret.trim())).await
+    tokens.find_caller(&hash_secret(secret.trim())).await?.ok_or_else(create_invalid_token_problem)
 }
 
+/// Checks the token of an authenticated request again, after a wait.
 pub(crate) async fn verify_token(
     tokens: &TokenCache,
     secret_hash: [u8; 32],
-) -> Result<Caller, Problem> {
-    let caller = tokens.find_caller(&secret_hash).await?;
-    caller.ok_or_else(|| create_problem("invalid_token", "the token is unknown or revoked"))
+) -> Result<(), Problem> {
+    tokens.recheck_token(&secret_hash).await?.then_some(()).ok_or_else(create_invalid_token_problem)
+}
+
+fn create_invalid_token_problem() -> Problem {
+    create_problem("invalid_token", "the token is unknown or revoked")
 }
 
 fn create_problem(code: &'static str, detail: &str) -> Problem {

@@ -28,6 +28,7 @@ mod submission;
 mod tasks;
 mod token;
 mod token_cache;
+mod token_lease;
 
 use std::{num::NonZeroUsize, sync::Arc};
 

@@ -19,14 +19,10 @@ use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
-use crate::{limits::TOKEN_LEASE, pacer::BatchPacer};
+use crate::{limits::TOKEN_LEASE, pacer::BatchPacer, token_lease::TokenLease};
 
 /// Bounds the load that requests with unknown tokens can put on the cluster.
 const MIN_FETCH_INTERVAL: Duration = Duration::from_millis(50);
-
-/// Operations are sent for this long after a slow fetch, so that a slow cluster still gets them. Such a
-/// fetch waits for its barrier and reads the tokens last, so they are about as recent as its end.
-const MIN_SUBMISSION_LEASE: Duration = Duration::from_millis(750);
 
 /// A token, and the state that its requests share.
 #[derive(Clone)]
@@ -44,6 +40,7 @@ pub(crate) struct TokenCache {
     client: Client,
     node_core_count: Option<NonZeroUsize>,
     snapshot: Arc<RwLock<TokenSnapshot>>,
+    lease: Arc<TokenLease>,
     /// Held during a fetch, so that concurrent requests share it.
     fetch_lock: Arc<Mutex<()>>,
     /// Held by the one pending write that renews the lease for all.
@@ -59,8 +56,8 @@ struct TokenSnapshot {
 
 impl TokenCache {
     pub fn new(client: Client, node_core_count: Option<NonZeroUsize>) -> Self {
-        let (snapshot, fetch_lock, renewal_lock) = Default::default();
-        Self { client, node_core_count, snapshot, fetch_lock, renewal_lock }
+        let (snapshot, lease, fetch_lock, renewal_lock) = Default::default();
+        Self { client, node_core_count, snapshot, lease, fetch_lock, renewal_lock }
     }
 
     pub async fn find_caller(&self, secret_hash: &[u8; 32]) -> Result<Option<Caller>, ClientError> {
@@ -76,6 +73,17 @@ impl TokenCache {
         let fetch = timeout(self.client.get_timeout(), self.fetch_after(arrival_time));
         fetch.await.map_err(|_| ClientError::Timeout)??;
         Ok(self.read_snapshot(secret_hash).1)
+    }
+
+    /// Returns whether a token that [`Self::find_caller`] accepted for a request is still valid.
+    pub async fn recheck_token(&self, secret_hash: &[u8; 32]) -> Result<bool, ClientError> {
+        let confirm_config = self.lease.confirm_config(self.client.get_config());
+        let result = timeout(self.client.get_timeout(), confirm_config).await;
+        if result.map_err(|_| ClientError::Timeout)?? {
+            let config = self.client.get_cached_config();
+            return Ok(config.tokens.iter().any(|token| token.secret_hash == *secret_hash));
+        }
+        Ok(self.find_caller(secret_hash).await?.is_some())
     }
 
     /// Fetches the tokens unless their lease is still valid.
@@ -140,8 +148,10 @@ impl TokenCache {
 
     async fn fetch_snapshot(&self) -> Result<(), ClientError> {
         let fetch_time = Instant::now();
-        // With `get_config`, a lagging or isolated node could renew the lease with old tokens.
-        let config = self.client.get_current_config().await?;
+        // Without the barrier, a lagging or isolated node could renew the lease with old tokens.
+        let barrier = self.client.fetch_config_version();
+        let (config, expiry_time) =
+            self.lease.fetch_config(barrier, self.client.get_config()).await?;
         let mut snapshot = self.snapshot.write().expect("no holder of the lock panics");
         let callers = config.tokens.iter().map(|token| {
             let (role, secret_hash) = (token.role, token.secret_hash);
@@ -158,9 +168,7 @@ impl TokenCache {
             TokenSnapshot { fetch_time: Some(fetch_time), callers: callers.collect() };
         let revoked_callers = std::mem::replace(&mut *snapshot, new_snapshot).callers;
         revoked_callers.values().for_each(|caller| caller.client.close_caller());
-        self.client.set_submission_lease(
-            (fetch_time + TOKEN_LEASE).max(Instant::now() + MIN_SUBMISSION_LEASE),
-        );
+        self.client.set_submission_lease(expiry_time);
         Ok(())
     }
 }

@@ -4,10 +4,10 @@ use std::{error::Error, sync::Arc, time::Duration};
 
 use mergeledger_client::ClientError;
 use mergeledger_protocol::client::REVOCATION_LEASE;
-use mergeledger_protocol::index::{IndexRejection, IndexRequest, IndexResponse};
+use mergeledger_protocol::index::{IndexQuery, IndexRejection, IndexRequest, IndexResponse};
 use mergeledger_protocol::{decode, encode};
 use mergeledger_transport::{Connection, Endpoint};
-use mergeledger_types::Principal;
+use mergeledger_types::{AccountId, BlockNumber, Principal};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Mutex, Semaphore};
 use tokio::task::JoinSet;
@@ -58,6 +58,13 @@ pub(crate) async fn accept_connections(
     }
 }
 
+/// The request of `IndexClient::get_indexed_block`, which reveals only a block number. It must work without
+/// a quorum, or another indexer would take an outage of the cluster for a failure of this one.
+fn is_progress_probe(request: &IndexRequest) -> bool {
+    matches!(request.query, IndexQuery::GetBalance(AccountId(0)))
+        && request.period.last_block == Some(BlockNumber(0))
+}
+
 impl Service {
     async fn serve_connection(
         self: Arc<Self>,
@@ -67,10 +74,12 @@ impl Service {
             self.endpoint.accept(stream).await?;
         while let Some(frame) = timeout(IDLE_TIMEOUT, reader.read_frame()).await?? {
             let mut response = Err(IndexRejection::Revoked);
-            if !self.is_revoked(&principal).await? {
-                let answer = self.answer_request(decode(&frame)?).await;
+            let request = decode(&frame)?;
+            let needs_lease = !is_progress_probe(&request);
+            if !self.is_revoked(&principal, needs_lease).await? {
+                let answer = self.answer_request(request).await;
                 // The request may have waited for its block or for the store.
-                if !self.is_revoked(&principal).await? {
+                if !self.is_revoked(&principal, needs_lease).await? {
                     response = answer;
                 }
             }
@@ -80,10 +89,15 @@ impl Service {
     }
 
     /// Fails, which closes the connection, if the cluster does not confirm the revocations.
-    async fn is_revoked(&self, principal: &Principal) -> Result<bool, ClientError> {
+    async fn is_revoked(
+        &self,
+        principal: &Principal,
+        needs_lease: bool,
+    ) -> Result<bool, ClientError> {
         let (client, arrival_time) = (&self.indexer.client, Instant::now());
         let is_listed = || client.get_cached_config().is_certificate_revoked(principal);
         let max_age = match principal {
+            _ if !is_listed() && !needs_lease => return Ok(false),
             _ if !is_listed() => REVOCATION_LEASE,
             Principal::Client { .. } => return Ok(true),
             // The node may be newer than the configuration.

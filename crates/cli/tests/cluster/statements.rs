@@ -235,6 +235,16 @@ async fn indexer_answers_nothing_while_it_cannot_learn_of_revocations() {
 }
 
 #[tokio::test]
+async fn indexer_answers_the_probe_of_another_indexer_without_a_quorum() {
+    let cluster = TestCluster::start("--nodes 1 --shards 6 --indexer");
+    let index = IndexClient::new(cluster.connect_client().await, TIMEOUT);
+    let block = index.get_indexed_block(None).await.unwrap();
+    cluster.kill_node(NodeId(1));
+    tokio::time::sleep(REVOCATION_LEASE).await;
+    assert!(index.get_indexed_block(Some(block)).await.unwrap() >= block);
+}
+
+#[tokio::test]
 async fn index_does_not_answer_for_a_block_or_cursor_beyond_its_end() {
     let cluster = TestCluster::start("--nodes 1 --shards 6 --indexer");
     let index = IndexClient::new(cluster.connect_client().await, Duration::ZERO);

@@ -1,0 +1,109 @@
+//! How long a fetched copy of the tokens permits the sending of operations.
+//!
+//! A lease starts before the request whose reply has the tokens. It never starts at the reply, which
+//! can be of any age after a pause of the process or a delay in the network.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use mergeledger_client::ClientError;
+use tokio::sync::Mutex;
+
+use crate::limits::TOKEN_LEASE;
+
+/// A fetch that takes longer leaves too little of its lease.
+const SLOW_FETCH_DURATION: Duration = TOKEN_LEASE.checked_div(2).unwrap();
+
+#[derive(Default)]
+pub(crate) struct TokenLease {
+    was_last_fetch_slow: AtomicBool,
+    /// When the last `config_read` of [`Self::confirm_config`] started. Locked during one.
+    config_read_time: Mutex<Option<Instant>>,
+}
+
+/// No future that is passed here may send its request before it is polled.
+impl TokenLease {
+    /// Returns a configuration and the expiry time of its lease, which may have passed.
+    ///
+    /// The lease starts before `barrier`. If two fetches in a row are slow, the cause is the cluster and not
+    /// a pause, and no repetition would leave a usable lease. It then starts before `config_read`, which
+    /// takes one round trip.
+    pub async fn fetch_config<Config>(
+        &self,
+        barrier: impl Future<Output = Result<(), ClientError>>,
+        config_read: impl Future<Output = Result<Config, ClientError>>,
+    ) -> Result<(Config, Instant), ClientError> {
+        let barrier_time = Instant::now();
+        barrier.await?;
+        let read_time = Instant::now();
+        let config = config_read.await?;
+        let is_slow = barrier_time.elapsed() > SLOW_FETCH_DURATION;
+        let was_slow = self.was_last_fetch_slow.swap(is_slow, Ordering::Relaxed);
+        Ok((config, if was_slow && is_slow { read_time } else { barrier_time } + TOKEN_LEASE))
+    }
+
+    /// For the second check of a request in a slow cluster, where another barrier would double its latency.
+    /// Ensures that a `config_read` started within the last lease. Returns false, without any request, if
+    /// the cluster is fast enough for a whole fetch.
+    pub async fn confirm_config<Config>(
+        &self,
+        config_read: impl Future<Output = Result<Config, ClientError>>,
+    ) -> Result<bool, ClientError> {
+        if !self.was_last_fetch_slow.load(Ordering::Relaxed) {
+            return Ok(false);
+        }
+        let arrival_time = Instant::now();
+        let mut read_time = self.config_read_time.lock().await;
+        if read_time.is_none_or(|time| time + TOKEN_LEASE <= arrival_time) {
+            let start_time = Instant::now();
+            config_read.await?;
+            *read_time = Some(start_time);
+        }
+        Ok(true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The reply is the time at which the request was sent.
+    async fn read_with_delay(delay: Duration) -> Result<Instant, ClientError> {
+        let request_time = Instant::now();
+        tokio::time::sleep(delay).await;
+        Ok(request_time)
+    }
+
+    async fn pass_slow_barrier() -> Result<(), ClientError> {
+        read_with_delay(TOKEN_LEASE).await.map(drop)
+    }
+
+    #[tokio::test]
+    async fn one_delayed_fetch_grants_no_lease() {
+        let lease = TokenLease::default();
+        let fetch = lease.fetch_config(pass_slow_barrier(), read_with_delay(Duration::ZERO));
+        let (_, expiry_time) = fetch.await.unwrap();
+        assert!(expiry_time <= Instant::now());
+    }
+
+    #[tokio::test]
+    async fn lease_in_a_slow_cluster_starts_between_the_barrier_and_the_last_request() {
+        let lease = TokenLease { was_last_fetch_slow: true.into(), ..TokenLease::default() };
+        let start_time = Instant::now();
+        let fetch = lease.fetch_config(pass_slow_barrier(), read_with_delay(TOKEN_LEASE));
+        let (request_time, expiry_time) = fetch.await.unwrap();
+        assert!(expiry_time >= start_time + 2 * TOKEN_LEASE);
+        assert!(expiry_time <= request_time + TOKEN_LEASE);
+    }
+
+    #[tokio::test]
+    async fn second_check_needs_only_a_config_read_after_a_slow_fetch() {
+        let lease = TokenLease::default();
+        let read_config = || read_with_delay(Duration::ZERO);
+        assert_eq!(lease.confirm_config(read_config()).await, Ok(false));
+        lease.fetch_config(pass_slow_barrier(), read_config()).await.unwrap();
+        let failing_read = async { Err::<(), _>(ClientError::Timeout) };
+        assert_eq!(lease.confirm_config(failing_read).await, Err(ClientError::Timeout));
+        assert_eq!(lease.confirm_config(read_config()).await, Ok(true));
+    }
+}
