@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** The probe needs no confirmation, because it reveals only a block number. A certificate that is known to be revoked is still rejected. This also covers a slow barrier and a halted shard.
 
-**Test.** `indexer_answers_the_probe_of_another_indexer_without_a_quorum`, which fails without the fix.
+**Test.** `indexer_answers_the_probe_of_another_indexer_without_a_quorum`, which gets no answer without the fix.
 
 **Scripts.** `reproduce` fails before the fix, and passes with it.
 

@@ -5,7 +5,7 @@ use serde_json::json;
 use crate::deployment::{DeploymentOption, RestoreOptions, describe_origin};
 use crate::exit::{CommandResult, ExitStatus};
 use crate::options::GlobalOptions;
-use crate::output::print_result;
+use crate::output::{print_diagnostic, print_result};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -33,7 +33,7 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
             text += "\nThe ledger is locked until `mergeledger backup replay FILE` has succeeded. \
                      Without a saved feed, run `mergeledger backup replay --skip`.";
         } else {
-            eprintln!(
+            print_diagnostic!(
                 "warning: a node of an earlier release has founded the ledger without a lock; stop \
                  all callers until `mergeledger backup replay FILE` has succeeded"
             );

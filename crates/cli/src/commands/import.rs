@@ -12,7 +12,7 @@ use mergeledger_schema::{Decimal, format_major_units};
 
 use crate::exit::{CommandResult, ExitStatus};
 use crate::options::GlobalOptions;
-use crate::output::{Table, create_progress_bar, print_result};
+use crate::output::{Table, create_progress_bar, print_diagnostic, print_result};
 
 #[derive(clap::Subcommand)]
 pub enum Arguments {
@@ -79,10 +79,12 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
     let report = report.with_context(|| format!("cannot import {}", file.display()))?;
     print_result(options, &report, ReportText(&report))?;
     if report.unknown > 0 && client.get_cached_config().find_replay_lock().is_some() {
-        eprintln!("error: the ledger is locked until `mergeledger backup replay` has succeeded");
+        print_diagnostic!(
+            "error: the ledger is locked until `mergeledger backup replay` has succeeded"
+        );
     }
     if let Some(error) = report.errors.first() {
-        eprintln!("error: {} has invalid rows, first at {error}", file.display());
+        print_diagnostic!("error: {} has invalid rows, first at {error}", file.display());
     }
     Ok(match report {
         ImportReport { unknown: 1.., .. } => ExitStatus::Unknown,
@@ -98,7 +100,7 @@ fn show_progress(bar: &ProgressBar, progress: ImportProgress) {
             bar.set_message(format!("checked {row_count} rows"))
         }
         ImportProgress::Checked(report) => bar.suspend(|| {
-            report.predicted_refusals.iter().for_each(|refusal| eprintln!("{refusal}"));
+            report.predicted_refusals.iter().for_each(|refusal| print_diagnostic!("{refusal}"));
         }),
         ImportProgress::Applying { row_count, total_row_count } => {
             bar.set_message(format!("{row_count} of {total_row_count} rows"));
