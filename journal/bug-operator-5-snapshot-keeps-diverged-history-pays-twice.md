@@ -16,7 +16,7 @@ the chained digest, which was the only evidence. `audit` compared only state and
   It uses the requests of a repair, so it also works with a source of 0.3.0. The blocks in memory are flushed first, so they are compared too.
 - If they differ, it changes nothing, and is [disputed](bug-known-3-tied-replicas-answer.md). It tries the other sibling, and stops as diverged once a voting majority differs.
 - `audit` compares hashes of the replicas' histories, and names a block that differs. It also fails if a replica is disputed.
-- The sequencer refuses a directory of another copy of the cluster at its start: see operator-8.
+- The sequencer refuses a directory of another copy of the cluster at its start: see [operator-8](bug-operator-8-one-wrong-directory-halts-ledger-permanently.md).
 
 A suffix suffices. A history from another copy differs in its last non-empty block, whose time is that of another cut, or in the empty blocks after it. After a hardware
 fault, a replica finishes at most the blocks until the next comparison, the tie timeout and the cut window: about 30 at the default interval.

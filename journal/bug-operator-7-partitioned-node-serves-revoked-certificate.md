@@ -27,6 +27,7 @@ If a barrier takes over 2 s, every request waits for one ([leads-5](bug-leads-5-
 then failed, with a gap of 520 ms against its limit of 500. That test is marginal: over six seeds its gap was 448 to 569 ms without any lease, 454 to 569 with barriers, and
 394 to 522 with renewals by cuts. The first version also crashed simulated nodes, because a caller's credit expired while its batch waited.
 
-`new_clients_avoid_a_row_of_very_slow_machines` failed with this change (677 ms in seed 6). It fails in 5 of 200 seeds both with and without the lease, and its cause was not found. Renewing on idle nodes too was a
+`new_clients_avoid_a_row_of_very_slow_machines` failed with this change (677 ms in seed 6). It failed in 5 of 200 seeds both with and without the lease. In seed 6, a slow replica that had
+only just caught up reported itself as current, so a new client left a batch there. It now reports a recent lag until it has reached the watermark. That fixed four of the five; seed 38 (946 ms), which CI does not run, is not traced. Renewing on idle nodes too was a
 wrong guess: three other timing tests then failed. Checking again after the wait whether the node
 serves, and rejecting held batches during an election, made payments time out under a slow sequencer.

@@ -37,16 +37,17 @@ fn diverged_replica_stops_while_copying_effects() {
     });
 }
 
+fn create_short_log_parameters(seed: u64) -> ClusterParameters {
+    let mut parameters = ClusterParameters::new(3, 3, 1, seed);
+    let limits = &mut parameters.limits;
+    (limits.log_segment_bytes, limits.retained_log_bytes) = (4096, 0);
+    limits.max_checkpoint_interval = Duration::from_millis(500);
+    parameters
+}
+
 #[test]
 fn diverged_replica_stops_instead_of_copying_a_snapshot() {
-    let create_parameters = |seed| {
-        let mut parameters = ClusterParameters::new(3, 3, 1, seed);
-        let limits = &mut parameters.limits;
-        (limits.log_segment_bytes, limits.retained_log_bytes) = (4096, 0);
-        limits.max_checkpoint_interval = Duration::from_millis(500);
-        parameters
-    };
-    run_custom_scenario(create_parameters, |ledger| {
+    run_custom_scenario(create_short_log_parameters, |ledger| {
         // Node 1 then writes no checkpoint, so only its log keeps the blocks that node 2 misses.
         let stall = NodeAction::SetLaneDelay(Lane::Background, Duration::from_secs(600));
         ledger.cluster.apply_to_node(NodeId(1), stall);
@@ -67,14 +68,7 @@ fn diverged_replica_stops_instead_of_copying_a_snapshot() {
 /// No sibling's log has the node's next block, so it rejects no effects.
 #[test]
 fn replica_whose_history_differs_from_both_siblings_stops_without_a_snapshot() {
-    let create_parameters = |seed| {
-        let mut parameters = ClusterParameters::new(3, 3, 1, seed);
-        let limits = &mut parameters.limits;
-        (limits.log_segment_bytes, limits.retained_log_bytes) = (4096, 0);
-        limits.max_checkpoint_interval = Duration::from_millis(500);
-        parameters
-    };
-    run_custom_scenario(create_parameters, |ledger| {
+    run_custom_scenario(create_short_log_parameters, |ledger| {
         let node = NodeId(2);
         ledger.run_load(Duration::from_secs(2));
         ledger.cluster.apply_to_node(node, NodeAction::Kill);
