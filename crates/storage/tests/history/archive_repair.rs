@@ -1,8 +1,9 @@
 //! Repairs of the archive, and blocks that nothing can repair.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
+use std::{io, ops::Range};
 
+use bytes::Bytes;
 use mergeledger_protocol::archive::{ArchivePosition, ShardBlocks};
 use mergeledger_storage::*;
 use mergeledger_types::{BlockNumber, PaymentId};
@@ -243,6 +244,57 @@ fn loss_that_no_replica_can_list_is_declared_only_with_saved_ids() {
     let mut lost_blocks = Vec::from_iter(saved_ids.iter().map(|(_, block)| *block));
     lost_blocks.retain(|block| (id.first_block..=last_block).contains(block));
     assert_eq!(list_unresolved_blocks(&target, &chain), lost_blocks);
+}
+
+/// Fails each read of an ID list, as a directory archive does after `EIO`.
+struct UnreadableIdLists<'a>(&'a MemoryObjectStore);
+
+impl ObjectStore for UnreadableIdLists<'_> {
+    fn create_object(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+        self.0.create_object(name, bytes)
+    }
+
+    fn overwrite_object(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+        self.0.overwrite_object(name, bytes)
+    }
+
+    fn read_object(&self, name: &str) -> io::Result<Bytes> {
+        if name.ends_with(".ids") {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        self.0.read_object(name)
+    }
+
+    fn read_object_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+        self.0.read_object_range(name, range)
+    }
+
+    fn list_object_names(&self, directory: &str) -> io::Result<Vec<String>> {
+        self.0.list_object_names(directory)
+    }
+}
+
+#[test]
+fn declaration_does_not_overwrite_an_id_list_whose_read_fails() {
+    let (_, replica, recorded) = create_archived_replica(&MIXED_IDS);
+    delete_segments(&replica, recorded).unwrap();
+    let archive = &replica.archive;
+    let id: HistoryObjectId = archive.list_objects()[3].parse().unwrap();
+    let last_block = HistoryObject::read_header(archive, id).unwrap().last_block;
+    create_archive_marker(archive, LINEAGE).unwrap();
+    archive.replace_object(&id.format_name(), None);
+    assert_eq!(run_scrub_pass(&replica, recorded).unwrap().len(), 1);
+    let name = archive.list_objects().into_iter().find(|name| name.ends_with(".ids")).unwrap();
+    let complete_list = archive.read_object(&name).unwrap();
+
+    let declare_loss = |archive: &dyn ObjectStore| {
+        declare_blocks_lost(archive, id, last_block, BlockNumber(0), Some(&[]))
+    };
+    let result = declare_loss(&UnreadableIdLists(archive));
+    assert_eq!(archive.read_object(&name).unwrap(), complete_list);
+    assert!(result.unwrap_err().to_string().contains(".ids is unavailable"));
+    declare_loss(archive).unwrap();
+    assert_eq!(archive.read_object(&name).unwrap(), complete_list);
 }
 
 /// Like the entry of a declared loss, that of a replacement has no hash, and spans several objects.

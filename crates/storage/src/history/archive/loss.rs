@@ -3,6 +3,8 @@
 //! A replica's catalog and index still tell which IDs those blocks may hold. It publishes that as an
 //! *ID list*, from which a new replica builds its index. So only those IDs wait, on every replica.
 
+use std::io;
+
 use bytes::{BufMut, Bytes};
 use mergeledger_protocol::archive::ArchivePosition;
 use mergeledger_protocol::{decode, encode};
@@ -16,7 +18,7 @@ use super::upload::ArchiveTask;
 use crate::history::ShardStore;
 use crate::history::files::BlockRange;
 use crate::history::key::{IdHash, IndexEntry, KeyRange, MAX_BLOCK};
-use crate::{ObjectStore, StorageError};
+use crate::{ArchiveFailure, ObjectStore, StorageError};
 
 /// Bounds the size of a list. Catalog entries without outliers do not count.
 const MAX_LIST_OBJECT_COUNT: usize = 8;
@@ -36,7 +38,13 @@ impl IdList {
         block: BlockNumber,
     ) -> Result<Option<(BlockRange, Self)>, StorageError> {
         listing.read_intact_object(RepairKind::IdList, block, |name, _| {
-            let bytes = name.read_object(archive)?;
+            let bytes = archive.read_object(&name.0).map_err(|error| {
+                name.create_error(match error.kind() {
+                    // `EIO` may be transient, and the list that would replace this one may omit IDs.
+                    io::ErrorKind::InvalidData => ArchiveFailure::Unavailable(error),
+                    _ => error.into(),
+                })
+            })?;
             let (payload, _) = (bytes.split_last_chunk())
                 .filter(|(payload, hash)| name.compute_hash(payload).to_le_bytes() == **hash)
                 .ok_or_else(|| name.create_corruption_error("checksum mismatch"))?;
