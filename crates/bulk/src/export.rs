@@ -73,17 +73,45 @@ pub async fn export_balances(
 
 /// Yields every stored operation of the range once: by block, then by shard. Each chunk holds whole
 /// blocks. After an error, the stream continues with the first block that it has not yielded.
+///
+/// With `is_following`, a timeout at a block while newer ones are readable is
+/// [`BulkError::UnreadableBlock`], so that the caller can tell it from an outage.
 pub fn export_payments(
     client: &Client,
     format: Format,
     PaymentFilter { first_block, last_block, accounts }: PaymentFilter,
+    is_following: bool,
 ) -> impl Stream<Item = Result<Chunk, BulkError>> {
     let account_set = Arc::new(HashSet::from_iter(accounts.iter().copied()));
     let feed = client.export_payments(first_block, last_block).with_accounts(accounts);
-    let batches = stream::unfold(feed, async |mut feed| {
-        feed.next_blocks().await.transpose().map(|result| (result, feed))
+    let batches = stream::unfold(feed, move |mut feed| async move {
+        let result = feed.next_blocks().await.transpose()?;
+        let block = feed.get_next_block();
+        let is_unreadable = is_following
+            && matches!(result, Err(ClientError::Timeout))
+            && is_block_unreadable(client, block).await == Ok(true);
+        let result = if is_unreadable {
+            Err(BulkError::UnreadableBlock(block))
+        } else {
+            result.map_err(Into::into)
+        };
+        Some((result, feed))
     });
     encode_in_parallel(batches, move |blocks| encode_blocks(&blocks, &account_set, format))
+}
+
+/// Returns whether a read of `block` times out between two successful reads of a newer block.
+async fn is_block_unreadable(client: &Client, block: BlockNumber) -> Result<bool, ClientError> {
+    let read_block = async |block| client.export_payments(block, Some(block)).next_range().await;
+    let current_block = client.get_current_block().await?;
+    if current_block <= block {
+        return Ok(false);
+    }
+    read_block(current_block).await?;
+    if !matches!(read_block(block).await, Err(ClientError::Timeout)) {
+        return Ok(false);
+    }
+    read_block(client.get_current_block().await?).await.map(|_| true)
 }
 
 /// Returns the format and the block of a `line` that [`export_payments`] may have encoded.
@@ -102,7 +130,7 @@ pub fn parse_payment_row(line: &[u8]) -> Option<(Format, BlockNumber)> {
 }
 
 fn encode_in_parallel<T: Send + 'static>(
-    inputs: impl Stream<Item = Result<T, ClientError>>,
+    inputs: impl Stream<Item = Result<T, BulkError>>,
     encode: impl FnOnce(T) -> Chunk + Clone + Send + 'static,
 ) -> impl Stream<Item = Result<Chunk, BulkError>> {
     let start_encoding = move |input| {
@@ -110,7 +138,7 @@ fn encode_in_parallel<T: Send + 'static>(
         let task = spawn_blocking(move || encode(input));
         async { Ok(join_task(task).await) }
     };
-    inputs.map_ok(start_encoding).try_buffered(CONCURRENT_CHUNK_COUNT).err_into()
+    inputs.map_ok(start_encoding).try_buffered(CONCURRENT_CHUNK_COUNT)
 }
 
 fn encode_blocks(blocks: &[DecidedBlock], accounts: &HashSet<AccountId>, format: Format) -> Chunk {

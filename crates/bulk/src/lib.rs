@@ -34,6 +34,11 @@ pub enum BulkError {
     TotalMismatch { actual: i128, expected: i128 },
     #[error("cannot write {}: {error}", path.display())]
     OutputFile { path: PathBuf, error: io::Error },
+    #[error(
+        "cannot read block {0}, although the cluster serves newer blocks; see `mergeledger status` \
+         for the state of the archive, and start after any lost blocks"
+    )]
+    UnreadableBlock(mergeledger_types::BlockNumber),
     #[error(transparent)]
     Client(#[from] ClientError),
 }

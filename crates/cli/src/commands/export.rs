@@ -124,8 +124,8 @@ async fn print_payments(
     let last_block = to_block.or((!follow).then_some(current_block));
     let header = encode_payment_header(format, &accounts);
     let first_block = start_output(&header, cursor, from_block, current_block)?;
-    let chunks =
-        export_payments(&client, format, PaymentFilter { first_block, last_block, accounts });
+    let filter = PaymentFilter { first_block, last_block, accounts };
+    let chunks = export_payments(&client, format, filter, follow);
     let chunks = chunks.filter(|result| {
         ready(!matches!(result, Err(BulkError::Client(error)) if follow && report_outage(error)))
     });

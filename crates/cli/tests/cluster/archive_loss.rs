@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::process::Stdio;
 
 use mergeledger_types::NodeId;
 
@@ -116,6 +117,26 @@ fn node_without_its_index_and_an_object_serves_once_the_loss_is_declared() {
     });
     cluster.run_json("account create 5 --asset 1 --id open-5");
     cluster.run_text("account create 6 --asset 1 --id open-1 --timeout 2s", 4);
+}
+
+#[test]
+fn followed_export_fails_at_a_lost_block() {
+    let (cluster, paths) = start_cluster_with_objects(1);
+    exceed_local_history(&cluster);
+    fs::remove_file(&paths[0]).unwrap();
+    // Discards the objects that the node has cached.
+    cluster.run_json("local stop --directory .");
+    cluster.restart_nodes();
+    let mut command = cluster.create_command("export payments --follow --timeout 2s");
+    let log = fs::File::create(cluster.get_directory().join("log")).unwrap();
+    let mut follower = command.stdout(Stdio::null()).stderr(log).spawn().unwrap();
+    wait_until("the export exits or has timed out 10 times", || {
+        let timeout_count = cluster.read_file("log").matches("keeps waiting").count();
+        follower.try_wait().unwrap().is_some() || timeout_count >= 10
+    });
+    follower.kill().unwrap();
+    let (code, text) = (follower.wait().unwrap().code(), cluster.read_file("log"));
+    assert!(code == Some(1) && text.contains("cannot read block 1,"), "{text}");
 }
 
 #[test]
