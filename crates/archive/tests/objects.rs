@@ -119,6 +119,30 @@ fn new_entries_have_the_owner_of_the_archive() {
 }
 
 #[test]
+fn root_without_cap_chown_writes_in_a_directory_of_another_user() {
+    const VARIABLE: &str = "MERGELEDGER_TEST_ARCHIVE_DIRECTORY";
+    if let Ok(path) = std::env::var(VARIABLE) {
+        let archive = Archive::open(&path.parse().unwrap()).unwrap();
+        archive.overwrite_object("a/1", "content".into()).unwrap();
+        archive.overwrite_object("a/b/1", "content".into()).unwrap();
+        return;
+    }
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("a");
+    std::fs::create_dir(&path).unwrap();
+    // A child process runs this test again, and writes the objects.
+    let mut command = Command::new("setpriv");
+    if path.metadata().unwrap().uid() == 0 {
+        chown(&path, Some(12345), None).unwrap();
+        command.args(["--bounding-set", "-chown", "--inh-caps", "-chown"]);
+    }
+    command.arg(std::env::current_exe().unwrap()).arg("root_without_cap_chown");
+    let output = command.env(VARIABLE, directory.path()).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(std::fs::read(path.join("b/1")).unwrap(), b"content");
+}
+
+#[test]
 fn blocked_directory_times_out() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("object");

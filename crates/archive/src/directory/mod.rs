@@ -152,7 +152,13 @@ fn create_directories(path: &Path, base: Option<&Path>) -> io::Result<()> {
 fn inherit_owner(path: &Path, directory: &Path) -> io::Result<()> {
     let parent = fs::metadata(directory)?;
     if parent.uid() != ROOT_USER_ID && fs::symlink_metadata(path)?.uid() == ROOT_USER_ID {
-        lchown(path, Some(parent.uid()), Some(parent.gid()))?;
+        use io::ErrorKind::{InvalidInput, PermissionDenied, Unsupported};
+        match lchown(path, Some(parent.uid()), Some(parent.gid())) {
+            // Root lacks `CAP_CHOWN`, its user namespace lacks the ID, or the file system has no owners.
+            Err(error) if matches!(error.kind(), PermissionDenied | InvalidInput | Unsupported) => {
+            }
+            result => result?,
+        }
     }
     Ok(())
 }
