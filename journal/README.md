@@ -125,6 +125,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [files-2](bug-files-2-recreate-fails-for-inherited-history.md),
 [files-3](bug-files-3-no-declaration-for-offline-backup-history.md),
 [files-4](bug-files-4-corrupt-retries-stall-other-callers.md),
+[files-5](bug-files-5-transient-eio-overwrites-id-list.md),
+[files-6](bug-files-6-failed-lchown-fails-archive-write.md),
 [forks-2](bug-forks-2-differing-history-never-tries-other-sibling.md),
 [known-2](bug-known-2-resent-patch-undoes-later-change.md),
 [known-5](bug-known-5-diverged-after-catch-up-never-stops.md),
@@ -152,6 +154,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [restores-4](bug-restores-4-quoted-title-is-rejected.md),
 [restores-5](bug-restores-5-lock-hides-outcomes-of-repeats.md),
 [restores-6](bug-restores-6-export-cannot-resume-in-append-only-file.md),
+[restores-7](bug-restores-7-followed-export-waits-at-lost-block.md),
 [restores-lead-6](bug-restores-lead-6-skip-invalid-skips-forbidden-rows.md),
 [review-3](bug-review-3-certificate-lifetime-limit.md),
 [storage-1](bug-storage-1-colliding-ids-stop-all-nodes.md),

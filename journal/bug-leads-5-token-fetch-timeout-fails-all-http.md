@@ -17,6 +17,6 @@ slow node, so the client now moves requests for the current block, the status an
 
 **What remains.** With commits this slow, nodes accept batches only intermittently, and the gateway sends only for up to 1 s after each fetch
 ([clients-12](bug-clients-12-revoked-token-pays-minutes-later.md)). A node also holds each batch for a barrier ([operator-7](bug-operator-7-partitioned-node-serves-revoked-certificate.md)), so `mint`
-took 7 to 30 s instead of 4 to 10. A barrier that needs no disk write would remove both delays. No test shows this remainder.
+took 7 to 30 s instead of 4 to 10. A barrier that needs no disk write would remove both delays. `test_http_payments_commit_while_the_ledger_is_slow` shows it, as an expected failure that depends on timing.
 
 **Cost.** Without a quorum, 503 comes after the timeout (30 s by default) instead of 5 s. `/readyz` still fails within 2 s.
