@@ -26,7 +26,6 @@ def create_funded_client(cluster, urls=None):
     return client
 
 
-@pytest.mark.known_bug("clients-6")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=60, core_share=0.5)
 def test_shared_client_does_not_resend_to_the_same_paused_node():
@@ -58,7 +57,6 @@ def test_shared_client_does_not_resend_to_the_same_paused_node():
     check_promise(slow_count == 0, f"{slow_count} of 400 payments took over 10 s")
 
 
-@pytest.mark.known_bug("clients-7")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(core_share=0.5)
 def test_process_forked_during_a_tls_handshake_does_not_hang():
@@ -129,7 +127,6 @@ def test_reply_that_ends_within_its_headers_is_retried():
         raise
 
 
-@pytest.mark.known_bug("clients-16")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=90, core_share=0.125)
 def test_timeouts_apply_on_a_slow_link():
@@ -154,7 +151,6 @@ def test_timeouts_apply_on_a_slow_link():
     raise HarnessError("none of 40 clients selected the proxy")
 
 
-@pytest.mark.known_bug("clients-18")
 @pytest.mark.timing_dependent
 def test_close_account_finishes_after_a_refusal_and_an_unfreeze():
     cluster = start_local_cluster("--nodes", 1, "--indexer")

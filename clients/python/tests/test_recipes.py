@@ -154,3 +154,16 @@ def test_closing_pays_out_open_holds_after_a_crash_at_each_write(
             recipes.close_account(customer, payout_account)
     assert recipes.close_account(customer, payout_account) == []
     assert get_balances(client, *accounts, recipes.HOLDS) == [0, 100, 10_000]
+
+
+def test_closing_finishes_after_an_unfreeze_and_a_later_credit(recipes, client, accounts):
+    customer, payout_account = accounts
+    freeze = UpdateAccount(customer, credits_frozen=True)
+    recipes.commit_operation(f"close-{customer}-freeze", freeze)
+    recipes.sweep_account(f"close-{customer}-payout", customer, payout_account)
+    client.submit(UpdateAccount(customer, credits_frozen=False))
+    client.submit(Mint(customer, 7, 1))
+    for _ in range(2):
+        assert recipes.close_account(customer, payout_account) == []
+        assert get_balances(client, *accounts) == [0, 107]
+    assert client.get_account(customer).credits_frozen

@@ -5,6 +5,7 @@ import http.server
 import json
 import multiprocessing
 import pathlib
+import socket
 import ssl
 import threading
 import time
@@ -19,11 +20,14 @@ from mergeledger import ApiError, CertificateError, Client, Leg, Mint, Transfer
 
 @contextlib.contextmanager
 def run_server(replies, ssl_context=None):
-    """Answer each POST with the next (status, headers, body), or bytes. Yield the address."""
+    """Answer each POST with the next (status, headers, body), bytes or writer function."""
 
     class Handler(http.server.BaseHTTPRequestHandler):
         def do_POST(self):
             self.rfile.read(int(self.headers["Content-Length"]))
+            if callable(replies[0]):
+                replies.pop(0)(self.wfile)
+                return
             if isinstance(replies[0], bytes):
                 self.wfile.write(replies.pop(0))
                 return
@@ -165,3 +169,55 @@ def test_block_of_an_error_counts_as_seen(cluster):
         with pytest.raises(ApiError, match="account_not_found") as raised:
             reader.list_entries(2**64 - 2)
         assert reader.newest_block == raised.value.fields["block"]
+
+
+def create_client_at_first_url(*addresses, **options):
+    with mock.patch("random.randrange", return_value=0):
+        return Client([f"http://{address}" for address in addresses], "token", **options)
+
+
+def test_retry_goes_to_the_next_url_whatever_other_calls_do_meanwhile():
+    first_replies = [b"", create_commit_reply("other"), create_commit_reply("unexpected")]
+    second_replies = [(503, {}, {}), create_commit_reply("a")]
+    with run_server(first_replies) as first, run_server(second_replies) as second:
+        client = create_client_at_first_url(first, second)
+        other_operations = [Mint(1, 1, 1, id="other")]
+
+        def submit_during_backoff(_):
+            if other_operations:
+                client.submit(other_operations.pop())
+
+        with mock.patch("time.sleep", submit_during_backoff):
+            assert client.submit(Mint(1, 1, 1, id="a")).status == "committed"
+
+
+@pytest.mark.parametrize("prefix", [b"x-padding: ", b"content-length: 100000\r\n\r\n"])
+def test_attempt_timeout_ends_a_reply_that_arrives_slowly(prefix):
+    is_reply_finished = threading.Event()
+
+    def write_slowly(output):
+        with contextlib.suppress(OSError):
+            output.write(b"HTTP/1.1 200 OK\r\n" + prefix)
+            for _ in range(400):
+                output.write(b" ")
+                time.sleep(0.05)
+            is_reply_finished.set()
+
+    with run_server([write_slowly]) as slow, run_server([create_commit_reply("a")]) as fast:
+        client = create_client_at_first_url(slow, fast, attempt_timeout=2)
+        assert client.submit(Mint(1, 1, 1, id="a")).status == "committed"
+    assert not is_reply_finished.is_set()
+
+
+def test_fork_waits_for_the_tls_handshake_of_another_thread():
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        url = f"https://127.0.0.1:{server.getsockname()[1]}"
+        client, start_time = Client(url, "token", timeout=2), time.monotonic()
+        caller = threading.Thread(target=client.submit, args=[Mint(1, 1, 1)])
+        caller.start()
+        with server.accept()[0]:
+            process = multiprocessing.get_context("fork").Process()
+            process.start()
+            assert time.monotonic() - start_time >= 2
+        process.join()
+        caller.join()

@@ -11,11 +11,11 @@ from typing import Any
 
 import urllib3
 
+from mergeledger._connections import create_pool, create_ssl_context
 from mergeledger.errors import ApiError, CertificateError, UnavailableError
 
 _FIRST_BACKOFF_SECONDS = 0.05
 _MAX_BACKOFF_SECONDS = 1.0
-_POOL_SIZE = 64
 
 
 class Transport:
@@ -34,7 +34,7 @@ class Transport:
         if not (token.isascii() and token.isprintable()):
             raise ValueError("token must consist of printable ASCII characters")
         self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
-        self._ssl_context = ssl.create_default_context(cafile=ca_file) if ca_file else None
+        self._ssl_context = create_ssl_context(ca_file) if ca_file else None
         self._pools: dict[int, urllib3.PoolManager] = {}
 
     def close(self) -> None:
@@ -44,9 +44,7 @@ class Transport:
         """Return this process's pool. After a fork, shared sockets would mix up replies."""
         process_id = os.getpid()
         if (pool := self._pools.get(process_id)) is None:
-            pool = urllib3.PoolManager(
-                len(self._urls), maxsize=_POOL_SIZE, ssl_context=self._ssl_context
-            )
+            pool = create_pool(len(self._urls), self._ssl_context)
             self._pools = {process_id: pool}
         return pool
 
@@ -71,8 +69,8 @@ class Transport:
         failure = "no attempt was made"
         untrusted_indices = set()
         retry_times = [0.0] * len(self._urls)
+        url_index = self._url_index
         while (remaining := deadline - time.monotonic()) > 0:
-            url_index = self._url_index
             try:
                 response = self._get_pool().request(
                     "GET" if body is None else "POST",
@@ -84,6 +82,8 @@ class Transport:
                 )
             except urllib3.exceptions.HTTPError as error:
                 failure = f"{self._urls[url_index]}: {error}"
+                if self._url_index == url_index:
+                    self._url_index = (url_index + 1) % len(self._urls)
                 if error.args and isinstance(error.args[0], ssl.SSLCertVerificationError):
                     untrusted_indices.add(url_index)
                     if len(untrusted_indices) == len(self._urls) and not has_sent:
@@ -96,12 +96,13 @@ class Transport:
                 if _is_truncated(response):
                     failure += ", in an incomplete reply"
                 elif not _is_transient(response.status):
+                    self._url_index = url_index
                     return _decode_response(response)
                 retry_times[url_index] = time.monotonic() + _parse_retry_delay(response)
-            # Threads that fail on the same gateway all move to the same next one.
-            self._url_index = (url_index + 1) % len(self._urls)
+            # An error status may not be the gateway's fault, so it moves only this call.
+            url_index = (url_index + 1) % len(self._urls)
             backoff_time = time.monotonic() + random.uniform(0.5, 1) * backoff
-            retry_time = min(max(backoff_time, retry_times[self._url_index]), deadline)
+            retry_time = min(max(backoff_time, retry_times[url_index]), deadline)
             time.sleep(max(0, retry_time - time.monotonic()))
             backoff = min(2 * backoff, _MAX_BACKOFF_SECONDS)
         raise UnavailableError(f"no answer before the timeout; last failure: {failure}")

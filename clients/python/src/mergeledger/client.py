@@ -34,8 +34,9 @@ class Client:
     """A connection to one cluster. Threads and forked processes may share it.
 
     `urls` are the gateways of one or more nodes. The client retries each request for `timeout`
-    seconds, and moves to the next gateway after `attempt_timeout`. `ca_file` holds the certificate
-    authority of an HTTPS gateway. Only a URL on loopback may use `http://`.
+    seconds, and moves to the next gateway after `attempt_timeout`, which includes the transfer of
+    the reply. `ca_file` holds the certificate authority of an HTTPS gateway. Only a URL on loopback
+    may use `http://`. A fork waits for the TLS handshakes of other threads.
     """
 
     def __init__(
