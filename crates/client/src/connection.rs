@@ -18,6 +18,7 @@ use crate::{ClientError, NodeStatus, Profile};
 
 /// Seeds are tried this far apart, so that usually only one is contacted.
 const SEED_STAGGER: Duration = Duration::from_millis(50);
+const SEED_COMPARISON_TIMEOUT: Duration = Duration::from_millis(500);
 const SEED_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// Covers a restart, but reports a stopped cluster well before the timeout.
 const MAX_SEED_FAILURE_COUNT: u32 = 10;
@@ -39,7 +40,8 @@ pub struct SeedAnswer {
     pub status: Box<NodeStatus>,
 }
 
-/// Returns the answer of the first seed that has a configuration.
+/// Returns the answer of the first seed that serves. Any other may have only the configuration of
+/// its node file, so the newest one within `SEED_COMPARISON_TIMEOUT` is then selected.
 pub async fn query_seeds(
     endpoint: &Endpoint,
     profile: &Profile,
@@ -69,7 +71,20 @@ pub async fn query_seeds(
         };
         Err(ClientError::NoSeedReachable(message))
     };
-    timeout(duration, find_config).await.unwrap_or(Err(ClientError::Timeout))
+    let mut best = timeout(duration, find_config).await.unwrap_or(Err(ClientError::Timeout))?;
+    let compare_answers = async {
+        while !best.status.is_serving
+            && let Some(result) = attempts.next().await
+        {
+            if let Some(answer) =
+                result.ok().filter(|answer| answer.config.version >= best.config.version)
+            {
+                best = answer;
+            }
+        }
+    };
+    _ = timeout(SEED_COMPARISON_TIMEOUT, compare_answers).await;
+    Ok(best)
 }
 
 async fn query_seed(

@@ -15,7 +15,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::connection::run_connection;
 use crate::core::{CallId, CallerId, ClientCore, ClientOutput, Reply};
-use crate::{ClientError, SubmitResult};
+use crate::{ClientError, ClusterConfig, SubmitResult};
 
 pub struct Driver {
     endpoint: Endpoint,
@@ -90,6 +90,10 @@ impl Driver {
                 self.poll_core(state);
             }
         });
+    }
+
+    pub fn install_config(&self, config: &ClusterConfig) {
+        self.update_state(|state, now| state.core.install_config(now, config));
     }
 
     pub fn cancel_submissions(&self, caller: CallerId) {

@@ -14,7 +14,7 @@ use tokio::{runtime, sync::SetOnce, time::Instant};
 
 use crate::core::{CallerId, ClientCore};
 use crate::driver::Driver;
-use crate::{ClientOptions, ClientStatistics};
+use crate::{ClientOptions, ClientStatistics, ClusterConfig};
 
 const MAX_DRIVER_COUNT: usize = 8;
 /// A call's own cost. Each of its operations costs 1.
@@ -118,6 +118,10 @@ impl DriverPool {
             };
         }
         total
+    }
+
+    pub fn install_config(&self, config: &ClusterConfig) {
+        self.iter_drivers().for_each(|driver| driver.install_config(config));
     }
 
     pub fn cancel_submissions(&self, caller: CallerId) {

@@ -17,6 +17,7 @@
 
 mod audit;
 mod client;
+mod config_refresh;
 mod connection;
 // Public for the simulator and the fuzzer. It has wire types, so it can change in any release.
 #[doc(hidden)]

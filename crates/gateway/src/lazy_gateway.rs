@@ -9,7 +9,7 @@ use axum::response::{IntoResponse, Response};
 use mergeledger_client::{Client, ClientError, ClientOptions, Profile};
 use prometheus_client::registry::Registry;
 use tokio::sync::OnceCell;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tower::ServiceExt;
 
 use crate::body::discard_body;
@@ -51,6 +51,14 @@ impl LazyGateway {
     pub async fn check_readiness(&self) -> Result<(), ClientError> {
         let check = async { self.connect_gateway().await?.0.tokens.ensure_lease().await };
         timeout(CONNECT_TIMEOUT, check).await.unwrap_or(Err(ClientError::Timeout))
+    }
+
+    /// Connects without a request. A gateway without a node needs this, because its seeds may be
+    /// removed before its first request.
+    pub async fn wait_until_connected(self: Arc<Self>) {
+        while self.connect_gateway().await.is_err() {
+            sleep(CONNECT_TIMEOUT).await;
+        }
     }
 
     async fn connect_gateway(&self) -> Result<&(SharedGateway, Router), ClientError> {

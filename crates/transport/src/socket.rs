@@ -1,12 +1,12 @@
 //! TCP connection setup and dead-peer detection.
 
-use std::{io, time::Duration};
+use std::{collections::VecDeque, io, net::SocketAddr, time::Duration};
 
 use socket2::{SockRef, TcpKeepalive};
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 
-use crate::Purpose;
+use crate::{Purpose, resolve_address};
 
 /// The kernel resends a lost SYN only after 1, 3 and 7 s. Overlapping attempts at this interval
 /// detect the end of a partition sooner, and still succeed over a longer round trip.
@@ -17,17 +17,30 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Connects to any of the addresses that `address` resolves to. Fails at once if all refuse.
 pub(crate) async fn connect_socket(address: &str) -> io::Result<TcpStream> {
-    let candidates: Vec<_> = lookup_host(address).await?.collect();
+    connect_to_any(&resolve_address(address).await?, TcpStream::connect).await
+}
+
+async fn connect_to_any<T, F>(
+    candidates: &[SocketAddr],
+    connect: impl Fn(SocketAddr) -> F,
+) -> io::Result<T>
+where
+    T: Send + 'static,
+    F: Future<Output = io::Result<T>> + Send + 'static,
+{
+    let mut remaining: VecDeque<_> = candidates.iter().copied().collect();
     let mut attempts = JoinSet::new();
-    let mut failure_count = 0;
-    for &candidate in candidates.iter().cycle().take(MAX_ATTEMPT_COUNT) {
-        attempts.spawn(TcpStream::connect(candidate));
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        let &candidate = remaining.front().ok_or(io::ErrorKind::AddrNotAvailable)?;
+        remaining.rotate_left(1);
+        let attempt = connect(candidate);
+        attempts.spawn(async move { (candidate, attempt.await) });
         if let Ok(Some(result)) = tokio::time::timeout(ATTEMPT_INTERVAL, attempts.join_next()).await
         {
-            match result? {
-                Ok(stream) => return Ok(stream),
-                Err(error) if failure_count + 1 >= candidates.len() => return Err(error),
-                Err(_) => failure_count += 1,
+            let (address, result) = result?;
+            remaining.retain(|&other| other != address);
+            if result.is_ok() || remaining.is_empty() {
+                return result;
             }
         }
     }
@@ -49,4 +62,22 @@ pub(crate) fn enable_failure_detection(stream: &TcpStream, purpose: Purpose) -> 
     #[cfg(target_os = "linux")]
     socket.set_tcp_user_timeout(Some(acknowledgement_timeout))?;
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn refusal_of_one_address_does_not_end_the_slow_attempt_at_another() {
+        let candidates = [1, 2].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+        let connect = |address: SocketAddr| async move {
+            if address.port() == 1 {
+                return Err(io::ErrorKind::ConnectionRefused.into());
+            }
+            tokio::time::sleep(ATTEMPT_INTERVAL * 3 / 2).await;
+            Ok(address)
+        };
+        assert_eq!(connect_to_any(&candidates, connect).await.unwrap(), candidates[1]);
+    }
 }

@@ -37,6 +37,7 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
     // The block interval is unknown until the gateway connects.
     let max_request_timeout = client_options.resolve_timeout(MAX_BLOCK_INTERVAL);
     let gateway = LazyGateway::new(profile, client_options, None);
+    tokio::spawn(gateway.clone().wait_until_connected());
     let server = GatewayServer {
         listen_address: arguments.listen,
         tls,

@@ -11,12 +11,13 @@ use std::time::{Duration, Instant};
 
 use mergeledger_protocol::client::{Answer, BlockSelector, Query, Request, Response};
 use mergeledger_protocol::{MAX_FRAME_BYTES, PROTOCOL_VERSIONS};
-use mergeledger_transport::{Endpoint, TransportError};
+use mergeledger_transport::{Endpoint, TransportError, resolve_address};
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, Principal, Role, ShardId};
 use tokio::sync::oneshot;
 
 use self::capacity::CallerCapacity;
 pub use self::submissions::ResultStream;
+use crate::config_refresh::refresh_config;
 use crate::connection::{SeedAnswer, query_seeds};
 use crate::core::{CallId, CallerId, ClientCore, Reply};
 use crate::driver::Waiter;
@@ -40,7 +41,7 @@ pub struct Client {
 }
 
 struct Handle {
-    drivers: DriverPool,
+    drivers: Arc<DriverPool>,
     endpoint: Endpoint,
     timeout: Duration,
     next_caller: AtomicU64,
@@ -71,7 +72,8 @@ impl Client {
         let mut core = ClientCore::new(Arc::new(config), role, options.clone(), rand::random());
         core.record_finished_block(status.finished_block);
         core.expect_lineage(profile.lineage.or(status.sequencer.lineage));
-        let drivers = DriverPool::spawn(endpoint.clone(), core, role, options);
+        let drivers = Arc::new(DriverPool::spawn(endpoint.clone(), core, role, options));
+        tokio::spawn(refresh_config(Arc::clone(&drivers), endpoint.clone(), profile.clone()));
         let handle = Handle {
             drivers,
             endpoint,
@@ -176,6 +178,10 @@ impl Client {
         request: Request,
         timeout: Duration,
     ) -> Result<Response, ClientError> {
+        // `timeout` is for the node, not for a slow name server.
+        if let Some(record) = self.get_cached_config().find_node(node) {
+            _ = tokio::time::timeout(self.handle.timeout, resolve_address(&record.address)).await;
+        }
         let timeout = timeout.min(self.handle.timeout);
         self.await_response(|core, now| core.send_request_to_node(now, node, request, timeout))
             .await

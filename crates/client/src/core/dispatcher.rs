@@ -498,13 +498,18 @@ impl Dispatcher {
     /// The task must be neither queued nor in flight.
     fn queue_task(&mut self, id: TaskId) {
         let tracked = self.tasks.get_mut(&id).expect("the task exists");
-        let node = match tracked.task.target {
+        let mut node = match tracked.task.target {
             Target::Node(node) => node,
             Target::Shard(shard) => tracked
                 .failed_node
                 .and_then(|node| self.router.find_alternative(shard, node, tracked.attempt_count))
                 .unwrap_or(self.router.get_routes()[shard.to_index()]),
         };
+        // The placements of a node file can name only nodes that have been removed since.
+        if tracked.task.is_for_any_node() && self.router.has_failed(node) {
+            let previous_node = tracked.failed_node.unwrap_or(node);
+            node = self.router.find_next_reachable_node(previous_node).unwrap_or(node);
+        }
         tracked.state = TaskState::Queued { node };
         let (link, kind) = (self.router.get_link(node), tracked.task.get_kind());
         let is_urgent_retry = tracked.failed_node.is_some()

@@ -370,6 +370,19 @@ impl ClientCore {
         self.dispatcher.router.get_config()
     }
 
+    /// Has no effect unless `config` is newer than the one in use.
+    pub(crate) fn install_config(&mut self, now: MonotonicTime, config: &ClusterConfig) {
+        session::install_config(&mut self.dispatcher, config);
+        self.request_poll(now);
+    }
+
+    /// Returns true if requests wait while some shard has no working replica.
+    pub(crate) fn has_failed_route(&self) -> bool {
+        let router = &self.dispatcher.router;
+        self.dispatcher.has_tasks()
+            && router.get_routes().iter().any(|&node| router.has_failed(node))
+    }
+
     /// Returns the newest block in any outcome or answer so far.
     pub fn get_newest_block(&self) -> Option<BlockNumber> {
         self.session.get_newest_block()

@@ -63,6 +63,10 @@ impl Router {
         self.get_routing_rank(node).0
     }
 
+    pub fn has_failed(&self, node: NodeId) -> bool {
+        self.get_health_state(node) >= HealthState::Failing
+    }
+
     pub fn has_many_callers(&self) -> bool {
         self.links.values().any(|link| link.pacer.has_many_callers())
     }
@@ -112,6 +116,14 @@ impl Router {
             (self.get_routing_rank(node), attempt_count == 1 && self.is_behind(node))
         });
         best.filter(|&node| self.get_health_state(node) != HealthState::Unreachable)
+    }
+
+    /// Returns the first reachable node of the configuration after `node`, in cyclic order.
+    pub fn find_next_reachable_node(&self, node: NodeId) -> Option<NodeId> {
+        let nodes = self.config.nodes.iter().map(|record| record.id);
+        nodes
+            .filter(|&other| self.get_health_state(other) != HealthState::Unreachable)
+            .min_by_key(|&other| (other <= node, other))
     }
 
     /// Yields the preferred row's replica, then the others in an order that varies by shard.

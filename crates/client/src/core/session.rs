@@ -288,7 +288,7 @@ impl Session {
     }
 }
 
-fn install_config(dispatcher: &mut Dispatcher, config: &ClusterConfig) {
+pub fn install_config(dispatcher: &mut Dispatcher, config: &ClusterConfig) {
     let current = dispatcher.router.get_config();
     if config.version > current.version
         && config.shards.len() == current.shards.len()

@@ -157,6 +157,12 @@ impl Task {
         }
     }
 
+    /// Returns true if a node without a replica of the target's shard can answer too.
+    pub fn is_for_any_node(&self) -> bool {
+        matches!(self.target, Target::Shard(_))
+            && !matches!(self.request, Request::Submit { .. } | Request::Query { .. })
+    }
+
     /// Returns the number of operations, or of keys to read.
     pub fn get_item_count(&self) -> usize {
         match &self.owner {

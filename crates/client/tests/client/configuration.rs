@@ -1,8 +1,10 @@
 //! How recent the client's configuration is, while some nodes have a stale one.
 
+use std::ops::Range;
+
 use mergeledger_client::core::Reply;
-use mergeledger_client::{AdminCommand, Consistency};
-use mergeledger_types::{AccountId, AssetId, BlockNumber, NodeId};
+use mergeledger_client::{AdminCommand, Client, ClientOptions, ClusterConfig, Consistency};
+use mergeledger_types::{AccountId, AssetId, BlockNumber, NodeId, Role};
 
 use crate::fake_cluster::Fault;
 use crate::fake_server::FakeServer;
@@ -82,4 +84,64 @@ fn idle_client_survives_the_removal_of_every_replica_that_it_addresses() {
             .run_call(|core, now| core.read_accounts(now, &[AccountId(1)], Consistency::Current));
         assert!(matches!(reply, Ok(Reply::Snapshot(_))), "without {removed_nodes:?}: {reply:?}");
     }
+}
+
+/// Nodes 4 to 6 replace nodes 1 to 3. Returns the configuration in the node file of node 4.
+fn replace_original_nodes(server: &FakeServer) -> ClusterConfig {
+    let mut cluster = server.lock_cluster();
+    let node_file_config = select_nodes(&cluster.config, 0..4, 1);
+    cluster.config = select_nodes(&cluster.config, 3..6, 9);
+    (1..=3).for_each(|node| server.stop_node(NodeId(node)));
+    node_file_config
+}
+
+/// The first three nodes of `node_range` get all replicas.
+fn select_nodes(config: &ClusterConfig, node_range: Range<usize>, version: u64) -> ClusterConfig {
+    let mut config =
+        ClusterConfig { version, nodes: config.nodes[node_range].to_vec(), ..config.clone() };
+    let replicas = config.nodes[..3].iter().map(|record| record.id);
+    config.shards.iter_mut().for_each(|shard| shard.replicas = replicas.clone().collect());
+    config
+}
+
+async fn connect_to_node_4(server: &FakeServer) -> Client {
+    let mut profile = server.create_profile(Role::Admin);
+    profile.seed_addresses.truncate(1);
+    Client::connect(&profile, ClientOptions::default()).await.unwrap()
+}
+
+#[tokio::test]
+async fn request_for_any_node_reaches_a_node_that_no_known_placement_names() {
+    let server = FakeServer::start_with_node_count(6).await;
+    let node_file_config = replace_original_nodes(&server);
+    server.lock_cluster().stale_configs.insert(NodeId(4), node_file_config);
+    server.lock_cluster().faults.insert(NodeId(4), Fault::Starting);
+    assert_eq!(connect_to_node_4(&server).await.get_config().await.unwrap().version, 1);
+}
+
+#[tokio::test]
+async fn seeds_are_queried_again_if_no_known_replica_works() {
+    let server = FakeServer::start_with_node_count(6).await;
+    let node_file_config = replace_original_nodes(&server);
+    server.lock_cluster().stale_configs.insert(NodeId(4), node_file_config.clone());
+    server.lock_cluster().faults.insert(NodeId(4), Fault::Starting);
+    let profile = server.create_profile(Role::Admin);
+    let config = std::mem::replace(&mut server.lock_cluster().config, node_file_config);
+    let client = Client::connect(&profile, ClientOptions::default()).await.unwrap();
+    server.lock_cluster().config = config;
+    assert_eq!(client.get_current_config().await.unwrap().version, 9);
+}
+
+#[tokio::test]
+async fn idle_client_learns_of_added_nodes() {
+    let server = FakeServer::start().await;
+    let client = server.connect_client().await;
+    server.lock_cluster().config.version = 9;
+    for _ in 0..1000 {
+        if client.get_cached_config().version == 9 {
+            return;
+        }
+        server.wait_for_blocks(1).await;
+    }
+    panic!("the configuration has version {}, expected 9", client.get_cached_config().version);
 }
