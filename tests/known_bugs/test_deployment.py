@@ -16,7 +16,6 @@ from harness.network import bind_file
 from harness.programs import run_command, run_program, start_thread
 
 
-@pytest.mark.known_bug("operator-4")
 def test_repeated_init_keeps_the_lineage_file():
     cluster = Deployment([{}] * 3, shard_count=6)
     cluster.bootstrap_ledger()
@@ -47,7 +46,6 @@ class NameServer:
                 self.socket.sendto(header + question + record * answer_count, sender)
 
 
-@pytest.mark.known_bug("reports-1")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=80, core_share=0.125)
 def test_rust_client_connects_while_one_of_two_name_servers_is_silent():
@@ -70,7 +68,6 @@ def test_rust_client_connects_while_one_of_two_name_servers_is_silent():
     check_promise(all(commits), "a node's gateway commits nothing within 60 s")
 
 
-@pytest.mark.known_bug("reports-2")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=55, core_share=0.125)
 def test_blocked_stderr_on_the_leader_does_not_halt_the_ledger():
@@ -92,7 +89,6 @@ def test_blocked_stderr_on_the_leader_does_not_halt_the_ledger():
     check_promise(cluster.poll_for_commit([1, 2, 3], 40), "no commit within 40 s of the restart")
 
 
-@pytest.mark.known_bug("reports-4")
 def test_node_whose_name_has_only_an_ipv6_address_is_reachable():
     run_program("ip", "address", "add", "fd00:10::10", "dev", "lo")
     bind_file("/etc/hosts", "127.0.0.1 localhost\nfd00:10::10 ledger-1.test\n")
@@ -104,7 +100,6 @@ def test_node_whose_name_has_only_an_ipv6_address_is_reachable():
     )
 
 
-@pytest.mark.known_bug("known-29")
 @pytest.mark.timing_dependent
 def test_bootstrap_waits_for_live_nodes_that_are_starting():
     """Slow fsyncs prolong the start of node 3."""

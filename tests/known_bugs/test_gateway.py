@@ -202,7 +202,6 @@ def test_feed_of_archived_blocks_does_not_stall_the_live_feed():
     outage.check_checkout_replies()
 
 
-@pytest.mark.known_bug("known-23")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=85, core_share=0.125)
 def test_idle_gateway_finds_the_cluster_after_all_nodes_were_replaced():

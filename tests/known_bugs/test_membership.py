@@ -32,7 +32,6 @@ def replace_all_nodes(cluster):
     cluster.wait_for_healthy_state()
 
 
-@pytest.mark.known_bug("operator-1")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=80, core_share=0.125)
 def test_declare_lost_reaches_a_cluster_whose_original_nodes_were_replaced():
@@ -52,7 +51,6 @@ def test_declare_lost_reaches_a_cluster_whose_original_nodes_were_replaced():
     check_promise(is_committed, f"no commit; `node declare-lost` gave {format_result(result)}")
 
 
-@pytest.mark.known_bug("operator-14")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=55, core_share=0.125)
 def test_isolated_seed_does_not_hide_a_cluster_whose_original_nodes_were_replaced():
@@ -86,7 +84,6 @@ def test_voter_is_removed_while_an_unrelated_non_voter_is_down():
     check_promise(has_finished, f"`node remove {voter}` is unfinished after 45 s")
 
 
-@pytest.mark.known_bug("operator-10")
 @pytest.mark.timing_dependent
 def test_local_cluster_restarts_after_node_remove():
     cluster = start_local_cluster("--nodes", 4, "--shards", 6, "--workers", 1)

@@ -11,7 +11,7 @@ pub fn create_directory(path: &Path) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
     create_directory(parent)?;
-    std::fs::create_dir(&path)?;
+    std::fs::create_dir_all(&path)?;
     File::open(parent)?.sync_all()
 }
 

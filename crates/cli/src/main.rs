@@ -12,6 +12,7 @@ mod export_output;
 mod health;
 mod indexer_health;
 mod local_cluster;
+mod logging;
 mod options;
 mod output;
 mod replay_lock;
@@ -58,8 +59,11 @@ fn deny_other_users_access() {
 fn main() -> ExitCode {
     deny_other_users_access();
     let CommandLine { options, command } = CommandLine::parse();
-    output::initialize_logging(command.get_default_log_filter(), options.json);
-    exit::report_result(command.execute_command(&options))
+    logging::initialize_logging(command.is_server(), options.json);
+    let result = command.execute_command(&options);
+    let exit_code = i32::from(result.is_err());
+    logging::finish_logging(move || std::process::exit(exit_code));
+    exit::report_result(result)
 }
 
 #[cfg(test)]

@@ -1,12 +1,11 @@
-//! Results go to stdout; progress bars and logs go to stderr.
+//! Results go to stdout; progress bars and diagnostics go to stderr.
 
 use std::fmt::{self, Display};
-use std::io::{self, IsTerminal, Write};
+use std::io::{self, Write};
 use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
-use tracing_subscriber::EnvFilter;
 
 use crate::options::GlobalOptions;
 
@@ -71,19 +70,6 @@ pub fn create_progress_bar(message: &str, total_count: Option<u64>) -> ProgressB
     bar.set_message(message.to_owned());
     bar.enable_steady_tick(Duration::from_millis(100));
     bar
-}
-
-/// Logs to stderr. `MERGELEDGER_LOG` overrides `default_filter`.
-pub fn initialize_logging(default_filter: &str, is_json: bool) {
-    let filter =
-        EnvFilter::try_from_env("MERGELEDGER_LOG").unwrap_or_else(|_| default_filter.into());
-    let builder = tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_writer(io::stderr)
-        // The report of a failed write goes to stderr too, and would panic on a full disk.
-        .log_internal_errors(false)
-        .with_ansi(io::stderr().is_terminal());
-    if is_json { builder.json().init() } else { builder.init() }
 }
 
 #[cfg(test)]

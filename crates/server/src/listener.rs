@@ -1,9 +1,11 @@
 //! Accepts connections, and passes each to the peer or the client side.
 
-use std::{io, net::SocketAddr, time::Duration};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::{io, time::Duration};
 
 use mergeledger_transport::{Endpoint, Purpose, TransportError};
 use mergeledger_types::Principal;
+use rustix::{io::Errno, net::sockopt::set_ipv6_v6only};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::ServerError;
@@ -18,12 +20,32 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Must be called inside the runtime that will accept.
 pub(crate) fn bind_listener(address: SocketAddr) -> Result<TcpListener, ServerError> {
     let bind_socket = || -> io::Result<TcpListener> {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        let (socket, address) = create_socket(address)?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
         socket.listen(ACCEPT_BACKLOG)
     };
     bind_socket().map_err(|source| ServerError::Listen { address, source })
+}
+
+/// `[::]` covers every address family that the kernel has, whatever `net.ipv6.bindv6only` is.
+fn create_socket(address: SocketAddr) -> io::Result<(TcpSocket, SocketAddr)> {
+    if address.is_ipv4() {
+        return Ok((TcpSocket::new_v4()?, address));
+    }
+    match TcpSocket::new_v6() {
+        Ok(socket) => {
+            set_ipv6_v6only(&socket, false)?;
+            Ok((socket, address))
+        }
+        Err(error)
+            if address.ip().is_unspecified()
+                && Errno::from_io_error(&error) == Some(Errno::AFNOSUPPORT) =>
+        {
+            create_socket((Ipv4Addr::UNSPECIFIED, address.port()).into())
+        }
+        Err(error) => Err(error),
+    }
 }
 
 /// Retries after errors, such as reaching the open-file limit.

@@ -97,12 +97,8 @@ pub enum Command {
 }
 
 impl Command {
-    pub fn get_default_log_filter(&self) -> &'static str {
-        if matches!(self, Self::Start(_) | Self::Gateway(_) | Self::Indexer(_)) {
-            "info"
-        } else {
-            "warn"
-        }
+    pub fn is_server(&self) -> bool {
+        matches!(self, Self::Start(_) | Self::Gateway(_) | Self::Indexer(_))
     }
 
     pub fn execute_command(self, options: &GlobalOptions) -> CommandResult {

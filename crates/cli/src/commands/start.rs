@@ -1,6 +1,6 @@
 //! `mergeledger start`: one node, with the HTTP gateway beside it.
 
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{Ipv4Addr, Ipv6Addr, ToSocketAddrs};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
@@ -10,6 +10,7 @@ use mergeledger_server::{HttpApi, NodeFile, count_available_cores, find_memory_b
 
 use crate::allocator::start_heap_population;
 use crate::exit::{CommandResult, ExitStatus};
+use crate::logging::finish_logging;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -27,6 +28,7 @@ pub fn run_command(arguments: Arguments) -> CommandResult {
     let mut file = NodeFile::load(&arguments.node_file)?;
     file.data_directory = arguments.data_directory.unwrap_or(file.data_directory);
     file.worker_count = arguments.worker_count.or(file.worker_count);
+    select_address_family(&mut file);
     abort_on_panic();
     let core_count = file.worker_count.unwrap_or_else(count_available_cores);
     // A node on a loopback address shares its machine with the rest of its cluster.
@@ -44,10 +46,24 @@ pub fn run_command(arguments: Arguments) -> CommandResult {
     Ok(ExitStatus::Success)
 }
 
+/// `init` may run where the node's name does not resolve, so it writes `0.0.0.0` for every name.
+/// That becomes `[::]`, which covers both families, unless the name has an IPv4 address.
+fn select_address_family(file: &mut NodeFile) {
+    let mut addresses = vec![&mut file.listen_address, &mut file.http_address];
+    addresses.retain(|address| address.ip() == Ipv4Addr::UNSPECIFIED);
+    if !addresses.is_empty()
+        && let Some(record) = file.genesis.find_node(file.id)
+        && !record.address.to_socket_addrs().into_iter().flatten().any(|address| address.is_ipv4())
+    {
+        addresses.into_iter().for_each(|address| address.set_ip(Ipv6Addr::UNSPECIFIED.into()));
+    }
+}
+
 /// A broken invariant on any thread must stop the node, also in a build that unwinds.
 fn abort_on_panic() {
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |information| {
+        finish_logging(|| std::process::abort());
         print_panic(information);
         std::process::abort();
     }));
@@ -57,8 +73,7 @@ fn abort_on_panic() {
 fn create_gateway_profile(file: &NodeFile) -> Profile {
     let own_address = match file.listen_address {
         address if !address.ip().is_unspecified() => address,
-        SocketAddr::V4(address) => (Ipv4Addr::LOCALHOST, address.port()).into(),
-        SocketAddr::V6(address) => (Ipv6Addr::LOCALHOST, address.port()).into(),
+        address => (Ipv4Addr::LOCALHOST, address.port()).into(),
     };
     Profile {
         lineage: None,

@@ -1,15 +1,18 @@
 //! Founds the ledger of a deployment, once.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use mergeledger_backup::RestoreTarget;
-use mergeledger_client::{Client, ClientOptions, Profile};
+use mergeledger_client::{Client, ClientError, ClientOptions, Profile};
 use mergeledger_types::{Lineage, Role};
 use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
 
 use super::{Deployment, restore::restore_nodes};
 use crate::durable_file::replace_file;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Serialize, Deserialize)]
 struct LineageFile {
@@ -41,8 +44,7 @@ impl Deployment {
                  with their data directories, or run `mergeledger init` for a new cluster"
             );
         }
-        let client =
-            Client::connect(profile, ClientOptions { timeout, ..ClientOptions::default() }).await?;
+        let client = wait_for_nodes(profile, timeout).await?;
         let config = client.get_cached_config();
         // Only the directory that `init` wrote can show that there was no earlier bootstrap.
         self.load_authority(config.cluster_id)?;
@@ -89,4 +91,27 @@ impl Deployment {
         }
         Ok(())
     }
+}
+
+/// Returns a client once every node answers, one has a ledger, or `timeout` has passed.
+async fn wait_for_nodes(profile: &Profile, timeout: Duration) -> Result<Client, ClientError> {
+    let (options, start_time) = (ClientOptions { timeout, ..Default::default() }, Instant::now());
+    let client = loop {
+        match Client::connect(profile, options.clone()).await {
+            Err(ClientError::NoSeedReachable(_)) if start_time.elapsed() < timeout => {}
+            result => break result?,
+        }
+        sleep(POLL_INTERVAL).await;
+    };
+    while start_time.elapsed() < timeout {
+        let results = client.get_node_statuses().await;
+        let mut statuses = results.iter().flat_map(|(_, result)| result);
+        if statuses.clone().count() == results.len()
+            || statuses.any(|status| status.sequencer.lineage.is_some())
+        {
+            break;
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+    Ok(client)
 }

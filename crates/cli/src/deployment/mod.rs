@@ -9,7 +9,7 @@ mod topology;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use mergeledger_archive::ArchiveUrl;
 use mergeledger_client::{ClusterConfig, Profile};
 use mergeledger_protocol::config::CertificateRecord;
@@ -71,6 +71,27 @@ impl Deployment {
         self.directory.join("authority.pem")
     }
 
+    /// Returns the existing files that [`Self::create_cluster`] writes for `node_count` nodes.
+    pub fn list_initial_files(&self, node_count: usize) -> Vec<PathBuf> {
+        let mut paths = vec![
+            self.get_authority_path(),
+            self.get_lineage_path(),
+            self.get_root_certificate_path(),
+            self.get_token_path(),
+        ];
+        paths.extend(Role::ALL.map(|role| self.get_profile_path(role.as_str())));
+        paths.extend((1..).take(node_count).map(|id| self.get_node_file_path(NodeId(id))));
+        paths.retain(|path| path.symlink_metadata().is_ok());
+        paths
+    }
+
+    pub fn ensure_no_initial_files(&self, node_count: usize) -> anyhow::Result<()> {
+        match self.list_initial_files(node_count).first() {
+            Some(path) => bail!("cannot create {}: File exists", path.display()),
+            None => Ok(()),
+        }
+    }
+
     /// Writes all files of a new cluster, and returns its first configuration.
     pub fn create_cluster(&self, topology: &Topology) -> anyhow::Result<ClusterConfig> {
         let mut genesis = topology.create_genesis(ClusterId(rand::random()))?;
@@ -80,6 +101,7 @@ impl Deployment {
             Role::ALL.map(|role| CertificateRecord { name: role.to_string(), role }).into();
         let authority = CertificateAuthority::generate(genesis.cluster_id)?;
 
+        self.ensure_no_initial_files(genesis.nodes.len())?;
         create_directory(&self.directory)
             .with_context(|| format!("cannot create {}", self.directory.display()))?;
         write_secret_toml(&self.get_authority_path(), &authority)?;

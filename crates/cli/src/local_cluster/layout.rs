@@ -11,11 +11,13 @@ use mergeledger_server::{NodeFile, RereplicationTimeout, count_available_cores};
 use super::ports::reserve_ports;
 use crate::deployment::{NodeSpecification, Topology};
 
+pub(super) const MAX_NODE_COUNT: u16 = 1000;
+
 /// Settings that are fixed when the cluster is created.
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct LocalLayout {
     /// Number of node processes; fewer than 3 have no replication [default: 3]
-    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1000))]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=i64::from(MAX_NODE_COUNT)))]
     pub nodes: Option<u16>,
     /// Time between blocks [default: 200ms]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]

@@ -6,6 +6,7 @@ mod ports;
 mod process;
 mod restore;
 
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -14,22 +15,27 @@ use mergeledger_archive::{Archive, ArchiveUrl};
 use mergeledger_backup::{RestoreTarget, find_restore_point};
 use mergeledger_client::{AdminCommand, Client, ClientOptions, Profile};
 use mergeledger_server::NodeFile;
-use mergeledger_types::{AssetId, BlockNumber, Lineage, NodeId};
+use mergeledger_types::{AssetId, BlockNumber, ClusterId, Lineage, NodeId};
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 
 pub use self::layout::LocalLayout;
+use self::layout::MAX_NODE_COUNT;
 use self::process::LocalProcess;
 use crate::deployment::Deployment;
-use crate::durable_file::replace_file;
+use crate::durable_file::{create_directory, replace_file};
+use crate::output::print_diagnostic;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
+const CREATION_MARKER_NAME: &str = "cluster.json.incomplete";
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct LocalCluster {
     deployment: Deployment,
     pub manifest: Manifest,
+    /// The manifest is the only record of the processes, so commands must not overlap.
+    _directory_lock: File,
 }
 
 /// The content of `cluster.json`, which scripts rely on.
@@ -66,9 +72,14 @@ impl LocalCluster {
     pub fn open(directory: &Path) -> anyhow::Result<Self> {
         let path = get_manifest_path(directory);
         let describe_error = || format!("cannot read {}; is this a local cluster?", path.display());
+        let _directory_lock = lock_directory(directory).with_context(describe_error)?;
         let text = std::fs::read_to_string(&path).with_context(describe_error)?;
         let manifest = serde_json::from_str(&text).with_context(describe_error)?;
-        Ok(Self { deployment: Deployment { directory: directory.canonicalize()? }, manifest })
+        Ok(Self {
+            deployment: Deployment { directory: directory.canonicalize()? },
+            manifest,
+            _directory_lock,
+        })
     }
 
     pub fn open_or_create(
@@ -97,8 +108,26 @@ impl LocalCluster {
                 topology.shard_count = layout.shards.or(shard_count.0.try_into().ok());
             }
         }
-        let genesis = Deployment { directory: directory.to_owned() }.create_cluster(&topology)?;
+        topology.create_genesis(ClusterId(0))?;
+        create_directory(directory)
+            .with_context(|| format!("cannot create {}", directory.display()))?;
+        let directory_lock = lock_directory(directory)?;
+        if get_manifest_path(directory).exists() {
+            drop(directory_lock);
+            return Self::open_or_create(directory, layout, restore_target);
+        }
         let deployment = Deployment { directory: directory.canonicalize()? };
+        // No node starts while this file exists, so an interrupted creation leaves nothing of value.
+        let marker_path = directory.join(CREATION_MARKER_NAME);
+        if marker_path.exists() {
+            deployment
+                .list_initial_files(MAX_NODE_COUNT.into())
+                .iter()
+                .try_for_each(std::fs::remove_file)?;
+        }
+        deployment.ensure_no_initial_files(MAX_NODE_COUNT.into())?;
+        replace_file(&marker_path, "")?;
+        let genesis = deployment.create_cluster(&topology)?;
         let describe_node = |id| {
             let file = NodeFile::load(&deployment.get_node_file_path(id))?;
             let log_file = deployment.directory.join(format!("node-{id}.log"));
@@ -125,8 +154,9 @@ impl LocalCluster {
                 .map(|node| describe_node(node.id))
                 .collect::<Result<_, _>>()?,
         };
-        let cluster = Self { deployment, manifest };
-        cluster.save_manifest()?;
+        let cluster = Self { deployment, manifest, _directory_lock: directory_lock };
+        cluster.write_manifest(&marker_path)?;
+        std::fs::rename(marker_path, get_manifest_path(directory))?;
         Ok(cluster)
     }
 
@@ -203,13 +233,18 @@ impl LocalCluster {
     }
 
     fn spawn_missing_nodes(&mut self, started_nodes: &mut Vec<NodeId>) -> anyhow::Result<()> {
+        let mut removed_nodes = Vec::new();
         for index in 0..self.manifest.nodes.len() {
             let node = &self.manifest.nodes[index];
             if self.find_process(node).is_some() {
                 continue;
             }
             if started_nodes.contains(&node.id) {
-                bail!("node {} {}", node.id, process::describe_exit(&node.log_file));
+                let description = process::describe_exit(&node.log_file);
+                let is_removed = description.ends_with("has been removed from the cluster");
+                ensure!(is_removed, "node {} {description}", node.id);
+                removed_nodes.push(node.id);
+                continue;
             }
             started_nodes.push(node.id);
             let node_file = self.deployment.get_node_file_path(node.id);
@@ -217,6 +252,10 @@ impl LocalCluster {
                 command.arg("start").arg(&node_file)
             })?;
             self.manifest.nodes[index].pid = Some(pid);
+            self.save_manifest()?;
+        }
+        if !removed_nodes.is_empty() {
+            self.manifest.nodes.retain(|node| !removed_nodes.contains(&node.id));
             self.save_manifest()?;
         }
         Ok(())
@@ -252,9 +291,21 @@ impl LocalCluster {
     }
 
     fn save_manifest(&self) -> anyhow::Result<()> {
-        let text = serde_json::to_string_pretty(&self.manifest)? + "\n";
-        Ok(replace_file(&get_manifest_path(&self.deployment.directory), &text)?)
+        self.write_manifest(&get_manifest_path(&self.deployment.directory))
     }
+
+    fn write_manifest(&self, path: &Path) -> anyhow::Result<()> {
+        Ok(replace_file(path, &(serde_json::to_string_pretty(&self.manifest)? + "\n"))?)
+    }
+}
+
+fn lock_directory(directory: &Path) -> std::io::Result<File> {
+    let file = File::open(directory)?;
+    if file.try_lock().is_err() {
+        print_diagnostic!("waiting for another command that uses {}", directory.display());
+        file.lock()?;
+    }
+    Ok(file)
 }
 
 fn check_archive_access(url: &ArchiveUrl) -> anyhow::Result<()> {

@@ -35,6 +35,7 @@ mod resources;
 mod scrub;
 mod session_reads;
 mod settlements;
+mod setup;
 mod statements;
 mod status;
 mod trace;
