@@ -57,7 +57,7 @@ def test_resumed_export_replaces_a_partial_header():
     check_resumed_export(os.O_APPEND, preexec_fn=lambda: limit_file_size(40))
 
 
-def test_export_resumes_in_an_append_only_file():
+def create_append_only_export():
     image_path, volume = resolve_path("volume.img"), resolve_path("volume")
     image_path.write_bytes(bytes(16 << 20))
     run_program("mkfs.ext4", "-q", image_path)
@@ -66,6 +66,24 @@ def test_export_resumes_in_an_append_only_file():
     cluster.create_accounts(7)
     require_condition(start_export(cluster, path).wait(60) == 0, "the first export failed")
     run_program("chattr", "+a", path)
+    return cluster, path
+
+
+def test_error_message_does_not_complete_a_partial_row():
+    cluster, path = create_append_only_export()
+    cluster.commit_operations([build_mint(7, 1)])
+    with path.open("a") as file:
+        file.write(cluster.run_command("export", "payments").stdout.splitlines()[-1][:-5])
+    for _ in range(2):
+        exit_code = start_export(cluster, path, stderr=subprocess.STDOUT).wait(60)
+        check_promise(exit_code == 1, f"the export exited with code {exit_code}")
+    run_program("chattr", "-a", path)
+    check_promise(start_export(cluster, path).wait(60) == 0, "the export does not resume")
+    check_exported_file(cluster, path, 0)
+
+
+def test_export_resumes_in_an_append_only_file():
+    cluster, path = create_append_only_export()
     cursor = resolve_path("feed.cursor").read_text()
     cluster.commit_operations([build_mint(7, 1)])
     require_condition(start_export(cluster, path).wait(60) == 0, "the second export failed")

@@ -17,7 +17,7 @@ use serde_json::{Map, Value};
 use crate::BulkError;
 use crate::rows::{Columns, RowReader, decode_text};
 
-/// Only a filtered export has the last one.
+/// Only a filtered export has `omitted_leg_count`, and early releases lack `timestamp`.
 const CSV_COLUMNS: &[&str] = &[
     "id",
     "kind",
@@ -32,7 +32,9 @@ const CSV_COLUMNS: &[&str] = &[
     "code",
     "reference",
     "omitted_leg_count",
+    "timestamp",
 ];
+const TIMESTAMP_COLUMN: usize = CSV_COLUMNS.len() - 1;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SavedOutcome {
@@ -107,11 +109,10 @@ pub fn read_saved_outcomes(
     let is_json = matches!(input.fill_buf()?.first(), Some(b'{' | b'['));
     // Errors count the skipped lines too.
     let input = std::io::Read::chain(std::io::Cursor::new(vec![b'\n'; line_count]), input);
-    let ignored_names = [ignored_columns, &["timestamp".to_owned()]].concat();
     if is_json {
-        read_json(BufReader::new(input), &ignored_names)
+        read_json(BufReader::new(input), &[ignored_columns, &["timestamp".to_owned()]].concat())
     } else {
-        read_csv(input, ignored_names)
+        read_csv(input, ignored_columns.to_vec())
     }
 }
 
@@ -143,9 +144,10 @@ fn read_csv(
     input: impl BufRead + Send + 'static,
     ignored_names: Vec<String>,
 ) -> Result<Vec<SavedOutcome>, BulkError> {
+    let is_timestamp_checked = !ignored_names.iter().any(|name| name == "timestamp");
     let columns = Columns {
         names: CSV_COLUMNS,
-        required_names: &CSV_COLUMNS[..CSV_COLUMNS.len() - 1],
+        required_names: &CSV_COLUMNS[..CSV_COLUMNS.len() - 2],
         required_integer_name: None,
         ignored_names,
         asset_codes: Vec::new(),
@@ -154,7 +156,17 @@ fn read_csv(
     while let Some(row) = reader.read_row()? {
         let create_error = |message| BulkError::Malformed { line: row.line, message };
         row.error.as_ref().map_or(Ok(()), |error| Err(create_error(error.to_string())))?;
-        let fields = (CSV_COLUMNS.iter().enumerate())
+        // A resumed export repeats a partial row, which would then count as two legs.
+        if let Some(text) = row
+            .get_text(TIMESTAMP_COLUMN)
+            .filter(|text| is_timestamp_checked && !text.ends_with('Z'))
+        {
+            let text = quote_text(text);
+            return Err(create_error(format!(
+                "timestamp {text} does not end in Z; delete the row if it is partial"
+            )));
+        }
+        let fields = (CSV_COLUMNS[..TIMESTAMP_COLUMN].iter().enumerate())
             .filter_map(|(column, &name)| Some((name.to_owned(), row.get_text(column)?.into())));
         let outcome = parse_row(Map::from_iter(fields).into()).map_err(create_error)?;
         if !outcomes.last_mut().is_some_and(|previous| previous.try_append_leg(&outcome.stored)) {
@@ -307,5 +319,23 @@ impl SavedRow {
             Body::UpdateAccount { patch, .. } => Ok((account, patch)),
             body => unreachable!("{body:?} is not an update"),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn row_that_a_message_completes_is_an_error() {
+        let read_row = |timestamp: &str, ignored_names: &[String]| {
+            let (header, id) = (CSV_COLUMNS.join(","), PaymentId(1 << 100));
+            let text = format!("{header}\n{id},transfer,7,9,30,1,committed,19,,,,,,{timestamp}\n");
+            read_csv(std::io::Cursor::new(text), ignored_names.to_vec())
+        };
+        read_row("2027-01-08T23:30:45.801129Z", &[]).unwrap();
+        read_row("08.01.2027 23:30", &["timestamp".to_owned()]).unwrap();
+        let error = read_row("2027-01-08T23:30:error: disk full", &[]).unwrap_err();
+        assert!(error.to_string().starts_with("line 2: timestamp"), "{error}");
     }
 }

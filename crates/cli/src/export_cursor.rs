@@ -79,6 +79,13 @@ impl ExportCursor {
         Ok(())
     }
 
+    /// Removes a partial row if possible. Returns whether a line on stderr could still complete one.
+    pub fn prepare_error_message(&self) -> bool {
+        let may_have_partial_row =
+            self.remove_partial_line().is_err() || !self.output.is_readable();
+        may_have_partial_row && self.path.exists() && self.output.is_stderr().unwrap_or(false)
+    }
+
     /// Returns `None` if the file does not exist. Fails if resuming would leave a gap in the feed.
     pub fn read_position(
         &self,

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::os::{fd::AsFd, unix::fs::FileExt, unix::fs::MetadataExt};
 
 use mergeledger_bulk::export::parse_payment_row;
-use rustix::fs::{Advice, OFlags, fadvise, fcntl_getfl, fcntl_setfl};
+use rustix::fs::{Advice, OFlags, fadvise, fcntl_getfl, fcntl_setfl, fstat};
 
 /// No row of an export is longer.
 const MAX_ROW_BYTES: u64 = 64 << 10;
@@ -40,6 +40,11 @@ impl ExportOutput {
 
     pub fn is_readable(&self) -> bool {
         self.reader.is_some()
+    }
+
+    pub fn is_stderr(&self) -> io::Result<bool> {
+        let (output, stderr) = (fstat(&self.file)?, fstat(io::stderr())?);
+        Ok((output.st_dev, output.st_ino) == (stderr.st_dev, stderr.st_ino))
     }
 
     pub fn get_length(&self) -> io::Result<u64> {

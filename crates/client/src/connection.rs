@@ -1,5 +1,6 @@
 //! Sockets: the first contact with a cluster, and the connection to one node.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -8,7 +9,7 @@ use mergeledger_protocol::client::{Rejection, Request, RequestFrame, Response, R
 use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_protocol::{DecodeError, decode, encode, encode_into};
 use mergeledger_transport::{Connection, Endpoint, FrameReader, Purpose, TransportError};
-use mergeledger_types::{Lineage, NodeId, Principal};
+use mergeledger_types::{NodeId, Principal};
 use rand::seq::SliceRandom;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
@@ -49,9 +50,26 @@ pub async fn query_seeds(
 ) -> Result<SeedAnswer, ClientError> {
     let mut addresses: Vec<_> = profile.seed_addresses.iter().collect();
     addresses.shuffle(&mut rand::rng());
+    let mismatch_count = &AtomicUsize::new(0);
     let fetch_after_delay = |(index, address)| async move {
         sleep(SEED_STAGGER * index).await;
-        query_seed(endpoint, address, profile.lineage).await
+        let answer = query_seed(endpoint, address).await?;
+        match answer.status.sequencer.lineage.zip(profile.lineage) {
+            Some((lineage, expected)) if lineage != expected => {
+                let message =
+                    format!("has the ledger of lineage {lineage}; the profile expects {expected}");
+                // One such seed can be a node with a wrong data directory.
+                if mismatch_count.fetch_add(1, Ordering::Relaxed) + 1 < profile.seed_addresses.len()
+                {
+                    return Err(ClientError::NoSeedReachable(format!("{address} {message}")));
+                }
+                Err(ClientError::Incompatible {
+                    address: address.to_owned(),
+                    message: format!("it {message}"),
+                })
+            }
+            _ => Ok(answer),
+        }
     };
     let addresses = addresses.into_iter().map(String::as_str);
     let mut attempts: FuturesUnordered<_> =
@@ -87,23 +105,10 @@ pub async fn query_seeds(
     Ok(best)
 }
 
-async fn query_seed(
-    endpoint: &Endpoint,
-    address: &str,
-    expected_lineage: Option<Lineage>,
-) -> Result<SeedAnswer, ClientError> {
+async fn query_seed(endpoint: &Endpoint, address: &str) -> Result<SeedAnswer, ClientError> {
     let mut failure_count = 0;
     loop {
         match request_config_and_status(endpoint, address).await {
-            Ok([_, Response::Status(status)])
-                if let Some((lineage, expected)) =
-                    status.sequencer.lineage.zip(expected_lineage)
-                    && lineage != expected =>
-            {
-                return Err(ClientError::NoSeedReachable(format!(
-                    "{address} has the ledger of lineage {lineage}; the profile expects {expected}"
-                )));
-            }
             Ok([Response::Config(config), Response::Status(status)])
                 if is_config_routable(&config) =>
             {

@@ -28,11 +28,12 @@ pub(crate) async fn submit_keyless_creation(
         let is_refused_as = |reason: RefusalReason| {
             response.as_ref().is_err_and(|problem| problem.get_code() == reason.as_str())
         };
-        // No account is ever deleted, so `account_exists` stays true.
+        // No account is ever deleted, so `account_exists` stays true. `cancelled` stays too, because
+        // this request may be a copy that was sent before the cancel.
         let is_outdated = if is_refused_as(RefusalReason::AssetNotFound) {
             client.get_current_config().await?.assets.iter().any(|asset| asset.id == account.asset)
         } else {
-            is_refused_as(RefusalReason::Cancelled) || is_refused_as(RefusalReason::IdConflict)
+            is_refused_as(RefusalReason::IdConflict)
         };
         if !is_outdated {
             return response;

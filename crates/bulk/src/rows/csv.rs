@@ -57,17 +57,18 @@ impl CsvDecoder {
         let mut preceding_records = Vec::new();
         while records.read_record(input)? && !records.is_header() {
             if records.get_bytes().iter().any(u8::is_ascii_digit) {
-                let fields = Vec::from_iter(records.iter_fields().map(String::from));
                 let has_row_values = has_row_values(&records, delimiter, &columns);
-                let has_integer = records.has_integer();
-                preceding_records.push((records.record_line, fields, has_integer, has_row_values));
+                let readings = list_row_readings(&records, delimiter);
+                preceding_records.push((records.record_line, readings, has_row_values));
             }
         }
         let targets =
             map_header(&records, &columns).map_err(|message| records.create_error(message))?;
         // Sorting a sheet can move the header below rows, which must not pass for a title.
-        for (line, fields, has_integer, has_row_values) in preceding_records {
-            if has_row_values || has_integer && may_be_data_row(&fields, &targets, &columns) {
+        for (line, readings, has_row_values) in preceding_records {
+            if has_row_values
+                || readings.iter().any(|fields| may_be_data_row(fields, &targets, &columns))
+            {
                 let message = "this row is above the header; move or delete it".to_owned();
                 return Err(BulkError::Malformed { line, message });
             }
@@ -246,8 +247,6 @@ impl CsvDecoder {
 /// It may be a row with a defect, or a row of another file, which has another delimiter or is one field.
 fn has_row_values(record: &RecordReader, delimiter: u8, columns: &Columns) -> bool {
     let required_count = columns.required_names.len();
-    let is_number =
-        |text: &str| text.contains(|it: char| it.is_ascii_digit()) && text.parse::<f64>().is_ok();
     let is_code =
         |text: &str| columns.asset_codes.iter().any(|code| code.eq_ignore_ascii_case(text));
     let count_typed =
@@ -273,9 +272,42 @@ fn has_row_values(record: &RecordReader, delimiter: u8, columns: &Columns) -> bo
     })
 }
 
-fn split_values(mut line: &[u8], delimiter: u8) -> Vec<String> {
+/// Returns the fields of each reading of `record` that has enough numbers for a row: under the
+/// file's delimiter, under another one, and inside its only field.
+fn list_row_readings(record: &RecordReader, delimiter: u8) -> Vec<Vec<String>> {
+    let list_fields =
+        |record: &RecordReader| Vec::from_iter(record.iter_fields().map(String::from));
+    let values = record.list_values();
+    let mut records = Vec::new();
+    for other in DELIMITERS {
+        records.extend(parse_record(&record.raw_bytes, other).filter(|_| other != delimiter));
+        if let [field] = &values[..] {
+            records.extend(parse_record(field.as_bytes(), other));
+        }
+    }
+    records.retain(|record| {
+        let values = record.list_values();
+        let is_grouped_number = values.iter().skip(1).all(|it| it.len() == 3 && is_number(it));
+        let has_adjacent_numbers =
+            values.windows(2).any(|pair| pair.iter().all(|it| is_number(it)));
+        let is_prose =
+            !has_adjacent_numbers && record.iter_fields().skip(1).all(|it| it.starts_with(' '));
+        values.iter().filter(|it| is_number(it)).count() >= 2 && !is_grouped_number && !is_prose
+    });
+    records.iter().chain(record.has_integer().then_some(record)).map(list_fields).collect()
+}
+
+fn is_number(text: &str) -> bool {
+    text.contains(|it: char| it.is_ascii_digit()) && text.parse::<f64>().is_ok()
+}
+
+fn split_values(line: &[u8], delimiter: u8) -> Vec<String> {
+    parse_record(line, delimiter).map_or_else(Vec::new, |record| record.list_values())
+}
+
+fn parse_record(mut line: &[u8], delimiter: u8) -> Option<RecordReader> {
     let mut record = RecordReader::new(delimiter);
-    if record.read_record(&mut line).unwrap_or(false) { record.list_values() } else { Vec::new() }
+    record.read_record(&mut line).unwrap_or(false).then_some(record)
 }
 
 /// Returns whether each required column has a value of its type. A misformatted number counts as one.

@@ -88,6 +88,7 @@ fn line_above_the_header_is_a_title_unless_it_may_be_a_row() {
     for row in ["b,7,1", "b,7,xts", "b,$12.50,1", "b,7,1,surplus", "\"b,100,7,50,XTS\""]
         .into_iter()
         .chain(defective_rows)
+        .chain(["b;7;1;Alice;May", "\"b,7,1\""])
     {
         let message = read_with_line(row).unwrap_err().to_string();
         assert!(message.starts_with("line 1: this row is above the header"), "{message}");
@@ -111,7 +112,9 @@ fn year_above_a_header_with_an_integer_id_is_a_title() {
         assert!(read_header(title, ","), "for {title:?}");
     }
     assert!(read_header("Period: May 1, 2027, to May 31, 2027\t\t", "\t"));
-    for row in ["7,XTS,", "7,XST,", "7,xst,", "7,USDT,", "7,,0", "7;XTS;", "7;XST;0"] {
+    for row in
+        ["7,XTS,", "7,XST,", "7,xst,", "7,USDT,", "7,,0", "7;XTS;", "7;XST;0", "20;1;false;false"]
+    {
         assert!(!read_header(row, ","), "for {row:?}");
     }
 }

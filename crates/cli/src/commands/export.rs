@@ -1,10 +1,10 @@
 //! `mergeledger export`.
 
 use std::io::{self, Write};
-use std::{cell::Cell, future::ready, path::PathBuf, pin::pin, time::Duration};
+use std::{cell::Cell, path::PathBuf, pin::pin, time::Duration};
 use std::{fs::File, os::fd::AsFd};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use futures_util::{FutureExt, Stream, StreamExt, TryStreamExt};
 use mergeledger_bulk::export::{
     Chunk, PaymentFilter, encode_balance_header, encode_payment_header, export_balances,
@@ -76,7 +76,7 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
     match arguments.subject {
         Subject::Balances => {
             let client = options.connect_client().await?;
-            let chunks = export_balances(&client, format).await?;
+            let chunks = export_balances(&client, format).await?.err_into();
             write_stdout(&encode_balance_header(format))?;
             write_chunks(chunks, None).await.context("the export is incomplete")?;
         }
@@ -84,11 +84,14 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
             let header = encode_payment_header(format, &arguments.accounts);
             let cursor = arguments.cursor.take().map(|path| ExportCursor::acquire(path, header));
             let cursor = cursor.transpose()?;
-            let remove_partial_line =
-                || cursor.iter().try_for_each(ExportCursor::remove_partial_line);
-            remove_partial_line()?;
-            let result = print_payments(options, format, arguments, cursor.as_ref()).await;
-            result.inspect_err(|_| drop(remove_partial_line()))?;
+            match print_payments(options, format, arguments, cursor.as_ref()).await {
+                Err(error) if cursor.is_some_and(|cursor| cursor.prepare_error_message()) => {
+                    // Without a line break, a later run removes the message with the partial row.
+                    _ = write!(io::stderr(), " error: {error:#}");
+                    return Ok(ExitStatus::Error);
+                }
+                result => result?,
+            }
         }
     }
     Ok(ExitStatus::Success)
@@ -100,6 +103,7 @@ async fn print_payments(
     arguments: PaymentArguments,
     cursor: Option<&ExportCursor>,
 ) -> anyhow::Result<()> {
+    cursor.into_iter().try_for_each(ExportCursor::remove_partial_line)?;
     let PaymentArguments { from_block, to_block, follow, accounts, .. } = arguments;
     ensure!(to_block.is_none_or(|block| from_block <= block), "--to-block is before --from-block");
     let connect_client = async || {
@@ -126,8 +130,22 @@ async fn print_payments(
     let first_block = start_output(&header, cursor, from_block, current_block)?;
     let filter = PaymentFilter { first_block, last_block, accounts };
     let chunks = export_payments(&client, format, filter, follow);
-    let chunks = chunks.filter(|result| {
-        ready(!matches!(result, Err(BulkError::Client(error)) if follow && report_outage(error)))
+    let chunks = chunks.filter_map(async |result| {
+        if !matches!(&result, Err(BulkError::Client(error)) if follow && report_outage(error)) {
+            return Some(result.map_err(anyhow::Error::from));
+        }
+        // To a connected client, another ledger at the same addresses looks like an outage.
+        match connect_client().await {
+            Ok((_, other, _)) if other != lineage => {
+                Some(Err(anyhow!("the cluster now has lineage {other} instead of {lineage}")))
+            }
+            Err(error)
+                if matches!(error.downcast_ref(), Some(ClientError::Incompatible { .. })) =>
+            {
+                Some(Err(error))
+            }
+            _ => None,
+        }
     });
     let Some((cursor, scope)) = cursor else {
         return write_chunks(chunks, None).await.context("the export is incomplete");
@@ -184,7 +202,7 @@ fn start_output(
 }
 
 async fn write_chunks(
-    chunks: impl Stream<Item = Result<Chunk, BulkError>>,
+    chunks: impl Stream<Item = anyhow::Result<Chunk>>,
     cursor: Option<(&ExportCursor, &FeedScope)>,
 ) -> anyhow::Result<()> {
     let bar = create_progress_bar("exporting", None);

@@ -181,6 +181,20 @@ fn resent_creation_without_a_key_reports_its_commit() {
 }
 
 #[test]
+fn creation_without_a_key_stays_cancelled() {
+    let (_cluster, http) = start_cluster();
+    let body = json!({"id": 70, "asset": 1});
+    // The ID derives from the content, so another ledger reveals it.
+    let (_other_cluster, other_http) = start_cluster();
+    let result =
+        other_http.send_request("POST /v1/accounts", None, body.clone()).expect_status(201);
+    let cancel_route = format!("POST /v1/payments/{}/cancel", result["id"].as_str().unwrap());
+    http.send_request(&cancel_route, None, Value::Null).expect_status(200);
+    http.send_request("POST /v1/accounts", None, body.clone()).assert_problem(422, "cancelled");
+    http.send_request("POST /v1/accounts", Some("key"), body).expect_status(201);
+}
+
+#[test]
 fn freeze_under_load_governs_the_block_that_its_reply_names() {
     let (cluster, http) = start_cluster();
     cluster.run_json("mint --to 1 --amount 1000000000");

@@ -3,6 +3,7 @@
 use std::fs;
 use std::os::unix::fs::{FileExt, PermissionsExt};
 
+use mergeledger_client::Profile;
 use mergeledger_types::NodeId;
 use rustix::process::Signal;
 
@@ -135,4 +136,20 @@ fn status_names_an_emptied_voter_instead_of_advising_a_second_loss() {
     fs::remove_dir_all(cluster.get_data_directory(NODES[1])).unwrap();
     let _processes = [NODES[0], NODES[1]].map(|node| start_node(&cluster, node));
     wait_for_reason(&cluster, "already empty or corrupt on node 2");
+}
+
+#[test]
+fn followed_export_ends_when_its_seed_belongs_to_another_cluster() {
+    let clusters = [(); 2].map(|()| TestCluster::start("--nodes 1"));
+    let [path, other_path] = clusters.each_ref().map(|it| it.get_directory().join("read.toml"));
+    let output_path = clusters[0].get_directory().join("feed.csv");
+    let mut command =
+        clusters[0].create_command("export payments --follow --profile read.toml --timeout 2s");
+    let mut export = command.stdout(fs::File::create(&output_path).unwrap()).spawn().unwrap();
+    wait_until("the export runs", || fs::metadata(&output_path).unwrap().len() > 0);
+    let seed_addresses = Profile::load(other_path).unwrap().seed_addresses;
+    Profile { seed_addresses, ..Profile::load(&path).unwrap() }.save(path).unwrap();
+    clusters[0].run_json("local stop --directory .");
+    wait_until("the export ends", || export.try_wait().unwrap().is_some());
+    assert_eq!(export.wait().unwrap().code(), Some(1));
 }
