@@ -10,9 +10,16 @@ import time
 import pytest
 
 from harness.checks import check_promise, poll_until, require_condition, wait_until
-from harness.disks import limit_write_rate, mount_image
-from harness.load import CORES, Bench, LoadCluster, Shaper, configure_loopback, measure_capacity
-from harness.programs import format_cpu_prefix, resolve_path, run_program, start_program
+from harness.load import (
+    CORES,
+    Bench,
+    LoadCluster,
+    Shaper,
+    configure_loopback,
+    measure_capacity,
+    start_load_cluster,
+)
+from harness.programs import format_cpu_prefix, start_program
 
 pytestmark = pytest.mark.timing_dependent
 
@@ -20,12 +27,6 @@ SEPARATE_CORES = [[core] for core in CORES[:3]]
 # With two workers, a node opens bulk connections.
 SEPARATE_CORES_WITH_TWO_WORKERS = [cores * 2 for cores in SEPARATE_CORES]
 SHARED_CORE = [CORES[:1]] * 3
-
-
-def start_load_cluster(node_cores, **settings):
-    cluster = LoadCluster(node_cores, **settings)
-    cluster.bootstrap_empty_ledger()
-    return cluster
 
 
 def check_commit_gap(cluster, start_time):
@@ -87,7 +88,6 @@ def compute_unflushed_mib(cluster, node):
     return (cluster.get_metric(node, "history_bytes") - file_bytes) >> 20
 
 
-@pytest.mark.known_bug("stress-3")
 @pytest.mark.resources(seconds=130, core_count=4, core_share=1, memory_gib=15)
 def test_slow_node_bounds_its_unflushed_history():
     """Three busy loops share the core of node 3. The documented bound is 640 MiB."""
@@ -101,22 +101,15 @@ def test_slow_node_bounds_its_unflushed_history():
     check_promise(unflushed_mib <= 1000, f"node 3 has {unflushed_mib} MiB of unflushed history")
 
 
-@pytest.mark.known_bug("stress-4")
 @pytest.mark.resources(seconds=85, core_count=4, core_share=1, memory_gib=12)
 def test_overloaded_disks_do_not_stop_commits():
     """The disks sustain about half of the offered rate."""
     rate = int(min(measure_capacity(SEPARATE_CORES) / 4, 400_000))
     cluster = LoadCluster(SEPARATE_CORES)
-    for node in cluster.ports:
-        image_path = resolve_path(f"disk-{node}.img")
-        run_program("mkfs.ext4", "-q", "-m", 0, "-N", 20_000, image_path, "16G")
-        mount_image(image_path, cluster.get_data_directory(node).parent, "loop,discard")
+    cluster.mount_disks()
     cluster.bootstrap_empty_ledger()
     Bench(cluster, "--rate", rate, "--duration", "100s")
-    process_ids = {
-        cluster.get_data_directory(node): process.pid for node, process in cluster.processes.items()
-    }
-    with limit_write_rate(process_ids, 28 * rate):
+    with cluster.limit_write_rate(28 * rate):
         time.sleep(30)
         start_time, first_watermark = time.monotonic(), cluster.get_metric(1, "watermark_block")
         time.sleep(30)
@@ -143,7 +136,6 @@ def test_congestion_ends_after_a_burst():
     check_promise(is_ready, "a node is not ready after 90 s without load")
 
 
-@pytest.mark.known_bug("stress-6")
 @pytest.mark.resources(seconds=80, core_count=4, core_share=1, memory_gib=10)
 def test_admission_limit_with_short_blocks_stays_near_the_capacity():
     node_cores, payment_cost = [[CORES[index % 2]] for index in range(3)], 64
@@ -202,7 +194,6 @@ def test_failure_during_a_recovery_does_not_halt_commits():
     check_commit_gap(cluster, start_time)
 
 
-@pytest.mark.known_bug("known-18")
 @pytest.mark.resources(seconds=75, core_count=2, core_share=1, memory_gib=6)
 def test_commit_rate_recovers_after_repeated_stalls():
     rate = int(0.7 * measure_capacity(SHARED_CORE))
@@ -223,7 +214,6 @@ def test_commit_rate_recovers_after_repeated_stalls():
     check_commit_gap(cluster, start_time)
 
 
-@pytest.mark.known_bug("known-19")
 @pytest.mark.resources(seconds=70, core_count=4, core_share=1, memory_gib=5)
 def test_500_clients_keep_the_latency_of_few():
     rate = int(0.35 * measure_capacity(SHARED_CORE * 2))

@@ -50,7 +50,7 @@ pub struct StepReport {
     pub unsent: u64,
     /// Repeated IDs, which are sent in addition to `submitted`.
     pub duplicates: u64,
-    /// The duplicates of `bursts` that timed out, also during the warm-up. They are not resent.
+    /// The duplicates that timed out, also during the warm-up. They are then resolved and compared.
     pub unknown_duplicates: u64,
     pub duplicate_latency_ms: LatencyReport,
     /// How often each operation was sent, also in the warm-up. Excludes a gateway's own resends.

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use mergeledger_checker::HistoryEvent;
 use mergeledger_client::{AccountsAtBlock, SubmitResult};
-use mergeledger_types::{AccountId, BlockNumber, OperationTable, Outcome, PaymentId};
+use mergeledger_types::{AccountId, BlockNumber, OperationTable, Outcome};
 
 use crate::BenchError;
 use crate::accounts::get_account_id;
@@ -131,33 +131,25 @@ impl Tracker {
         batch: Batch,
         originals: Vec<Original>,
     ) -> Result<(), BenchError> {
-        let (operations, mut indices, mut outcomes) = (&batch.operations, Vec::new(), Vec::new());
-        let check_results = |results: &[(u32, SubmitResult)]| {
-            self.measure_results(&batch, results);
-            for (index, result) in results.iter().map(|(index, result)| (*index as usize, result)) {
-                let Original::Answered(expected) = originals[index] else {
-                    panic!("the original of an old duplicate has an outcome");
-                };
-                if let Some(actual) = convert_result(result)? {
-                    self.check_duplicate(operations.get_rows()[index].id, actual, expected);
-                    indices.push(index);
-                    outcomes.push(actual);
-                }
-            }
-            Ok(())
-        };
-        self.get_caller(batch.caller_index).submit_operations(operations, check_results).await?;
-        let measurements = &mut self.lock_state().result.measurements;
-        measurements.operation_count += operations.len() as u64;
-        measurements.unknown_duplicate_count += (operations.len() - indices.len()) as u64;
-        self.worker.session.record_outcomes(&select_operations(operations, &indices), outcomes)
+        let (operations, outcomes) = (&batch.operations, self.collect_outcomes(&batch).await?);
+        self.check_duplicates(&batch, &outcomes, originals);
+        self.lock_state().result.measurements.operation_count += operations.len() as u64;
+        let outcomes = (0..operations.len()).map(|index| outcomes.get_outcome(index));
+        self.worker.session.record_outcomes(operations, outcomes)
     }
 
-    fn check_duplicate(&self, id: PaymentId, actual: Outcome, expected: Outcome) {
-        if actual != expected {
-            self.add_violation(format!(
-                "a duplicate of {id} returned {actual:?}; expected {expected:?}"
-            ));
+    fn check_duplicates(&self, batch: &Batch, outcomes: &BatchOutcomes, originals: Vec<Original>) {
+        for (index, original) in (batch.payment_count..).zip(originals) {
+            let expected = match original {
+                Original::InBatch { index } => outcomes.get_outcome(index),
+                Original::Answered(outcome) => outcome,
+            };
+            let (id, actual) = (batch.operations.get_rows()[index].id, outcomes.get_outcome(index));
+            if actual != expected {
+                self.add_violation(format!(
+                    "a duplicate of {id} returned {actual:?}; expected {expected:?}"
+                ));
+            }
         }
     }
 
@@ -172,14 +164,7 @@ impl Tracker {
         }
         let outcomes = self.collect_outcomes(&batch).await?;
         self.record_outcomes(&batch, &outcomes);
-        for (index, original) in (payment_count..).zip(originals) {
-            let expected = match original {
-                Original::InBatch { index } => outcomes.get_outcome(index),
-                Original::Answered(outcome) => outcome,
-            };
-            let id = operations.get_rows()[index].id;
-            self.check_duplicate(id, outcomes.get_outcome(index), expected);
-        }
+        self.check_duplicates(&batch, &outcomes, originals);
         let get_entry = |index| (operations.get_operation(index), outcomes.get_outcome(index));
         self.worker.lock_duplicates().add_outcomes(
             self.scenario.duplicates,
@@ -211,6 +196,9 @@ impl Tracker {
         self.get_caller(batch.caller_index).submit_operations(operations, add_results).await?;
         let unknown_indices = outcomes.find_missing_indices();
         if !unknown_indices.is_empty() {
+            let duplicates = unknown_indices.iter().filter(|&&index| index >= batch.payment_count);
+            self.lock_state().result.measurements.unknown_duplicate_count +=
+                duplicates.count() as u64;
             let selection = select_operations(operations, &unknown_indices);
             // Boxing keeps this rare branch out of every batch's task allocation.
             let resolved = Box::pin(self.worker.session.decide_operations(&selection)).await?;

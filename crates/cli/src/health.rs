@@ -127,6 +127,7 @@ impl ClusterHealth {
         let has_fault = has_corruption
             || has_archive_error
             || backup_error.is_some()
+            || statuses().any(|status| status.is_history_behind)
             || !duplicate_id_nodes.is_empty();
         // A deposed leader may still answer, with an older cut.
         let moves = (statuses().filter(|status| status.sequencer.pending_moves.is_some()))
@@ -267,6 +268,10 @@ impl fmt::Display for ClusterHealth {
         }
         if !self.lagging_nodes.is_empty() {
             writeln!(output, "Lagging     nodes {}", join_items(&self.lagging_nodes))?;
+        }
+        let statuses = self.nodes.iter().filter_map(|node| node.status.as_ref());
+        for NodeStatus { node, .. } in statuses.filter(|status| status.is_history_behind) {
+            writeln!(output, "Overloaded  node {node} cannot write history as fast as it grows")?;
         }
         if !self.substituted_nodes.is_empty() {
             writeln!(output, "Substituted nodes {}", join_items(&self.substituted_nodes))?;

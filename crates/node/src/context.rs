@@ -9,6 +9,7 @@ use mergeledger_storage::Store;
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
 
 use crate::disputes::Disputes;
+use crate::history_backlog::HistoryBacklog;
 use crate::log::LogWriter;
 use crate::outgoing::Outgoing;
 use crate::sequencer_view::SequencerView;
@@ -23,6 +24,7 @@ pub(crate) struct Context {
     pub feed: SequencerView,
     pub log: LogWriter,
     pub store: Store,
+    pub history_backlog: HistoryBacklog,
     pub disputes: Disputes,
     pub outgoing: Outgoing,
     pub snapshot_throttle: SnapshotThrottle,

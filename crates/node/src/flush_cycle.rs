@@ -29,7 +29,8 @@ pub(crate) fn flush_due_batches(
     if flush == Some(Flush::Deadline) {
         let cost =
             replicas.get_uncut_cost() + requests.load_meter.sum_costs_after(context.feed.watermark);
-        requests.credits.handle_interval(context.now, admission_limit, cost);
+        let limit = admission_limit as f64 * context.history_backlog.get_admission_ratio();
+        requests.credits.handle_interval(context.now, limit as u64, cost);
         context
             .snapshot_throttle
             .start_interval(context.feed.config.block_interval, context.log.get_written_bytes());

@@ -15,6 +15,7 @@ mod divergence;
 mod error;
 mod exchange;
 mod flush_cycle;
+mod history_backlog;
 mod identity;
 mod ingest;
 mod job;

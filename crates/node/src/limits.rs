@@ -57,6 +57,8 @@ pub struct NodeLimits {
     pub log_segment_bytes: u64,
     /// Records waiting for the disk. Above this, the node stops taking entries and executing.
     pub max_log_queue_bytes: usize,
+    /// History that is due for a flush, over all replicas. At this size, the node starts no block.
+    pub max_history_backlog_bytes: usize,
     /// Every shard is checkpointed each time the log grows by this much, or by three times the
     /// size of the checkpoints if that is more.
     pub checkpoint_log_bytes: u64,
@@ -92,6 +94,7 @@ impl NodeLimits {
         self.worker_count = worker_count;
         self.sequencer.set_core_count(worker_count);
         self.catch_up_bytes = defaults.catch_up_bytes * factor;
+        self.max_history_backlog_bytes = defaults.max_history_backlog_bytes * factor;
         self.retained_log_bytes = defaults.retained_log_bytes * factor as u64;
     }
 
@@ -130,6 +133,7 @@ impl Default for NodeLimits {
             hop_cost_bytes: 360 << 10,
             log_segment_bytes: 64 << 20,
             max_log_queue_bytes: 256 << 20,
+            max_history_backlog_bytes: 256 << 20,
             checkpoint_log_bytes: 512 << 20,
             max_checkpoint_interval: Duration::from_secs(600),
             retained_log_bytes: 1 << 30,

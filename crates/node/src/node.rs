@@ -22,6 +22,7 @@ use crate::data_directory::{DataDirectory, check_compatibility};
 use crate::divergence::DivergenceExit;
 use crate::exchange::Exchange;
 use crate::flush_cycle::{append_due_batches, flush_due_batches, send_due_report};
+use crate::history_backlog::HistoryBacklog;
 use crate::identity::Identity;
 use crate::ingest::{Credits, FlushSchedule, Intake};
 use crate::job::{Completion, Job, JobResult, Task};
@@ -130,6 +131,7 @@ impl Node {
                 feed: SequencerView::new(genesis),
                 log,
                 store,
+                history_backlog: HistoryBacklog::default(),
                 disputes,
                 outgoing: Outgoing::new(node),
                 snapshot_throttle: SnapshotThrottle::default(),
@@ -378,7 +380,7 @@ impl Node {
         if let Some(block) = self.replicas.find_finished_block()
             && block > meter.get_last_load().block
         {
-            let latency = self.context.feed.get_block_age(block, now);
+            let latency = self.context.feed.get_min_block_age(block, now);
             self.requests.credits.record_block_latency(now, latency);
             meter.record_finished_block(now, block, latency);
             self.trace.record_finish(now, meter.get_last_load());
@@ -484,6 +486,10 @@ impl Node {
         context
             .store
             .set_index_memory_bytes(context.limits.compute_index_memory_bytes(table_bytes));
+        let stores = self.replicas.iter().filter_map(|replica| replica.get_store());
+        let backlog_bytes =
+            stores.map(|store| store.get_flush_backlog_bytes(context.feed.watermark)).sum();
+        context.history_backlog.set_byte_count(backlog_bytes, &context.limits);
         self.archiver.handle_tick(&mut self.replicas, context);
         let waiters: Vec<_> =
             self.replicas.iter().filter_map(|replica| replica.get_waiter(context)).collect();

@@ -105,6 +105,11 @@ impl SequencerView {
         self.cuts.get(&block).map_or(Duration::ZERO, |&(_, arrival_time)| now - arrival_time)
     }
 
+    /// Like `get_block_age`, but a block whose cut was dropped has the age of the oldest cut.
+    pub fn get_min_block_age(&self, block: BlockNumber, now: MonotonicTime) -> Duration {
+        self.cuts.range(block..).next().map_or(Duration::ZERO, |(_, &(_, time))| now - time)
+    }
+
     pub fn find_cut(&self, block: BlockNumber) -> Option<&Arc<Cut>> {
         self.cuts.get(&block).map(|(cut, _)| cut)
     }

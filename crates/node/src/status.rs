@@ -29,6 +29,7 @@ pub(crate) fn collect_status(
         finished_block: progress.finished_block,
         is_serving: progress.lag != LagState::Lagging,
         has_recent_lag: progress.lag != LagState::Current,
+        is_history_behind: context.history_backlog.is_behind(),
         admission_limit: sequencer.get_admission_limit(),
         rules_version: context.feed.config.get_rules_version(context.feed.last_block).0,
         watermark: context.feed.watermark,

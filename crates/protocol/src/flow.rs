@@ -15,7 +15,7 @@ const LEG_COST: u64 = 40;
 /// The approximate cost of a transfer with one leg.
 pub const PLAIN_PAYMENT_COST: u64 = 64;
 
-/// A client may spend this much per control period, whatever its credit.
+/// The lowest credit per control period, at a node with few callers.
 pub const MIN_CREDIT: u64 = 64 * PLAIN_PAYMENT_COST;
 
 /// `byte_count` is the length of the encoded `operations`.

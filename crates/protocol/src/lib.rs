@@ -4,6 +4,7 @@
 //! status and configuration by field name ([`extensible`]); and everything else with postcard,
 //! in which the order of fields and variants is part of the format.
 
+pub mod admission_window;
 pub mod archive;
 pub mod backup;
 pub mod batch;

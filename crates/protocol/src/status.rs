@@ -14,6 +14,9 @@ pub struct NodeStatus {
     /// A replica was too far behind to serve in the last few seconds, or the node is substituted, so
     /// clients prefer other nodes.
     pub has_recent_lag: bool,
+    /// The node's CPU or disk is too slow to write history as fast as it grows.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_history_behind: bool,
     pub replica_count: u32,
     pub serving_replica_count: u32,
     /// Replicas that serve with a corrupt history file, until their siblings can do without them.

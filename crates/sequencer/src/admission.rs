@@ -21,16 +21,15 @@ const MAX_SAMPLE_COUNT: usize = 64;
 const MIN_SAMPLE_COUNT: usize = 3;
 /// If even empty blocks miss the target latency, no limit would reach it.
 const MIN_LIMIT_DIVISOR: u64 = 8;
-/// The budget's multiple of the capacity. Once blocks overlap, the measured capacity is only the
-/// admitted rate, so this margin is what fills the pipeline.
-const BUDGET_RATIO: f64 = 1.3;
+/// The budget's multiple of the capacity, so that executors have a next block when they finish one.
+const BUDGET_RATIO: f64 = 1.1;
 /// The capacity rises to at most this multiple of the load. Accepting operations competes with
 /// executing them, so a light load overstates the capacity.
 const MAX_LOAD_RATIO: f64 = 2.0;
-/// The capacity rises at once to this fraction of the newest block's rate, so that large machines and
-/// long blocks do not wait for the slow adjustment.
+/// The capacity rises at once to this fraction of the rate of the newest blocks, so that large machines
+/// and long blocks do not wait for the slow adjustment.
 const SAFE_UTILIZATION: f64 = 1.0 / 3.0;
-/// A block that ends within this fraction of the interval is too short to extrapolate from.
+/// A block that ends within this fraction of the control period is too short to extrapolate from.
 const MIN_LATENCY_DIVISOR: u32 = 32;
 /// A node may take this many even shares of the budget. That covers half the callers of a failed
 /// sibling; accepting more would slow the node's whole row.
@@ -42,7 +41,15 @@ pub(crate) struct AdmissionController {
     /// Cost per second, once there is a sample.
     capacity: Option<f64>,
     /// The newest is first.
-    samples: VecDeque<BlockLoad>,
+    samples: VecDeque<Sample>,
+}
+
+/// One block of the whole cluster.
+#[derive(Clone, Copy, Debug)]
+struct Sample {
+    load: BlockLoad,
+    /// The largest part of `load.admitted_cost` that one node accepted.
+    max_node_cost: u64,
 }
 
 impl AdmissionController {
@@ -59,46 +66,62 @@ impl AdmissionController {
         let budget_ratio = select_budget_ratio(&reports, timing);
         let node_count = reports.len() as f64;
         reports.retain(|report| report.lag != LagState::Lagging && report.last_block.block.0 > 0);
-        let last_block = self.samples.front().map_or(BlockNumber(0), |sample| sample.block);
-        let Some(load) = merge_loads(&reports).filter(|load| load.block > last_block) else {
+        let last_block = self.samples.front().map_or(BlockNumber(0), |sample| sample.load.block);
+        let Some(sample) = merge_loads(&reports).filter(|sample| sample.load.block > last_block)
+        else {
             return;
         };
         let mut service_time = Duration::ZERO;
         self.samples.retain(|sample| {
-            service_time += sample.service_time.min(timing.control_period);
+            service_time += sample.load.service_time.min(timing.control_period);
             service_time <= timing.control_period * MEASURED_PERIOD_COUNT
         });
         self.samples.truncate(MAX_SAMPLE_COUNT - 1);
-        self.samples.push_front(load);
+        self.samples.push_front(sample);
         if self.samples.len() < MIN_SAMPLE_COUNT {
             return;
         }
-        let latency = load.latency.max(timing.block_interval / MIN_LATENCY_DIVISOR);
-        let capacity = self.capacity.unwrap_or(self.limit as f64 * node_count / budget_ratio);
-        let capacity = self
-            .measure_capacity(
-                capacity,
-                timing.control_period.mul_f64(budget_ratio.min(1.0)),
-                timing,
-            )
-            .max(load.admitted_cost as f64 / latency.as_secs_f64() * SAFE_UTILIZATION)
+        let previous = self.capacity.unwrap_or(self.limit as f64 * node_count / budget_ratio);
+        let target_latency = timing.control_period.mul_f64(budget_ratio.min(1.0));
+        // The nodes that remain say nothing about the pace of a majority.
+        let has_lagging_majority = reports.len() as f64 <= node_count / 2.0;
+        let capacity = (self.measure_capacity(previous, target_latency, timing))
+            .max(self.find_safe_rate(|sample| sample.load.admitted_cost, timing))
+            .min(if has_lagging_majority { previous } else { f64::INFINITY })
             .max(self.min_limit as f64 * node_count);
         self.capacity = Some(capacity);
         let budget = capacity * budget_ratio;
         // Callers may all use a few nodes. Those can take more for as long as blocks stay short.
-        let highest_cost = reports.iter().map(|report| report.last_block.admitted_cost).max();
-        let safe_limit =
-            highest_cost.unwrap_or(0) as f64 / latency.as_secs_f64() * 2.0 * SAFE_UTILIZATION;
+        let safe_limit = 2.0 * self.find_safe_rate(|sample| sample.max_node_cost, timing);
         let max_limit = safe_limit.max(budget / reports.len() as f64 * MAX_NODE_SHARE_COUNT);
-        self.limit =
-            divide_budget(budget, &reports, timing.control_period).min(max_limit.ceil() as u64);
-        tracing::trace!(self.limit, budget, ?load, "updated the admission limit");
+        self.limit = divide_budget(budget, &reports, timing.control_period)
+            .min(max_limit.ceil() as u64)
+            .min(if has_lagging_majority { self.limit } else { u64::MAX });
+        tracing::trace!(self.limit, budget, load = ?sample.load, "updated the admission limit");
+    }
+
+    /// Returns the median over the newest samples, so that one wrong sample raises nothing.
+    fn find_safe_rate(&self, get_cost: fn(&Sample) -> u64, timing: &Timing) -> f64 {
+        let rates = self.samples.iter().take(MIN_SAMPLE_COUNT).map(|sample| {
+            let latency = sample.load.latency.max(timing.control_period / MIN_LATENCY_DIVISOR);
+            (get_cost(sample) as f64 / latency.as_secs_f64()) as u64
+        });
+        find_median(rates).unwrap_or(0) as f64 * SAFE_UTILIZATION
     }
 
     fn measure_capacity(&self, capacity: f64, target_latency: Duration, timing: &Timing) -> f64 {
-        let mut samples = Vec::from_iter(&self.samples);
+        let mut samples = Vec::from_iter(self.samples.iter().map(|sample| &sample.load));
         samples.sort_by_key(|sample| sample.service_time);
         // A stall or an election lengthens one block, which must lower nothing.
+        samples.pop();
+        // A short block is mostly fixed cost, so its rate is only a lower bound.
+        let is_saturated =
+            samples.last().is_some_and(|sample| sample.service_time > target_latency);
+        // A block that overlapped its predecessor seems short, which must raise nothing.
+        let compute_rate = |sample: &BlockLoad| {
+            sample.admitted_cost as f64 / sample.service_time.as_secs_f64().max(f64::EPSILON)
+        };
+        samples.sort_by(|first, second| compute_rate(first).total_cmp(&compute_rate(second)));
         samples.pop();
         // Weighting by cost keeps the fixed time of nearly empty blocks from delaying a ramp.
         let sum_weighted = |get_value: fn(&BlockLoad) -> f64| -> f64 {
@@ -106,8 +129,7 @@ impl AdmissionController {
         };
         let rate = sum_weighted(|sample| sample.admitted_cost as f64)
             / sum_weighted(|sample| sample.service_time.as_secs_f64()).max(f64::EPSILON);
-        // A short block is mostly fixed cost, so its rate is only a lower bound.
-        if samples.last().is_some_and(|sample| sample.service_time > target_latency) {
+        if is_saturated {
             return rate;
         }
         let max_cost = samples.iter().map(|sample| sample.admitted_cost).max().unwrap_or(0);
@@ -144,14 +166,21 @@ fn select_budget_ratio(reports: &[LoadReport], timing: &Timing) -> f64 {
     }
 }
 
-fn merge_loads(reports: &[LoadReport]) -> Option<BlockLoad> {
+/// Nodes may report different blocks. The cost of another block than the median node's counts at its
+/// own node's rate, so that a large block's cost does not meet an empty block's time.
+fn merge_loads(reports: &[LoadReport]) -> Option<Sample> {
     let loads = reports.iter().map(|report| report.last_block);
-    Some(BlockLoad {
-        block: find_median(loads.clone().map(|load| load.block))?,
-        admitted_cost: loads.clone().map(|load| load.admitted_cost).sum(),
-        latency: find_median(loads.clone().map(|load| load.latency))?,
-        service_time: find_median(loads.map(|load| load.service_time))?,
-    })
+    let (service_time, latency, timed_block) =
+        find_median(loads.clone().map(|load| (load.service_time, load.latency, load.block)))?;
+    let costs = loads.clone().map(|load| {
+        if load.block == timed_block || load.service_time <= service_time {
+            return load.admitted_cost;
+        }
+        (load.admitted_cost as f64 * service_time.div_duration_f64(load.service_time)) as u64
+    });
+    let block = find_median(loads.map(|load| load.block))?;
+    let load = BlockLoad { block, admitted_cost: costs.clone().sum(), latency, service_time };
+    Some(Sample { load, max_node_cost: costs.max()? })
 }
 
 fn find_median<T: Copy + Ord>(values: impl Iterator<Item = T>) -> Option<T> {
@@ -162,6 +191,8 @@ fn find_median<T: Copy + Ord>(values: impl Iterator<Item = T>) -> Option<T> {
 
 #[cfg(test)]
 mod tests {
+    use mergeledger_protocol::admission_window::AdmissionWindow;
+
     use super::*;
 
     const INTERVAL: Duration = Duration::from_millis(200);
@@ -177,7 +208,8 @@ mod tests {
         get_stall: impl Fn(u32) -> Duration,
     ) -> Vec<BlockLoad> {
         let (mut loads, mut end_times) = (Vec::<BlockLoad>::new(), vec![Duration::ZERO]);
-        let mut limit = controller.get_limit();
+        let (mut limit, mut window) =
+            (controller.get_limit(), AdmissionWindow::new(CAPACITY / 5 / 64));
         for block in 1..=100 {
             let cut_time = INTERVAL * block;
             let finished_count = end_times.partition_point(|&time| time < cut_time) - 1;
@@ -185,8 +217,9 @@ mod tests {
             let watermark =
                 end_times.partition_point(|&time| time + INTERVAL * 2 <= cut_time).max(1) - 1;
             let backlog: u64 = loads[watermark..].iter().map(|load| load.admitted_cost).sum();
-            let admitted_cost =
-                (limit.min(offered_rate) / 5).min((limit * 7 / 5).saturating_sub(backlog) / 4);
+            window.start_period(backlog);
+            let admitted_cost = window.get_available_cost(limit / 5).min(offered_rate / 5);
+            window.record_admission(admitted_cost);
             limit = controller.get_limit();
             let last_block = loads[..finished_count].last().copied().unwrap_or_default();
             let reports = vec![LoadReport { last_block, ..template }];
@@ -208,19 +241,54 @@ mod tests {
                 run_blocks(&mut controller, LoadReport::default(), u64::MAX, |_| Duration::ZERO);
             let rate = loads[50..].iter().map(|load| load.admitted_cost).sum::<u64>() / 10;
             assert!(rate >= CAPACITY * 98 / 100, "rate {rate} from {initial_limit}");
-            assert!(loads[50..].iter().all(|load| load.latency < INTERVAL * 9 / 2), "{loads:?}");
+            assert!(loads[50..].iter().all(|load| load.latency < INTERVAL * 3), "{loads:?}");
         }
     }
 
-    /// known-14
+    /// Returns the highest limit of a saturated cluster with stretched blocks, in which the nodes
+    /// report `outliers` once.
+    fn find_max_limit(outliers: [BlockLoad; 3]) -> u64 {
+        let mut controller = AdmissionController::new(CAPACITY / 3, CAPACITY / 3);
+        let update_limit = |block| {
+            let load = create_load(block, CAPACITY / 15, INTERVAL);
+            let loads = if block == 20 { outliers } else { [load; 3] };
+            let template = LoadReport { demand: u64::MAX, ..LoadReport::default() };
+            let reports = loads.map(|last_block| LoadReport { last_block, ..template });
+            controller.update_limit(reports.into(), &Timing::new(Duration::from_millis(10)));
+            controller.get_limit()
+        };
+        (1..40).map(update_limit).max().unwrap()
+    }
+
+    fn create_load(block: u64, admitted_cost: u64, latency: Duration) -> BlockLoad {
+        BlockLoad { block: BlockNumber(block), admitted_cost, latency, service_time: latency }
+    }
+
     #[test]
-    #[should_panic(expected = "overloaded blocks take")]
-    fn known_bug_overloaded_blocks_take_under_three_intervals() {
+    fn one_sample_does_not_raise_the_limit() {
+        let limit = find_max_limit([create_load(20, CAPACITY / 3, Duration::ZERO); 3]);
+        assert!(limit <= CAPACITY / 2, "limit {limit}");
+    }
+
+    #[test]
+    fn cost_of_a_large_block_does_not_meet_the_time_of_an_empty_one() {
+        let empty_load = create_load(21, 0, INTERVAL / 100);
+        let reports = [create_load(20, 50_000, INTERVAL), empty_load, empty_load]
+            .map(|last_block| LoadReport { last_block, ..LoadReport::default() });
+        let load = merge_loads(&reports).unwrap().load;
+        assert_eq!((load.admitted_cost, load.latency), (500, INTERVAL / 100));
+    }
+
+    #[test]
+    fn capacity_does_not_rise_while_a_majority_lags() {
         let mut controller = AdmissionController::new(CAPACITY, CAPACITY);
-        let loads =
-            run_blocks(&mut controller, LoadReport::default(), u64::MAX, |_| Duration::ZERO);
-        let latency = loads[50..].iter().map(|load| load.latency).max().unwrap();
-        assert!(latency < INTERVAL * 3, "overloaded blocks take {latency:?}");
+        for block in 1..20 {
+            let last_block = create_load(block, CAPACITY, INTERVAL / 10);
+            let reports = [LagState::Current, LagState::Lagging, LagState::Lagging]
+                .map(|lag| LoadReport { lag, last_block, ..LoadReport::default() });
+            controller.update_limit(reports.into(), &Timing::new(INTERVAL));
+            assert!(controller.get_limit() <= CAPACITY, "limit {}", controller.get_limit());
+        }
     }
 
     #[test]

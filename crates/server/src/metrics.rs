@@ -36,6 +36,7 @@ const GAUGES: &[Gauge] = &[
     ("account_table_bytes", "Memory of the account tables", |status| status.account_table_bytes),
     ("log_bytes", "Size of the write-ahead log", |status| status.log_bytes),
     ("history_bytes", "Size of the payment history", |status| status.history_bytes),
+    ("history_behind", "1 if the node cannot write history as fast as it grows", |status| status.is_history_behind.into()),
     ("disk_free_bytes", "Free space for the data directory", |status| status.disk_free_bytes),
     ("bypassed_nodes", "Nodes whose messages come from another row", |status| status.bypassed_nodes.len() as u64),
     ("substituted", "1 if the node is slow or was silent, so that its siblings stand in for it", |status| status.routes.is_substituted(status.node).into()),

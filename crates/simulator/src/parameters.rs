@@ -202,6 +202,7 @@ fn distort_timing(limits: &mut NodeLimits, block_interval: Duration, random: &mu
     limits.sequencer.initial_admission_limit =
         5 * PLAIN_PAYMENT_COST * random.draw_log_uniform(16..=4096);
     limits.max_log_queue_bytes = random.draw_log_uniform(2048..=1 << 18) as usize;
+    limits.max_history_backlog_bytes = limits.max_log_queue_bytes;
     limits.max_query_key_count = random.draw_log_uniform(8..=1 << 15) as usize;
     limits.retransmit_timeout = random.draw_millis(20..=300);
     limits.bypass_timeout = random.draw_millis(5..=300);

@@ -10,13 +10,15 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Sequence
+from contextlib import AbstractContextManager
 from typing import Any
 
 from harness.checks import require_condition, wait_until
 from harness.cluster import Cluster
 from harness.deployment import Deployment, get_group_id
+from harness.disks import limit_write_rate, mount_image
 from harness.network import run_nft
-from harness.programs import format_cpu_prefix, read_log, run_program, start_thread
+from harness.programs import format_cpu_prefix, read_log, resolve_path, run_program, start_thread
 
 CORES = sorted(os.sched_getaffinity(0))
 BENCH_NUMBERS = itertools.count()
@@ -71,6 +73,20 @@ class LoadCluster(Deployment):
         self.kill_nodes(*self.processes)
         shutil.rmtree(self.directory)
 
+    def mount_disks(self) -> None:
+        """Gives each node its own block device."""
+        for node in self.ports:
+            image_path = resolve_path(f"disk-{node}.img")
+            run_program("mkfs.ext4", "-q", "-m", 0, "-N", 20_000, image_path, "16G")
+            mount_image(image_path, self.get_data_directory(node).parent, "loop,discard")
+
+    def limit_write_rate(self, bytes_per_second: int) -> AbstractContextManager[None]:
+        """Needs `mount_disks`."""
+        process_ids = {
+            self.get_data_directory(node): process.pid for node, process in self.processes.items()
+        }
+        return limit_write_rate(process_ids, bytes_per_second)
+
     def is_ready(self, node: int) -> bool:
         return self.is_ok("/readyz", node, timeout=3)
 
@@ -99,6 +115,12 @@ class LoadCluster(Deployment):
         rate = int(sum(count for _, count in self.list_commit_counts(start_time)) / duration)
         print(f"{rate} commits/s for {duration} s")
         return rate
+
+
+def start_load_cluster(node_cores: NodeCores, **settings: Any) -> LoadCluster:
+    cluster = LoadCluster(node_cores, **settings)
+    cluster.bootstrap_empty_ledger()
+    return cluster
 
 
 def measure_capacity(node_cores: NodeCores, *options: object) -> float:

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use mergeledger_protocol::flow::{MIN_CREDIT, PLAIN_PAYMENT_COST};
+use mergeledger_protocol::flow::PLAIN_PAYMENT_COST;
 use mergeledger_protocol::timing::Timing;
 use mergeledger_types::MonotonicTime;
 
@@ -59,7 +59,7 @@ impl Credit {
 
     /// A larger credit covers past spending sooner. A smaller one does not make it a larger debt.
     pub fn renew_credit(&mut self, now: MonotonicTime, amount: u64) {
-        let amount = amount.max(MIN_CREDIT);
+        let amount = amount.max(PLAIN_PAYMENT_COST);
         let ratio = (self.amount as f64 / amount as f64).min(1.0);
         self.drain_time = now + (self.drain_time - now).mul_f64(ratio);
         (self.amount, self.expiry_time) = (amount, now + self.timing.credit_lifetime);

@@ -473,6 +473,13 @@ impl Dispatcher {
         let is_failover = health_state >= HealthState::Failing
             && alternative_state.is_some_and(|other| other <= HealthState::Recovering);
         let budget = &mut self.retry_budgets[shard.to_index()];
+        if health_state == HealthState::Failing && !has_better_replica {
+            budget.record_stall(now);
+        }
+        // A connected node of a stalled cluster still has the batch, so a copy would only add load.
+        if is_batch && health_state != HealthState::Unreachable && budget.has_recent_stall(now) {
+            return;
+        }
         if is_lost && (!is_batch || is_failover || budget.allow_retry(now, attempt.creation_time)) {
             tracing::trace!(
                 is_batch,

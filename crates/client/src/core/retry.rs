@@ -12,6 +12,8 @@ const MIN_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_millis(400);
 const MAX_ARCHIVE_BACKOFF: Duration = Duration::from_secs(5);
 const BUDGET_PERIOD: Duration = Duration::from_secs(3);
+/// After a stall, the replicas of a shard are seen to serve again within this time of each other.
+const STALL_GRACE_PERIOD: Duration = Duration::from_secs(1);
 
 pub struct Backoff(pub SmallRng);
 
@@ -43,9 +45,19 @@ impl Backoff {
 pub struct RetryBudget {
     drain_time: MonotonicTime,
     round_time: MonotonicTime,
+    stall_end_time: MonotonicTime,
 }
 
 impl RetryBudget {
+    /// Records that no replica of the shard serves.
+    pub fn record_stall(&mut self, now: MonotonicTime) {
+        self.stall_end_time = now + STALL_GRACE_PERIOD;
+    }
+
+    pub fn has_recent_stall(&self, now: MonotonicTime) -> bool {
+        now < self.stall_end_time
+    }
+
     /// A round costs one unit, and covers every attempt that was in flight when it began.
     pub fn allow_retry(&mut self, now: MonotonicTime, attempt_time: MonotonicTime) -> bool {
         if attempt_time < self.round_time {

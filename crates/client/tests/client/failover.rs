@@ -335,6 +335,25 @@ fn batches_at_a_failing_node_are_resent_before_they_are_late() {
 }
 
 #[test]
+fn batches_of_a_stalled_cluster_are_not_resent() {
+    let mut harness = start_load(3, 1000);
+    harness.run_for(1000);
+    harness.cluster.is_stalled = true;
+    harness.run_load(100, PAYMENTS_PER_CALL);
+    harness.run_for(1000);
+    harness.cluster.faults =
+        (1..=3).map(|node| (NodeId(node), Fault::Rejecting(Rejection::Unavailable))).collect();
+    harness.run_for(5000);
+    harness.cluster.faults.remove(&NodeId(2));
+    harness.run_for(600);
+    harness.cluster.faults.clear();
+    harness.cluster.is_stalled = false;
+    harness.run_for(1000);
+    assert_eq!(count_outcomes(&harness), harness.submissions.len() * PAYMENTS_PER_CALL as usize);
+    assert_eq!(harness.core.get_statistics().resent_operation_count, 0);
+}
+
+#[test]
 fn node_that_alone_rejects_every_batch_is_avoided() {
     let mut harness = start_load(3, 1000);
     harness.cluster.faults.insert(FIRST_NODE, Fault::Rejecting(Rejection::Overloaded));

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
+use mergeledger_protocol::admission_window::{AdmissionWindow, MAX_OUTSTANDING_SHARE_COUNT};
 use mergeledger_protocol::client::{Answer, RequestId, Response};
 use mergeledger_protocol::flow::{CredentialFilter, MIN_CREDIT, compute_fair_share};
 use mergeledger_protocol::timing::Timing;
@@ -12,12 +13,8 @@ use mergeledger_types::{MonotonicTime, Principal};
 
 use crate::outgoing::ConnectionId;
 
-/// The window: at most this many shares are admitted and not below the watermark. So an overloaded
-/// node admits at the pace at which a majority finishes blocks.
-const MAX_OUTSTANDING_SHARE_COUNT: u64 = 7;
-/// A period gets this fraction of the free window. A larger one would make large and small blocks
-/// alternate, because the watermark advances in whole blocks. See `journal/admission-window.md`.
-const FREE_WINDOW_DIVISOR: u64 = 4;
+/// The window's share does not fall below this fraction of the initial one.
+const MIN_SHARE_DIVISOR: u64 = 64;
 /// Batches are rejected once a credential has exceeded its credits by this many shares, or the node
 /// has exceeded `MAX_OUTSTANDING_SHARE_COUNT` by twice as many.
 const MAX_EXCESS_SHARE_COUNT: u64 = 3;
@@ -27,6 +24,11 @@ const TARGET_FRAME_COUNT: usize = 48;
 const MAX_FRAME_RATE: f64 = 2000.0;
 /// Replaces `MAX_FRAME_RATE` while blocks take longer than a control period.
 const MAX_CONGESTED_FRAME_RATE: f64 = 1000.0;
+/// Many callers skip one more control period after each with overdue cost, and one less after this.
+const SKIPPED_PERIOD_LIFETIME: Duration = Duration::from_secs(5);
+const MAX_SKIPPED_PERIOD_COUNT: u32 = 3;
+/// More callers than this share the `MIN_CREDIT` of this many.
+const MIN_CREDIT_CALLER_COUNT: u64 = 24;
 const MAX_RECEIVE_TIME: Duration = Duration::from_millis(60);
 
 pub(crate) struct Credits {
@@ -34,12 +36,12 @@ pub(crate) struct Credits {
     network_thread_count: usize,
     /// The admission limit, per control period.
     share: u64,
-    /// The part of `share` that this period may admit.
-    available_cost: u64,
-    /// In the window at the start of this period, or admitted since.
-    outstanding_cost: u64,
+    window: AdmissionWindow,
     period_start_time: MonotonicTime,
     congestion_end_time: MonotonicTime,
+    /// The control periods by which an overload has lengthened the flush period of many callers.
+    skipped_period_count: u32,
+    skip_change_time: MonotonicTime,
     credentials: BTreeMap<Principal, Credential>,
     callers: BTreeMap<ConnectionId, Caller>,
     needs_division: bool,
@@ -79,10 +81,11 @@ impl Credits {
             timing,
             network_thread_count,
             share,
-            available_cost: share,
-            outstanding_cost: 0,
+            window: AdmissionWindow::new(share / MIN_SHARE_DIVISOR),
             period_start_time: MonotonicTime::default(),
             congestion_end_time: MonotonicTime::default(),
+            skipped_period_count: 0,
+            skip_change_time: MonotonicTime::default(),
             credentials: BTreeMap::new(),
             callers: BTreeMap::new(),
             needs_division: false,
@@ -120,15 +123,15 @@ impl Credits {
     /// The backstop for callers that ignore their credits. It never rejects a credential's first batch.
     pub fn can_admit_batch(&self, principal: &Principal) -> bool {
         let Credential { debt, credit, .. } = self.credentials[principal];
-        let share = self.share.max(credit);
         let max_share_count = MAX_OUTSTANDING_SHARE_COUNT + 2 * MAX_EXCESS_SHARE_COUNT;
+        let max_outstanding_cost = max_share_count * self.window.get_share(self.share).max(credit);
         debt == 0
-            || debt < MAX_EXCESS_SHARE_COUNT * share
-                && self.outstanding_cost < max_share_count * share
+            || debt < MAX_EXCESS_SHARE_COUNT * self.share.max(credit)
+                && self.window.get_outstanding_cost() < max_outstanding_cost
     }
 
     pub fn record_admission(&mut self, connection: ConnectionId, principal: &Principal, cost: u64) {
-        self.outstanding_cost += cost;
+        self.window.record_admission(cost);
         self.credentials.get_mut(principal).expect("the frame is recorded").debt += cost;
         self.callers.get_mut(&connection).expect("the frame is recorded").admitted_cost += cost;
     }
@@ -145,12 +148,16 @@ impl Credits {
         if now - self.period_start_time + block_interval / 2 < control_period {
             return;
         }
-        (self.period_start_time, self.outstanding_cost) = (now, outstanding_cost);
+        self.period_start_time = now;
         self.share = compute_share(limit, &self.timing);
-        let max_outstanding_cost = MAX_OUTSTANDING_SHARE_COUNT * self.share;
-        self.available_cost = (max_outstanding_cost.saturating_sub(outstanding_cost)
-            / FREE_WINDOW_DIVISOR)
-            .min(self.share);
+        self.window.start_period(outstanding_cost);
+        self.update_skipped_period_count(now);
+        tracing::trace!(
+            outstanding_cost,
+            self.share,
+            window_share = self.window.get_share(self.share),
+            "started a control period"
+        );
         self.callers.retain(|_, caller| {
             caller.previous_admitted_cost = mem::take(&mut caller.admitted_cost);
             now - caller.request_time < credit_lifetime
@@ -163,6 +170,18 @@ impl Credits {
         self.needs_division = true;
     }
 
+    /// Frames and batches take CPU time that their cost omits, so an overload also reduces their rate.
+    fn update_skipped_period_count(&mut self, now: MonotonicTime) {
+        if self.window.has_overdue_cost() && self.has_many_callers() {
+            self.skipped_period_count = MAX_SKIPPED_PERIOD_COUNT.min(self.skipped_period_count + 1);
+        } else if now - self.skip_change_time >= SKIPPED_PERIOD_LIFETIME {
+            self.skipped_period_count = self.skipped_period_count.saturating_sub(1);
+        } else {
+            return;
+        }
+        self.skip_change_time = now;
+    }
+
     /// Returns the connections that must learn their new credit before their next response.
     pub fn divide_credits(&mut self) -> Vec<ConnectionId> {
         if !mem::take(&mut self.needs_division) {
@@ -173,14 +192,16 @@ impl Credits {
         };
         let demands: Vec<_> = self.credentials.values().map(list_demands).collect();
         let sum_demands = |demands: &Vec<u64>| demands.iter().copied().fold(0, u64::saturating_add);
-        let credit =
-            compute_fair_share(self.available_cost, demands.iter().map(sum_demands).collect());
+        let available_cost = self.window.get_available_cost(self.share);
+        let credit = compute_fair_share(available_cost, demands.iter().map(sum_demands).collect());
+        let min_credit = (MIN_CREDIT * MIN_CREDIT_CALLER_COUNT)
+            .div_ceil(MIN_CREDIT_CALLER_COUNT.max(self.callers.len() as u64));
         for (credential, demands) in self.credentials.values_mut().zip(demands) {
-            let credit = credit.max(MIN_CREDIT * demands.len() as u64);
+            let credit = credit.max(min_credit * demands.len() as u64);
             (credential.credit, credential.is_limited) = (credit, sum_demands(&demands) > credit);
             // Repays what the connections sent on older, larger credits.
             let repayment = (credential.debt.saturating_sub(credit) / 2).min(credit / 2);
-            let connection_credit = compute_fair_share(credit - repayment, demands).max(MIN_CREDIT);
+            let connection_credit = compute_fair_share(credit - repayment, demands).max(min_credit);
             for connection in &credential.connections {
                 self.callers.get_mut(connection).expect("it has a caller").credit =
                     connection_credit;
@@ -220,7 +241,10 @@ impl Credits {
         let frame_rate = if is_congested { MAX_CONGESTED_FRAME_RATE } else { MAX_FRAME_RATE };
         let frame_count = frame_rate * block_interval.as_secs_f64();
         let max_period = (credit_lifetime - control_period).div_duration_f64(block_interval);
-        (self.callers.len() as f64 / frame_count).ceil().clamp(1.0, max_period) as u8
+        let skipped_count =
+            (control_period * self.skipped_period_count).div_duration_f64(block_interval);
+        let period = (self.callers.len() as f64 / frame_count).ceil().max(1.0);
+        (period + skipped_count).min(max_period) as u8
     }
 
     /// Returns how long before the deadline callers must send. With one slot, all operations of a

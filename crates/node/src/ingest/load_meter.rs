@@ -52,10 +52,15 @@ impl LoadMeter {
         self.uncut_cost += cost;
     }
 
-    /// `uncut_cost` is what remains after the newest cut.
+    /// `uncut_cost` is what remains after the newest cut. Cuts that arrive together share their cost.
     pub fn record_cut(&mut self, feed: &SequencerView, uncut_cost: u64) {
         let cost = mem::replace(&mut self.uncut_cost, uncut_cost).saturating_sub(uncut_cost);
-        *self.block_costs.entry(feed.last_block).or_default() += cost;
+        let previous_block = self.block_costs.keys().next_back().unwrap_or(&feed.last_block);
+        let block_count = (feed.last_block.0 - previous_block.0).max(1);
+        let blocks = (0..block_count).map(|index| feed.last_block.saturating_sub(index));
+        for block in blocks.take_while(|&block| feed.find_cut(block).is_some()) {
+            *self.block_costs.entry(block).or_default() += cost / block_count;
+        }
         self.block_costs.retain(|&block, _| feed.find_cut(block).is_some());
     }
 

@@ -120,6 +120,7 @@ impl Execution {
         if block > context.feed.last_block
             || self.first_ids.contains_key(&block)
             || context.feed.is_block_idle(block)
+            || context.history_backlog.is_full()
             || !self.can_execute_next_block(log, context)
         {
             return None;
@@ -223,7 +224,10 @@ impl Execution {
         byte_limit: usize,
         context: &Context,
     ) -> Option<Work> {
-        if matches!(self.stage, Stage::Running) || !self.can_apply_next_block(log, context) {
+        if matches!(self.stage, Stage::Running)
+            || context.history_backlog.is_full()
+            || !self.can_apply_next_block(log, context)
+        {
             return None;
         }
         self.stage = Stage::Running;

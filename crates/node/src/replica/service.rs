@@ -56,7 +56,7 @@ impl ServiceMonitor {
             !is_overdue(request_block, context.feed.timing.certification_timeout, context);
         if !(can_write(context) && can_report(context) && can_certify) {
             LagState::Lagging
-        } else if is_recent(self.late_times[0], context) {
+        } else if is_recent(self.late_times[0], context) || context.history_backlog.is_behind() {
             // A majority that needs a slow disk answers some requests in time. The node still
             // accepts batches, because its siblings may have the same fault.
             LagState::Recovering

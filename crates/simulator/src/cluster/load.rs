@@ -47,8 +47,19 @@ pub struct StepReport {
 impl LoadSimulation {
     /// Starts a cluster with the product's limits. The accounts are created at no CPU cost.
     pub fn new(parameters: &LoadParameters, seed: u64) -> Self {
+        Self::with_limits(parameters, seed, |_| {})
+    }
+
+    /// `change_limits` gets the limits after they were scaled.
+    pub fn with_limits(
+        parameters: &LoadParameters,
+        seed: u64,
+        change_limits: impl FnOnce(&mut NodeLimits),
+    ) -> Self {
         let payment_scale = parameters.hardware.payment_scale;
-        let mut cluster = Cluster::new(create_cluster_parameters(parameters), seed);
+        let mut cluster_parameters = create_cluster_parameters(parameters);
+        change_limits(&mut cluster_parameters.limits);
+        let mut cluster = Cluster::new(cluster_parameters, seed);
         cluster.wait_until_healthy();
         let client = cluster.add_client(ClientOptions::default());
         cluster.run_command(client, create_asset_command(MAIN_ASSET));
@@ -178,6 +189,7 @@ fn create_scaled_limits(payment_scale: f64) -> NodeLimits {
         &mut limits.max_cut_bytes,
         &mut limits.catch_up_bytes,
         &mut limits.max_log_queue_bytes,
+        &mut limits.max_history_backlog_bytes,
         &mut limits.history.flush_operation_count,
         &mut limits.history.snapshot_chunk_bytes,
     ] {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use mergeledger_node::NodeLimits;
 use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_simulator::{
     CallerOptions, Hardware, LoadParameters, LoadSimulation, MAX_OUTAGE_LATENCY, NORMAL_LATENCY,
@@ -11,7 +12,7 @@ use mergeledger_types::NodeId;
 
 pub const DEFAULT_INTERVAL: Duration = Duration::from_millis(200);
 /// The `Peak` payments per second that each node of a row adds to the cluster's capacity.
-const NODE_CAPACITY: f64 = 1.4e6;
+pub const NODE_CAPACITY: f64 = 1.4e6;
 
 pub fn create_parameters(
     row_size: usize,
@@ -27,7 +28,7 @@ pub fn create_parameters(
     }
 }
 
-fn create_simulation(
+pub fn create_simulation(
     row_size: usize,
     payment_scale: f64,
     block_interval: Duration,
@@ -68,8 +69,23 @@ fn short_and_long_blocks_take_the_offered_load_from_the_start() {
 /// The siblings recycle their logs throughout, which must not outrun the node's catch-up.
 #[test]
 fn emptied_node_recovers_under_load_with_one_snapshot_per_shard() {
+    let simulation = create_simulation(1, 200.0, DEFAULT_INTERVAL, 0.7 * NODE_CAPACITY);
+    check_recovery_of_emptied_node(simulation, true);
+}
+
+/// One frame of such chunks occupies the event loop for 0.7 s, twice the election timeout.
+#[test]
+fn emptied_node_recovers_although_unscaled_snapshot_chunks_stall_its_siblings() {
+    let parameters = create_parameters(1, 200.0, DEFAULT_INTERVAL);
+    let mut simulation = LoadSimulation::with_limits(&parameters, 0, |limits| {
+        limits.history.snapshot_chunk_bytes = NodeLimits::default().history.snapshot_chunk_bytes;
+    });
+    simulation.add_caller(&CallerOptions::new(PaymentMix::Peak, 0.7 * NODE_CAPACITY));
+    check_recovery_of_emptied_node(simulation, false);
+}
+
+fn check_recovery_of_emptied_node(mut simulation: LoadSimulation, commits_each_second: bool) {
     const NODE: NodeId = NodeId(1);
-    let mut simulation = create_simulation(1, 200.0, DEFAULT_INTERVAL, 0.7 * NODE_CAPACITY);
     simulation.run_step(Duration::from_secs(55));
     simulation.cluster.apply_to_node(NODE, NodeAction::EmptyDisk);
     simulation.cluster.apply_to_node(NODE, NodeAction::Start);
@@ -81,7 +97,8 @@ fn emptied_node_recovers_under_load_with_one_snapshot_per_shard() {
             simulation.cluster.describe_nodes()
         );
         let report = simulation.run_step(Duration::from_secs(1));
-        assert!(report.callers[0].committed_rate > 0.0, "no commit for 1 s: {report:?}");
+        let has_commit = report.callers[0].committed_rate > 0.0;
+        assert!(has_commit || !commits_each_second, "no commit for 1 s: {report:?}");
     }
     let status = simulation.cluster.get_status(NODE).unwrap();
     assert_eq!(status.counters.installed_snapshot_count, u64::from(status.replica_count));

@@ -24,6 +24,7 @@ mod load;
 mod local_deletion;
 mod log_queue;
 mod malformed;
+mod overload;
 mod relay;
 mod replay_lock;
 mod retention;

@@ -47,7 +47,7 @@ pub(super) fn plan_flush(
     let threshold_bytes = compute_flush_threshold_bytes(files);
     let mut full_end = None;
     if state.unflushed_bytes >= threshold_bytes {
-        let limit = watermark.min(view.last_block.saturating_sub(files.options.recent_block_count));
+        let limit = get_last_flushable_block(files, state, watermark);
         let mut total_bytes = 0;
         full_end = view.get_memory_blocks_through(limit).iter().find_map(|block| {
             total_bytes += block.get_memory_bytes();
@@ -67,6 +67,26 @@ pub(super) fn plan_flush(
         }
         _ => FlushStep::WriteSegment(range),
     })
+}
+
+pub(super) fn compute_flush_backlog_bytes(
+    files: &ShardFiles,
+    state: &HistoryState,
+    watermark: BlockNumber,
+) -> usize {
+    let last_block = get_last_flushable_block(files, state, watermark);
+    let flushable_count = state.view.get_memory_blocks_through(last_block).len();
+    let recent_blocks = &state.view.memory_blocks[flushable_count..];
+    let recent_bytes: usize = recent_blocks.iter().map(|block| block.get_memory_bytes()).sum();
+    (state.unflushed_bytes - recent_bytes).saturating_sub(compute_flush_threshold_bytes(files))
+}
+
+fn get_last_flushable_block(
+    files: &ShardFiles,
+    state: &HistoryState,
+    watermark: BlockNumber,
+) -> BlockNumber {
+    watermark.min(state.view.last_block.saturating_sub(files.options.recent_block_count))
 }
 
 /// Appends `blocks` to `segment`. With their run written first, a restart never needs disk space

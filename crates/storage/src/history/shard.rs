@@ -14,7 +14,7 @@ use super::export::{
 use super::files::{BlockRange, FileKind, ShardFiles};
 use super::index_rebuild::find_rebuildable_run;
 use super::lookup::{self, MemoryLookup};
-use super::maintenance::{Maintenance, plan_flush};
+use super::maintenance::{Maintenance, compute_flush_backlog_bytes, plan_flush};
 use super::recovery::{RecoveredShard, recover_shard};
 use super::repair::RepairState;
 use super::segment::Segment;
@@ -191,6 +191,12 @@ impl ShardStore {
         let HistoryState { view, unflushed_bytes, .. } = &*self.0.state.lock();
         let index_bytes: u64 = view.runs.iter().map(|run| run.file_bytes).sum();
         view.segments.get_file_bytes() + index_bytes + *unflushed_bytes as u64
+    }
+
+    /// Returns the memory of the blocks that a flush could write, less the size that starts a flush.
+    /// So [`Self::run_maintenance`] reduces it to 0 without any later block.
+    pub fn get_flush_backlog_bytes(&self, watermark: BlockNumber) -> usize {
+        compute_flush_backlog_bytes(&self.0.files, &self.lock_state(), watermark)
     }
 
     pub fn is_maintenance_due(&self, watermark: BlockNumber) -> bool {

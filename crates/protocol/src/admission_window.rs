@@ -1,0 +1,203 @@
+//! A node's window on its *outstanding* cost: admitted, and not yet below the watermark.
+//!
+//! The admission limit measures only execution. The window also follows the rate at which outstanding
+//! cost finishes, which includes replication and the log. It needs no cut and no leader.
+//! See `journal/bug-stress-4-disk-overload-raises-admission-limit.md`.
+
+use std::collections::VecDeque;
+
+/// The size of the window. A *share* is the most that one control period may admit.
+pub const MAX_OUTSTANDING_SHARE_COUNT: u64 = 5;
+/// A period gets this fraction of the free window. Credits take effect a period late, so granting all
+/// of it would make large and small blocks alternate.
+const FREE_WINDOW_DIVISOR: u64 = 2;
+/// Cost is overdue after twice the lowest recent age, within these bounds, in periods. So a latency
+/// that does not depend on the load, such as that of a distant row, does not count as a queue.
+const MIN_OVERDUE_AGE: usize = 5;
+const MAX_OVERDUE_AGE: usize = 12;
+const RETAINED_PERIOD_COUNT: usize = 50;
+const RATE_PERIOD_COUNT: usize = 12;
+/// The fewest consecutive periods without finished cost that count as a stall.
+const MIN_STALL_PERIOD_COUNT: usize = 4;
+/// After an overload, the share is this multiple of the finish rate.
+const GROWTH_FACTOR: u64 = 2;
+/// That rate is measured over this many periods too, so that the share recovers quickly.
+const GROWTH_PERIOD_COUNT: usize = 2;
+/// The bound on the share ends once at most this many were outstanding in all retained periods.
+const MAX_UNUSED_SHARE_COUNT: u64 = 3;
+
+pub struct AdmissionWindow {
+    /// The bound on the share that overdue cost has set.
+    max_share: u64,
+    /// The floor of `max_share`.
+    min_share: u64,
+    /// At the start of the current period.
+    outstanding_cost: u64,
+    /// In the current period.
+    admitted_cost: u64,
+    is_overdue: bool,
+    /// The periods until `max_share` ends.
+    remaining_period_count: usize,
+    /// The newest is first.
+    periods: VecDeque<Period>,
+}
+
+struct Period {
+    admitted_cost: u64,
+    /// `None` if no cost was outstanding at the period's start.
+    finished_cost: Option<u64>,
+    /// Of the oldest cost that was outstanding at the period's end.
+    age: usize,
+}
+
+impl AdmissionWindow {
+    pub fn new(min_share: u64) -> Self {
+        Self {
+            max_share: u64::MAX,
+            min_share: min_share.max(1),
+            outstanding_cost: 0,
+            admitted_cost: 0,
+            is_overdue: false,
+            remaining_period_count: 0,
+            periods: VecDeque::new(),
+        }
+    }
+
+    pub fn record_admission(&mut self, cost: u64) {
+        self.admitted_cost += cost;
+    }
+
+    /// Includes what the current period has admitted.
+    pub fn get_outstanding_cost(&self) -> u64 {
+        self.outstanding_cost + self.admitted_cost
+    }
+
+    pub fn has_overdue_cost(&self) -> bool {
+        self.is_overdue
+    }
+
+    /// `limit_share` is the admission limit per control period.
+    pub fn get_share(&self, limit_share: u64) -> u64 {
+        limit_share.min(self.max_share)
+    }
+
+    /// Returns the cost that the current period may admit.
+    pub fn get_available_cost(&self, limit_share: u64) -> u64 {
+        let share = self.get_share(limit_share);
+        let free_cost =
+            share.saturating_mul(MAX_OUTSTANDING_SHARE_COUNT).saturating_sub(self.outstanding_cost);
+        (free_cost / FREE_WINDOW_DIVISOR).min(share)
+    }
+
+    /// Call this once per control period.
+    pub fn start_period(&mut self, outstanding_cost: u64) {
+        self.record_period(outstanding_cost);
+        let finishing_periods = self.periods.iter().filter(|period| period.finished_cost > Some(0));
+        let min_age = finishing_periods.map(|period| period.age).min().unwrap_or(0);
+        self.is_overdue =
+            self.periods[0].age > (2 * min_age).clamp(MIN_OVERDUE_AGE, MAX_OVERDUE_AGE);
+        let (admission_rate, finish_rate) = self.measure_rates();
+        // A stall lowers nothing, and neither does its queue while that shrinks.
+        let is_queue_growing =
+            self.periods[0].finished_cost > Some(0) && finish_rate < admission_rate / 8 * 7;
+        let is_overloaded =
+            self.is_overdue && (is_queue_growing || self.remaining_period_count > 0);
+        let needs_bound =
+            is_overloaded || outstanding_cost / MAX_UNUSED_SHARE_COUNT > self.max_share;
+        self.remaining_period_count = match needs_bound {
+            true => RETAINED_PERIOD_COUNT,
+            false => self.remaining_period_count.saturating_sub(1),
+        };
+        self.max_share = if is_overloaded {
+            finish_rate.clamp(self.min_share, self.max_share)
+        } else if self.remaining_period_count > 0 {
+            let periods = self.periods.iter().take(GROWTH_PERIOD_COUNT);
+            let recent_cost: u64 = periods.filter_map(|period| period.finished_cost).sum();
+            let rate = finish_rate.max(recent_cost / GROWTH_PERIOD_COUNT as u64);
+            (GROWTH_FACTOR * rate).max(self.min_share)
+        } else {
+            u64::MAX
+        };
+    }
+
+    fn record_period(&mut self, outstanding_cost: u64) {
+        let finished_cost = (self.outstanding_cost > 0)
+            .then(|| self.get_outstanding_cost().saturating_sub(outstanding_cost));
+        let admitted_cost = self.admitted_cost;
+        (self.outstanding_cost, self.admitted_cost) = (outstanding_cost, 0);
+        self.periods.truncate(RETAINED_PERIOD_COUNT - 1);
+        self.periods.push_front(Period { admitted_cost, finished_cost, age: 0 });
+        // Cost finishes in about the order of its admission.
+        let mut newer_cost = 0;
+        let is_outstanding = |period: &&Period| {
+            let is_outstanding = newer_cost < outstanding_cost;
+            newer_cost += period.admitted_cost;
+            is_outstanding
+        };
+        self.periods[0].age = self.periods.iter().take_while(is_outstanding).count();
+    }
+
+    /// Returns the admitted and the finished cost per period. The latter omits the longest stall.
+    fn measure_rates(&self) -> (u64, u64) {
+        let periods = self.periods.iter().filter(|period| period.finished_cost.is_some());
+        let periods = periods.take(RATE_PERIOD_COUNT);
+        let admitted_cost: u64 = periods.clone().map(|period| period.admitted_cost).sum();
+        let costs = Vec::from_iter(periods.filter_map(|period| period.finished_cost));
+        let stall_length = (costs.split(|&cost| cost > 0).map(<[u64]>::len).max())
+            .filter(|&length| length >= MIN_STALL_PERIOD_COUNT);
+        let finishing_count = costs.len() - stall_length.unwrap_or(0);
+        (
+            admitted_cost / costs.len().max(1) as u64,
+            costs.iter().sum::<u64>() / finishing_count.max(1) as u64,
+        )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CAPACITY: u64 = 10_000;
+    const LIMIT_SHARE: u64 = 50 * CAPACITY;
+
+    /// Offers twice `CAPACITY` to a queue whose results arrive `latency` periods late. Returns each
+    /// period's admitted and outstanding cost.
+    fn run_overload(latency: usize, get_capacity: fn(usize) -> u64) -> Vec<(u64, u64)> {
+        let mut window = AdmissionWindow::new(CAPACITY / 100);
+        let (mut backlog_cost, mut queued_cost) = (0, 0);
+        let mut served_costs = VecDeque::from(vec![0; latency]);
+        let run_period = |period| {
+            let outstanding_cost = queued_cost + served_costs.iter().sum::<u64>();
+            window.start_period(outstanding_cost);
+            backlog_cost += 2 * CAPACITY;
+            let admitted_cost = window.get_available_cost(LIMIT_SHARE).min(backlog_cost);
+            window.record_admission(admitted_cost);
+            let served_cost = (queued_cost + admitted_cost).min(get_capacity(period));
+            backlog_cost -= admitted_cost;
+            queued_cost = queued_cost + admitted_cost - served_cost;
+            served_costs.push_front(served_cost);
+            served_costs.pop_back();
+            (admitted_cost, outstanding_cost)
+        };
+        (0..500).map(run_period).collect()
+    }
+
+    #[test]
+    fn queue_stays_short_and_busy_under_a_limit_of_many_times_the_capacity() {
+        for latency in 1..=6 {
+            let periods = run_overload(latency, |_| CAPACITY);
+            let is_short = |&(_, outstanding_cost): &_| {
+                outstanding_cost <= 2 * (6 + 2 * latency as u64) * CAPACITY
+            };
+            assert!(periods.iter().all(is_short), "latency {latency}: {periods:?}");
+            let rate = periods.iter().map(|period| period.0).sum::<u64>() / periods.len() as u64;
+            assert!(rate >= CAPACITY * 9 / 10, "latency {latency}: rate {rate}");
+        }
+    }
+
+    #[test]
+    fn backlog_drains_soon_after_the_capacity_returns() {
+        let periods = run_overload(2, |period| if period < 200 { CAPACITY } else { LIMIT_SHARE });
+        assert!(periods[230..].iter().all(|period| period.0 == 2 * CAPACITY), "{periods:?}");
+    }
+}

@@ -1,0 +1,119 @@
+"""Twice the load that the CPU, the links or the disks can take gives a queue, and no hang."""
+
+import time
+
+import pytest
+
+from harness.checks import check_promise, poll_until, require_condition
+from harness.load import (
+    CORES,
+    Bench,
+    LoadCluster,
+    Shaper,
+    configure_loopback,
+    measure_capacity,
+    start_load_cluster,
+)
+
+pytestmark = pytest.mark.timing_dependent
+
+LOAD_SECONDS = 60
+# Each cluster has three cores, and `bench` the fourth.
+THREE_NODES = [[core] for core in CORES[:3]]
+TWELVE_NODES = THREE_NODES * 4
+# The payments per second for which the links and the disks are sized.
+LIMITED_RATE = 100_000
+
+
+def measure_memory_mib(cluster):
+    """Excludes the history, because a node caches its first 640 MiB."""
+    return sum(
+        cluster.read_anonymous_memory_mib(node)
+        - min(cluster.get_metric(node, "history_bytes") >> 20, 640)
+        for node in cluster.ports
+    )
+
+
+def check_saturation(cluster, capacity):
+    rate = int(2 * capacity)
+    bench = Bench(cluster, "--rate", rate, "--duration", "200s", account_count="100k")
+    start_time, commit_rates, memory_mib = time.monotonic(), [], []
+    for _ in range(6):
+        commit_rates.append(cluster.measure_commit_rate(LOAD_SECONDS / 6))
+        memory_mib.append(measure_memory_mib(cluster))
+    gap = cluster.find_longest_commit_gap(start_time)
+    bench.require_running()
+    bench.stop_load()
+    end_time = time.monotonic()
+    is_healthy = poll_until(lambda: cluster.get_status()["state"] == "healthy", 30)
+    commit_rate = sum(commit_rates) // len(commit_rates)
+    summary = (
+        f"{commit_rate} of {rate} payments/s, longest gap {gap:.1f} s, memory {memory_mib} MiB, "
+        f"healthy {is_healthy} after {time.monotonic() - end_time:.0f} s"
+    )
+    print(summary)
+    max_memory_mib = 1.25 * max(memory_mib[:4]) + 16 * len(cluster.ports)
+    check_promise(gap <= 2 and memory_mib[-1] <= max_memory_mib and is_healthy, summary)
+    require_condition(commit_rate < 0.9 * rate, "the load did not saturate the cluster")
+
+
+def check_cpu_saturation(node_cores):
+    capacity = measure_capacity(node_cores)
+    check_saturation(start_load_cluster(node_cores), capacity)
+
+
+def start_calibration_load(cluster):
+    bench = Bench(cluster, "--rate", LIMITED_RATE, "--duration", "200s", account_count="100k")
+    time.sleep(1)
+    return bench
+
+
+def check_link_saturation(node_cores):
+    configure_loopback()
+    cluster = start_load_cluster(node_cores)
+    shaper, bench = Shaper(cluster), start_calibration_load(cluster)
+    bandwidth = shaper.measure_bandwidth(4)
+    bench.stop_load()
+    shaper.set_bandwidth(bandwidth)
+    check_saturation(cluster, LIMITED_RATE)
+
+
+def check_disk_saturation(node_cores):
+    """A payment takes about 56 bytes in the log and the history of each row."""
+    cluster = LoadCluster(node_cores)
+    cluster.mount_disks()
+    cluster.bootstrap_empty_ledger()
+    with cluster.limit_write_rate(56 * LIMITED_RATE * 3 // len(node_cores)):
+        check_saturation(cluster, LIMITED_RATE)
+
+
+@pytest.mark.resources(seconds=90, core_count=2, core_share=1, memory_gib=12)
+def test_saturated_cpu_of_3_nodes():
+    check_cpu_saturation([CORES[:1]] * 3)
+
+
+@pytest.mark.resources(seconds=90, core_count=4, core_share=1, memory_gib=16)
+def test_saturated_cpu_of_12_nodes():
+    check_cpu_saturation([CORES[:1], CORES[1:2]] * 6)
+
+
+@pytest.mark.known_bug("stress-5")
+@pytest.mark.resources(seconds=80, core_count=4, core_share=0.5, memory_gib=4)
+def test_saturated_links_of_3_nodes():
+    check_link_saturation(THREE_NODES)
+
+
+@pytest.mark.known_bug("stress-5")
+@pytest.mark.resources(seconds=80, core_count=4, core_share=0.5, memory_gib=5)
+def test_saturated_links_of_12_nodes():
+    check_link_saturation(TWELVE_NODES)
+
+
+@pytest.mark.resources(seconds=80, core_count=4, core_share=0.5, memory_gib=5)
+def test_saturated_disks_of_3_nodes():
+    check_disk_saturation(THREE_NODES)
+
+
+@pytest.mark.resources(seconds=80, core_count=4, core_share=0.5, memory_gib=8)
+def test_saturated_disks_of_12_nodes():
+    check_disk_saturation(TWELVE_NODES)
