@@ -185,3 +185,28 @@ tests:
         eval_time: 2m
         exp_samples:
           - {labels: '{alertname="MergeledgerBackupError"}', value: 1}
+
+  - name: empty blocks complete while no node accepts payments of shard 1
+    interval: 1m
+    input_series:
+      - {series: 'mergeledger_watermark_block{instance="a"}', values: 0+300x20}
+      - {series: 'mergeledger_shards{instance="a"}', values: 2x20}
+      - {series: 'mergeledger_serving_shard{instance="a", shard="0"}', values: 1x15 stale}
+      - {series: 'mergeledger_serving_shard{instance="a", shard="1"}', values: 1x10 stale}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 10m, exp_samples: []}
+      - {expr: *firing, eval_time: 13m, exp_samples: [{labels: '{alertname="MergeledgerHalted"}', value: 1}]}
+      - {expr: *firing, eval_time: 19m, exp_samples: [{labels: '{alertname="MergeledgerHalted"}', value: 1}]}
+
+  - name: three serving rows with a failed link, or beside two rows without a sample
+    interval: 1m
+    input_series:
+      - {series: 'mergeledger_watermark_block{instance="a"}', values: 0+300x20}
+      - {series: 'mergeledger_node_info{instance="a", row="0"}', values: 1x20}
+      - {series: 'mergeledger_node_info{instance="b", row="1"}', values: 1x20}
+      - {series: 'mergeledger_node_info{instance="c", row="2"}', values: 1x20}
+      - {series: 'mergeledger_serving{instance="a"}', values: 1x20}
+      - {series: 'mergeledger_spare_peers{instance="a"}', values: 1x10 0+0x10}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 10m, exp_samples: []}
+      - {expr: *firing, eval_time: 18m, exp_samples: [{labels: '{alertname="MergeledgerNoFailureTolerance"}', value: 1}]}

@@ -6,7 +6,7 @@ groups:
     rules:
       # How many more rows may fail. A lower bound for nodes: failures in different rows are
       # harmless while they share no shard, and `mergeledger status` gives the exact figure.
-      - record: mergeledger:tolerable_row_failures
+      - record: mergeledger:tolerable_scraped_row_failures
         expr: |
           floor((count(count by (row) (last_over_time(mergeledger_node_info[1d]))) - 1) / 2)
           - (
@@ -17,15 +17,26 @@ groups:
             or vector(0)
           )
 
+      # The nodes' own view adds failed links, and rows that have no recent sample.
+      - record: mergeledger:tolerable_row_failures
+        expr: |
+          min(
+            mergeledger:tolerable_scraped_row_failures
+            or (mergeledger_spare_peers and on (instance) mergeledger_serving == 1)
+          )
+
       # Compares each reachable node's last two samples, because a short range may hold only one.
+      # Empty blocks complete while no node accepts a shard's operations. Nodes before 0.4.0 list no shards.
       - alert: MergeledgerHalted
         expr: |
           max(idelta(mergeledger_watermark_block[5m]) and mergeledger_watermark_block) <= 0
           or absent(mergeledger_watermark_block)
+          or (count(count by (shard) (mergeledger_serving_shard)) or vector(0)) < max(mergeledger_shards)
+            and count(mergeledger_shards) == count(mergeledger_watermark_block)
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: No block became durable for a minute. `mergeledger status` names the cause.
+          summary: For a minute, no block became durable, or no node accepted payments of some shard. `mergeledger status` names the cause.
 
       # The range keeps the alert firing after a restart has reset the counter.
       - alert: MergeledgerDuplicateId

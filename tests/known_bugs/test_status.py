@@ -1,6 +1,5 @@
 """`status`, `audit`, `check`, metrics and alerts."""
 
-import itertools
 import json
 import os
 import time
@@ -33,7 +32,6 @@ PROMETHEUS = os.environ.get(
 )
 
 
-@pytest.mark.known_bug("operator-3")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=45, core_share=0.125)
 def test_failure_tolerance_accounts_for_a_failed_link():
@@ -53,6 +51,25 @@ def test_failure_tolerance_accounts_for_a_failed_link():
     check_promise(tolerance == 0 or is_committed, message)
 
 
+def start_prometheus(cluster):
+    targets = [f"127.0.0.1:{port}" for port in cluster.http_ports.values()]
+    configuration = {
+        "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
+        "rule_files": [str(SOURCE_DIRECTORY / "deploy/prometheus-alerts.yml")],
+        "scrape_configs": [{"job_name": "mergeledger", "static_configs": [{"targets": targets}]}],
+    }
+    resolve_path("prometheus.yml").write_text(json.dumps(configuration))
+    port = cluster.http_ports["prometheus"] = allocate_port()
+    options = ["--config.file=prometheus.yml", "--storage.tsdb.path=tsdb"]
+    start_program(PROMETHEUS, *options, f"--web.listen-address=127.0.0.1:{port}")
+
+    def has_scraped_all_targets():
+        status, reply = cluster.send_request("/api/v1/query?query=up", node="prometheus")
+        return status == 200 and len(reply["data"]["result"]) == len(targets)
+
+    wait_until(has_scraped_all_targets, 60, "a scrape of all targets")
+
+
 def start_cluster_on_small_disks():
     cluster = Deployment([{}] * 3, shard_count=6)
     for node in cluster.ports:
@@ -69,7 +86,6 @@ def fill_disks(cluster, *nodes):
     time.sleep(4)
 
 
-@pytest.mark.known_bug("operator-9")
 @pytest.mark.timing_dependent
 def test_status_names_a_full_disk():
     cluster = start_cluster_on_small_disks()
@@ -78,42 +94,25 @@ def test_status_names_a_full_disk():
     check_promise(not reasons or "disk" in str(reasons), f"status waits for {reasons}")
 
 
-@pytest.mark.known_bug("operator-9")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=90, core_share=0.125)
-def test_metric_of_the_halt_alert_stops_when_all_disks_are_full():
+def test_halt_alert_fires_when_all_disks_are_full():
     cluster = start_cluster_on_small_disks()
+    start_prometheus(cluster)
     fill_disks(cluster, 1, 2, 3)
-    exit_codes, watermarks = [], [cluster.fetch_metrics(1)["watermark_block"]]
-    for _ in range(16):
-        exit_codes.append(cluster.try_mint(7, "--timeout", "5s").returncode)
-        watermarks.append(cluster.fetch_metrics(1)["watermark_block"])
-    is_rising = all(earlier < later for earlier, later in itertools.pairwise(watermarks))
-    check_promise(0 in exit_codes or not is_rising, f"no commit, but watermarks of {watermarks}")
+    exit_codes = [cluster.try_mint(7, "--timeout", "5s").returncode for _ in range(16)]
+    time.sleep(10)
+    alerts = cluster.fetch_json("/api/v1/alerts", node="prometheus")["data"]["alerts"]
+    names = [alert["labels"]["alertname"] for alert in alerts if alert["state"] == "firing"]
+    check_promise(0 in exit_codes or "MergeledgerHalted" in names, f"no commit, but only {names}")
 
 
-@pytest.mark.known_bug("operator-12")
 @pytest.mark.timing_dependent
 def test_tolerance_alert_counts_rows_without_a_recent_sample():
     cluster = Deployment([{}] * 5, row_count=5, shard_count=2)
     cluster.bootstrap_ledger()
     cluster.kill_nodes(4, 5)
-    targets = [f"127.0.0.1:{port}" for port in cluster.http_ports.values()]
-    configuration = {
-        "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
-        "rule_files": [str(SOURCE_DIRECTORY / "deploy/prometheus-alerts.yml")],
-        "scrape_configs": [{"job_name": "mergeledger", "static_configs": [{"targets": targets}]}],
-    }
-    resolve_path("prometheus.yml").write_text(json.dumps(configuration))
-    port = cluster.http_ports["prometheus"] = allocate_port()
-    options = ["--config.file=prometheus.yml", "--storage.tsdb.path=tsdb"]
-    start_program(PROMETHEUS, *options, f"--web.listen-address=127.0.0.1:{port}")
-
-    def has_scraped_all_targets():
-        status, reply = cluster.send_request("/api/v1/query?query=up", node="prometheus")
-        return status == 200 and len(reply["data"]["result"]) == 5
-
-    wait_until(has_scraped_all_targets, 60, "a scrape of 5 targets")
+    start_prometheus(cluster)
     time.sleep(8)
     require_condition(
         cluster.get_status()["tolerable_failure_count"] == 0, "a failure is tolerable"
@@ -122,7 +121,6 @@ def test_tolerance_alert_counts_rows_without_a_recent_sample():
     check_promise("MergeledgerNoFailureTolerance" in alerts, "no alert with two of five rows down")
 
 
-@pytest.mark.known_bug("known-11")
 @pytest.mark.timing_dependent
 def test_status_is_not_unavailable_while_the_ledger_commits():
     cluster = Deployment([{}] * 3, shard_count=6)
@@ -133,7 +131,6 @@ def test_status_is_not_unavailable_while_the_ledger_commits():
     check_promise(state != "unavailable", "status is unavailable if it reaches only node 1")
 
 
-@pytest.mark.known_bug("known-11")
 def test_status_without_a_quorum_does_not_show_block_0():
     cluster = Deployment([{}] * 3, shard_count=6)
     cluster.bootstrap_ledger()
@@ -144,7 +141,6 @@ def test_status_without_a_quorum_does_not_show_block_0():
     check_promise(status["block"] != 0, "status shows block 0")
 
 
-@pytest.mark.known_bug("known-11")
 @pytest.mark.timing_dependent
 def test_audit_does_not_pass_without_a_node():
     cluster = Deployment([{}] * 3, shard_count=6)

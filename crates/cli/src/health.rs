@@ -1,7 +1,7 @@
 //! The health of a cluster, derived from its configuration and from every node's own status.
 
 use std::collections::BTreeSet;
-use std::fmt;
+use std::{fmt, time::Duration};
 
 use indicatif::HumanBytes;
 use mergeledger_client::{Client, ClientError, ClusterConfig, NodeRecord, NodeStatus};
@@ -14,11 +14,12 @@ use crate::output::{Table, join_items};
 
 /// Statuses are sampled at different instants, and a block takes time to execute.
 const MAX_NORMAL_LAG_BLOCKS: u64 = 3;
+const RESAMPLE_DELAY: Duration = Duration::from_millis(1500);
 
 #[derive(Serialize)]
 pub struct ClusterHealth {
     pub state: ClusterState,
-    /// The newest cut that any node knows.
+    /// The newest cut that any node knows, or has stored.
     pub block: BlockNumber,
     pub row_count: u8,
     pub shard_count: usize,
@@ -27,6 +28,8 @@ pub struct ClusterHealth {
     pub leader: Option<NodeId>,
     pub voters: Vec<NodeId>,
     pub waiting_for: BTreeSet<String>,
+    /// Pairs of running nodes that share a majority, and do not hear from each other.
+    pub failed_links: Vec<[NodeId; 2]>,
     pub lagging_nodes: Vec<NodeId>,
     pub substituted_nodes: Vec<NodeId>,
     /// Without the sequencer's leader, the pending moves are unknown and count as none.
@@ -79,7 +82,17 @@ impl ClusterHealth {
         if !samples.iter().map(|sample| &sample.0).eq(&client.get_cached_config().nodes) {
             samples = client.get_node_statuses().await;
         }
-        Self::assess_samples(&client.get_cached_config(), samples)
+        let config = client.get_cached_config();
+        let health = Self::assess_samples(&config, samples, None);
+        let is_inconclusive = health.state == ClusterState::Unavailable
+            && health.nodes.iter().any(|node| node.status.is_none())
+            && health.nodes.iter().any(|node| node.status.as_ref().is_some_and(|it| it.is_serving));
+        if !is_inconclusive && health.failed_links.is_empty() {
+            return health;
+        }
+        // A second sample shows whether blocks complete, and whether a node had only just started.
+        tokio::time::sleep(RESAMPLE_DELAY + config.block_interval).await;
+        Self::assess_samples(&config, client.get_node_statuses().await, Some(health.block))
     }
 
     pub async fn fetch_with_indexer(client: &Client) -> Self {
@@ -92,7 +105,12 @@ impl ClusterHealth {
         health
     }
 
-    fn assess_samples(config: &ClusterConfig, samples: Vec<NodeSample>) -> Self {
+    /// `previous_block` is the newest cut of an earlier sample.
+    fn assess_samples(
+        config: &ClusterConfig,
+        samples: Vec<NodeSample>,
+        previous_block: Option<BlockNumber>,
+    ) -> Self {
         let statuses = || samples.iter().filter_map(|sample| sample.1.as_ref().ok());
         let newest = statuses()
             .max_by_key(|status| (status.last_cut_block, status.is_serving))
@@ -102,16 +120,29 @@ impl ClusterHealth {
             statuses().filter(|status| status.is_serving).map(|status| status.node).collect();
         let is_voting = |status: &&NodeStatus| status.sequencer.waiting_for.is_none();
         let voting_nodes = statuses().filter(is_voting).map(|status| status.node).collect();
-        let voter_margin = count_spare_members(&newest.sequencer.voters, &voting_nodes);
+        let failed_links = list_failed_links(statuses());
+        let voter_margin =
+            count_spare_members(&newest.sequencer.voters, &voting_nodes, &failed_links);
         let margins = (config.shards.iter())
-            .map(|shard| count_spare_members(&shard.replicas, &serving_nodes))
+            .map(|shard| count_spare_members(&shard.replicas, &serving_nodes, &failed_links))
             .chain([voter_margin]);
-        let margin = margins.min().flatten();
+        // Nodes that only this command cannot reach still complete blocks.
+        let may_serve =
+            |sample: &&NodeSample| sample.1.as_ref().ok().is_none_or(|it| it.is_serving);
+        let possible_nodes = samples.iter().filter(may_serve).map(|sample| sample.0.id).collect();
+        let is_committing = previous_block.is_some_and(|block| newest.watermark > block)
+            && (config.shards.iter())
+                .all(|shard| count_spare_members(&shard.replicas, &possible_nodes, &[]).is_some());
+        let margin = margins.min().flatten().or(is_committing.then_some(0));
         // A node that is cut off from a working quorum would advise declaring healthy voters lost.
         let describe_wait = |status: &NodeStatus| {
             let reason = status.sequencer.waiting_for.clone()?;
-            let rejoin = || format!("node {} to rejoin the sequencer", status.node);
-            Some(if voter_margin.is_some() { rejoin() } else { reason })
+            if voter_margin.is_none() && !is_committing {
+                return Some(reason);
+            }
+            let action =
+                if status.has_full_disk { "get free disk space" } else { "rejoin the sequencer" };
+            Some(format!("node {} to {action}", status.node))
         };
         let waiting_for: BTreeSet<_> = statuses().filter_map(describe_wait).collect();
 
@@ -126,6 +157,7 @@ impl ClusterHealth {
         let backup_error = statuses().find_map(|status| status.backup.as_ref()?.error.clone());
         let has_fault = has_corruption
             || has_archive_error
+            || !failed_links.is_empty()
             || backup_error.is_some()
             || statuses().any(|status| status.is_history_behind)
             || !duplicate_id_nodes.is_empty();
@@ -134,7 +166,11 @@ impl ClusterHealth {
             .max_by_key(|status| status.last_cut_block)
             .and_then(|status| status.sequencer.pending_moves.clone());
 
-        let block = newest.last_cut_block;
+        let block = statuses()
+            .filter_map(|status| status.stored_block)
+            .max()
+            .filter(|_| newest.last_cut_block == BlockNumber(0))
+            .unwrap_or(newest.last_cut_block);
         let nodes: Vec<_> =
             samples.into_iter().map(|sample| NodeHealth::new(sample, block)).collect();
         let is_lagging = |node: &&NodeHealth| node.lag_blocks > Some(MAX_NORMAL_LAG_BLOCKS);
@@ -154,6 +190,7 @@ impl ClusterHealth {
             leader: newest.sequencer.leader,
             voters: newest.sequencer.voters,
             waiting_for,
+            failed_links,
             lagging_nodes: nodes.iter().filter(is_lagging).map(|node| node.id).collect(),
             substituted_nodes: newest.routes.substituted_nodes,
             has_leader_answered: moves.is_some(),
@@ -266,6 +303,9 @@ impl fmt::Display for ClusterHealth {
         for reason in &self.waiting_for {
             writeln!(output, "Waiting for {reason}")?;
         }
+        for [left, right] in &self.failed_links {
+            writeln!(output, "No link     between nodes {left} and {right}")?;
+        }
         if !self.lagging_nodes.is_empty() {
             writeln!(output, "Lagging     nodes {}", join_items(&self.lagging_nodes))?;
         }
@@ -286,16 +326,32 @@ impl fmt::Display for ClusterHealth {
     }
 }
 
-/// Returns how many members are up beyond a majority, or `None` without a majority.
-fn count_spare_members(members: &[NodeId], up_nodes: &BTreeSet<NodeId>) -> Option<usize> {
+fn list_failed_links<'a>(statuses: impl Iterator<Item = &'a NodeStatus>) -> Vec<[NodeId; 2]> {
+    let list_links =
+        |status: &'a NodeStatus| status.silent_peers.iter().map(|&peer| [status.node, peer]);
+    let links: BTreeSet<_> = statuses.flat_map(list_links).collect();
+    links
+        .iter()
+        .copied()
+        .filter(|&[left, right]| left < right && links.contains(&[right, left]))
+        .collect()
+}
+
+/// Returns how many members are up beyond a majority, or `None` without a majority. Each failed link
+/// counts as one further member, but a third node can bridge it.
+fn count_spare_members(
+    members: &[NodeId],
+    up_nodes: &BTreeSet<NodeId>,
+    failed_links: &[[NodeId; 2]],
+) -> Option<usize> {
+    let is_up_member = |node: &NodeId| members.contains(node) && up_nodes.contains(node);
     let up_count = members.iter().filter(|member| up_nodes.contains(member)).count();
-    up_count.checked_sub(members.len() / 2 + 1)
+    let link_count = failed_links.iter().filter(|link| link.iter().all(is_up_member)).count();
+    Some(up_count.checked_sub(members.len() / 2 + 1)?.saturating_sub(link_count))
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use mergeledger_client::PendingMoves;
     use mergeledger_types::{ClusterId, ShardCount};
 
@@ -330,8 +386,56 @@ mod tests {
                 (record.clone(), is_up.then_some(status).ok_or(ClientError::Timeout))
             };
             let samples = config.nodes.iter().map(create_sample).collect();
-            let health = ClusterHealth::assess_samples(&config, samples);
+            let health = ClusterHealth::assess_samples(&config, samples, None);
             assert_eq!((health.state, health.tolerable_failure_count), expected, "{down_nodes:?}");
+        }
+    }
+
+    /// `edit_status` returns whether the node is reachable.
+    fn assess_statuses(
+        previous_block: Option<u64>,
+        edit_status: impl Fn(&mut NodeStatus) -> bool,
+    ) -> ClusterHealth {
+        let config = create_config();
+        let create_sample = |record: &NodeRecord| {
+            let mut status = NodeStatus { node: record.id, is_serving: true, ..Default::default() };
+            status.sequencer.voters = [1, 2, 3].map(NodeId).to_vec();
+            (record.clone(), edit_status(&mut status).then_some(status).ok_or(ClientError::Timeout))
+        };
+        let samples = config.nodes.iter().map(create_sample).collect();
+        ClusterHealth::assess_samples(&config, samples, previous_block.map(BlockNumber))
+    }
+
+    #[test]
+    fn failed_link_counts_against_the_tolerance() {
+        let health = assess_statuses(None, |status| {
+            if let id @ (2 | 3) = status.node.0 {
+                status.silent_peers.push(NodeId(5 - id));
+            }
+            true
+        });
+        assert_eq!((health.state, health.tolerable_failure_count), (ClusterState::Degraded, 0));
+        assert!(health.to_string().contains("between nodes 2 and 3"));
+    }
+
+    #[test]
+    fn full_disk_is_named_beside_a_quorum() {
+        let health = assess_statuses(None, |status| {
+            status.has_full_disk = status.node == NodeId(3);
+            status.sequencer.waiting_for = status.has_full_disk.then(String::new);
+            true
+        });
+        assert_eq!(health.waiting_for, ["node 3 to get free disk space".to_owned()].into());
+    }
+
+    #[test]
+    fn unreachable_majority_is_unavailable_only_if_no_block_completes() {
+        for (watermark, expected) in [(7, ClusterState::Unavailable), (8, ClusterState::Degraded)] {
+            let health = assess_statuses(Some(7), |status| {
+                status.watermark = BlockNumber(watermark);
+                status.node == NodeId(1)
+            });
+            assert_eq!((health.state, health.tolerable_failure_count), (expected, 0));
         }
     }
 
@@ -351,7 +455,11 @@ mod tests {
                 (record.clone(), Ok(status))
             };
             let samples = config.nodes.iter().map(create_sample).collect();
-            assert_eq!(ClusterHealth::assess_samples(&config, samples).state, expected, "{fields}");
+            assert_eq!(
+                ClusterHealth::assess_samples(&config, samples, None).state,
+                expected,
+                "{fields}"
+            );
         }
     }
 
@@ -369,7 +477,7 @@ mod tests {
                 (record.clone(), Ok(status))
             };
             let samples = config.nodes.iter().map(create_sample).collect();
-            let health = ClusterHealth::assess_samples(&config, samples);
+            let health = ClusterHealth::assess_samples(&config, samples, None);
             assert_eq!(health.waiting_for, [expected.to_owned()].into());
         }
     }
@@ -397,7 +505,7 @@ mod tests {
                 (record.clone(), Ok(status))
             };
             let samples = config.nodes.iter().map(create_sample).collect();
-            let text = ClusterHealth::assess_samples(&config, samples).to_string();
+            let text = ClusterHealth::assess_samples(&config, samples, None).to_string();
             let is_about_moves =
                 |line: &&str| line.starts_with("Moving") || line.starts_with("Unbalanced");
             assert_eq!(Vec::from_iter(text.lines().filter(is_about_moves)), [expected_line]);

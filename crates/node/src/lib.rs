@@ -24,6 +24,7 @@ mod limits;
 mod log;
 mod node;
 mod outgoing;
+mod peer_contact;
 mod peer_router;
 #[cfg(feature = "planted-bugs")]
 pub mod planted_bugs;
@@ -51,6 +52,7 @@ pub use limits::{ArchiveLimits, NodeLimits};
 pub use mergeledger_executor::HashSeed;
 pub use node::{Node, NodeOptions, Outputs};
 pub use outgoing::ConnectionId;
+pub use peer_contact::KEEPALIVE_INTERVAL;
 pub use replica::RarePaths;
 pub use scrub::ScrubLimits;
 pub use task_work::TaskWork;

@@ -29,6 +29,7 @@ use crate::job::{Completion, Job, JobResult, Task};
 use crate::lane::Lane;
 use crate::log::LogWriteResult;
 use crate::outgoing::{ConnectionId, Outgoing};
+use crate::peer_contact::list_keepalive_peers;
 use crate::peer_router::PeerRouter;
 use crate::replica::ReplicaOutput;
 use crate::replica_set::ReplicaSet;
@@ -299,6 +300,11 @@ impl Node {
             self.backup_status.as_ref(),
             &self.context,
         )
+    }
+
+    /// The driver sends each of these an empty frame per [`crate::KEEPALIVE_INTERVAL`].
+    pub fn list_keepalive_peers(&self) -> Vec<NodeId> {
+        list_keepalive_peers(self.sequencer.get_voters(), self.context.node)
     }
 
     /// Returns the genesis configuration until the sequencer has registered this process.

@@ -9,6 +9,7 @@ use crate::archive::Archiver;
 use crate::backup::Restore;
 use crate::context::Context;
 use crate::exchange::Exchange;
+use crate::peer_contact::add_peer_contact;
 use crate::replica_set::ReplicaSet;
 
 const HOT_ACCOUNT_COUNT: usize = 10;
@@ -42,11 +43,16 @@ pub(crate) fn collect_status(
         archive: archiver.get_status(&context.feed),
         backup: backup_status.cloned(),
         origin_details: restore.get_origin_details(),
+        has_full_disk: context.is_within_disk_reserve(),
+        stored_block: Some(restore.get_stored_block())
+            .filter(|&block| block > context.feed.last_block),
         counters: context.counters.clone(),
         ..NodeStatus::default()
     };
     replicas.iter().for_each(|replica| replica.add_to_status(&mut status, context));
-    if status.replica_count > 0 && context.is_within_disk_reserve() {
+    status.serving_replica_count = status.serving_shards.len() as u32;
+    add_peer_contact(&mut status, context);
+    if status.replica_count > 0 && status.has_full_disk {
         let (node, reserve_bytes) = (context.node, context.limits.disk_reserve_bytes);
         let reason = || format!("{} MiB of free disk space on node {node}", reserve_bytes >> 20);
         status.sequencer.waiting_for.get_or_insert_with(reason);

@@ -1,6 +1,6 @@
 //! A node's view of its own health, for `status` and for metrics.
 
-use mergeledger_types::{AccountId, BlockNumber, Lineage, NodeId, RefusalReason};
+use mergeledger_types::{AccountId, BlockNumber, Lineage, NodeId, RefusalReason, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::routes::Routes;
@@ -50,6 +50,20 @@ pub struct NodeStatus {
     pub origin_details: Option<crate::backup::OriginDetails>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_locked_for_replay: bool,
+    /// The free space is below the reserve, so the node rejects batches.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_full_disk: bool,
+    /// The newest block in the data directory, until the node has received a cut.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub stored_block: Option<BlockNumber>,
+    /// The siblings, and a voter's fellow voters, that have sent this node nothing for some seconds.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub silent_peers: Vec<NodeId>,
+    /// How many more of those may be silent before the node lacks one of its majorities.
+    #[serde(skip)]
+    pub spare_peer_count: Option<u32>,
+    #[serde(skip)]
+    pub serving_shards: Vec<ShardId>,
     pub counters: NodeCounters,
 }
 

@@ -3,7 +3,8 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant, SystemTime};
 
-use mergeledger_node::{ConnectionId, Node, NodeError, Outputs};
+use mergeledger_node::{ConnectionId, KEEPALIVE_INTERVAL, Node, NodeError, Outputs};
+use mergeledger_protocol::peer::PeerFrame;
 use mergeledger_types::MonotonicTime;
 use tokio::sync::mpsc;
 
@@ -30,6 +31,7 @@ pub(crate) struct Driver {
     workers: WorkerPool,
     clients: HashMap<ConnectionId, ClientHandle>,
     next_revocation_check: MonotonicTime,
+    next_keepalive_time: MonotonicTime,
     running_job_count: usize,
     stop_time: Option<MonotonicTime>,
 }
@@ -44,6 +46,7 @@ impl Driver {
             workers,
             clients,
             next_revocation_check: MonotonicTime::default(),
+            next_keepalive_time: MonotonicTime::default(),
             running_job_count: 0,
             stop_time: None,
         }
@@ -57,7 +60,8 @@ impl Driver {
         let mut inputs = Vec::new();
         let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
         while self.stop_time.is_none_or(|time| self.read_clock() < time) {
-            let outputs = self.node.poll(self.read_clock(), read_unix_micros())?;
+            let mut outputs = self.node.poll(self.read_clock(), read_unix_micros())?;
+            self.add_keepalive_frames(&mut outputs);
             let deadline = (self.clock_origin + outputs.next_deadline.0).into();
             self.dispatch_outputs(outputs);
             self.check_revocations();
@@ -133,6 +137,16 @@ impl Driver {
         }
     }
 
+    fn add_keepalive_frames(&mut self, outputs: &mut Outputs) {
+        let now = self.read_clock();
+        if now >= self.next_keepalive_time {
+            self.next_keepalive_time = now + KEEPALIVE_INTERVAL;
+            for peer in self.node.list_keepalive_peers() {
+                outputs.peer_frames.push((peer, PeerFrame { lineage: None, messages: Vec::new() }));
+            }
+        }
+    }
+
     fn check_revocations(&mut self) {
         let now = self.read_clock();
         if now >= self.next_revocation_check {
@@ -146,6 +160,7 @@ impl Driver {
     fn collect_status(&self) -> ServerStatus {
         ServerStatus {
             node: self.node.get_status(),
+            shard_count: self.node.get_config().shards.len(),
             client_count: self.clients.len(),
             dropped_frame_count: self.peers.dropped_frame_count,
         }

@@ -5,13 +5,14 @@ use std::fmt;
 use mergeledger_protocol::status::{
     ArchiveStatus, LATENCY_BUCKET_MILLIS, NodeCounters, NodeStatus,
 };
-use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
+use prometheus_client::encoding::{EncodeLabelValue, EncodeMetric, MetricEncoder, NoLabelSet};
 use prometheus_client::metrics::{MetricType, counter::ConstCounter, gauge::ConstGauge};
 use prometheus_client::metrics::{TypedMetric, info::Info};
 use prometheus_client::registry::Registry;
 
 pub(crate) struct ServerStatus {
     pub node: NodeStatus,
+    pub shard_count: usize,
     pub client_count: usize,
     pub dropped_frame_count: u64,
 }
@@ -82,7 +83,7 @@ const COUNTERS: &[Counter] = &[
 const ROUND_NAMES: [&str; 4] = ["demand", "grant", "release", "residual"];
 
 pub(crate) fn create_node_registry(status: &ServerStatus, row: u8) -> Registry {
-    let ServerStatus { node, client_count, dropped_frame_count } = status;
+    let ServerStatus { node, shard_count, client_count, dropped_frame_count } = status;
     let mut registry = Registry::with_prefix("mergeledger");
     let labels = [("node", node.node.0), ("row", row.into())];
     registry.register("node", "The node's ID and row", Info::new(labels));
@@ -96,6 +97,19 @@ pub(crate) fn create_node_registry(status: &ServerStatus, row: u8) -> Registry {
     registry.register("client_connections", help, ConstGauge::new(*client_count));
     let help = "Frames dropped because a peer's send queue was full";
     registry.register("dropped_frames", help, ConstCounter::new(*dropped_frame_count));
+    registry.register("shards", "Shards of the ledger", ConstGauge::new(*shard_count));
+    let samples = node.serving_shards.iter().map(|shard| (shard.0, ConstGauge::new(1)));
+    let help = "1 for each shard whose operations the node accepts";
+    registry.register(
+        "serving_shard",
+        help,
+        ConstFamily { label: "shard", samples: samples.collect() },
+    );
+    if let Some(count) = node.spare_peer_count {
+        let help =
+            "How many more siblings or voters may be silent before the node lacks a majority";
+        registry.register("spare_peers", help, ConstGauge::new(count));
+    }
     register_distributions(&mut registry, &node.counters);
     if let Some(archive) = &node.archive {
         register_archive(&mut registry, archive);
@@ -139,12 +153,12 @@ fn register_distributions(registry: &mut Registry, counters: &NodeCounters) {
 
 /// A metric for each value of one label.
 #[derive(Debug)]
-struct ConstFamily<M> {
+struct ConstFamily<V, M> {
     label: &'static str,
-    samples: Vec<(&'static str, M)>,
+    samples: Vec<(V, M)>,
 }
 
-impl<M: EncodeMetric + TypedMetric> EncodeMetric for ConstFamily<M> {
+impl<V: EncodeLabelValue + Copy, M: EncodeMetric + TypedMetric> EncodeMetric for ConstFamily<V, M> {
     fn encode(&self, mut encoder: MetricEncoder) -> fmt::Result {
         (self.samples.iter()).try_for_each(|(value, metric)| {
             metric.encode(encoder.encode_family(&[(self.label, *value)])?)
@@ -186,7 +200,7 @@ mod tests {
         (node.last_cut_block, node.finished_block) = (BlockNumber(10), BlockNumber(7));
         node.counters.refused_counts = vec![(RefusalReason::InsufficientFunds, 5)];
         node.counters.latency_bucket_counts = [1; _];
-        let status = ServerStatus { node, client_count: 2, dropped_frame_count: 0 };
+        let status = ServerStatus { node, shard_count: 6, client_count: 2, dropped_frame_count: 0 };
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &create_node_registry(&status, 1))
             .unwrap();

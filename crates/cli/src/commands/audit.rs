@@ -68,12 +68,20 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
             "Blocks {first_block} to {last_block}: {operation_count} operations, {duplicate_count} duplicate IDs."
         ));
     }
-    report.ok = report.problems.is_empty();
+    report.ok = report.problems.is_empty() && report.unreachable_nodes.is_empty();
     let mut json = convert_to_json(&report);
     details.into_iter().for_each(|(name, value)| json[name] = value);
     lines.insert(0, format_report(&report));
     print_result(options, &json, lines.join("\n"))?;
-    Ok(ExitStatus::from_success(report.ok))
+    Ok(if is_incomplete(&report) {
+        ExitStatus::Unknown
+    } else {
+        ExitStatus::from_success(report.ok)
+    })
+}
+
+fn is_incomplete(report: &AuditReport) -> bool {
+    report.problems.is_empty() && !report.unreachable_nodes.is_empty()
 }
 
 /// A disputed replica answers no query, so no comparison shows it.
@@ -127,6 +135,10 @@ pub fn format_report(report: &AuditReport) -> String {
         lines.push(format!("nodes not checked: {}", join_items(&report.unreachable_nodes)));
     }
     lines.push(match report.ok {
+        _ if is_incomplete(report) => format!(
+            "Block {}: the audit is INCOMPLETE. The checked replicas have no problem.",
+            report.block
+        ),
         true => {
             format!("Block {}: limits hold, supply is conserved, replicas agree.", report.block)
         }

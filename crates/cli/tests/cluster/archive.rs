@@ -65,7 +65,7 @@ fn deleted_history_is_read_from_a_directory() {
     fs::rename(&moved_path, &path).unwrap();
     cluster.run_json(&lookup);
     cluster.run_json("backup create");
-    assert_eq!(cluster.run_json("audit")["ok"], true);
+    cluster.audit_reachable_nodes("");
 
     let content = LedgerContent::read(&cluster);
     cluster.run_json("local stop --directory .");

@@ -31,11 +31,11 @@ fn restart_with_disk_change(
 
 /// Requires a commit and an audit while `node` is part of the only majority.
 fn assert_node_completes_majority(cluster: &TestCluster, node: NodeId) {
-    let mut report = cluster.run_json("audit");
+    let mut report = cluster.audit_reachable_nodes("");
     assert_eq!(report["histories"]["from_block"], 1, "{report}");
     let totals = report["assets"].take();
     cluster.kill_node(get_next_node(node));
-    assert_eq!(cluster.run_json("audit")["assets"], totals);
+    assert_eq!(cluster.audit_reachable_nodes("")["assets"], totals);
     cluster.run_json("account create 1 --asset 1");
 }
 

@@ -208,16 +208,26 @@ impl TestCluster {
         wait_until("all nodes serve", || self.get_health()["state"] == "healthy");
     }
 
-    /// An audit skips a slow node, so this repeats it until every replica took part. Each one must
-    /// pass.
+    /// An audit skips a slow node, so this repeats it until every replica took part. None may find
+    /// a problem.
     #[track_caller]
     pub fn assert_audit_passes(&self) {
         self.wait_until_healthy();
         wait_until("an audit reaches every replica", || {
-            let report = self.run_json("audit");
-            assert_eq!(report["ok"], true, "{report}");
-            report["unreachable_nodes"] == Value::Array(Vec::new())
+            self.audit_reachable_nodes("")["ok"] == true
         });
+    }
+
+    /// Requires that the audit finds no problem, and that it passes only if it has checked every node.
+    #[track_caller]
+    pub fn audit_reachable_nodes(&self, arguments: &str) -> Value {
+        let output = self.run_command(&format!("--json audit {arguments}"));
+        let report: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+        assert_eq!(report["problems"], Value::Array(Vec::new()), "{output:?}");
+        let is_complete = report["unreachable_nodes"] == Value::Array(Vec::new());
+        assert_eq!(report["ok"], is_complete);
+        assert_eq!(output.status.code(), Some(if is_complete { 0 } else { 4 }));
+        report
     }
 
     fn read_node_field(&self, node: NodeId, field: &str) -> Value {

@@ -84,7 +84,7 @@ fn replaced_founders_with_empty_data_directories_start_no_second_ledger() {
         get_replica_counts(&cluster) == [(3, 12), (4, 12), (5, 12)]
     });
     assert_eq!(cluster.run_json(mint_arguments)["block"], expected_block);
-    let report = cluster.run_json("audit --from-block 1");
+    let report = cluster.audit_reachable_nodes("--from-block 1");
     assert_eq!(report["assets"][0]["balance_sum"], "500");
     assert_eq!([&report["ids"]["operation_count"], &report["ids"]["duplicate_count"]], [2, 0]);
     for (id, founder) in [1, 2].into_iter().zip(&mut founders) {
@@ -144,7 +144,7 @@ fn recovery_without_quorum_waits_until_node_is_declared_lost() {
     assert!(get_stderr(&output).contains("for 5s: the cluster is unavailable"), "{output:?}");
     cluster.run_json("node declare-lost 3");
     wait_until("the ledger serves", || cluster.get_health()["state"] == "degraded");
-    assert_eq!(cluster.run_json("audit")["assets"][0]["balance_sum"], "500");
+    assert_eq!(cluster.audit_reachable_nodes("")["assets"][0]["balance_sum"], "500");
 }
 
 /// Until it has a quorum, node 1 knows only its node file, which lacks the asset and the token.
@@ -233,7 +233,7 @@ fn revoked_certificate_cannot_declare_a_node_lost_during_a_recovery() {
 fn replicas_of_killed_node_are_restored_before_another_row_loses_a_node() {
     let cluster = TestCluster::start("--nodes 6 --shards 12 --rereplication-timeout 3s");
     RecordedLoad::start(&cluster, "peak", 3).assert_promises_hold();
-    let totals = cluster.run_json("audit")["assets"].take();
+    let totals = cluster.audit_reachable_nodes("")["assets"].take();
 
     // Nodes 1 and 2 share shards, which lose their majority unless node 4 takes over from node 1.
     cluster.kill_node(NodeId(1));
@@ -245,13 +245,13 @@ fn replicas_of_killed_node_are_restored_before_another_row_loses_a_node() {
             })
     });
     cluster.kill_node(NodeId(2));
-    assert_eq!(cluster.run_json("audit")["assets"], totals);
+    assert_eq!(cluster.audit_reachable_nodes("")["assets"], totals);
     cluster.run_json("account create 7 --asset 1");
     cluster.run_json("mint --to 7 --amount 500");
     wait_until("node 5 serves its row", || {
         get_replica_counts(&cluster) == [(3, 6), (4, 12), (5, 12), (6, 6)]
     });
-    assert_eq!(cluster.run_json("audit")["ok"], true);
+    cluster.audit_reachable_nodes("");
 }
 
 #[test]
@@ -277,5 +277,5 @@ fn emptied_voter_that_knows_only_removed_nodes_recovers_with_the_others() {
     fs::remove_dir_all(directory.join("node-4/data")).unwrap();
     let _nodes = [4, 5, 6].map(|id| start_node(&cluster, id));
     cluster.assert_audit_passes();
-    assert_eq!(cluster.run_json("audit")["assets"][0]["balance_sum"], "500");
+    assert_eq!(cluster.audit_reachable_nodes("")["assets"][0]["balance_sum"], "500");
 }

@@ -424,7 +424,7 @@ impl Replica {
     pub fn add_to_status(&self, status: &mut NodeStatus, context: &Context) {
         if self.is_active() {
             status.replica_count += 1;
-            status.serving_replica_count += u32::from(self.is_serving(context));
+            status.serving_shards.extend(self.is_serving(context).then_some(self.id));
         }
         status.disputed_replica_count += u32::from(context.disputes.contains_shard(self.id));
         let durable_block = self.get_open_shard().map_or(BlockNumber(0), |open| open.durable_block);

@@ -236,6 +236,10 @@ impl Sequencer {
         }
     }
 
+    pub fn get_voters(&self) -> &[NodeId] {
+        self.directory.get_voters()
+    }
+
     /// Returns how much earlier than on a direct link the node must report to reach the next cut.
     /// Zero unless its reports pass through a relay.
     pub fn get_report_delay(&self) -> Duration {
