@@ -31,6 +31,8 @@ pub(crate) struct Context {
     pub counters: NodeCounters,
     /// When each peer's last frame arrived.
     pub peer_frame_times: BTreeMap<NodeId, MonotonicTime>,
+    /// When each peer's last blocks or snapshot chunk arrived, for any shard.
+    pub transfer_times: BTreeMap<NodeId, MonotonicTime>,
     /// The first fatal error. The next poll returns it instead of any output.
     pub failure: Option<NodeError>,
 }
@@ -46,6 +48,12 @@ impl Context {
 
     pub fn is_peer_silent(&self, peer: NodeId, timeout: Duration) -> bool {
         self.peer_frame_times.get(&peer).is_none_or(|&time| self.has_elapsed(time, timeout))
+    }
+
+    /// Returns whether an unanswered request to `peer` may only wait behind those of other shards.
+    pub fn is_peer_transferring(&self, peer: NodeId) -> bool {
+        let time = self.transfer_times.get(&peer);
+        time.is_some_and(|&time| !self.has_elapsed(time, self.limits.fetch_timeout))
     }
 
     pub fn is_following(&self) -> bool {

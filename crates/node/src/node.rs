@@ -40,7 +40,7 @@ use crate::sequencer_view::SequencerView;
 use crate::status::collect_status;
 use crate::throttle::SnapshotThrottle;
 use crate::trace::TraceRing;
-use crate::{NodeError, NodeLimits};
+use crate::{LinkBacklog, NodeError, NodeLimits};
 
 pub struct NodeOptions {
     pub node: NodeId,
@@ -138,9 +138,19 @@ impl Node {
                 snapshot_throttle: SnapshotThrottle::default(),
                 counters: NodeCounters::default(),
                 peer_frame_times: BTreeMap::new(),
+                transfer_times: BTreeMap::new(),
                 failure: None,
             },
         })
+    }
+
+    /// Must precede the other inputs of each poll.
+    pub fn handle_link_backlogs(
+        &mut self,
+        now: MonotonicTime,
+        find_backlog: impl FnMut(NodeId) -> Option<LinkBacklog>,
+    ) {
+        self.context.outgoing.links.update_backlogs(now, find_backlog);
     }
 
     pub fn handle_peer_frame(&mut self, now: MonotonicTime, from: NodeId, frame: PeerFrame) {
@@ -149,6 +159,9 @@ impl Node {
             return tracing::debug!(%from, lineage = ?frame.lineage, "ignoring a node of another lineage");
         }
         self.context.peer_frame_times.insert(from, now);
+        if frame.messages.iter().any(PeerMessage::is_transfer) {
+            self.context.transfer_times.insert(from, now);
+        }
         let mut router = self.create_peer_router();
         frame.messages.into_iter().for_each(|message| router.deliver_message(from, message));
     }

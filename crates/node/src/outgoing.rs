@@ -7,6 +7,8 @@ use mergeledger_protocol::client::{Answer, ArchiveReadState, Rejection, RequestI
 use mergeledger_protocol::peer::{PeerFrame, PeerMessage, ReplicaMessage};
 use mergeledger_types::{Lineage, NodeId, ShardId};
 
+use crate::links::Links;
+
 /// A frame ends with the message that reaches this size, so that parallel connections share a burst.
 pub(crate) const TARGET_FRAME_BYTES: usize = 192 << 10;
 
@@ -22,6 +24,7 @@ pub(crate) struct ReplyAddress {
 
 pub(crate) struct Outgoing {
     node: NodeId,
+    pub links: Links,
     /// What the node sends to itself, so that no role treats its own shards specially.
     local_messages: Vec<PeerMessage>,
     peer_messages: FrameBuilder<NodeId, PeerMessage>,
@@ -32,6 +35,7 @@ impl Outgoing {
     pub fn new(node: NodeId) -> Self {
         Self {
             node,
+            links: Links::default(),
             local_messages: Vec::new(),
             peer_messages: FrameBuilder::default(),
             responses: FrameBuilder::default(),
@@ -42,7 +46,9 @@ impl Outgoing {
         if peer == self.node {
             self.local_messages.push(message);
         } else {
-            self.peer_messages.push_item(peer, estimate_message_bytes(&message), message);
+            let byte_count = estimate_message_bytes(&message);
+            self.links.record_message(peer, byte_count, message.is_transfer());
+            self.peer_messages.push_item(peer, byte_count, message);
         }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! One job takes every ready shard through a round, which makes one frame per peer per round.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use mergeledger_protocol::flow::{LagState, NodeProgress};
 use mergeledger_sequencer::FeedUpdate;
@@ -28,6 +28,8 @@ pub(crate) struct ReplicaSet {
     recovered_logs: BTreeMap<ShardId, ShardLog>,
     /// Where the next job of each lane with a budget starts, so that each shard gets its turn.
     next_shards: BTreeMap<Lane, ShardId>,
+    /// The shards whose batches wait for the links, in the order of their turns.
+    waiting_shards: Vec<ShardId>,
     next_background_search_time: MonotonicTime,
     scrub: Scrub,
 }
@@ -38,6 +40,7 @@ impl ReplicaSet {
             replicas: BTreeMap::new(),
             recovered_logs,
             next_shards: BTreeMap::new(),
+            waiting_shards: Vec::new(),
             next_background_search_time: MonotonicTime::default(),
             scrub,
         }
@@ -125,6 +128,26 @@ impl ReplicaSet {
         self.replicas.get(&shard).is_some_and(|replica| replica.is_block_in_window(block, context))
     }
 
+    pub fn append_batches(&mut self, context: &mut Context) {
+        let waiting_shards = BTreeSet::from_iter(self.waiting_shards.iter().copied());
+        self.waiting_shards.extend(self.replicas.keys().filter(|it| !waiting_shards.contains(it)));
+        self.append_waiting_batches(context);
+    }
+
+    /// A shard that has appended a part of its batches goes to the end of the queue.
+    pub fn append_waiting_batches(&mut self, context: &mut Context) {
+        let mut served_shards = Vec::new();
+        self.waiting_shards.retain(|shard| {
+            let Some(replica) = self.replicas.get_mut(shard) else { return false };
+            let part_count = replica.get_intake().count_queued_parts();
+            let is_waiting = replica.append_batches(context);
+            let is_served = replica.get_intake().count_queued_parts() < part_count;
+            served_shards.extend((is_waiting && is_served).then_some(*shard));
+            is_waiting && !is_served
+        });
+        self.waiting_shards.extend(served_shards);
+    }
+
     pub fn request_missing_data(&mut self, context: &mut Context) {
         let byte_limit = self.get_catch_up_share(context);
         // A replica that copies a block produces no messages for it. If the others went on executing,
@@ -181,7 +204,12 @@ impl ReplicaSet {
             }),
             Lane::ArchiveRead => self.create_archive_read_tasks(context),
             Lane::Transfer => {
-                replicas.filter_map(|replica| replica.create_transfer_task(context)).collect()
+                // The links may not take all answers, so the oldest requests come first.
+                let find_request_time = |it: &&mut Replica| it.find_transfer_request_time();
+                let mut replicas =
+                    Vec::from_iter(replicas.filter(|it| find_request_time(it).is_some()));
+                replicas.sort_by_key(find_request_time);
+                replicas.into_iter().filter_map(|it| it.create_transfer_task(context)).collect()
             }
             Lane::Recovery => replicas
                 .filter_map(|replica| {

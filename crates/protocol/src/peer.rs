@@ -41,6 +41,35 @@ pub enum PeerMessage {
     },
 }
 
+impl PeerFrame {
+    /// Moves the messages that must not wait behind a link's backlog into a frame of their own.
+    pub fn take_control_frame(&mut self) -> Self {
+        let messages = self.messages.extract_if(.., |message| message.is_control()).collect();
+        Self { lineage: self.lineage, messages }
+    }
+}
+
+impl PeerMessage {
+    /// Returns whether the message answers a request of a replica that catches up.
+    pub fn is_transfer(&self) -> bool {
+        use ReplicaMessage::{Blocks, SnapshotChunk};
+        matches!(self, Self::Replica { message: Blocks(_) | SnapshotChunk(_), .. })
+    }
+
+    /// Returns whether the message's size is independent of the number of payments.
+    fn is_control(&self) -> bool {
+        use ReplicaMessage::{Blocks, Decisions, Effects, Entries, SnapshotChunk};
+        match self {
+            Self::Sequencer(_) | Self::Subscribe(_) => true,
+            Self::Exchange(_) | Self::Relay { .. } | Self::Hub { .. } => false,
+            Self::Replica { message, .. } => !matches!(
+                message,
+                Entries(_) | Blocks(_) | SnapshotChunk(_) | Effects(_) | Decisions(_)
+            ),
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HubStage {
     /// From a source to its hub, for all hubs of the row.

@@ -73,6 +73,7 @@ impl Driver {
                 _ = receiver.recv_many(&mut inputs, usize::MAX) => {}
                 () = &mut timer => {}
             }
+            self.node.handle_link_backlogs(self.read_clock(), |peer| self.peers.find_backlog(peer));
             inputs.drain(..).for_each(|input| self.handle_input(input));
         }
         self.wait_for_jobs(receiver).await;

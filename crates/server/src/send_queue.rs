@@ -1,9 +1,10 @@
 //! The frames that wait for one connection. Pushing never blocks, and the writer's task encodes.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 
+use mergeledger_node::LinkBacklog;
 use mergeledger_protocol::encode_into;
 use mergeledger_transport::{FrameWriter, TransportError};
 use serde::Serialize;
@@ -26,8 +27,18 @@ pub(crate) struct SendQueue<F> {
 }
 
 struct QueueState<F> {
+    /// Written before `frames`.
+    priority_frames: VecDeque<QueuedFrame<F>>,
     frames: VecDeque<QueuedFrame<F>>,
+    /// Of both queues.
     total_bytes: usize,
+    running_writes: Vec<Weak<RunningWrite>>,
+}
+
+/// Frames that have left the queue, until their write ends or is cancelled.
+struct RunningWrite {
+    byte_count: usize,
+    oldest_push_time: Instant,
 }
 
 struct QueuedFrame<F> {
@@ -43,7 +54,8 @@ impl<F: Serialize> SendQueue<F> {
     }
 
     pub fn with_write_batch(max_bytes: usize, write_batch_bytes: usize) -> Arc<Self> {
-        let state = Mutex::new(QueueState { frames: VecDeque::new(), total_bytes: 0 });
+        let (priority_frames, frames, total_bytes, running_writes) = Default::default();
+        let state = Mutex::new(QueueState { priority_frames, frames, total_bytes, running_writes });
         Arc::new(Self { state, frame_pushed: Notify::new(), max_bytes, write_batch_bytes })
     }
 
@@ -53,13 +65,14 @@ impl<F: Serialize> SendQueue<F> {
         frame: F,
         charge_buffer: impl FnOnce(usize) -> Option<BufferCharge>,
     ) -> Result<(), QueueFull> {
-        self.push_measured_frame(measure_frame(&frame), frame, charge_buffer)
+        self.push_measured_frame(measure_frame(&frame), frame, false, charge_buffer)
     }
 
     pub fn push_measured_frame(
         &self,
         encoded_bytes: usize,
         frame: F,
+        has_priority: bool,
         charge_buffer: impl FnOnce(usize) -> Option<BufferCharge>,
     ) -> Result<(), QueueFull> {
         let mut state = self.lock_state();
@@ -68,52 +81,76 @@ impl<F: Serialize> SendQueue<F> {
         }
         state.total_bytes += encoded_bytes;
         let charge = charge_buffer(encoded_bytes);
-        state.frames.push_back(QueuedFrame {
-            frame,
-            encoded_bytes,
-            push_time: Instant::now(),
-            charge,
-        });
+        let frames = if has_priority { &mut state.priority_frames } else { &mut state.frames };
+        frames.push_back(QueuedFrame { frame, encoded_bytes, push_time: Instant::now(), charge });
         drop(state);
         self.frame_pushed.notify_one();
         Ok(())
     }
 
+    /// Running writes do not count.
+    pub fn is_empty(&self) -> bool {
+        let state = self.lock_state();
+        state.priority_frames.is_empty() && state.frames.is_empty()
+    }
+
+    /// Includes the running writes.
+    pub fn find_backlog(&self) -> Option<LinkBacklog> {
+        let state = self.lock_state();
+        let writes = state.running_writes.iter().filter_map(Weak::upgrade);
+        let first_frames = state.priority_frames.front().into_iter().chain(state.frames.front());
+        let push_times = first_frames.map(|queued| queued.push_time);
+        let push_time = push_times.chain(writes.clone().map(|it| it.oldest_push_time)).min()?;
+        let byte_count = state.total_bytes + writes.map(|it| it.byte_count).sum::<usize>();
+        Some(LinkBacklog { byte_count, delay: push_time.elapsed() })
+    }
+
     pub async fn wait_until_non_empty(&self) {
-        while self.lock_state().frames.is_empty() {
+        while self.is_empty() {
             self.frame_pushed.notified().await;
         }
     }
 
     pub fn discard_old_frames(&self, max_age: Duration) {
         let mut state = self.lock_state();
-        while state.frames.front().is_some_and(|queued| queued.push_time.elapsed() > max_age) {
-            state.pop_frame();
-        }
+        while state.pop_frame_if(|queued| queued.push_time.elapsed() > max_age).is_some() {}
     }
 
     /// Writes frames as they are pushed, until the connection fails.
     pub async fn write_frames(&self, writer: &mut FrameWriter) -> TransportError {
         loop {
             self.wait_until_non_empty().await;
-            let (payloads, _charges) = self.encode_batch();
+            let (payloads, _charges, _write) = self.encode_batch();
             if let Err(error) = writer.write_frames(&payloads).await {
                 return error;
             }
         }
     }
 
-    fn encode_batch(&self) -> (Vec<Vec<u8>>, Vec<BufferCharge>) {
-        let (mut payloads, mut charges, mut batch_bytes) = (Vec::new(), Vec::new(), 0);
-        while batch_bytes < self.write_batch_bytes {
-            let Some(queued) = self.lock_state().pop_frame() else { break };
+    fn encode_batch(&self) -> (Vec<Vec<u8>>, Vec<BufferCharge>, Arc<RunningWrite>) {
+        let (frames, write) = self.take_batch();
+        let (mut payloads, mut charges) = (Vec::new(), Vec::new());
+        for queued in frames {
             let mut payload = Vec::with_capacity(queued.encoded_bytes);
             encode_into(&queued.frame, &mut payload);
-            batch_bytes += payload.len();
             payloads.push(payload);
             charges.extend(queued.charge);
         }
-        (payloads, charges)
+        (payloads, charges, write)
+    }
+
+    fn take_batch(&self) -> (Vec<QueuedFrame<F>>, Arc<RunningWrite>) {
+        let (mut state, mut frames) = (self.lock_state(), Vec::new());
+        let mut write = RunningWrite { byte_count: 0, oldest_push_time: Instant::now() };
+        while let Some(queued) = state.pop_frame_if(|_| write.byte_count < self.write_batch_bytes) {
+            write.byte_count += queued.encoded_bytes;
+            write.oldest_push_time = write.oldest_push_time.min(queued.push_time);
+            frames.push(queued);
+        }
+        let write = Arc::new(write);
+        state.running_writes.retain(|write| write.strong_count() > 0);
+        state.running_writes.push(Arc::downgrade(&write));
+        (frames, write)
     }
 
     fn lock_state(&self) -> MutexGuard<'_, QueueState<F>> {
@@ -126,8 +163,14 @@ pub(crate) fn measure_frame(frame: &impl Serialize) -> usize {
 }
 
 impl<F> QueueState<F> {
-    fn pop_frame(&mut self) -> Option<QueuedFrame<F>> {
-        self.frames.pop_front().inspect(|queued| self.total_bytes -= queued.encoded_bytes)
+    fn pop_frame_if(
+        &mut self,
+        condition: impl Fn(&mut QueuedFrame<F>) -> bool,
+    ) -> Option<QueuedFrame<F>> {
+        let frame = self.priority_frames.pop_front_if(&condition);
+        frame
+            .or_else(|| self.frames.pop_front_if(&condition))
+            .inspect(|queued| self.total_bytes -= queued.encoded_bytes)
     }
 }
 
@@ -145,6 +188,31 @@ pub(crate) mod tests {
             lineage: None,
             messages: message_bytes.iter().enumerate().map(create_message).collect(),
         }
+    }
+
+    #[test]
+    fn priority_frame_is_written_first() {
+        let queue = SendQueue::with_write_batch(1000, 1);
+        for (length, has_priority) in [(100, false), (1, true)] {
+            let frame = create_frame(&[length]);
+            queue.push_measured_frame(length, frame, has_priority, |_| None).unwrap();
+        }
+        for length in [1, 100] {
+            let expected = mergeledger_protocol::encode(&create_frame(&[length]));
+            assert_eq!(queue.encode_batch().0, [expected]);
+        }
+    }
+
+    #[test]
+    fn backlog_includes_a_frame_until_its_write_ends() {
+        let (queue, frame) = (SendQueue::new(1000), create_frame(&[100]));
+        let find_byte_count = || queue.find_backlog().map(|backlog| backlog.byte_count);
+        queue.push_frame(frame.clone(), |_| None).unwrap();
+        assert_eq!(find_byte_count(), Some(measure_frame(&frame)));
+        let batch = queue.encode_batch();
+        assert_eq!(find_byte_count(), Some(measure_frame(&frame)));
+        drop(batch);
+        assert_eq!(find_byte_count(), None);
     }
 
     #[test]

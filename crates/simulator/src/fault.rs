@@ -13,6 +13,8 @@ pub enum Action {
     /// Drops the frames from each first node to each second one.
     BlockLinks(Vec<(NodeId, NodeId)>),
     UnblockLinks(Vec<(NodeId, NodeId)>),
+    /// In bytes per second, for each direction of each link between nodes. `None` is unlimited.
+    SetBandwidth(Option<u64>),
     Node(NodeId, NodeAction),
     /// Does nothing without an archive.
     Archive(ArchiveAction),

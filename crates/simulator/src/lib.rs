@@ -7,6 +7,7 @@
 
 mod archive;
 mod audit;
+mod bandwidth;
 mod client;
 mod cluster;
 mod connections;

@@ -329,6 +329,8 @@ impl Machine {
         let now = MonotonicTime(environment.get_time() - process.start_time);
         let had_inputs = !process.inputs.is_empty();
         process.poll_time = None;
+        let (queues, time) = (&environment.network.queues, environment.get_time());
+        process.node.handle_link_backlogs(now, |peer| queues.find_backlog(time, (self.id, peer)));
         for input in process.inputs.drain(..) {
             deliver_input(&mut process.node, now, input, self.is_diverged, self.fork_block);
         }

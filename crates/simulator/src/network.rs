@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use mergeledger_types::NodeId;
 
+use crate::bandwidth::LinkQueues;
 use crate::random::Random;
 
 /// Random faults that apply to every frame. The default has none.
@@ -35,13 +36,15 @@ pub(crate) struct Network {
     random: Random,
     max_latency: Duration,
     pub faults: FrameFaults,
+    pub queues: LinkQueues,
     /// Pairs of sender and receiver.
     blocked_links: BTreeSet<(NodeId, NodeId)>,
 }
 
 impl Network {
     pub fn new(random: Random, max_latency: Duration) -> Self {
-        Self { random, max_latency, faults: FrameFaults::default(), blocked_links: BTreeSet::new() }
+        let (faults, queues, blocked_links) = Default::default();
+        Self { random, max_latency, faults, queues, blocked_links }
     }
 
     pub fn block_link(&mut self, from: NodeId, to: NodeId) {

@@ -17,8 +17,9 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// rustls passes at most 64 records of 16 KiB to one `writev`. Its default limit is 64 KiB.
 const WRITE_BUFFER_BYTES: usize = 1 << 20;
-/// A write waits while the kernel holds more, so the next frame takes a connection that is free.
-const MAX_UNSENT_BULK_BYTES: u32 = 64 << 10;
+/// A write waits while the kernel holds more, so the next frame takes a connection that is free,
+/// and a backlog stays in the send queue, where the node measures it.
+const MAX_UNSENT_PEER_BYTES: u32 = 64 << 10;
 
 /// Which protocol a connection carries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -134,8 +135,8 @@ impl Endpoint {
         }
         enable_failure_detection(&socket.socket, purpose)?;
         #[cfg(target_os = "linux")]
-        if purpose == Purpose::Bulk {
-            socket2::SockRef::from(&socket.socket).set_tcp_notsent_lowat(MAX_UNSENT_BULK_BYTES)?;
+        if purpose != Purpose::Client {
+            socket2::SockRef::from(&socket.socket).set_tcp_notsent_lowat(MAX_UNSENT_PEER_BYTES)?;
         }
         // Requests have a bounded size. A stored block, which nodes send, has none.
         let reads_requests = purpose == Purpose::Client && matches!(stream, TlsStream::Server(_));

@@ -98,15 +98,21 @@ impl Layout {
 
     /// Returns whether this node pushes every round of `source` to `node` in one hop.
     pub fn is_pushed_directly(&self, source: ShardId, node: NodeId) -> bool {
-        self.iter_rows().any(|row| {
-            row.grid.is_none()
-                && row.targets.get(&node).is_some_and(|shards| !shards.is_empty())
-                && row.sent_shards.values().any(|shards| shards.contains(&source))
-        })
+        self.iter_rows().any(|row| row.grid.is_none() && row.is_pushed(source, node))
+    }
+
+    /// Returns whether this node pushes the rounds of `source` to `node`, directly or through a relay.
+    pub fn is_pushed(&self, source: ShardId, node: NodeId) -> bool {
+        self.iter_rows().any(|row| row.is_pushed(source, node))
     }
 }
 
 impl RowLayout {
+    fn is_pushed(&self, source: ShardId, node: NodeId) -> bool {
+        self.targets.get(&node).is_some_and(|shards| !shards.is_empty())
+            && self.sent_shards.values().any(|shards| shards.contains(&source))
+    }
+
     fn new(row: u8, context: &Context) -> Self {
         let (config, routes) = (&context.feed.config, &context.feed.routes);
         let (mut targets, mut sent_shards) =

@@ -124,7 +124,7 @@ impl Exchange {
         subscription: Subscription,
         context: &mut Context,
     ) {
-        self.publisher.handle_subscription(from, subscription, context);
+        self.publisher.handle_subscription(from, subscription, &self.layouts, context);
     }
 
     /// Returns the messages of `round` for `shard`, once all have arrived.

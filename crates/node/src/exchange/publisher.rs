@@ -5,17 +5,19 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use mergeledger_executor::Outbox;
 use mergeledger_protocol::peer::{PeerMessage, RoundId, Subscription};
-use mergeledger_types::{BlockNumber, NodeId, ShardId};
+use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
 
 use super::bundle::pack_bundles;
 use super::get_first_round;
-use super::layout::{Layout, RowLayout};
+use super::layout::{Layout, Layouts, RowLayout};
 use crate::context::Context;
 
 #[derive(Default)]
 pub(super) struct Publisher {
     subscribers: BTreeMap<NodeId, Subscriber>,
     retained: BTreeMap<RoundId, Vec<(ShardId, Outbox)>>,
+    /// When the newest outboxes of each retained round were sent.
+    publish_times: BTreeMap<RoundId, MonotonicTime>,
 }
 
 #[derive(Default)]
@@ -23,6 +25,8 @@ struct Subscriber {
     /// The last subscribed block of each source.
     last_blocks: BTreeMap<ShardId, BlockNumber>,
     destinations: BTreeSet<ShardId>,
+    /// When retained rounds of each source were last sent.
+    answer_times: BTreeMap<ShardId, MonotonicTime>,
 }
 
 impl Publisher {
@@ -53,12 +57,15 @@ impl Publisher {
         let retained = self.retained.entry(round).or_default();
         retained.retain(|(source, _)| outboxes.iter().all(|(new_source, _)| new_source != source));
         retained.extend(outboxes);
+        self.publish_times.insert(round, context.now);
     }
 
+    /// Omits the messages that are still queued for `from`, which repeats its subscription if needed.
     pub fn handle_subscription(
         &mut self,
         from: NodeId,
         subscription: Subscription,
+        layouts: &Layouts,
         context: &mut Context,
     ) {
         let Subscription { first_round, last_block, sources, destinations } = subscription;
@@ -70,12 +77,23 @@ impl Publisher {
         let destinations: Vec<_> = collect_shards(destinations).into_iter().collect();
         let rounds =
             self.retained.range(first_round..).take_while(|(round, _)| round.block <= last_block);
+        let subscriber = self.subscribers.entry(from).or_default();
+        let mut answered_sources = BTreeSet::new();
         for (&round, outboxes) in rounds {
-            let requested: Vec<_> =
-                outboxes.iter().filter(|(source, _)| sources.contains(source)).collect();
+            let is_queued = |&time: &MonotonicTime| context.outgoing.links.is_queued(from, time);
+            let has_queued_copy = |source: &ShardId| {
+                let was_pushed = layouts.get_layout(round.block).is_pushed(*source, from)
+                    || subscriber.last_blocks.get(source).is_some_and(|&last| round.block <= last);
+                was_pushed && self.publish_times.get(&round).is_some_and(is_queued)
+                    || subscriber.answer_times.get(source).is_some_and(is_queued)
+            };
+            let requested: Vec<_> = (outboxes.iter())
+                .filter(|(source, _)| sources.contains(source) && !has_queued_copy(source))
+                .collect();
+            answered_sources.extend(requested.iter().map(|(source, _)| *source));
             send_subscribed_bundles(round, &requested, from, &destinations, context);
         }
-        let subscriber = self.subscribers.entry(from).or_default();
+        subscriber.answer_times.extend(answered_sources.into_iter().map(|it| (it, context.now)));
         subscriber.destinations.extend(destinations);
         for source in sources {
             let subscribed_block = subscriber.last_blocks.entry(source).or_default();
@@ -85,6 +103,7 @@ impl Publisher {
 
     pub fn discard_blocks_before(&mut self, block: BlockNumber) {
         self.retained = self.retained.split_off(&get_first_round(block));
+        self.publish_times = self.publish_times.split_off(&get_first_round(block));
         self.subscribers.retain(|_, subscriber| {
             subscriber.last_blocks.retain(|_, last_block| *last_block >= block);
             !subscriber.last_blocks.is_empty()

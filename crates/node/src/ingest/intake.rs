@@ -65,6 +65,10 @@ impl Intake {
         !self.queued.is_empty()
     }
 
+    pub fn count_queued_parts(&self) -> usize {
+        self.queued.len()
+    }
+
     pub fn is_checking_in_memory(&self) -> bool {
         self.is_check_due || self.checking_cost.is_some()
     }
@@ -226,9 +230,24 @@ impl Intake {
         context.outgoing.send_rejections(addresses, &Rejection::Unavailable);
     }
 
-    /// Returns the parts that were checked through `oldest_block` or a later block.
-    pub fn take_checked_parts(&mut self, oldest_block: BlockNumber) -> Vec<BatchPart> {
-        self.queued.extract_if(.., |part| part.checked_block >= Some(oldest_block)).collect()
+    pub fn has_checked_parts(&self, oldest_block: BlockNumber) -> bool {
+        self.queued.iter().any(|part| part.checked_block >= Some(oldest_block))
+    }
+
+    /// Returns the parts that were checked through `oldest_block` or a later block, up to the one
+    /// that reaches `byte_limit`.
+    pub fn take_checked_parts(
+        &mut self,
+        oldest_block: BlockNumber,
+        byte_limit: usize,
+    ) -> Vec<BatchPart> {
+        let mut byte_count = 0;
+        let is_taken = |part: &mut BatchPart| {
+            let is_taken = byte_count < byte_limit && part.checked_block >= Some(oldest_block);
+            byte_count += if is_taken { part.bytes.len() } else { 0 };
+            is_taken
+        };
+        self.queued.extract_if(.., is_taken).collect()
     }
 
     /// Returns all parts but those of a running check.

@@ -31,9 +31,14 @@ struct UncertifiedEntry {
     entry: StreamEntry,
     hash: u64,
     acknowledgers: Vec<NodeId>,
+    /// The siblings whose links were too congested to take the entry.
+    omitted_siblings: Vec<NodeId>,
     /// The last cut when the entry was appended.
     append_block: BlockNumber,
+    /// The start of the retransmit timeout.
     send_time: MonotonicTime,
+    /// When the newest copy was sent.
+    queue_time: MonotonicTime,
     send_count: u32,
 }
 
@@ -100,11 +105,13 @@ impl StreamWriter {
             entry,
             hash,
             acknowledgers: Vec::new(),
+            omitted_siblings: Vec::new(),
             append_block: context.feed.last_block,
             send_time: context.now,
-            send_count: 0,
+            send_count: 1,
+            queue_time: context.now,
         };
-        uncertified.send_to_siblings(context);
+        uncertified.send_to_siblings(|_| true, context);
         self.uncertified.push_back(uncertified);
         id
     }
@@ -151,21 +158,54 @@ impl StreamWriter {
         let has_majority = |entry: &UncertifiedEntry| entry.acknowledgers.len() >= quorum_size;
         let entry_count = self.uncertified.iter().rposition(has_majority).unwrap_or(1);
         for entry in self.uncertified.iter_mut().take(entry_count) {
+            if entry.is_queued(context) {
+                entry.send_time = context.now;
+            }
             let timeout = context.limits.retransmit_timeout * entry.send_count.min(8);
             if !has_majority(entry) && context.has_elapsed(entry.send_time, timeout) {
-                entry.send_to_siblings(context);
+                (entry.send_time, entry.send_count) = (context.now, entry.send_count + 1);
+                entry.send_to_siblings(|_| true, context);
             }
         }
+        for entry in self.uncertified.iter_mut().filter(|entry| !has_majority(entry)) {
+            let has_capacity = |it: &mut NodeId| context.outgoing.links.get_free_bytes(*it) > 0;
+            let siblings = Vec::from_iter(entry.omitted_siblings.extract_if(.., has_capacity));
+            entry.send_to_siblings(|sibling| siblings.contains(sibling), context);
+        }
+    }
+
+    /// Returns how many bytes of new entries the links to a majority can take.
+    pub fn get_free_bytes(&self, context: &Context) -> usize {
+        let config = &context.feed.config;
+        let get_free_bytes = |&replica: &NodeId| match replica == context.node {
+            true => usize::MAX,
+            false => context.outgoing.links.get_free_bytes(replica),
+        };
+        let replicas = &config.get_placement(self.stream.shard).replicas;
+        let mut byte_counts = Vec::from_iter(replicas.iter().map(get_free_bytes));
+        *byte_counts.select_nth_unstable(replicas.len() - config.get_quorum_size()).1
     }
 }
 
 impl UncertifiedEntry {
-    fn send_to_siblings(&mut self, context: &mut Context) {
-        self.send_time = context.now;
-        self.send_count += 1;
+    /// A congested link does not count, because its peer may be down.
+    fn is_queued(&self, context: &Context) -> bool {
+        let links = &context.outgoing.links;
+        let replicas = &context.feed.config.get_placement(self.entry.id.stream.shard).replicas;
+        replicas.iter().any(|&it| links.is_queued(it, self.queue_time) && !links.is_congested(it))
+    }
+
+    fn send_to_siblings(&mut self, is_selected: impl Fn(&NodeId) -> bool, context: &mut Context) {
         let shard = self.entry.id.stream.shard;
-        for holder in context.feed.config.get_placement(shard).iter_holders() {
-            if holder != context.node && !self.acknowledgers.contains(&holder) {
+        for holder in context.feed.config.get_placement(shard).iter_holders().filter(is_selected) {
+            if holder == context.node || self.acknowledgers.contains(&holder) {
+                continue;
+            }
+            self.omitted_siblings.retain(|&sibling| sibling != holder);
+            if context.outgoing.links.is_congested(holder) {
+                self.omitted_siblings.push(holder);
+            } else {
+                self.queue_time = context.now;
                 let message = ReplicaMessage::Entries(vec![self.entry.clone()]);
                 context.outgoing.send_to_sibling(holder, shard, message);
             }

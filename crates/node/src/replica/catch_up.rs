@@ -25,6 +25,8 @@ use crate::planted_bugs::{PlantedBug, is_planted};
 /// A replica that keeps trailing the watermark by more copies effects. Within the execution slack it
 /// could keep pace forever, without coming close enough to finish a move or replace a sibling.
 const MAX_STEADY_LAG_BLOCK_COUNT: u64 = 2;
+/// A sibling that answers only the requests of other shards is asked again this many times.
+const MAX_REPEAT_COUNT: usize = 8;
 
 pub(super) struct CatchUp {
     shard: ShardId,
@@ -55,6 +57,8 @@ struct BlockProgress {
     entry_request_time: Option<MonotonicTime>,
     entry_request_count: usize,
     block_request_time: Option<MonotonicTime>,
+    /// How often the last request may still be repeated to the same sibling.
+    remaining_repeat_count: usize,
     failed_request_count: usize,
     has_slow_answer: bool,
     /// A sibling whose checkpoint covers the block.
@@ -198,6 +202,7 @@ impl CatchUp {
     /// Leaves a pause in case no sibling has the block yet.
     fn shorten_timeout(&mut self, context: &Context) {
         let waited_time = context.limits.fetch_timeout * 15 / 16;
+        self.progress.remaining_repeat_count = 0;
         self.progress.block_request_time =
             Some(MonotonicTime(context.now.0.saturating_sub(waited_time)));
     }
@@ -348,11 +353,20 @@ impl CatchUp {
         if let Some(request_time) = progress.block_request_time {
             // This replica may be needed for a majority, so a dead sibling must cost it little.
             let timeout = context.limits.fetch_timeout;
-            let is_silent = context.is_peer_silent(
-                siblings[self.sibling_index.checked_rem(siblings.len())?],
-                timeout / 2,
-            );
+            let sibling = siblings[self.sibling_index.checked_rem(siblings.len())?];
+            let is_silent = context.is_peer_silent(sibling, timeout / 2);
             if !context.has_elapsed(request_time, if is_silent { timeout / 4 } else { timeout }) {
+                return None;
+            }
+            // A repeat replaces a request that waits there. Another sibling would send a second copy.
+            if progress.remaining_repeat_count > 0
+                && !is_silent
+                && context.is_peer_transferring(sibling)
+            {
+                progress.remaining_repeat_count -= 1;
+                progress.block_request_time = Some(context.now);
+                let blocks = progress.block..=context.feed.watermark;
+                self.send_block_request(sibling, blocks, log, byte_limit, context);
                 return None;
             }
             progress.failed_request_count += 1;
@@ -362,6 +376,7 @@ impl CatchUp {
             return progress.snapshot_source.take();
         }
         progress.block_request_time = Some(context.now);
+        progress.remaining_repeat_count = MAX_REPEAT_COUNT;
         let (sibling, block) =
             (siblings[self.sibling_index.checked_rem(siblings.len())?], progress.block);
         self.send_block_request(sibling, block..=context.feed.watermark, log, byte_limit, context);

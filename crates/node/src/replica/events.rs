@@ -157,6 +157,7 @@ impl Replica {
                 send_answers(answers, context)?
             }
             (ReplicaEvent::Served(messages, result), _) => {
+                self.sibling_requests.record_answers(&messages, context.now);
                 send_to_siblings(self.id, messages, context);
                 result?;
             }

@@ -30,6 +30,9 @@ impl Followers {
     ) -> bool {
         self.0.retain(|_, (last_block, _)| *last_block >= completed.block);
         for (&follower, _) in self.0.iter().filter(|(_, (_, source))| *source == context.node) {
+            if context.outgoing.links.is_congested(follower) {
+                continue;
+            }
             let block = CopiedBlock {
                 block: completed.block,
                 ranges: completed.layout.ranges.clone(),

@@ -10,6 +10,9 @@ use crate::context::Context;
 impl Replica {
     pub fn handle_message(&mut self, from: NodeId, message: ReplicaMessage, context: &mut Context) {
         self.reject_batches_if_suspended(context);
+        if !self.sibling_requests.admit_message(from, &message, context) {
+            return;
+        }
         let can_log_entries = self.can_log_entries(context);
         match (message, &mut self.phase) {
             (_, Phase::Releasing(_) | Phase::Removing | Phase::Removed) => {}

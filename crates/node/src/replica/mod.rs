@@ -195,7 +195,8 @@ impl Replica {
         self.streams.intake.request_check(self.get_finished_block());
     }
 
-    pub fn append_batches(&mut self, context: &mut Context) {
+    /// Returns whether batches wait for the links.
+    pub fn append_batches(&mut self, context: &mut Context) -> bool {
         if !self.membership.is_active()
             || context.log.is_blocked()
             || !self.can_check_ids(context)
@@ -203,7 +204,10 @@ impl Replica {
         {
             self.streams.reject_all(context);
         }
-        self.streams.append_batches(self.get_finished_block(), &mut self.log, context);
+        self.streams.append_batches(self.get_finished_block(), &mut self.log, context)
+    }
+
+    pub fn send_ping_and_digest(&mut self, context: &mut Context) {
         if self.membership.is_active() {
             let is_suspected = self.service.was_recently_late(context)
                 || self.get_finished_block() < context.feed.watermark;

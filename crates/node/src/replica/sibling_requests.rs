@@ -9,7 +9,7 @@ use std::mem;
 use bytes::Bytes;
 use mergeledger_protocol::peer::{BlockRequest, CopiedBlock, EntryId, ReplicaMessage, StreamEntry};
 use mergeledger_storage::{LogReader, ShardStore, StorageError};
-use mergeledger_types::{BlockNumber, NodeId};
+use mergeledger_types::{BlockNumber, MonotonicTime, NodeId};
 
 use super::shard::ShardError;
 use super::{ReplicaEvent, Work};
@@ -27,9 +27,53 @@ pub(super) struct SiblingRequests {
     /// By sibling, and by whether they start above the watermark.
     blocks: BTreeMap<(NodeId, bool), Vec<BlockSource>>,
     snapshot_chunks: BTreeMap<NodeId, (ShardStore, Bytes)>,
+    /// Since then, `blocks` or `snapshot_chunks` may have had a request.
+    pub transfer_request_time: Option<MonotonicTime>,
+    last_requests: BTreeMap<NodeId, LastRequests>,
+}
+
+/// What one sibling's last request of each kind started with.
+#[derive(Default)]
+struct LastRequests {
+    entry_id: Option<EntryId>,
+    block: Option<BlockNumber>,
+    snapshot_request: Option<Bytes>,
+    answer_time: Option<MonotonicTime>,
 }
 
 impl SiblingRequests {
+    /// Returns false if `message` repeats a request whose answer is still queued.
+    pub fn admit_message(
+        &mut self,
+        from: NodeId,
+        message: &ReplicaMessage,
+        context: &Context,
+    ) -> bool {
+        let last = self.last_requests.entry(from).or_default();
+        let is_repeated = match message {
+            ReplicaMessage::FetchEntries(ids) => {
+                mem::replace(&mut last.entry_id, ids.first().copied()) == last.entry_id
+            }
+            ReplicaMessage::FetchBlocks(request) => {
+                self.transfer_request_time.get_or_insert(context.now);
+                last.block.replace(request.first_block) == last.block
+            }
+            ReplicaMessage::FetchSnapshot(request) => {
+                self.transfer_request_time.get_or_insert(context.now);
+                last.snapshot_request.replace(request.clone()) == last.snapshot_request
+            }
+            _ => false,
+        };
+        let is_queued = |time| context.outgoing.links.is_queued(from, time);
+        !(is_repeated && last.answer_time.is_some_and(is_queued))
+    }
+
+    pub fn record_answers(&mut self, messages: &[(NodeId, ReplicaMessage)], now: MonotonicTime) {
+        for &(sibling, _) in messages {
+            self.last_requests.entry(sibling).or_default().answer_time = Some(now);
+        }
+    }
+
     pub fn queue_entry_request(&mut self, from: NodeId, ids: &[EntryId], log: &ShardLog) {
         let mut byte_count = 0;
         let sources = ids.iter().filter_map(|&id| log.find_entry(id)).take_while(|source| {
@@ -71,11 +115,21 @@ impl SiblingRequests {
         Self { entries: mem::take(&mut self.entries), ..Self::default() }.into_work(context)
     }
 
-    /// These answers are large, and must yield the CPU to this node's own blocks.
-    pub fn create_transfer_work(&mut self, context: &Context) -> Option<Work> {
-        let mut requests = Self { blocks: mem::take(&mut self.blocks), ..Self::default() };
+    /// These answers are large, and must yield the CPU and the links to this node's own blocks.
+    pub fn create_transfer_work(&mut self, context: &mut Context) -> Option<Work> {
+        let links = &mut context.outgoing.links;
+        let blocks = self.blocks.extract_if(.., |&(sibling, _), sources| {
+            links.reserve_transfer(sibling, sources.iter().map(BlockSource::get_byte_count).sum())
+        });
+        let mut requests = Self { blocks: blocks.collect(), ..Self::default() };
         if context.snapshot_throttle.is_open() {
-            requests.snapshot_chunks = mem::take(&mut self.snapshot_chunks);
+            let chunk_bytes = context.limits.history.snapshot_chunk_bytes;
+            requests.snapshot_chunks = (self.snapshot_chunks)
+                .extract_if(.., |&sibling, _| links.reserve_transfer(sibling, chunk_bytes))
+                .collect();
+        }
+        if self.blocks.is_empty() && self.snapshot_chunks.is_empty() {
+            self.transfer_request_time = None;
         }
         requests.into_work(context)
     }

@@ -48,21 +48,30 @@ impl Streams {
         }
     }
 
-    /// Appends the parts whose check is recent enough to last until their cut.
+    /// Appends the parts whose check is recent enough to last until their cut. Returns whether some
+    /// of them wait for the links.
     pub fn append_batches(
         &mut self,
         finished_block: BlockNumber,
         log: &mut ShardLog,
         context: &mut Context,
-    ) {
+    ) -> bool {
         self.intake.enforce_replay_lock(context);
         let margin_block_count = context.feed.config.get_id_window() / 4;
         // Behind a longer backlog, every entry would expire and be appended at its end again.
         if self.writer.count_pending_cuts(context.limits.max_cut_bytes) > margin_block_count {
-            return;
+            return false;
         }
         let oldest_block = finished_block.saturating_sub(margin_block_count);
-        let parts = self.intake.take_checked_parts(oldest_block);
+        if !self.intake.has_checked_parts(oldest_block) {
+            return false;
+        }
+        // A part that waits here is checked again, whereas an entry in a link's queue would expire.
+        let byte_limit = self.writer.get_free_bytes(context);
+        if byte_limit == 0 {
+            return true;
+        }
+        let parts = self.intake.take_checked_parts(oldest_block, byte_limit);
         #[cfg(feature = "planted-bugs")]
         let parts = Vec::from_iter(parts.into_iter().map(|mut part| {
             if is_planted(PlantedBug::SiblingDecisionsExtendCheck) {
@@ -76,6 +85,7 @@ impl Streams {
             self.unacknowledged.insert(id);
             id
         });
+        self.intake.has_checked_parts(oldest_block)
     }
 
     /// `round` follows the grant round that gave the `early` results.

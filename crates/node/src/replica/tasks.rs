@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use mergeledger_storage::ShardStore;
-use mergeledger_types::{BlockNumber, Lineage, ShardId};
+use mergeledger_types::{BlockNumber, Lineage, MonotonicTime, ShardId};
 
 use super::queries::create_query_work;
 use super::shard::Shard;
@@ -94,7 +94,11 @@ impl Replica {
         Some(self.create_task(work))
     }
 
-    pub fn create_transfer_task(&mut self, context: &Context) -> Option<ReplicaTask> {
+    pub fn find_transfer_request_time(&self) -> Option<MonotonicTime> {
+        self.sibling_requests.transfer_request_time
+    }
+
+    pub fn create_transfer_task(&mut self, context: &mut Context) -> Option<ReplicaTask> {
         let work = self.sibling_requests.create_transfer_work(context)?;
         Some(self.create_task(work))
     }

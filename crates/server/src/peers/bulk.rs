@@ -38,6 +38,11 @@ impl BulkConnections {
     /// Returns the queue for a large frame, if a connection is open. Closed ones are dialled.
     pub fn request_queue(&self) -> Option<&SendQueue<PeerFrame>> {
         self.large_frame_seen.notify_waiters();
+        self.find_queue()
+    }
+
+    /// Without an open connection, the queued frames count as lost.
+    pub fn find_queue(&self) -> Option<&SendQueue<PeerFrame>> {
         (self.open_count.load(Ordering::Relaxed) > 0).then_some(&self.frames)
     }
 

@@ -9,6 +9,7 @@ mod tests;
 use std::collections::{HashMap, VecDeque};
 use std::{sync::Arc, time::Duration};
 
+use mergeledger_node::LinkBacklog;
 use mergeledger_protocol::config::NodeRecord;
 use mergeledger_protocol::peer::PeerFrame;
 use mergeledger_transport::{Connection, Endpoint, Purpose};
@@ -51,6 +52,12 @@ struct LinkHandle {
     bulk_readers: VecDeque<AbortHandle>,
 }
 
+impl LinkHandle {
+    fn iter_queues(&self) -> impl Iterator<Item = &SendQueue<PeerFrame>> {
+        [&*self.frames].into_iter().chain(self.bulk.find_queue())
+    }
+}
+
 impl PeerLinks {
     pub fn new(
         node: NodeId,
@@ -79,12 +86,33 @@ impl PeerLinks {
         }
     }
 
-    pub fn send_frame(&mut self, peer: NodeId, frame: PeerFrame) {
+    /// Control messages overtake a backlog, so that it delays no election, cut or acknowledgement.
+    pub fn send_frame(&mut self, peer: NodeId, mut frame: PeerFrame) {
+        let link = self.get_or_create_link(peer);
+        if link.iter_queues().all(SendQueue::is_empty) {
+            return self.push_frame(peer, frame, true);
+        }
+        for (frame, has_priority) in [(frame.take_control_frame(), true), (frame, false)] {
+            if !frame.messages.is_empty() {
+                self.push_frame(peer, frame, has_priority);
+            }
+        }
+    }
+
+    pub fn find_backlog(&self, peer: NodeId) -> Option<LinkBacklog> {
+        let backlogs = self.links.get(&peer)?.iter_queues().filter_map(SendQueue::find_backlog);
+        backlogs.reduce(|left, right| LinkBacklog {
+            byte_count: left.byte_count + right.byte_count,
+            delay: left.delay.max(right.delay),
+        })
+    }
+
+    fn push_frame(&mut self, peer: NodeId, frame: PeerFrame, has_priority: bool) {
         let (link, frame_bytes) = (self.get_or_create_link(peer), measure_frame(&frame));
         let bulk_queue =
             if frame_bytes >= MIN_BULK_FRAME_BYTES { link.bulk.request_queue() } else { None };
-        let result =
-            bulk_queue.unwrap_or(&link.frames).push_measured_frame(frame_bytes, frame, |_| None);
+        let queue = bulk_queue.unwrap_or(&link.frames);
+        let result = queue.push_measured_frame(frame_bytes, frame, has_priority, |_| None);
         self.dropped_frame_count += u64::from(result.is_err());
     }
 
@@ -107,7 +135,7 @@ impl PeerLinks {
 
     fn get_or_create_link(&mut self, peer: NodeId) -> &mut LinkHandle {
         self.links.entry(peer).or_insert_with(|| {
-            let frames = SendQueue::new(MAX_QUEUE_BYTES);
+            let frames = SendQueue::with_write_batch(MAX_QUEUE_BYTES, MIN_BULK_FRAME_BYTES);
             let (accepted_connections, receiver) = mpsc::unbounded_channel();
             let dialer = Dialer {
                 peer,

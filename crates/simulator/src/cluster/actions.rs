@@ -24,6 +24,7 @@ impl Cluster {
                 self.environment.archive.iter().for_each(|archive| archive.apply_action(*action))
             }
             Action::SetFrameFaults(faults) => network.faults = *faults,
+            Action::SetBandwidth(rate) => network.queues.bytes_per_second = *rate,
             Action::BlockLinks(links) => {
                 links.iter().for_each(|&(from, to)| network.block_link(from, to))
             }

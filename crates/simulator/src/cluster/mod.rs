@@ -230,7 +230,13 @@ impl Cluster {
         if let Some((node, archive)) = machine.get_node().zip(environment.archive.as_ref()) {
             archive.observe_state(node.get_archive_state());
         }
-        for (to, mut frame) in outputs.peer_frames {
+        let now = environment.get_time();
+        let queue_frame = |(to, frame)| {
+            let frames = environment.network.queues.queue_frame(now, (from, to), frame);
+            frames.into_iter().map(move |(frame, queue_delay)| (to, frame, queue_delay))
+        };
+        let frames = Vec::from_iter(outputs.peer_frames.into_iter().flat_map(queue_frame));
+        for (to, mut frame, queue_delay) in frames {
             assert_ne!(from, to, "a node sends no frame to itself");
             self.monitor.inspect_frame(from, to, &frame, &mut environment.probes);
             if machine.is_diverged {
@@ -246,7 +252,7 @@ impl Cluster {
             };
             tracing::trace!(%to, copy_count, "{}", describe_frame(&frame));
             for bytes in std::iter::repeat_n(bytes, copy_count) {
-                let latency = environment.network.draw_latency();
+                let latency = queue_delay + environment.network.draw_latency();
                 environment.scheduler.schedule_after(latency, Event::PeerFrame { from, to, bytes });
             }
         }

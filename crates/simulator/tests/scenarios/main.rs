@@ -9,6 +9,7 @@ mod archive_loss;
 mod authority;
 mod backlog;
 mod clients;
+mod congestion;
 mod contention;
 mod divergence;
 mod duplicates;

@@ -1,0 +1,68 @@
+//! Links that are slower than the nodes' cores, under the load model.
+
+use std::time::Duration;
+
+use mergeledger_simulator::{
+    Action, CallerOptions, LoadSimulation, NORMAL_LATENCY, NodeAction, PaymentMix,
+};
+use mergeledger_types::NodeId;
+
+use crate::load::{DEFAULT_INTERVAL, create_parameters};
+
+const PAYMENT_SCALE: u64 = 4;
+/// It uses about 40% of the busiest links.
+const BASE_RATE: f64 = 200_000.0;
+
+fn create_simulation(row_size: usize, bytes_per_second: u64) -> LoadSimulation {
+    let mut parameters = create_parameters(row_size, PAYMENT_SCALE as f64, DEFAULT_INTERVAL);
+    parameters.hardware.slowdowns.fill(0.5);
+    let mut simulation = LoadSimulation::new(&parameters, 0);
+    simulation.add_caller(&CallerOptions::new(PaymentMix::Peak, BASE_RATE));
+    simulation.cluster.apply_action(Action::SetBandwidth(Some(bytes_per_second / PAYMENT_SCALE)));
+    simulation.run_step(Duration::from_secs(2));
+    check_base_rate(&mut simulation);
+    simulation
+}
+
+fn check_base_rate(simulation: &mut LoadSimulation) {
+    simulation.set_rate(BASE_RATE);
+    simulation.run_step(Duration::from_secs(1));
+    let report = simulation.run_step(Duration::from_secs(2)).callers[0];
+    assert!(report.committed_rate >= 0.9 * BASE_RATE, "at the base rate: {report}");
+    assert!(report.p99_latency <= 2 * NORMAL_LATENCY, "at the base rate: {report}");
+}
+
+/// The burst is twice what the links carry.
+fn check_burst(mut simulation: LoadSimulation) {
+    simulation.set_rate(5.0 * BASE_RATE);
+    let report = simulation.run_step(Duration::from_secs(10)).callers[0];
+    eprintln!("{report}");
+    assert!(report.committed_rate >= 1.5 * BASE_RATE, "during the burst: {report}");
+    assert!(report.max_commit_gap <= Duration::from_secs(2), "during the burst: {report}");
+    simulation.set_rate(1000.0);
+    simulation.run_step(Duration::from_secs(25));
+    check_base_rate(&mut simulation);
+}
+
+#[test]
+fn congestion_of_entries_ends_after_a_burst() {
+    check_burst(create_simulation(1, 4_000_000));
+}
+
+#[test]
+fn congestion_of_rounds_ends_after_a_burst() {
+    check_burst(create_simulation(2, 2_000_000));
+}
+
+#[test]
+fn restarted_node_catches_up_with_the_spare_bandwidth() {
+    const NODE: NodeId = NodeId(3);
+    let mut simulation = create_simulation(1, 4_000_000);
+    simulation.cluster.apply_to_node(NODE, NodeAction::Kill);
+    simulation.run_step(Duration::from_secs(10));
+    simulation.cluster.apply_to_node(NODE, NodeAction::Start);
+    let report = simulation.run_step(Duration::from_secs(40)).callers[0];
+    assert!(report.committed_rate >= 0.98 * BASE_RATE, "{report}");
+    assert!(report.max_commit_gap <= NORMAL_LATENCY, "{report}");
+    assert!(simulation.cluster.has_recovered(NODE), "{}", simulation.cluster.describe_nodes());
+}
