@@ -34,7 +34,6 @@ def check_commit_gap(cluster, start_time):
     check_promise(gap <= 3, f"no node confirmed a commit for {gap:.1f} s")
 
 
-@pytest.mark.known_bug("stress-1")
 @pytest.mark.resources(seconds=100, core_count=4, core_share=1, memory_gib=6)
 def test_restart_on_limited_links_keeps_the_commit_rate():
     configure_loopback()
@@ -54,7 +53,6 @@ def test_restart_on_limited_links_keeps_the_commit_rate():
     check_promise(final_rate >= rate / 2, f"{final_rate} of {rate} payments/s after the restart")
 
 
-@pytest.mark.known_bug("stress-2")
 @pytest.mark.resources(seconds=65, core_count=4, core_share=1, memory_gib=8)
 def test_network_overload_with_two_nodes_per_row_causes_no_collapse():
     configure_loopback()
@@ -120,7 +118,6 @@ def test_overloaded_disks_do_not_stop_commits():
         check_commit_gap(cluster, start_time)
 
 
-@pytest.mark.known_bug("stress-5")
 @pytest.mark.resources(seconds=120, core_count=4, core_share=1, memory_gib=8)
 def test_congestion_ends_after_a_burst():
     """The links carry two thirds of the burst, at 125 bits per payment."""

@@ -52,7 +52,6 @@ pub(crate) fn append_due_batches(
     let has_cold_parts = || replicas.iter_intakes().any(Intake::has_cold_parts);
     if schedule.take_due_append(context.now, has_cold_parts) {
         replicas.append_batches(context);
-        replicas.iter_mut().for_each(|replica| replica.send_ping_and_digest(context));
         // The last block's effects have waited for this write.
         context.log.request_write();
     } else {

@@ -13,7 +13,7 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_millis(400);
 /// The time from the creation of a message until the driver has queued its frame.
 const DISPATCH_DELAY: Duration = Duration::from_millis(20);
 const MIN_WINDOW_BYTES: usize = 32 << 10;
-const INITIAL_WINDOW_BYTES: usize = 1 << 20;
+const INITIAL_WINDOW_BYTES: usize = 4 << 20;
 const MAX_WINDOW_BYTES: usize = 16 << 20;
 
 /// The frames to one peer that the driver has accepted and not completely written.

@@ -2,7 +2,7 @@
 //!
 //! One job takes every ready shard through a round, which makes one frame per peer per round.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use mergeledger_protocol::flow::{LagState, NodeProgress};
 use mergeledger_sequencer::FeedUpdate;
@@ -129,9 +129,13 @@ impl ReplicaSet {
     }
 
     pub fn append_batches(&mut self, context: &mut Context) {
-        let waiting_shards = BTreeSet::from_iter(self.waiting_shards.iter().copied());
-        self.waiting_shards.extend(self.replicas.keys().filter(|it| !waiting_shards.contains(it)));
         self.append_waiting_batches(context);
+        for (shard, replica) in &mut self.replicas {
+            if !self.waiting_shards.contains(shard) && replica.append_batches(context) {
+                self.waiting_shards.push(*shard);
+            }
+            replica.send_ping_and_digest(context);
+        }
     }
 
     /// A shard that has appended a part of its batches goes to the end of the queue.

@@ -27,6 +27,8 @@ pub(crate) struct BatchPart {
     pub checked_block: Option<BlockNumber>,
     /// Of a `SubmitReplay` request.
     pub replay_lock_holder: Option<u64>,
+    /// The blocks that have skipped the part because its check had expired.
+    pub skip_count: u8,
     /// The index of each operation in the client's batch, ascending. `None` for a whole batch.
     client_indices: Option<Vec<u32>>,
     first_response: Option<FirstResponse>,
@@ -53,6 +55,7 @@ impl BatchPart {
             ids: operations.get_rows().iter().map(|row| row.id).collect(),
             checked_block: None,
             replay_lock_holder: None,
+            skip_count: 0,
             client_indices: None,
             first_response: Some(FirstResponse { arrival_time, cost, other_results: Vec::new() }),
         }
@@ -104,6 +107,7 @@ impl BatchPart {
             ids: indices.iter().map(|&index| self.ids[index as usize]).collect(),
             checked_block: self.checked_block,
             replay_lock_holder: self.replay_lock_holder,
+            skip_count: self.skip_count,
             client_indices: Some(indices.iter().map(|&it| self.get_client_index(it)).collect()),
             first_response: None,
         }

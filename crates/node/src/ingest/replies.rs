@@ -8,7 +8,7 @@ use std::collections::btree_map::Entry;
 use std::mem;
 
 use bytes::Bytes;
-use mergeledger_protocol::client::{OperationResult, Response};
+use mergeledger_protocol::client::{OperationResult, Rejection, Response};
 use mergeledger_protocol::cut::StreamRange;
 use mergeledger_protocol::decisions::{DecisionStage, Decisions};
 use mergeledger_protocol::entry::EntryPayload;
@@ -22,6 +22,8 @@ use crate::outgoing::ReplyAddress;
 
 /// An entry ends with the batch that reaches this size.
 const TARGET_ENTRY_BYTES: usize = 1 << 20;
+/// A part that is skipped more often is rejected, because its client may be gone.
+const MAX_SKIP_COUNT: u8 = 3;
 
 #[derive(Default)]
 pub(crate) struct Replies {
@@ -199,6 +201,10 @@ impl Replies {
                 }
             }
         }
+        skipped_parts.iter_mut().for_each(|part| part.skip_count += 1);
+        let rejected_parts = skipped_parts.extract_if(.., |part| part.skip_count > MAX_SKIP_COUNT);
+        let addresses = rejected_parts.map(|part| part.address);
+        context.outgoing.send_rejections(addresses, &Rejection::Unavailable);
         skipped_parts
     }
 

@@ -10,7 +10,7 @@ use mergeledger_types::NodeId;
 use crate::load::{DEFAULT_INTERVAL, create_parameters};
 
 const PAYMENT_SCALE: u64 = 4;
-/// It uses about 40% of the busiest links.
+/// About a third of what the links carry.
 const BASE_RATE: f64 = 200_000.0;
 
 fn create_simulation(row_size: usize, bytes_per_second: u64) -> LoadSimulation {
@@ -32,15 +32,13 @@ fn check_base_rate(simulation: &mut LoadSimulation) {
     assert!(report.p99_latency <= 2 * NORMAL_LATENCY, "at the base rate: {report}");
 }
 
-/// The burst is twice what the links carry.
 fn check_burst(mut simulation: LoadSimulation) {
     simulation.set_rate(5.0 * BASE_RATE);
     let report = simulation.run_step(Duration::from_secs(10)).callers[0];
-    eprintln!("{report}");
     assert!(report.committed_rate >= 1.5 * BASE_RATE, "during the burst: {report}");
     assert!(report.max_commit_gap <= Duration::from_secs(2), "during the burst: {report}");
-    simulation.set_rate(1000.0);
-    simulation.run_step(Duration::from_secs(25));
+    simulation.set_rate(BASE_RATE / 10.0);
+    simulation.run_step(Duration::from_secs(15));
     check_base_rate(&mut simulation);
 }
 
