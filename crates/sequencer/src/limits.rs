@@ -43,8 +43,7 @@ pub struct SequencerLimits {
     pub cut_window_duration: Duration,
     /// The most replicas that one node receives, or hands over, at a time.
     pub max_move_count_per_node: usize,
-    /// The most of a row that is substituted as slow, and as silent, rounded up. Each substitution
-    /// loads the siblings.
+    /// The most of a row that is substituted as slow, rounded up. Each substitution loads the siblings.
     pub max_substituted_percent: usize,
     /// Larger clusters relay the feed and the reports.
     pub max_direct_node_count: usize,

@@ -79,8 +79,14 @@ impl RoutePlanner {
 
     pub fn update_routes(&mut self, context: &Context, state: &State, reports: &ReportTable) {
         let rows = 0..state.config.row_count;
-        let members: Members =
-            rows.flat_map(|row| self.collect_row(row, context, state, reports)).collect();
+        let shards_by_row = Vec::from_iter(rows.clone().map(|row| list_row_shards(row, state)));
+        let get_age = |&node: &NodeId| reports.get_report_age(context, node);
+        // The median row has not failed, because a majority of the rows is up.
+        let row_ages = shards_by_row.iter().map(|row| find_lower_median(row.keys().map(get_age)));
+        let max_age = find_lower_median(row_ages) + context.limits.keepalive_interval * 2;
+        let members: Members = (rows.zip(shards_by_row))
+            .flat_map(|row| self.collect_row(row, max_age, context, state, reports))
+            .collect();
         tracing::debug!(delays = ?Vec::from_iter(members.values().map(|member| member.delay)));
         self.update_slow_durations(context.now, &members, &state.config);
         let substituted_nodes = self.select_substituted_nodes(&members, context, &state.config);
@@ -114,7 +120,7 @@ impl RoutePlanner {
         self.slow_nodes = members
             .keys()
             .copied()
-            .filter(|&node| is_slow(node, members, median_delay, config))
+            .filter(|&node| is_slow(node, members, median_delay, &self.routes, config))
             .collect();
         let control_period = config.get_timing().control_period;
         let is_limiting = |node: &NodeId| {
@@ -130,22 +136,17 @@ impl RoutePlanner {
         if self.routes.is_substituted(node) { delay.mul_f64(FOLLOWER_DELAY_FACTOR) } else { delay }
     }
 
-    /// A row's nodes wait for each other, so report ages and lags count from the row's median.
+    /// A row's nodes wait for each other, so lags count from the row's median. A node whose report
+    /// is older than `max_age` is silent.
     fn collect_row(
         &self,
-        row: u8,
+        (row, shards_by_node): (u8, BTreeMap<NodeId, Vec<ShardId>>),
+        max_age: Duration,
         context: &Context,
         state: &State,
         reports: &ReportTable,
     ) -> Members {
-        let mut shards_by_node = BTreeMap::<_, Vec<_>>::new();
-        for shard in state.config.get_shard_count().iter_shards() {
-            let node = state.config.get_placement(shard).replicas[usize::from(row)];
-            shards_by_node.entry(node).or_default().push(shard);
-        }
         let get_age = |node| reports.get_report_age(context, node);
-        let max_age = find_lower_median(shards_by_node.keys().copied().map(get_age))
-            + context.limits.keepalive_interval * 2;
         let measurements: BTreeMap<_, _> = (shards_by_node.iter())
             .filter_map(|(&node, shards)| {
                 let report = reports.find_recent_report(context, node)?;
@@ -193,8 +194,7 @@ impl RoutePlanner {
         });
         let count_slots = |row| {
             let row_size = members.values().filter(|member| member.row == row).count();
-            // Silent nodes have their own slots, because a slow node without one keeps its clients.
-            [(row_size * context.limits.max_substituted_percent).div_ceil(100); 2]
+            (row_size * context.limits.max_substituted_percent).div_ceil(100)
         };
         let mut free_counts: Vec<_> = (0..config.row_count).map(count_slots).collect();
         let mut selected = BTreeSet::new();
@@ -209,10 +209,11 @@ impl RoutePlanner {
                 config.get_placement(shard).replicas.iter().filter(is_executing).count()
                     >= min_count
             };
-            let free_count =
-                &mut free_counts[usize::from(member.row)][usize::from(member.delay.is_none())];
-            if *free_count > 0 && member.shards.iter().all(has_executors) {
-                *free_count -= 1;
+            // A silent node needs no slot: unless it is listed, it counts as one of the majority.
+            let slot_count = usize::from(member.delay.is_some());
+            let free_count = &mut free_counts[usize::from(member.row)];
+            if *free_count >= slot_count && member.shards.iter().all(has_executors) {
+                *free_count -= slot_count;
                 selected.insert(node);
             }
         }
@@ -234,16 +235,29 @@ impl RoutePlanner {
     }
 }
 
-/// Returns whether `node` is silent, or much slower than both the median node and a replica of each
-/// of its shards.
+fn list_row_shards(row: u8, state: &State) -> BTreeMap<NodeId, Vec<ShardId>> {
+    let mut shards_by_node = BTreeMap::<_, Vec<_>>::new();
+    for shard in state.config.get_shard_count().iter_shards() {
+        let node = state.config.get_placement(shard).replicas[usize::from(row)];
+        shards_by_node.entry(node).or_default().push(shard);
+    }
+    shards_by_node
+}
+
+/// Returns whether `node` is silent, or much slower than both the median node and an executing
+/// replica of each of its shards. A follower's delay is only an estimate.
 fn is_slow(
     node: NodeId,
     members: &Members,
     median_delay: Duration,
+    routes: &Routes,
     config: &ClusterConfig,
 ) -> bool {
     let Some(delay) = members[&node].delay else { return true };
-    let is_faster = |other: &NodeId| members[other].delay.is_some_and(|it| it * SLOW_RATIO < delay);
+    let is_faster = |other: &NodeId| {
+        !routes.is_substituted(*other)
+            && members[other].delay.is_some_and(|it| it * SLOW_RATIO < delay)
+    };
     let has_faster_replica =
         |&shard: &ShardId| config.get_placement(shard).replicas.iter().any(is_faster);
     delay > config.get_timing().control_period / MIN_DELAY_DIVISOR
@@ -278,14 +292,32 @@ mod tests {
     use super::*;
     use crate::fixtures::create_node;
 
-    #[test]
-    fn slow_duration_accumulates_only_if_a_node_is_slow_in_most_blocks() {
-        let (nodes, interval) = ((0..3).map(create_node), Duration::from_millis(200));
-        let nodes = nodes
+    fn create_config(interval: Duration) -> ClusterConfig {
+        let nodes = (0..3)
+            .map(create_node)
             .zip(0..)
             .map(|(record, row)| NodeRecord { row, accepts_replicas: true, ..record })
             .collect();
-        let config = ClusterConfig::new(ClusterId(1), nodes, 3, ShardCount(1), interval);
+        ClusterConfig::new(ClusterId(1), nodes, 3, ShardCount(1), interval)
+    }
+
+    #[test]
+    fn executor_is_not_slow_if_only_a_follower_is_faster() {
+        let config = create_config(Duration::from_millis(200));
+        let members = Members::from_iter([(0, 30), (1, 180), (2, 180)].map(|(row, millis)| {
+            let delay = Some(Duration::from_millis(millis));
+            (NodeId(u32::from(row)), Member { row, shards: vec![ShardId(0)], delay })
+        }));
+        for (substituted_nodes, expected) in [(vec![], true), (vec![NodeId(0)], false)] {
+            let routes = Routes { substituted_nodes, ..Routes::default() };
+            assert_eq!(is_slow(NodeId(1), &members, Duration::ZERO, &routes, &config), expected);
+        }
+    }
+
+    #[test]
+    fn slow_duration_accumulates_only_if_a_node_is_slow_in_most_blocks() {
+        let interval = Duration::from_millis(200);
+        let config = create_config(interval);
         for (slow_blocks_of_three, expected) in [(1, false), (2, true)] {
             let mut planner = RoutePlanner::new(MonotonicTime::default(), Arc::default());
             let reaches_limit = (0..15).any(|block| {

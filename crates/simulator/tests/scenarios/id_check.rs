@@ -92,6 +92,16 @@ fn id_that_needs_a_fast_read_makes_the_same_cut_as_its_batch() {
     });
 }
 
+/// The writer then reaches the leader without its siblings, and so is not substituted.
+fn create_separate_voter_parameters(seed: u64) -> ClusterParameters {
+    let mut parameters = create_parameters(seed);
+    for mut record in ClusterParameters::new(6, 3, 1, seed).genesis.nodes.split_off(3) {
+        record.accepts_replicas = false;
+        parameters.genesis.nodes.push(record);
+    }
+    parameters
+}
+
 /// The writer's entry is certified only after its check has left the ID window.
 fn delay_entry_past_the_id_window(ledger: &mut Ledger) {
     let client = ledger.add_client(0, Duration::from_secs(30));
@@ -117,7 +127,7 @@ fn delay_entry_past_the_id_window(ledger: &mut Ledger) {
 
 #[test]
 fn skipped_entry_is_checked_and_appended_again() {
-    run_custom_scenario(create_parameters, |ledger| {
+    run_custom_scenario(create_separate_voter_parameters, |ledger| {
         delay_entry_past_the_id_window(ledger);
         assert_eq!(ledger.read_balance(0), OPENING_BALANCE - 2);
     });
@@ -146,7 +156,7 @@ fn stream_whose_backlog_exceeds_the_id_window_drains() {
 
 #[test]
 fn reply_that_omits_skipped_operations_is_a_lost_outcome() {
-    assert_scenario_fails("LostOutcome", create_parameters, |ledger| {
+    assert_scenario_fails("LostOutcome", create_separate_voter_parameters, |ledger| {
         plant_bug(PlantedBug::ReplyOmitsSkippedOperations);
         delay_entry_past_the_id_window(ledger);
     });

@@ -9,7 +9,7 @@ use mergeledger_simulator::{
 };
 use mergeledger_types::NodeId;
 
-use crate::ledger::{Ledger, run_custom_scenario};
+use crate::ledger::{Ledger, run_custom_scenario, run_scenario};
 
 /// Below the bypass timeout, so that only the routes avoid the node.
 pub const SLOW_JOB_DELAY: Duration = Duration::from_millis(60);
@@ -105,6 +105,22 @@ fn failed_node_is_substituted_and_returns() {
 }
 
 #[test]
+fn every_node_of_a_failed_row_is_substituted() {
+    for node_count in [3, 12] {
+        run_scenario(node_count, |ledger| {
+            let (mut nodes, first_call) =
+                (ledger.cluster.list_nodes(), ledger.cluster.get_calls().len());
+            nodes.retain(|&node| ledger.cluster.get_record(node).row == ledger.seed as u8 % 3);
+            nodes.iter().for_each(|&node| ledger.cluster.apply_to_node(node, NodeAction::Kill));
+            wait_for_substitution(ledger, &nodes, Duration::from_secs(2));
+            assert_fault_is_hidden(ledger, first_call);
+            nodes.iter().for_each(|&node| ledger.cluster.apply_to_node(node, NodeAction::Start));
+            wait_for_substitution(ledger, &[], Duration::from_secs(10));
+        });
+    }
+}
+
+#[test]
 fn node_and_its_sibling_fail_together() {
     run_routes_scenario(5, |ledger| {
         let first_call = ledger.cluster.get_calls().len();
@@ -143,7 +159,7 @@ fn slow_node_is_substituted_and_the_nodes_that_waited_are_not() {
     run_routes_scenario(3, |ledger| {
         let (node, first_call) = (choose_node(ledger), ledger.cluster.get_calls().len());
         set_job_delay(ledger, node, SLOW_JOB_DELAY);
-        wait_for_substitution(ledger, &[node], Duration::from_secs(4));
+        wait_for_substitution(ledger, &[node], Duration::from_secs(3));
         assert_fault_is_hidden(ledger, first_call);
         assert_eq!(get_routes(&ledger.cluster).substituted_nodes, [node]);
         assert!(ledger.cluster.get_status(node).unwrap().has_recent_lag);
@@ -164,7 +180,7 @@ fn slow_node_executes_again_when_its_sibling_fails() {
     run_with_job_delays(|ledger, delay| {
         let replicas = list_replicas(&ledger.cluster, choose_node(ledger));
         set_job_delay(ledger, replicas[0], delay);
-        wait_for_substitution(ledger, &replicas[..1], Duration::from_secs(4));
+        wait_for_substitution(ledger, &replicas[..1], Duration::from_secs(3));
         let first_call = ledger.cluster.get_calls().len();
         ledger.cluster.apply_to_node(replicas[1], NodeAction::CutPower);
         if delay < SLOW_JOB_DELAY {
