@@ -25,7 +25,6 @@ def check_commits_resume(cluster, nodes, timeout):
     check_promise(has_commit, f"no commit within {timeout} s; status waits for {reasons}")
 
 
-@pytest.mark.known_bug("replication-1")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=40, core_share=0.75, memory_gib=3)
 def test_failed_row_is_substituted_beside_a_slow_follower():
@@ -141,7 +140,6 @@ def test_voter_that_restarts_during_its_removal_votes_again():
     check_commits_resume(cluster, [2], 30)
 
 
-@pytest.mark.known_bug("replication-8")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=140)
 def test_only_submission_of_an_id_is_not_marked_as_replayed():

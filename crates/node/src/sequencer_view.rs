@@ -26,6 +26,8 @@ pub(crate) struct SequencerView {
     pub watermark_time: MonotonicTime,
     report_loss_time: Option<MonotonicTime>,
     pub last_block: BlockNumber,
+    /// The newest block that the watermark had passed before its cut arrived.
+    pub omitted_block: BlockNumber,
     /// With their arrival times.
     cuts: BTreeMap<BlockNumber, (Arc<Cut>, MonotonicTime)>,
     idle_blocks: BTreeSet<BlockNumber>,
@@ -44,6 +46,7 @@ impl SequencerView {
             watermark_time: MonotonicTime::default(),
             report_loss_time: None,
             last_block: BlockNumber(0),
+            omitted_block: BlockNumber(0),
             cuts: BTreeMap::new(),
             idle_blocks: BTreeSet::new(),
             last_cut_time: None,
@@ -67,6 +70,9 @@ impl SequencerView {
         self.routes = Arc::clone(&update.routes);
         if update.watermark > self.watermark {
             (self.watermark, self.watermark_time) = (update.watermark, now);
+        }
+        if update.watermark > self.last_block {
+            self.omitted_block = update.watermark;
         }
         self.last_block = update.last_block;
 

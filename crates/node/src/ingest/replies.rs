@@ -35,6 +35,9 @@ pub(crate) struct Replies {
 
 struct AppendedEntry {
     parts: Vec<BatchPart>,
+    /// The last cut when the entry was appended.
+    append_block: BlockNumber,
+    /// Stays false if the feed omitted the cut.
     is_cut: bool,
     /// For each part that its block has answered, the indices that have no outcome yet.
     pending_indices: Vec<Vec<u32>>,
@@ -110,6 +113,7 @@ impl Replies {
     pub fn append_parts(
         &mut self,
         mut parts: Vec<BatchPart>,
+        append_block: BlockNumber,
         mut append_entry: impl FnMut(Bytes) -> EntryId,
     ) {
         parts.sort_by_key(|part| part.checked_block);
@@ -126,7 +130,7 @@ impl Replies {
             let batches = Vec::from_iter(parts.iter().map(|part| &part.bytes[..]));
             self.appended.insert(
                 append_entry(EntryPayload::encode(checked_block, &batches).into()),
-                AppendedEntry { parts, is_cut: false, pending_indices: Vec::new() },
+                AppendedEntry { parts, append_block, is_cut: false, pending_indices: Vec::new() },
             );
         }
     }
@@ -140,15 +144,26 @@ impl Replies {
     }
 
     /// Returns the parts of uncut entries, after a new epoch has closed their stream.
-    pub fn take_uncut_parts(&mut self) -> Vec<BatchPart> {
-        let entries = self.appended.extract_if(.., |_, entry| !entry.is_cut);
-        entries.flat_map(|(_, entry)| entry.parts).collect()
+    ///
+    /// Rejects an entry that an omitted cut may contain. Its second copy would be answered as a
+    /// replay, and only a client that has resent the batch expects that.
+    pub fn take_uncut_parts(&mut self, context: &mut Context) -> Vec<BatchPart> {
+        let mut parts = Vec::new();
+        for (_, entry) in self.appended.extract_if(.., |_, entry| !entry.is_cut) {
+            if entry.append_block < context.feed.omitted_block {
+                let addresses = entry.parts.iter().map(|part| part.address);
+                context.outgoing.send_rejections(addresses, &Rejection::Unavailable);
+            } else {
+                parts.extend(entry.parts);
+            }
+        }
+        parts
     }
 
     /// Implements `PlantedBug::UncutBatchCountsAsCommitted`.
     #[cfg(feature = "planted-bugs")]
     pub fn answer_uncut_parts(&mut self, context: &mut Context) {
-        for mut part in self.take_uncut_parts() {
+        for mut part in self.take_uncut_parts(context) {
             part.send_results(context.feed.last_block, 0..part.ids.len() as u32, &[], context);
         }
     }

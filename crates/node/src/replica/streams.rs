@@ -43,7 +43,7 @@ impl Streams {
             if is_planted(PlantedBug::UncutBatchCountsAsCommitted) {
                 self.replies.answer_uncut_parts(context);
             }
-            self.intake.queue_parts(self.replies.take_uncut_parts());
+            self.intake.queue_parts(self.replies.take_uncut_parts(context));
             self.unacknowledged.retain(|id| id.stream.epoch >= epoch);
         }
     }
@@ -80,7 +80,7 @@ impl Streams {
             }
             part
         }));
-        self.replies.append_parts(parts, |batches| {
+        self.replies.append_parts(parts, context.feed.last_block, |batches| {
             let id = self.writer.append_entry(batches, log, context);
             self.unacknowledged.insert(id);
             id

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use mergeledger_client::SubmitResult;
 use mergeledger_protocol::config::AdminCommand;
-use mergeledger_simulator::{Call, NodeAction};
+use mergeledger_simulator::{Action, Call, ClusterParameters, NodeAction};
+use mergeledger_types::NodeId;
 
-use crate::ledger::{OPENING_BALANCE, run_scenario};
+use crate::ledger::{OPENING_BALANCE, run_custom_scenario, run_scenario};
 
 #[test]
 fn id_repeated_in_a_batch_and_on_three_nodes_is_applied_once() {
@@ -83,5 +84,33 @@ fn dropped_reply_gives_unknown_and_a_resend_returns_the_commit() {
         ledger.cluster.heal_faults();
         assert!(ledger.commit_operation(&payment).get_block() < block_before_resend);
         assert_eq!(ledger.read_balance(0), OPENING_BALANCE - 2);
+    });
+}
+
+/// The writer misses the cut of its entry, and then learns of a new epoch.
+#[test]
+fn only_submission_of_an_id_is_not_marked_as_replayed() {
+    const WRITER: NodeId = NodeId(1);
+    let create_parameters = |seed| ClusterParameters::new(5, 5, 1, seed);
+    run_custom_scenario(create_parameters, |ledger| {
+        let links = Vec::from_iter((2..=5).map(|node| (NodeId(node), WRITER)));
+        for delay_millis in (180..200).step_by(4) {
+            let client = ledger.add_client(0, Duration::from_secs(30));
+            let [first_payment, payment] = [(); 2].map(|()| ledger.create_payment());
+            let cluster = &mut ledger.cluster;
+            cluster.decide_operations(client, vec![first_payment]);
+            let call = cluster.start_call(client, Call::Submit(vec![payment]));
+            cluster.run_for(Duration::from_millis(delay_millis - 10));
+            cluster.apply_action(Action::BlockLinks(links.clone()));
+            cluster.run_for(Duration::from_millis(100));
+            cluster.apply_to_node(NodeId(5), NodeAction::Kill);
+            cluster.apply_to_node(NodeId(5), NodeAction::Start);
+            cluster.run_for(Duration::from_millis(200));
+            cluster.apply_action(Action::UnblockLinks(links.clone()));
+            let result = &cluster.wait_for_call(call).results[&0];
+            assert!(matches!(result, SubmitResult::Decided { is_replay: false, .. }), "{result:?}");
+            cluster.wait_until_healthy();
+            cluster.run_for(Duration::from_secs(10));
+        }
     });
 }
