@@ -76,10 +76,22 @@ impl Context {
     }
 
     /// Returns whether a replica at `block` is too far behind to log new entries and effects, which it
-    /// could not recycle. It gets them with the copied blocks instead.
-    pub fn is_distant(&self, block: BlockNumber) -> bool {
+    /// could not recycle. It gets them with the copied blocks instead. If a majority needs the replica,
+    /// that stops all commits, so it may then be further behind.
+    pub fn is_distant(&self, shard: ShardId, block: BlockNumber) -> bool {
         const MAX_WINDOW_COUNT: u64 = 8;
-        block + MAX_WINDOW_COUNT * self.get_buffer_window() < self.feed.last_block
+        const MAX_NEEDED_WINDOW_COUNT: u64 = 64;
+        // A silent sibling shows that need before the routes do.
+        let timeout = self.feed.timing.control_period * 5 / 4;
+        let is_silent = |&node: &NodeId| node != self.node && self.is_peer_silent(node, timeout);
+        let is_needed = || {
+            self.is_needed_follower(shard)
+                || self.feed.config.get_placement(shard).replicas.iter().any(is_silent)
+        };
+        let is_behind = |window_count: u64| {
+            block + window_count * self.get_buffer_window() < self.feed.last_block
+        };
+        is_behind(MAX_WINDOW_COUNT) && (is_behind(MAX_NEEDED_WINDOW_COUNT) || !is_needed())
     }
 
     /// Returns how many blocks ahead of a replica its entries and messages stay in memory.

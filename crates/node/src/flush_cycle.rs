@@ -11,7 +11,7 @@ use crate::replica_set::ReplicaSet;
 use crate::requests::RequestHandler;
 use crate::trace::TraceRing;
 
-/// The flush at a deadline also starts the next interval of the credits and the snapshot throttle.
+/// The flush at a deadline also starts the next interval of the credits.
 pub(crate) fn flush_due_batches(
     schedule: &mut FlushSchedule,
     requests: &mut RequestHandler,
@@ -31,9 +31,6 @@ pub(crate) fn flush_due_batches(
             replicas.get_uncut_cost() + requests.load_meter.sum_costs_after(context.feed.watermark);
         let limit = admission_limit as f64 * context.history_backlog.get_admission_ratio();
         requests.credits.handle_interval(context.now, limit as u64, cost);
-        context
-            .snapshot_throttle
-            .start_interval(context.feed.config.block_interval, context.log.get_written_bytes());
     }
     if flush.is_some() || requests.unflushed_bytes >= context.limits.early_flush_bytes {
         requests.unflushed_bytes = 0;

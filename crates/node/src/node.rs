@@ -500,6 +500,7 @@ impl Node {
         {
             context.snapshot_throttle.record_slow_execution();
         }
+        context.snapshot_throttle.start_due_interval(context.now, context.log.get_written_bytes());
         self.replicas.iter_mut().for_each(|replica| replica.handle_tick(context));
         let table_bytes = self.replicas.iter().map(|it| it.get_account_table_bytes()).sum();
         context

@@ -1,10 +1,16 @@
 //! Limits snapshot traffic to what the node can spare, so that payments keep their latency.
 //!
 //! The rate halves after an interval in which execution was slow, and otherwise grows steadily.
-//! It stays above the rate of the log, all of which the receiver must fetch after the transfer.
+//! It stays well above the rate of the log, so that a transfer ends also at full load.
 
 use std::time::Duration;
 
+use mergeledger_types::MonotonicTime;
+
+/// Independent of the block interval, because a receiver gives up on a source that is silent for seconds.
+const INTERVAL: Duration = Duration::from_millis(200);
+/// The minimum rate, as a multiple of the log's. History grows about as fast as the log.
+const MIN_LOG_RATE_FACTOR: u64 = 4;
 const MIN_BYTES_PER_SECOND: u64 = 4 << 20;
 const MAX_BYTES_PER_SECOND: u64 = 256 << 20;
 /// The rate grows by this much in each second.
@@ -17,6 +23,7 @@ pub(crate) struct SnapshotThrottle {
     is_execution_slow: bool,
     /// The total that the log had written when the interval started.
     log_bytes: u64,
+    next_interval_time: MonotonicTime,
 }
 
 impl Default for SnapshotThrottle {
@@ -26,6 +33,7 @@ impl Default for SnapshotThrottle {
             available_bytes: 0,
             is_execution_slow: false,
             log_bytes: 0,
+            next_interval_time: MonotonicTime::default(),
         }
     }
 }
@@ -44,9 +52,13 @@ impl SnapshotThrottle {
         self.is_execution_slow = true;
     }
 
-    pub fn start_interval(&mut self, interval: Duration, log_bytes: u64) {
+    pub fn start_due_interval(&mut self, now: MonotonicTime, log_bytes: u64) {
+        if now < self.next_interval_time {
+            return;
+        }
+        self.next_interval_time = now + INTERVAL;
         let scale_to_interval =
-            |rate: u64| (u128::from(rate) * interval.as_micros() / 1_000_000) as u64;
+            |rate: u64| (u128::from(rate) * INTERVAL.as_micros() / 1_000_000) as u64;
         if std::mem::take(&mut self.is_execution_slow) {
             self.bytes_per_second /= 2;
         } else if !self.is_open() {
@@ -55,8 +67,9 @@ impl SnapshotThrottle {
         }
         self.bytes_per_second =
             self.bytes_per_second.clamp(MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND);
-        let min_bytes = log_bytes - std::mem::replace(&mut self.log_bytes, log_bytes);
-        let interval_bytes = scale_to_interval(self.bytes_per_second).max(min_bytes);
+        let logged_bytes = log_bytes - std::mem::replace(&mut self.log_bytes, log_bytes);
+        let interval_bytes =
+            scale_to_interval(self.bytes_per_second).max(MIN_LOG_RATE_FACTOR * logged_bytes);
         self.available_bytes = self.available_bytes.min(0) + interval_bytes as i64;
     }
 }
@@ -76,8 +89,8 @@ mod tests {
             if is_execution_slow {
                 throttle.record_slow_execution();
             }
-            throttle.start_interval(
-                Duration::from_millis(200),
+            throttle.start_due_interval(
+                throttle.next_interval_time,
                 throttle.log_bytes + (log_mib << 20) / 50,
             );
             while throttle.is_open() {
@@ -97,8 +110,8 @@ mod tests {
     }
 
     #[test]
-    fn slow_node_transfers_as_fast_as_its_log_grows() {
-        assert!((199..=201).contains(&transfer_greedily(
+    fn slow_node_transfers_four_times_as_fast_as_its_log_grows() {
+        assert!((799..=801).contains(&transfer_greedily(
             &mut SnapshotThrottle::default(),
             true,
             200

@@ -206,6 +206,24 @@ fn delays_that_several_rows_show_cause_no_further_resends() {
 }
 
 #[test]
+fn pauses_that_all_rows_show_cause_no_further_resends() {
+    let mut harness = start_load(3, 1000);
+    let mut run_congestion = || {
+        for _ in 0..10 {
+            harness.link_faults = (1..=3).map(|node| (NodeId(node), LinkFault::Paused)).collect();
+            harness.run_load(800, 1);
+            for node in [3, 2, 1] {
+                harness.link_faults.remove(&NodeId(node));
+                harness.run_load(40, 1);
+            }
+            harness.run_load(300, 1);
+        }
+        harness.core.get_statistics().resent_operation_count
+    };
+    assert_eq!(run_congestion(), run_congestion());
+}
+
+#[test]
 fn one_of_many_callers_probes_rarely_in_a_backlog_but_still_fails_over() {
     let mut harness = start_load(6, 1000);
     harness.cluster.flush_slot_count = 1;

@@ -144,7 +144,8 @@ impl StreamWriter {
             self.certified_position = position;
             self.uncut.push_back(UncutEntry { position, hash: first.hash, byte_count });
             // The link delivers, so the next entry is only queued. A copy would lengthen that queue.
-            if let Some(next) = self.uncertified.front_mut() {
+            // But if this entry had to be resent, the next one may be lost too.
+            if let Some(next) = self.uncertified.front_mut().filter(|_| first.send_count == 1) {
                 next.send_time = context.now;
             }
         }

@@ -86,7 +86,7 @@ impl CatchUp {
 
     pub fn record_cuts(&mut self, cuts: &[Arc<Cut>], next_block: BlockNumber, context: &Context) {
         self.cuts = self.cuts.split_off(&next_block);
-        if !context.is_distant(next_block) {
+        if !context.is_distant(self.shard, next_block) {
             self.cuts.extend(cuts.iter().map(|cut| (cut.block, Arc::clone(cut))));
         }
     }
@@ -117,7 +117,7 @@ impl CatchUp {
         }
         if (self.is_copying || context.is_following())
             && context.feed.can_follow()
-            && !context.is_distant(next_block)
+            && !context.is_distant(self.shard, next_block)
         {
             self.subscription.renew_subscription(context);
         }

@@ -98,7 +98,7 @@ impl Replica {
     }
 
     fn can_log_entries(&self, context: &Context) -> bool {
-        !context.is_distant(self.get_finished_block()) && !context.log.is_blocked()
+        !context.is_distant(self.id, self.get_finished_block()) && !context.log.is_blocked()
     }
 
     fn handle_entries(&mut self, from: NodeId, entries: Vec<StreamEntry>, context: &mut Context) {

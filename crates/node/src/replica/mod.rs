@@ -28,7 +28,6 @@ mod streams;
 mod tasks;
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use mergeledger_protocol::client::Rejection;
 use mergeledger_protocol::cut::ReplicaReport;
@@ -352,9 +351,8 @@ impl Replica {
 
     /// Returns whether clients wait noticeably long for this replica's next block.
     pub fn is_execution_slow(&self, context: &Context) -> bool {
-        const SLOW_EXECUTION_TIME: Duration = Duration::from_millis(150);
         let block_age = context.feed.get_block_age(self.get_finished_block() + 1, context.now);
-        block_age >= SLOW_EXECUTION_TIME && self.is_current(context)
+        block_age >= context.feed.timing.control_period * 3 / 4 && self.is_current(context)
     }
 
     /// Returns whether the replica may soon execute `block`.

@@ -13,6 +13,8 @@ use crate::context::Context;
 /// After this many unanswered requests in a row, the replica looks for another source.
 /// A throttled source can take several timeouts to answer.
 const MAX_REQUEST_COUNT: u32 = 5;
+/// Replaces `MAX_REQUEST_COUNT` while the source answers the requests of other shards.
+const MAX_QUEUED_REQUEST_COUNT: u32 = 15;
 
 pub(super) struct SnapshotTransfer {
     shard: ShardId,
@@ -128,7 +130,8 @@ impl SnapshotTransfer {
             let request = ReplicaMessage::FetchSnapshot(receiver.create_request().into());
             context.outgoing.send_to_sibling(self.source, self.shard, request);
         }
-        self.request_count <= MAX_REQUEST_COUNT
+        let is_queued = context.is_peer_transferring(self.source);
+        self.request_count <= if is_queued { MAX_QUEUED_REQUEST_COUNT } else { MAX_REQUEST_COUNT }
     }
 }
 

@@ -205,7 +205,13 @@ fn commits_continue_when_the_sibling_of_a_resumed_node_fails() {
 /// The node's log is still blocked by the frames of the pause, so it drops entries.
 #[test]
 fn commits_continue_when_the_sibling_of_a_distant_node_fails() {
-    check_failure_after_pause(20, 1, MAX_OUTAGE_LATENCY);
+    check_failure_after_pause(20, 1, 2 * NORMAL_LATENCY);
+}
+
+/// A replica that no majority needs logs no new entries at this distance.
+#[test]
+fn commits_continue_when_the_sibling_of_a_node_200_blocks_behind_fails() {
+    check_failure_after_pause(45, 1, MAX_OUTAGE_LATENCY);
 }
 
 fn check_failure_after_pause(paused_seconds: u64, resumed_seconds: u64, max_latency: Duration) {

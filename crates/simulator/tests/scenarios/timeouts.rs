@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use mergeledger_client::Consistency;
 use mergeledger_node::Lane;
-use mergeledger_simulator::{Action, ArchiveAction, Call, NodeAction};
+use mergeledger_simulator::{Action, ArchiveAction, Call, ClusterParameters, NodeAction};
 use mergeledger_types::{NodeId, Operation};
 
 use crate::ledger::{ACCOUNTS, run_custom_scenario, run_scenario};
@@ -69,5 +69,25 @@ fn abandoned_lookups_leave_the_archive_queue() {
             payments.iter().map(|payment| payment.id).collect(),
             Consistency::Current,
         )
+    });
+}
+
+#[test]
+fn replica_that_catches_up_avoids_a_slow_sibling() {
+    const NODE: NodeId = NodeId(3);
+    let create_parameters = |seed| {
+        let mut parameters = ClusterParameters::new(3, 3, 2, seed);
+        // Each answer has one block.
+        (parameters.limits.catch_up_bytes, parameters.limits.retained_log_bytes) = (2, 1 << 30);
+        parameters
+    };
+    run_custom_scenario(create_parameters, |ledger| {
+        ledger.cluster.apply_to_node(NODE, NodeAction::Kill);
+        ledger.run_load(Duration::from_secs(10));
+        let action = NodeAction::SetLaneDelay(Lane::Transfer, Duration::from_millis(400));
+        ledger.cluster.apply_to_node(NodeId(1), action);
+        ledger.cluster.apply_to_node(NODE, NodeAction::Start);
+        let timeout = Duration::from_secs(8);
+        ledger.cluster.wait_until("node 3 has recovered", timeout, |it| it.has_recovered(NODE));
     });
 }
