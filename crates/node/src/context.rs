@@ -82,7 +82,7 @@ impl Context {
         const MAX_WINDOW_COUNT: u64 = 8;
         const MAX_NEEDED_WINDOW_COUNT: u64 = 64;
         // A silent sibling shows that need before the routes do.
-        let timeout = self.feed.timing.control_period * 5 / 4;
+        let timeout = self.feed.timing.control_period;
         let is_silent = |&node: &NodeId| node != self.node && self.is_peer_silent(node, timeout);
         let is_needed = || {
             self.is_needed_follower(shard)
