@@ -1,15 +1,21 @@
 # replication-1: A failed row is never substituted, so commits wait for a slow follower's ledger
 
-Status: not reached
+Status: fixed
 
 **Found by** the tester `replication`, a model acting as a tester. **Promise:** F6, F8.
 
 **How it shows.** A whole row fails while a sibling is slow: the row is never substituted, so commits wait for the slow node.
 
-**Suspected cause,** from reading the code. `RoutePlanner::collect_row` (`crates/sequencer/src/routes.rs`) calls a node silent if its report is 500 ms older than the *median of its
-own row*. That never holds for a row's only node, or if most of the row fails. The node has no recent report either, so
-`measurements.get(&node).copied().unwrap_or_default()` gives it a delay of `Some(0)`: the dead node counts as the fastest executor.
-`Routes::needs_follower_votes` then stays false, the follower does not vote above the watermark, and the watermark advances only
-when the follower executes on its 600 ms timeout. The cut window closes repeatedly.
+**Cause.** A node was silent if its report was 500 ms older than the median of its own row, which never holds if most of the row fails. It then had a delay of zero, and counted as an executor.
+Besides, at most a quarter of a row could be substituted as silent.
 
-**Test.** [`test_failed_row_is_substituted_beside_a_slow_follower`](../tests/known_bugs/test_sequencer.py), an expected failure.
+**Fix.** The age counts from the median of all rows' medians, and silent nodes need no slot (`sequencer/src/routes.rs`).
+
+**Cost.** A row's only node that was silent for 500 ms now follows for at least 2 s afterwards, like any other node.
+
+**Test.** `every_node_of_a_failed_row_is_substituted`, with 3 and 12 nodes, fails without the fix.
+
+**A changed test.** Two scenarios of `id_check.rs` block a writer's links until its entry expires. That writer is now substituted, and in one seed no entry was skipped, which they assert.
+Their cluster now has three more nodes without replicas, so the writer still reaches the leader. Their assertions are unchanged.
+
+**Script.** be566a7 cut 68 of 100 blocks, with a p99 of 2,040 ms. The fix cut 100, with 371 ms.

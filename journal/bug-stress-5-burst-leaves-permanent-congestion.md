@@ -1,20 +1,30 @@
 # stress-5: A 10 s burst above the network's capacity leaves a congestion that persists without any client
 
-Status: not reached
+Status: fixed
 
 **Found by** the tester `stress`, a model acting as a tester. **Promise:** F17, F1, B7.
 
 **How it shows.** A burst of 10 s exceeds the network's capacity: the congestion persists without any client.
 
-**Suspected cause,** from reading the code.
+**Cause.** A node did not know what its send queues held: up to 32 MiB per peer, or 5 s of these links. It appended every admitted batch at once, and resent the
+oldest entry of each of 60 streams on a timeout. Entries waited for longer than the ID window, so their block skipped them, and the writer appended them again, without a limit.
 
-1. The send queue of a peer holds 32 MiB, whatever the time that takes (`crates/server/src/peers/mod.rs`, `MAX_QUEUE_BYTES`). `MAX_FRAME_AGE` applies only at a reconnect.
-   Here two full queues take over 5 s, which exceeds the ID window of 3.2 s.
-2. Empty blocks keep being cut, so an entry has expired when it is certified. Its block skips it, and `Streams::publish_decisions` (`crates/node/src/replica/streams.rs`)
-   queues its parts again, without a limit and although the connection has closed. `mergeledger_skipped_entries_total` keeps rising by about 10/s.
-3. The guard against this in `Streams::append_batches` needs over 64 MiB in one stream. The 60 streams share a link, so it does not fire.
-4. `StreamWriter::retransmit_entries` (`crates/node/src/ingest/stream_writer.rs`) resends the oldest entry of each stream at least every 960 ms, although its copy is still queued.
-   `Replies::append_parts` merges requeued parts into entries of up to 1 MiB, so 60 streams can offer 60 MiB/s per sibling. That keeps the queues full.
-5. The admission limit was 2M to 3M payments/s per node during the burst. `LoadMeter::record_finished_block` measures only the time after the cut, and so not the replication.
+**Fix.** The driver reports each link's backlog before every poll (`node/src/links.rs`). The kernel holds at most 64 KiB of unsent data per connection, so that this is the whole backlog.
 
-**Test.** [`test_congestion_ends_after_a_burst`](../tests/known_bugs/test_overload.py), an expected failure.
+- Each link has a window. It halves when a frame has waited for 100 ms, and doubles when a full window has drained.
+- A writer appends only what the links to a majority can take. The rest stays in the intake, where its ID check is renewed, and counts against the admission window.
+- The retransmit timeout starts when the copy has left the queue.
+- A link with over 400 ms of backlog gets no entries and no effects. An omitted entry is sent later only if it still lacks a majority.
+- Sequencer messages, votes and requests overtake the backlog.
+- A part that four blocks have skipped is rejected. No test covers this limit alone.
+
+No message or format changed.
+
+**Rejected.** Waiting for the links to all siblings would let one slow link limit the ledger.
+
+**Cost.** In an overload, the two siblings with the faster connections set the pace, and the third node falls behind until the load ends. Peak throughput was not measured again.
+
+**Tests.** `congestion_of_entries_ends_after_a_burst` limits the simulator's links. Without the backlog reports it fails, with 269,000 instead of 664,000 commits/s and a gap of 2.2 s.
+`send_queue.rs` tests the priority and the backlog.
+
+**Script.** On be566a7, a node was still not ready 90 s after the burst. With the fix, all were ready at the first check, after 10 s, with no skipped entry and no dropped frame in that time.

@@ -144,8 +144,8 @@ impl StreamWriter {
             self.certified_position = position;
             self.uncut.push_back(UncutEntry { position, hash: first.hash, byte_count });
             // The link delivers, so the next entry is only queued. A copy would lengthen that queue.
-            // But if this entry had to be resent, the next one may be lost too.
-            if let Some(next) = self.uncertified.front_mut().filter(|_| first.send_count == 1) {
+            // But repeated resends show a loss, which may include the next entry.
+            if let Some(next) = self.uncertified.front_mut().filter(|_| first.send_count <= 2) {
                 next.send_time = context.now;
             }
         }
