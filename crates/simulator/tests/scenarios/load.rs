@@ -199,22 +199,26 @@ fn commits_continue_when_the_sibling_of_a_saturated_follower_fails() {
 
 #[test]
 fn commits_continue_when_the_sibling_of_a_resumed_node_fails() {
-    check_failure_after_pause(10, 2, 2 * NORMAL_LATENCY);
+    check_failure_of_node_5(&mut pause_and_resume_node_6(10, 2), NODE_CAPACITY, 2 * NORMAL_LATENCY);
 }
 
 /// The node's log is still blocked by the frames of the pause, so it drops entries.
 #[test]
 fn commits_continue_when_the_sibling_of_a_distant_node_fails() {
-    check_failure_after_pause(20, 1, 2 * NORMAL_LATENCY);
+    check_failure_of_node_5(&mut pause_and_resume_node_6(20, 1), NODE_CAPACITY, 2 * NORMAL_LATENCY);
 }
 
 /// A replica that no majority needs logs no new entries at this distance.
 #[test]
 fn commits_continue_when_the_sibling_of_a_node_200_blocks_behind_fails() {
-    check_failure_after_pause(45, 1, MAX_OUTAGE_LATENCY);
+    let mut simulation = pause_and_resume_node_6(45, 1);
+    simulation.cluster.apply_to_node(NodeId(5), NodeAction::Kill);
+    let report = simulation.run_step(Duration::from_secs(10)).callers[0];
+    assert!(report.max_commit_gap <= NORMAL_LATENCY, "{report}");
+    assert!(report.p99_latency <= MAX_OUTAGE_LATENCY, "{report}");
 }
 
-fn check_failure_after_pause(paused_seconds: u64, resumed_seconds: u64, max_latency: Duration) {
+fn pause_and_resume_node_6(paused_seconds: u64, resumed_seconds: u64) -> LoadSimulation {
     let mut simulation = create_simulation(2, 40.0, DEFAULT_INTERVAL, NODE_CAPACITY);
     simulation.run_step(Duration::from_secs(3));
     for (action, seconds) in
@@ -225,7 +229,7 @@ fn check_failure_after_pause(paused_seconds: u64, resumed_seconds: u64, max_late
     }
     let status = simulation.cluster.get_status(NodeId(6)).unwrap();
     assert!(status.finished_block + 15 < status.watermark, "node 6 has caught up: {status:?}");
-    check_failure_of_node_5(&mut simulation, NODE_CAPACITY, max_latency);
+    simulation
 }
 
 fn check_failure_of_node_5(simulation: &mut LoadSimulation, rate: f64, max_latency: Duration) {
