@@ -135,7 +135,6 @@ def check_export_after_failed_sync(is_append_only):
     check_exported_file(cluster, path, exit_code)
 
 
-@pytest.mark.known_bug("connectors-6")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(core_share=0.75)
 def test_export_of_balances_outlasts_a_slow_reader():
@@ -157,7 +156,6 @@ def test_export_of_balances_outlasts_a_slow_reader():
     check_promise(row_count == account_count, message)
 
 
-@pytest.mark.known_bug("review-2")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=40)
 def test_audit_and_export_start_from_a_distant_host_with_short_blocks():
@@ -252,7 +250,6 @@ def test_resumed_export_repeats_no_row_in_an_unreadable_file():
     check_export_after_failed_cursor_write(0o200, is_rotated=False)
 
 
-@pytest.mark.known_bug("callers-6")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=45)
 def test_export_of_balances_finishes_over_a_slow_link():

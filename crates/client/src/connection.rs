@@ -21,6 +21,7 @@ use crate::{ClientError, NodeStatus, Profile};
 const SEED_STAGGER: Duration = Duration::from_millis(50);
 const SEED_COMPARISON_TIMEOUT: Duration = Duration::from_millis(500);
 const SEED_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 /// Covers a restart, but reports a stopped cluster well before the timeout.
 const MAX_SEED_FAILURE_COUNT: u32 = 10;
 
@@ -162,6 +163,7 @@ pub async fn run_connection(
     address: &str,
     mut request_frames: mpsc::UnboundedReceiver<RequestFrame>,
     mut handle_frame: impl FnMut(ResponseFrame),
+    mut handle_partial_frame: impl FnMut(),
 ) -> Result<(), ConnectionError> {
     let Connection { principal, version, mut reader, mut writer, .. } =
         endpoint.connect(address, Purpose::Client).await?;
@@ -180,7 +182,12 @@ pub async fn run_connection(
     };
     let read_frames = async {
         loop {
-            handle_frame(read_response_frame(&mut reader).await?);
+            let byte_count = reader.count_received_bytes();
+            match timeout(PROGRESS_INTERVAL, read_response_frame(&mut reader)).await {
+                Ok(frame) => handle_frame(frame?),
+                Err(_) if reader.count_received_bytes() > byte_count => handle_partial_frame(),
+                Err(_) => {}
+            }
         }
     };
     tokio::select! {

@@ -180,8 +180,17 @@ impl Driver {
         let task = tokio::spawn(async move {
             let handle_frame =
                 |frame| driver.update_state(|state, now| state.core.handle_frame(now, node, frame));
-            let result =
-                run_connection(&driver.endpoint, node, &address, receiver, handle_frame).await;
+            let handle_partial_frame =
+                || driver.update_state(|state, now| state.core.record_partial_frame(now, node));
+            let result = run_connection(
+                &driver.endpoint,
+                node,
+                &address,
+                receiver,
+                handle_frame,
+                handle_partial_frame,
+            )
+            .await;
             tracing::debug!(%node, address, ?result, "connection ended");
             driver.update_state(|state, now| {
                 // The core may have replaced this connection already.

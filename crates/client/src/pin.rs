@@ -13,6 +13,8 @@ use tokio::time::{Instant, sleep};
 use crate::client::NODE_TIMEOUT;
 use crate::{Client, ClientError, Consistency, Rejection};
 
+/// The wait for a future block counts against `NODE_TIMEOUT`.
+const MAX_LEAD_TIME: Duration = Duration::from_secs(2);
 const PIN_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Renews its pins until it is dropped.
@@ -28,15 +30,22 @@ pub struct PinnedBlock {
 impl PinnedBlock {
     pub async fn acquire(client: &Client, consistency: Consistency) -> Result<Self, ClientError> {
         let deadline = Instant::now() + client.get_timeout().min(Duration::from_secs(3600));
+        let block_interval = client.get_cached_config().block_interval;
+        // A replica keeps few earlier blocks, so a distant client must select a future one.
+        let mut lead_block_count = 0;
         loop {
             // The newest block seen may be unreadable by now, and the current one satisfies every
             // consistency level.
-            let current_block = client.get_current_block().await?;
+            let current_block = client.get_current_block().await? + u64::from(lead_block_count);
             let minimum_block = consistency.get_minimum_block(client.get_newest_block());
-            match Self::try_acquire(client, minimum_block.unwrap_or_default().max(current_block))
-                .await
-            {
-                Err(ClientError::ShardUnavailable(_)) if Instant::now() < deadline => {
+            let block = minimum_block.unwrap_or_default().max(current_block);
+            lead_block_count = (lead_block_count * 2).max(1);
+            let can_retry = Instant::now() < deadline;
+            let can_lead = can_retry && block_interval * lead_block_count <= MAX_LEAD_TIME;
+            match Self::try_acquire(client, block, can_lead).await {
+                Err(ClientError::Rejected(Rejection::BlockTooOld { .. })) => {}
+                Err(ClientError::ShardUnavailable(_)) if can_retry => {
+                    lead_block_count = 0;
                     sleep(PIN_RETRY_INTERVAL).await
                 }
                 result => return result,
@@ -44,14 +53,21 @@ impl PinnedBlock {
         }
     }
 
-    async fn try_acquire(client: &Client, block: BlockNumber) -> Result<Self, ClientError> {
+    /// With `can_lead`, a replica that is past `block` is an error instead of a missing node.
+    async fn try_acquire(
+        client: &Client,
+        block: BlockNumber,
+        can_lead: bool,
+    ) -> Result<Self, ClientError> {
         // Replicas may have moved since the client's last call.
         let config = client.get_config().await?;
         let mut holders: Vec<_> =
             config.shards.iter().map(|shard| shard.replicas.clone()).collect();
         let mut missing_nodes = BTreeSet::new();
         for (shard, node, error) in pin_replicas(client, block, &holders).await {
-            if matches!(error, ClientError::Closed | ClientError::Rejected(Rejection::Revoked)) {
+            if matches!(error, ClientError::Closed | ClientError::Rejected(Rejection::Revoked))
+                || can_lead && matches!(error, ClientError::Rejected(Rejection::BlockTooOld { .. }))
+            {
                 return Err(error);
             }
             missing_nodes.insert(node);

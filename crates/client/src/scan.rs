@@ -16,7 +16,6 @@ use crate::{Client, ClientError, Consistency, Rejection};
 
 /// Bounds the memory of a scan, and its load on the cluster.
 const CONCURRENT_SHARD_COUNT: usize = 6;
-const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 type Pages = Vec<Vec<Account>>;
@@ -83,11 +82,18 @@ async fn scan_shard(
 ) -> Result<Pages, ClientError> {
     let start_time = Instant::now();
     loop {
+        let mut expired_count = 0;
         for &node in &nodes {
             match scan_replica(&client, block, shard, node).await {
                 result @ (Ok(_)
                 | Err(ClientError::Closed | ClientError::Rejected(Rejection::Revoked))) => {
                     return result;
+                }
+                Err(error @ ClientError::Rejected(Rejection::BlockTooOld { .. })) => {
+                    expired_count += 1;
+                    if expired_count == nodes.len() {
+                        return Err(error);
+                    }
                 }
                 Err(error) => tracing::debug!(%shard, %node, %error, "account scan failed"),
             }
@@ -107,9 +113,15 @@ async fn scan_replica(
 ) -> Result<Pages, ClientError> {
     let (mut pages, mut remaining) = (Vec::new(), Some(0));
     while let Some(cursor) = remaining {
+        // Probes detect a silent node sooner than this timeout.
         let query = Query::ScanAccounts { cursor };
         let answer = client
-            .send_query(Some((node, PAGE_TIMEOUT)), shard, BlockSelector::Exactly(block), query)
+            .send_query(
+                Some((node, client.get_timeout())),
+                shard,
+                BlockSelector::Exactly(block),
+                query,
+            )
             .await?;
         let Answer::AccountPage { accounts, next_cursor } = answer else {
             return Err(ClientError::UnexpectedResponse);

@@ -77,9 +77,15 @@ pub struct NodeLimits {
     pub page_size: usize,
     /// A pin ends when its block is this old, which bounds the memory of before-images.
     pub max_pin_block_count: u64,
+    /// Applies instead, if that many blocks take less time.
+    pub max_pin_duration: Duration,
 }
 
 impl NodeLimits {
+    pub(crate) fn count_pin_blocks(&self, block_interval: Duration) -> u64 {
+        self.max_pin_block_count.max(self.max_pin_duration.div_duration_f64(block_interval) as u64)
+    }
+
     pub(crate) fn compute_index_memory_bytes(&self, account_table_bytes: u64) -> u64 {
         /// Without its fences in memory, the index needs several reads per ID.
         const MIN_MEMORY_DIVISOR: u64 = 8;
@@ -142,6 +148,7 @@ impl Default for NodeLimits {
             query_timeout: Duration::from_secs(1),
             page_size: 1 << 14,
             max_pin_block_count: 1500,
+            max_pin_duration: Duration::from_secs(300),
         }
     }
 }

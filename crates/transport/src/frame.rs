@@ -68,6 +68,11 @@ impl FrameReader {
         Ok(None)
     }
 
+    /// Returns how much of the next frame has arrived.
+    pub fn count_received_bytes(&self) -> usize {
+        self.payload.len()
+    }
+
     /// Makes any later frame above the size limit an error.
     pub fn refuse_fragments(&mut self) {
         self.accepts_fragments = false;

@@ -1,6 +1,6 @@
 //! `mergeledger export`.
 
-use std::io::{self, Write};
+use std::io::{self, Seek, Write};
 use std::{cell::Cell, path::PathBuf, pin::pin, time::Duration};
 use std::{fs::File, os::fd::AsFd};
 
@@ -24,6 +24,8 @@ use crate::stop_signal::listen_for_stop_signal;
 
 /// Between the attempts of `--follow` to reach the cluster at its start.
 const RECONNECT_DELAY: Duration = Duration::from_secs(1);
+/// More balances than this wait for a pipe in a temporary file.
+const MAX_BUFFER_BYTES: usize = 64 << 20;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -78,7 +80,7 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
             let client = options.connect_client().await?;
             let chunks = export_balances(&client, format).await?.err_into();
             write_stdout(&encode_balance_header(format))?;
-            write_chunks(chunks, None).await.context("the export is incomplete")?;
+            write_balances(chunks).await.context("the export is incomplete")?;
         }
         Subject::Payments(mut arguments) => {
             let header = encode_payment_header(format, &arguments.accounts);
@@ -95,6 +97,21 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
         }
     }
     Ok(ExitStatus::Success)
+}
+
+/// Replicas keep the scanned block only for minutes, so the scan must not wait for a pipe's reader.
+async fn write_balances(chunks: impl Stream<Item = anyhow::Result<Chunk>>) -> anyhow::Result<()> {
+    let mut stdout = open_stdout()?;
+    if stdout.metadata()?.is_file() {
+        return write_chunks(chunks, None).await;
+    }
+    let (mut chunks, mut buffer) = (pin!(chunks), tempfile::spooled_tempfile(MAX_BUFFER_BYTES));
+    while let Some(chunk) = chunks.try_next().await? {
+        block_in_place(|| buffer.write_all(&chunk.bytes))
+            .context("cannot write a temporary file; set TMPDIR, or redirect stdout to a file")?;
+    }
+    buffer.rewind()?;
+    Ok(block_in_place(|| io::copy(&mut buffer, &mut stdout)).map(drop)?)
 }
 
 async fn print_payments(
@@ -227,5 +244,9 @@ async fn write_chunks(
 
 /// Bypasses the buffer of `Stdout`, which would print the rest of a failed write at the exit.
 fn write_stdout(bytes: &[u8]) -> io::Result<()> {
-    block_in_place(|| File::from(io::stdout().as_fd().try_clone_to_owned()?).write_all(bytes))
+    block_in_place(|| open_stdout()?.write_all(bytes))
+}
+
+fn open_stdout() -> io::Result<File> {
+    Ok(io::stdout().as_fd().try_clone_to_owned()?.into())
 }

@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -279,4 +281,16 @@ async fn snapshot_read_may_outlast_the_readable_blocks() {
     let client = cluster.connect_client().await;
     let snapshot = client.read_accounts(&ids, mergeledger_client::Consistency::Current).await;
     assert_eq!(snapshot.unwrap().accounts.len(), ids.len());
+}
+
+#[test]
+fn balances_in_a_pipe_do_not_depend_on_the_cluster_while_they_are_read() {
+    let cluster = start_cluster();
+    cluster.import_accounts((1..=50_000).map(|id| (id, 0)));
+    let mut export =
+        cluster.create_command("export balances").stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(export.stdout.take().unwrap()).lines();
+    lines.nth(1).unwrap().unwrap();
+    cluster.run_json("local stop --directory .");
+    assert_eq!((lines.count(), export.wait().unwrap().code()), (49_999, Some(0)));
 }

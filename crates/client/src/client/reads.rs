@@ -81,7 +81,8 @@ impl Client {
         }
     }
 
-    /// Starts reading every account at one block.
+    /// Starts reading every account at one block. The block stays readable for 5 minutes or 1,500
+    /// blocks, whichever is longer. A slower scan fails with [`crate::Rejection::BlockTooOld`].
     pub async fn scan_accounts(
         &self,
         consistency: Consistency,

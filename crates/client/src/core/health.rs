@@ -141,6 +141,7 @@ pub struct Health {
     has_skipped_batch: bool,
     last_frame_time: MonotonicTime,
     probe: Option<Probe>,
+    pub partial_frame_time: MonotonicTime,
     next_probe_time: MonotonicTime,
 }
 
@@ -154,6 +155,7 @@ impl Default for Health {
             has_skipped_batch: false,
             last_frame_time: MonotonicTime::default(),
             probe: None,
+            partial_frame_time: MonotonicTime::default(),
             next_probe_time: MonotonicTime::default(),
         }
     }
@@ -301,6 +303,7 @@ impl Health {
             let state = if is_silent { HealthState::Unreachable } else { HealthState::Slow };
             self.degrade_state(now, state);
         }
+        let send_time = send_time.max(self.partial_frame_time);
         now - send_time.max(self.last_frame_time) > RECONNECT_TIMEOUT
             || now - send_time > RECONNECT_TIMEOUT * 4
     }

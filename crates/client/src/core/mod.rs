@@ -328,6 +328,11 @@ impl ClientCore {
         self.request_poll(now);
     }
 
+    /// Reports further bytes of a frame that arrives slowly. A new connection would be no faster.
+    pub fn record_partial_frame(&mut self, now: MonotonicTime, node: NodeId) {
+        self.dispatcher.router.get_link(node).health.partial_frame_time = now;
+    }
+
     pub fn handle_disconnect(&mut self, now: MonotonicTime, node: NodeId) {
         self.dispatcher.handle_disconnect(now, node);
         self.request_poll(now);

@@ -63,6 +63,8 @@ pub struct FakeCluster {
     pub flush_slot_count: u8,
     pub flush_period: u8,
     pub finished_block: BlockNumber,
+    /// How many blocks old a client's current block is when it arrives.
+    pub barrier_age_block_count: u64,
     pub export_count: usize,
     /// Queries of later shards wait.
     pub readable_shard_count: u16,
@@ -99,6 +101,7 @@ impl FakeCluster {
             flush_slot_count: 0,
             flush_period: 1,
             finished_block: BlockNumber(0),
+            barrier_age_block_count: 0,
             export_count: 0,
             readable_shard_count: SHARD_COUNT.0,
             cut_block: BlockNumber(0),
@@ -181,7 +184,9 @@ impl FakeCluster {
             {
                 return;
             }
-            Request::GetCurrentBlock => Response::CurrentBlock(self.cut_block),
+            Request::GetCurrentBlock => {
+                Response::CurrentBlock(self.cut_block.saturating_sub(self.barrier_age_block_count))
+            }
             Request::AdministerAt {
                 command: AdminCommand::CreateAsset { id, code, scale },
                 ..

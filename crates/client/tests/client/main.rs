@@ -13,3 +13,4 @@ mod harness;
 mod outcomes;
 mod reads;
 mod retries;
+mod slow_links;
