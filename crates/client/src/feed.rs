@@ -205,14 +205,36 @@ impl PageSource {
         shard: ShardId,
         first_block: BlockNumber,
     ) -> Result<ShardPage, ClientError> {
+        let (selector, query) = self.create_query(first_block);
+        let answer = self.client.send_query(None, shard, selector, query).await?;
+        self.convert_answer(shard, first_block, answer)
+    }
+
+    /// Like [`Self::fetch_page`], but returns `None` if the page needs the archive.
+    pub async fn fetch_local_page(
+        &self,
+        shard: ShardId,
+        first_block: BlockNumber,
+    ) -> Result<Option<ShardPage>, ClientError> {
+        let (selector, query) = self.create_query(first_block);
+        let answer = self.client.send_local_query(shard, selector, query).await?;
+        answer.map(|answer| self.convert_answer(shard, first_block, answer)).transpose()
+    }
+
+    fn create_query(&self, first_block: BlockNumber) -> (BlockSelector, Query) {
         let (accounts, operation_limit) = (self.accounts.clone(), self.operation_limit);
         let query = Query::ExportPayments { first_block, accounts, operation_limit };
         // `Exactly(last_block)` would return nothing until that block exists.
-        match self
-            .client
-            .send_query(None, shard, BlockSelector::AtLeast(first_block), query)
-            .await?
-        {
+        (BlockSelector::AtLeast(first_block), query)
+    }
+
+    fn convert_answer(
+        &self,
+        shard: ShardId,
+        first_block: BlockNumber,
+        answer: Answer,
+    ) -> Result<ShardPage, ClientError> {
+        match answer {
             Answer::ExportedBlocks { mut blocks, last_block } if last_block >= first_block => {
                 let last_block = self.last_block.map_or(last_block, |block| block.min(last_block));
                 blocks.retain(|exported| exported.block <= last_block);

@@ -12,13 +12,14 @@ use mergeledger_types::{BlockNumber, ShardId};
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::timeout;
 
-use crate::feed::{PageSource, merge_pages};
+use crate::feed::{PageSource, ShardPage, merge_pages};
 use crate::{Client, ClientError};
 
 /// The newest range stays even if it is larger.
 const MAX_CACHED_BYTES: usize = 64 << 20;
 /// Bounds the linear search.
 const MAX_CACHED_RANGE_COUNT: usize = 1024;
+/// Of local blocks, and separately of archived ones.
 const MAX_RUNNING_FETCH_COUNT: usize = 4;
 /// Over all shards. A fetch has at least one whole block.
 const FETCH_OPERATION_COUNT: u32 = 1 << 14;
@@ -35,6 +36,7 @@ pub(crate) struct FeedRange {
 pub(crate) struct FeedCache {
     state: Mutex<CacheState>,
     fetch_permits: Semaphore,
+    archive_fetch_permits: Semaphore,
 }
 
 #[derive(Default)]
@@ -47,7 +49,11 @@ struct CacheState {
 
 impl FeedCache {
     pub fn new() -> Self {
-        Self { state: Mutex::default(), fetch_permits: Semaphore::new(MAX_RUNNING_FETCH_COUNT) }
+        Self {
+            state: Mutex::default(),
+            fetch_permits: Semaphore::new(MAX_RUNNING_FETCH_COUNT),
+            archive_fetch_permits: Semaphore::new(MAX_RUNNING_FETCH_COUNT),
+        }
     }
 
     /// Waits for `block`, and returns a range that contains it. `client` owns this cache. Cancel safe.
@@ -67,27 +73,57 @@ impl FeedCache {
         }
     }
 
-    /// A wait for a future block holds no permit.
-    async fn acquire_fetch_permit(
+    /// A wait for a future block or for the archive holds none of `fetch_permits`. Returns `None` if
+    /// `sender` loses its last reader while no permit is held.
+    async fn load_range(
         &self,
         client: &Client,
         block: BlockNumber,
-    ) -> Result<SemaphorePermit<'_>, ClientError> {
-        if client.get_newest_block() < Some(block) {
-            let selector = BlockSelector::AtLeast(block);
-            client.send_query(None, ShardId(0), selector, Query::ReadAccounts(Vec::new())).await?;
-        }
-        let result = timeout(client.get_timeout(), self.fetch_permits.acquire()).await;
-        Ok(result.map_err(|_| ClientError::Timeout)?.expect("the semaphore is open"))
-    }
-
-    async fn load_range(&self, client: &Client, block: BlockNumber) -> FetchResult {
+        sender: &watch::Sender<Option<FetchResult>>,
+    ) -> Result<Option<Arc<FeedRange>>, ClientError> {
+        let acquire_local_permit = async {
+            if client.get_newest_block() < Some(block) {
+                let (selector, query) =
+                    (BlockSelector::AtLeast(block), Query::ReadAccounts(vec![]));
+                client.send_query(None, ShardId(0), selector, query).await?;
+            }
+            acquire_permit(client, &self.fetch_permits).await
+        };
+        let local_permit = tokio::select! {
+            () = sender.closed() => return Ok(None),
+            permit = acquire_local_permit => permit?,
+        };
         if let Some(range) = self.lock_state().find_range(block) {
-            return Ok(range);
+            return Ok(Some(range));
         }
-        let range = Arc::new(fetch_range(client, block).await?);
+        let shard_count = client.get_cached_config().get_shard_count();
+        let source = PageSource {
+            client: client.clone(),
+            last_block: None,
+            accounts: Vec::new(),
+            operation_limit: FETCH_OPERATION_COUNT.div_ceil(shard_count.0.into()),
+        };
+        let fetches = Vec::from_iter(
+            shard_count.iter_shards().map(|shard| source.fetch_local_page(shard, block)),
+        );
+        let local_pages: Option<Vec<_>> = try_join_all(fetches).await?.into_iter().collect();
+        drop(local_permit);
+        let pages = match local_pages {
+            Some(pages) => pages,
+            None => {
+                let _permit = tokio::select! {
+                    () = sender.closed() => return Ok(None),
+                    permit = acquire_permit(client, &self.archive_fetch_permits) => permit?,
+                };
+                let fetches = Vec::from_iter(
+                    shard_count.iter_shards().map(|shard| source.fetch_page(shard, block)),
+                );
+                try_join_all(fetches).await?
+            }
+        };
+        let range = Arc::new(create_range(block, &pages));
         self.lock_state().insert_range(Arc::clone(&range));
-        Ok(range)
+        Ok(Some(range))
     }
 
     fn lock_state(&self) -> MutexGuard<'_, CacheState> {
@@ -103,37 +139,28 @@ fn spawn_fetch(client: &Client, block: BlockNumber) -> watch::Sender<Option<Fetc
     tokio::spawn(async move {
         let cache = client.get_feed_cache();
         drop(cache.lock_state());
-        let result = tokio::select! {
-            () = sender.closed() => None,
-            result = cache.acquire_fetch_permit(&client, block) => Some(match result {
-                Ok(_permit) => cache.load_range(&client, block).await,
-                Err(error) => Err(error),
-            }),
-        };
+        let result = cache.load_range(&client, block, &sender).await.transpose();
         cache.lock_state().fetches.remove(&block);
         sender.send_replace(result);
     });
     result_sender
 }
 
-async fn fetch_range(client: &Client, first_block: BlockNumber) -> Result<FeedRange, ClientError> {
-    let shard_count = client.get_cached_config().get_shard_count();
-    let operation_limit = FETCH_OPERATION_COUNT.div_ceil(shard_count.0.into());
-    let source = PageSource {
-        client: client.clone(),
-        last_block: None,
-        accounts: Vec::new(),
-        operation_limit,
-    };
-    let fetches = Vec::from_iter(
-        shard_count.iter_shards().map(|shard| source.fetch_page(shard, first_block)),
-    );
-    let (blocks, end_block) = merge_pages(&try_join_all(fetches).await?);
+async fn acquire_permit<'a>(
+    client: &Client,
+    permits: &'a Semaphore,
+) -> Result<SemaphorePermit<'a>, ClientError> {
+    let result = timeout(client.get_timeout(), permits.acquire()).await;
+    Ok(result.map_err(|_| ClientError::Timeout)?.expect("the semaphore is open"))
+}
+
+fn create_range(first_block: BlockNumber, pages: &[ShardPage]) -> FeedRange {
+    let (blocks, end_block) = merge_pages(pages);
     let count_bytes = |entry: &(ShardId, ExportedBlock)| {
         size_of_val(entry) + entry.1.batches.len() + size_of_val(&entry.1.refusals[..])
     };
     let byte_count = blocks.iter().map(count_bytes).sum();
-    Ok(FeedRange { block_numbers: first_block..end_block, blocks, byte_count })
+    FeedRange { block_numbers: first_block..end_block, blocks, byte_count }
 }
 
 impl CacheState {

@@ -21,6 +21,15 @@ impl FeedPosition {
     pub fn from_block(block: BlockNumber) -> Self {
         Self { block: block.max(BlockNumber(1)), shard: ShardId(0), index: 0 }
     }
+
+    /// Returns `None` if the operations of `shard` in `block` precede this position.
+    fn find_first_index(self, block: BlockNumber, shard: ShardId) -> Option<u32> {
+        match (block, shard).cmp(&(self.block, self.shard)) {
+            Ordering::Less => None,
+            Ordering::Equal => Some(self.index),
+            Ordering::Greater => Some(0),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -56,6 +65,37 @@ impl Client {
         let result = timeout(wait_time, wait_for_operation).await;
         result.unwrap_or(Ok(())).map(|()| page)
     }
+
+    /// Loads the blocks of a page into the client's cache, without building the page. A proxy can
+    /// thus wait for the archive before it reserves the page's memory.
+    #[doc(hidden)]
+    pub async fn prefetch_feed_page(
+        &self,
+        mut position: FeedPosition,
+        limit: usize,
+    ) -> Result<(), ClientError> {
+        let (mut operation_count, mut current_block) = (0, None);
+        loop {
+            if current_block.is_none() && self.get_newest_block() < Some(position.block) {
+                current_block = Some(self.get_current_block().await?);
+            }
+            if current_block.is_some_and(|block| block < position.block) {
+                return Ok(());
+            }
+            let range = self.get_feed_cache().get_range(self, position.block).await?;
+            for (shard, exported) in &range.blocks {
+                let Some(first_index) = position.find_first_index(exported.block, *shard) else {
+                    continue;
+                };
+                operation_count +=
+                    decode_block(exported)?.operations.len().saturating_sub(first_index as usize);
+                if operation_count >= limit {
+                    return Ok(());
+                }
+            }
+            position = FeedPosition::from_block(range.block_numbers.end);
+        }
+    }
 }
 
 impl FeedPage {
@@ -76,11 +116,7 @@ impl FeedPage {
         let start = self.next_position;
         let range = client.get_feed_cache().get_range(client, start.block).await?;
         for &(shard, ref exported) in &range.blocks {
-            let first_index = match (exported.block, shard).cmp(&(start.block, start.shard)) {
-                Ordering::Less => continue,
-                Ordering::Equal => start.index,
-                Ordering::Greater => 0,
-            };
+            let Some(first_index) = start.find_first_index(exported.block, shard) else { continue };
             let decided = decode_block(exported)?;
             for index in first_index..decided.operations.len() as u32 {
                 if self.operations.len() >= limit {

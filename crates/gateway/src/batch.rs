@@ -16,7 +16,7 @@ use crate::body_budget::MemoryPermit;
 use crate::limits::{BODY_TIMEOUT, MAX_BATCH_BODY_BYTES, MAX_SINGLE_BODY_BYTES};
 use crate::openapi::WriteProblems;
 use crate::page_budget::create_json_response;
-use crate::tasks::join_task;
+use crate::tasks::{DisconnectSignal, join_task};
 use crate::{problem::Problem, token_cache::Caller};
 
 /// A longer body is converted on a blocking thread, so that it delays no other request. This much
@@ -48,6 +48,7 @@ struct BatchResponse {
 )]
 pub(crate) async fn submit_operations(
     Extension(caller): Extension<Caller>,
+    Extension(signal): Extension<DisconnectSignal>,
     RequestText { text, mut memory_permit }: RequestText<MAX_BATCH_BODY_BYTES>,
 ) -> Result<Response, Problem> {
     let is_large = text.len() > MAX_INLINE_BODY_BYTES;
@@ -57,7 +58,8 @@ pub(crate) async fn submit_operations(
         batch.map(|batch| (batch, memory_permit))
     };
     let ((operations, entries), mut permit) = run_conversion(is_large, convert_text).await?;
-    let results = caller.pacer.submit_batch(&caller.client, operations).await;
+    let results =
+        caller.pacer.submit_batch(&caller.client, operations, signal.wait_for_disconnect()).await;
     let is_large = is_large || entries.len() > MAX_INLINE_BODY_BYTES / 100;
     let json = run_conversion(is_large, move || format_results(entries, results)).await;
     permit.shrink_to(json.len());

@@ -82,6 +82,8 @@ pub(crate) async fn read_feed(
             FeedPosition::from_block(stored.outcome.get_block()).max(position)
         });
     }
+    // A wait for the archive reserves no memory either.
+    client.prefetch_feed_page(position, limit as usize).await?;
     let reservation = gateway.feed_budget.reserve_page(limit).await?;
     let page = client.read_feed_page(position, limit as usize, Duration::ZERO).await?;
     let FeedPosition { block, shard, index } = page.next_position;

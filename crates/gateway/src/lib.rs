@@ -4,6 +4,7 @@
 //! role of its bearer token. It knows nothing of the process in which it runs.
 
 mod accounts;
+mod alternating_lock;
 mod authentication;
 mod batch;
 mod batch_body;

@@ -11,6 +11,7 @@ use mergeledger_client::{Client, SubmitResult};
 use mergeledger_types::OperationTable;
 use tokio::time::{Instant, sleep_until};
 
+use crate::alternating_lock::AlternatingLock;
 use crate::limits::EXTRA_LEGS_PER_CORE_SECOND;
 
 const SLICE_LEG_COUNT: usize = 8192;
@@ -18,32 +19,39 @@ const SLICE_LEG_COUNT: usize = 8192;
 const BURST_DURATION: Duration = Duration::from_millis(100);
 
 pub(crate) struct BatchPacer {
-    legs_per_second: f64,
+    node_core_count: Option<NonZeroUsize>,
     /// When the rate will have covered all submitted legs.
     drain_time: Mutex<Instant>,
-    /// Batches of several slices run in arrival order, so that they do not all finish last.
-    large_batch_lock: tokio::sync::Mutex<()>,
+    /// Held by the one slice that waits for the rate.
+    slice_lock: AlternatingLock,
+    /// Batches of several slices run one at a time, so that they do not all finish last.
+    large_batch_lock: AlternatingLock,
 }
 
 impl BatchPacer {
-    /// Without `node_core_count`, the cluster's size is unknown, and nothing waits.
+    /// `node_core_count` is `None` in a process without a node.
     pub fn new(node_core_count: Option<NonZeroUsize>) -> Self {
-        let core_count = node_core_count.unwrap_or(NonZeroUsize::MAX);
+        let (slice_lock, large_batch_lock) = Default::default();
         Self {
-            legs_per_second: EXTRA_LEGS_PER_CORE_SECOND * core_count.get() as f64,
+            node_core_count,
             drain_time: Mutex::new(Instant::now()),
-            large_batch_lock: tokio::sync::Mutex::new(()),
+            slice_lock,
+            large_batch_lock,
         }
     }
 
+    /// Submits nothing if `cancellation` completes while the batch waits for its start.
     pub async fn submit_batch(
         &self,
         client: &Client,
         operations: OperationTable,
+        cancellation: impl Future<Output = ()>,
     ) -> Vec<SubmitResult> {
         let mut results = vec![SubmitResult::Unknown; operations.len()];
         let mut streams = Vec::new();
-        self.pace_slices(operations, |offset, slice| {
+        let config = client.get_cached_config();
+        let rate = self.compute_leg_rate(config.nodes.len() / usize::from(config.row_count));
+        self.pace_slices(operations, rate, cancellation, |offset, slice| {
             streams.push((offset, client.submit_streaming(slice)))
         })
         .await;
@@ -57,42 +65,58 @@ impl BatchPacer {
         results
     }
 
-    /// Passes each slice of `operations`, with its offset, to `submit_slice` when the rate allows it.
+    /// Returns extra legs per second. Each row executes every leg, and has at least one core per node.
+    fn compute_leg_rate(&self, row_node_count: usize) -> f64 {
+        let core_count = self.node_core_count.map_or(row_node_count.max(1), NonZeroUsize::get);
+        EXTRA_LEGS_PER_CORE_SECOND * core_count as f64
+    }
+
+    /// Passes each slice of `operations`, with its offset, to `submit_slice` when `rate` allows it.
     async fn pace_slices(
         &self,
         operations: OperationTable,
+        rate: f64,
+        cancellation: impl Future<Output = ()>,
         mut submit_slice: impl FnMut(usize, OperationTable),
     ) {
-        if count_extra_legs(&operations) <= SLICE_LEG_COUNT {
-            self.wait_for_rate(&operations).await;
-            return submit_slice(0, operations);
+        match count_extra_legs(&operations) {
+            0 => return submit_slice(0, operations),
+            1..=SLICE_LEG_COUNT => {
+                return tokio::select! {
+                    biased;
+                    () = self.wait_for_rate(&operations, rate) => submit_slice(0, operations),
+                    () = cancellation => {}
+                };
+            }
+            _ => {}
         }
-        let _guard = self.large_batch_lock.lock().await;
+        // A started batch runs to its end, because a resend would start at the first slice again.
+        let _guard = tokio::select! {
+            biased;
+            guard = self.large_batch_lock.acquire_guard() => guard,
+            () = cancellation => return,
+        };
         let mut slice = OperationTable::default();
         for index in 0..operations.len() {
             slice.push_from(&operations, index);
             if count_extra_legs(&slice) >= SLICE_LEG_COUNT || index + 1 == operations.len() {
-                self.wait_for_rate(&slice).await;
+                self.wait_for_rate(&slice, rate).await;
                 submit_slice(index + 1 - slice.len(), std::mem::take(&mut slice));
             }
         }
     }
 
-    async fn wait_for_rate(&self, slice: &OperationTable) {
-        let leg_count = count_extra_legs(slice);
-        if leg_count == 0 {
-            return;
-        }
+    /// Cancel safe: `slice` counts against the rate only when this returns.
+    async fn wait_for_rate(&self, slice: &OperationTable, rate: f64) {
+        let _guard = self.slice_lock.acquire_guard().await;
+        let lock_drain_time = || self.drain_time.lock().expect("no holder of the lock panics");
         let now = Instant::now();
-        let backlog = {
-            let mut drain_time = self.drain_time.lock().expect("no holder of the lock panics");
-            *drain_time = now.max(*drain_time)
-                + Duration::from_secs_f64(leg_count as f64 / self.legs_per_second);
-            *drain_time - now
-        };
-        if let Some(delay) = backlog.checked_sub(BURST_DURATION) {
+        let duration = Duration::from_secs_f64(count_extra_legs(slice) as f64 / rate);
+        let drain_time = now.max(*lock_drain_time()) + duration;
+        if let Some(delay) = (drain_time - now).checked_sub(BURST_DURATION) {
             sleep_until(now + delay).await;
         }
+        *lock_drain_time() = drain_time;
     }
 }
 
@@ -103,6 +127,8 @@ fn count_extra_legs(operations: &OperationTable) -> usize {
 
 #[cfg(test)]
 mod tests {
+    use std::future::{pending, ready};
+
     use futures_util::FutureExt;
     use mergeledger_types::{AccountId, AssetId, Body, Leg, Operation, PaymentId};
 
@@ -128,19 +154,55 @@ mod tests {
                 (start_time.elapsed() + BURST_DURATION).as_secs_f64() * EXTRA_LEGS_PER_CORE_SECOND;
             assert!((15 * submitted_count) as f64 <= max_leg_count);
         };
-        pacer.pace_slices(create_transfers(6001, 16), check_slice).await;
+        pacer
+            .pace_slices(
+                create_transfers(6001, 16),
+                EXTRA_LEGS_PER_CORE_SECOND,
+                pending(),
+                check_slice,
+            )
+            .await;
         assert_eq!(submitted_count, 6001);
     }
 
     #[tokio::test]
     async fn single_leg_payments_do_not_wait_behind_a_large_batch() {
         let pacer = BatchPacer::new(NonZeroUsize::new(1));
-        let mut large_batch = Box::pin(pacer.pace_slices(create_transfers(60_000, 16), |_, _| {}));
+        let mut large_batch = Box::pin(pacer.pace_slices(
+            create_transfers(60_000, 16),
+            EXTRA_LEGS_PER_CORE_SECOND,
+            pending(),
+            |_, _| {},
+        ));
         assert!((&mut large_batch).now_or_never().is_none());
         let mut lengths = Vec::new();
         pacer
-            .pace_slices(create_transfers(100_000, 1), |_, slice| lengths.push(slice.len()))
+            .pace_slices(
+                create_transfers(100_000, 1),
+                EXTRA_LEGS_PER_CORE_SECOND,
+                pending(),
+                |_, slice| lengths.push(slice.len()),
+            )
             .now_or_never();
         assert_eq!(lengths, [100_000]);
+    }
+
+    #[tokio::test]
+    async fn cancelled_batches_submit_nothing_and_use_none_of_the_rate() {
+        let (pacer, rate) = (BatchPacer::new(None), 1.0);
+        let drain_time = *pacer.drain_time.lock().unwrap();
+        let _running_batch = pacer.large_batch_lock.acquire_guard().await;
+        for operation_count in [546, 6000] {
+            let operations = create_transfers(operation_count, 16);
+            let batch = pacer.pace_slices(operations, rate, ready(()), |_, _| panic!("submitted"));
+            assert_eq!(batch.now_or_never(), Some(()));
+            assert_eq!(*pacer.drain_time.lock().unwrap(), drain_time);
+        }
+    }
+
+    #[test]
+    fn separate_gateway_assumes_one_core_per_node_of_a_row() {
+        assert_eq!(BatchPacer::new(None).compute_leg_rate(4), 1_000_000.0);
+        assert_eq!(BatchPacer::new(NonZeroUsize::new(2)).compute_leg_rate(4), 500_000.0);
     }
 }

@@ -3,14 +3,28 @@
 use axum::extract::Request;
 use axum::middleware::Next;
 use axum::response::Response;
+use tokio::sync::watch;
 use tokio::task::JoinHandle;
+
+/// An extension of each write request.
+#[derive(Clone)]
+pub(crate) struct DisconnectSignal(watch::Sender<()>);
+
+impl DisconnectSignal {
+    /// Returns once the response can no longer be delivered.
+    pub async fn wait_for_disconnect(&self) {
+        self.0.closed().await;
+    }
+}
 
 /// Runs the handler of a write to its end, even if the connection closes. The client cannot withdraw
 /// a submitted operation, so the handler must keep its memory permit until the operation has a result.
-pub(crate) async fn detach_write(request: Request, next: Next) -> Response {
+pub(crate) async fn detach_write(mut request: Request, next: Next) -> Response {
     if request.method().is_safe() {
         next.run(request).await
     } else {
+        let (sender, _receiver) = watch::channel(());
+        request.extensions_mut().insert(DisconnectSignal(sender));
         join_task(tokio::spawn(next.run(request))).await
     }
 }

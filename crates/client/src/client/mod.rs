@@ -168,6 +168,21 @@ impl Client {
         }
     }
 
+    /// Returns `None`, without waiting, if the query needs the archive.
+    pub(crate) async fn send_local_query(
+        &self,
+        shard: ShardId,
+        block: BlockSelector,
+        query: Query,
+    ) -> Result<Option<Answer>, ClientError> {
+        let request = Request::Query { shard, block, query };
+        match self.await_response(|core, now| core.send_local_query(now, shard, request)).await? {
+            Response::Answer { answer, .. } => Ok(Some(answer)),
+            Response::ArchiveRead { .. } => Ok(None),
+            _ => Err(ClientError::UnexpectedResponse),
+        }
+    }
+
     async fn send_request(&self, request: Request) -> Result<Response, ClientError> {
         self.await_response(|core, now| core.send_request(now, request)).await
     }

@@ -78,6 +78,21 @@ impl Dispatcher {
     }
 
     pub fn add_task(&mut self, task: Task) {
+        self.insert_task(task, 0, None);
+    }
+
+    /// Replaces a lookup of several calls with one task per call, because a node answers a query only
+    /// when it has resolved every ID. Returns false for any other task.
+    pub fn split_lookup(&mut self, id: TaskId) -> bool {
+        let Some(tracked) = self.tasks.get(&id) else { return false };
+        let Some(tasks) = tracked.task.split_lookup() else { return false };
+        let TrackedTask { attempt_count, failed_node, .. } = *tracked;
+        self.remove_task(id);
+        tasks.into_iter().for_each(|task| self.insert_task(task, attempt_count, failed_node));
+        true
+    }
+
+    fn insert_task(&mut self, task: Task, attempt_count: u16, failed_node: Option<NodeId>) {
         self.last_task_id += 1;
         let state = TaskState::Backoff { until: MonotonicTime::default() };
         let history = AttemptHistory::default();
@@ -86,8 +101,8 @@ impl Dispatcher {
             TrackedTask {
                 task,
                 state,
-                attempt_count: 0,
-                failed_node: None,
+                attempt_count,
+                failed_node,
                 history,
                 archive_states: Vec::new(),
             },
@@ -456,7 +471,7 @@ impl Dispatcher {
         let alternative_state = alternative.map(|node| self.router.get_health_state(node));
         let has_better_replica = alternative_state.is_some_and(|other| other < health_state);
         // A slow node answers batches from its siblings' decisions, but must run each read itself.
-        let is_slow_read = (matches!(tracked.task.owner, Owner::Read(..))
+        let is_slow_read = (matches!(tracked.task.owner, Owner::Read(..) | Owner::BlockWait(..))
             || matches!(
                 tracked.task.request,
                 Request::GetCurrentBlock | Request::GetConfig | Request::GetStatus

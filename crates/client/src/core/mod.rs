@@ -265,6 +265,18 @@ impl ClientCore {
         self.begin_request(now, Target::Shard(shard), request, freshness, self.options.timeout)
     }
 
+    /// Like [`Self::send_request`] for a query of `shard`, but the reply is `ArchiveRead` as soon as a
+    /// node reports that it needs the archive.
+    pub(crate) fn send_local_query(
+        &mut self,
+        now: MonotonicTime,
+        shard: ShardId,
+        request: Request,
+    ) -> CallId {
+        let (target, freshness) = (Target::Shard(shard), Freshness::LocalHistory);
+        self.begin_request(now, target, request, freshness, self.options.timeout)
+    }
+
     /// Returns the status of any node that has received the cut of `block`.
     pub fn wait_for_cut(&mut self, now: MonotonicTime, block: BlockNumber) -> CallId {
         let (target, freshness) = (Target::Shard(self.default_shard), Freshness::Cut(block));
@@ -406,7 +418,8 @@ impl ClientCore {
     fn begin_read(&mut self, now: MonotonicTime, keys: Keys, consistency: Consistency) -> CallId {
         let (call, deadline) = self.begin_call(now, self.options.timeout);
         let minimum_block = consistency.get_minimum_block(self.get_newest_block());
-        if self.session.reads.add_call(call, deadline, keys, minimum_block) {
+        let finished_block = self.dispatcher.progress.finished_block;
+        if self.session.reads.add_call(call, deadline, keys, minimum_block, finished_block) {
             self.request_poll(now);
         }
         call

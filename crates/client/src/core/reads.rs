@@ -2,7 +2,11 @@
 //!
 //! Keys of all calls that need the same block share one query per shard. No call reflects a block
 //! older than its minimum, and a snapshot reflects exactly one block.
+//!
+//! A call for a block that may not exist yet first waits with a query without keys, so that its keys
+//! occupy neither the link's window nor the node's queue.
 
+use std::collections::BTreeMap;
 use std::mem;
 
 use mergeledger_protocol::client::{Answer, BlockSelector, MAX_READ_KEY_COUNT, Query, Request};
@@ -23,6 +27,8 @@ pub struct Reads {
     /// Calls for the next barrier. One in flight may predate them, so they cannot share it.
     barrier_waiters: Vec<Slot>,
     is_barrier_in_flight: bool,
+    /// Calls for the next queries without keys, by minimum block and by the shard of their first key.
+    block_waiters: BTreeMap<(BlockNumber, ShardId), Vec<Slot>>,
     replies: Vec<ClientOutput>,
 }
 
@@ -32,6 +38,17 @@ pub enum Keys {
     /// Accounts to read each at its own block.
     Accounts(Vec<AccountId>),
     Payments(Vec<PaymentId>),
+}
+
+impl Keys {
+    fn get_shard(&self, shard_count: ShardCount, index: usize) -> Option<ShardId> {
+        Some(match self {
+            Self::Snapshot(ids) | Self::Accounts(ids) => {
+                shard_count.get_account_shard(*ids.get(index)?)
+            }
+            Self::Payments(ids) => shard_count.get_payment_shard(*ids.get(index)?),
+        })
+    }
 }
 
 struct Call {
@@ -62,6 +79,7 @@ impl Reads {
             stages: shard_count.iter_shards().map(|_| Vec::new()).collect(),
             barrier_waiters: Vec::new(),
             is_barrier_in_flight: false,
+            block_waiters: BTreeMap::new(),
             replies: Vec::new(),
         }
     }
@@ -74,7 +92,9 @@ impl Reads {
         deadline: MonotonicTime,
         keys: Keys,
         minimum_block: Option<BlockNumber>,
+        finished_block: BlockNumber,
     ) -> bool {
+        let first_shard = keys.get_shard(self.shard_count, 0);
         let missing_account = AccountAtBlock { block: BlockNumber(0), account: None };
         let (accounts, payments) = match &keys {
             Keys::Snapshot(ids) | Keys::Accounts(ids) => (vec![missing_account; ids.len()], vec![]),
@@ -93,6 +113,13 @@ impl Reads {
         };
         let slot = self.calls.insert_call(deadline, call);
         match minimum_block {
+            Some(block)
+                if block > finished_block
+                    && let Some(shard) = first_shard =>
+            {
+                self.block_waiters.entry((block, shard)).or_default().push(slot);
+                true
+            }
             Some(block) => self.stage_call(slot, block),
             None => {
                 self.barrier_waiters.push(slot);
@@ -110,6 +137,24 @@ impl Reads {
 
     pub fn finish_barrier(&mut self, slots: &[Slot], result: Result<BlockNumber, ClientError>) {
         self.is_barrier_in_flight = false;
+        self.resume_calls(slots, result);
+    }
+
+    pub fn start_block_waits(&mut self, deadline: MonotonicTime) -> impl Iterator<Item = Task> {
+        mem::take(&mut self.block_waiters).into_iter().map(move |((block, shard), slots)| Task {
+            target: Target::Shard(shard),
+            request: Request::Query {
+                shard,
+                block: BlockSelector::AtLeast(block),
+                query: Query::ReadAccounts(Vec::new()),
+            },
+            deadline,
+            owner: Owner::BlockWait(block, slots),
+        })
+    }
+
+    /// Ends the wait of calls for their block.
+    pub fn resume_calls(&mut self, slots: &[Slot], result: Result<BlockNumber, ClientError>) {
         for &slot in slots {
             match &result {
                 Ok(block) => _ = self.stage_call(slot, *block),
@@ -219,12 +264,7 @@ impl Reads {
         }
         let mut has_new_stage = false;
         for index in 0..call.missing_count {
-            let shard = match &call.keys {
-                Keys::Snapshot(ids) | Keys::Accounts(ids) => {
-                    shard_count.get_account_shard(ids[index])
-                }
-                Keys::Payments(ids) => shard_count.get_payment_shard(ids[index]),
-            };
+            let shard = call.keys.get_shard(shard_count, index).expect("the key exists");
             let stages = &mut self.stages[shard.to_index()];
             has_new_stage |= stages.is_empty();
             call.stage_key(stages, Origin { slot, index: index as u32 });

@@ -15,7 +15,7 @@ use super::dispatcher::Dispatcher;
 use super::reads::Reads;
 use super::router::is_config_routable;
 use super::submissions::Submissions;
-use super::task::{Owner, Target, Task, TaskId, TaskKind, split_request_id};
+use super::task::{Freshness, Owner, Target, Task, TaskId, TaskKind, split_request_id};
 use super::{ClientOutput, Reply};
 use crate::{ClientError, SubmitResult};
 
@@ -77,6 +77,7 @@ impl Session {
                 owner,
             });
         }
+        self.reads.start_block_waits(deadline).for_each(|task| dispatcher.add_task(task));
         if let Some(node) = self.config_source.take_if(|_| now >= self.next_refresh_time) {
             self.next_refresh_time = now + CONFIG_REFRESH_INTERVAL;
             let (target, owner) = (Target::Node(node), Owner::ConfigRefresh);
@@ -106,7 +107,12 @@ impl Session {
                 if rejection == Rejection::WrongNode {
                     self.request_config(node);
                 }
+                // One unreadable ID causes this rejection too.
+                let is_unavailable = rejection == Rejection::Unavailable;
                 dispatcher.handle_rejection(now, id, rejection);
+                if is_unavailable {
+                    dispatcher.split_lookup(id);
+                }
             }
             _ if !tracked.task.accepts_response(&response) => {
                 dispatcher.fail_task(id, ClientError::UnexpectedResponse)
@@ -114,8 +120,12 @@ impl Session {
             Response::Executed { .. } | Response::Resolved { .. } | Response::Replayed { .. } => {
                 self.handle_outcomes(now, dispatcher, node, id, &response)
             }
-            Response::ArchiveRead { state, indices } => {
-                self.handle_archive_state(now, dispatcher, id, state, &indices)
+            Response::ArchiveRead { state, indices }
+                if !matches!(tracked.task.owner, Owner::Call(_, Freshness::LocalHistory)) =>
+            {
+                if !dispatcher.split_lookup(id) {
+                    self.handle_archive_state(now, dispatcher, id, state, &indices)
+                }
             }
             _ => {
                 let task = dispatcher.finish_task(node, id);
@@ -251,6 +261,7 @@ impl Session {
                 self.reads
                     .finish_barrier(&slots, Ok(block.max(self.newest_block.unwrap_or(block))));
             }
+            (Owner::BlockWait(block, slots), _) => self.reads.resume_calls(&slots, Ok(block)),
             (Owner::Call(call, _), response) => {
                 self.replies
                     .push(ClientOutput::Reply { call, reply: Ok(Reply::Response(response)) });
@@ -275,6 +286,7 @@ impl Session {
                 self.reads.fail_calls(selector, &origins, &error)
             }
             (Owner::Barrier(slots), error) => self.reads.finish_barrier(&slots, Err(error)),
+            (Owner::BlockWait(_, slots), error) => self.reads.resume_calls(&slots, Err(error)),
             (Owner::Call(call, _), error) => {
                 self.replies.push(ClientOutput::Reply { call, reply: Err(error) })
             }

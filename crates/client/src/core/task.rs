@@ -32,9 +32,15 @@ pub enum Target {
 
 /// The consumer of a task's responses.
 pub enum Owner {
-    Batch { caller: CallerId, origins: Vec<Origin>, cost: u64 },
+    Batch {
+        caller: CallerId,
+        origins: Vec<Origin>,
+        cost: u64,
+    },
     Read(BlockSelector, Vec<Origin>),
     Barrier(Vec<Slot>),
+    /// Reads that wait until a node has finished this block.
+    BlockWait(BlockNumber, Vec<Slot>),
     ConfigRefresh,
     Call(CallId, Freshness),
 }
@@ -43,6 +49,8 @@ pub enum Owner {
 #[derive(Clone, Copy, Debug)]
 pub enum Freshness {
     Any,
+    /// Like `Any`, but the response `ArchiveRead` ends the call.
+    LocalHistory,
     /// A status must show the cut of this block.
     Cut(BlockNumber),
     /// A configuration must have at least this version, unless the client's already does.
@@ -169,6 +177,28 @@ impl Task {
             Owner::Batch { origins, .. } | Owner::Read(_, origins) => origins.len(),
             _ => 0,
         }
+    }
+
+    /// Returns one task per call if this is a lookup of several calls.
+    pub fn split_lookup(&self) -> Option<Vec<Self>> {
+        let (
+            &Request::Query { shard, block, query: Query::FindPayments(ref ids) },
+            Owner::Read(_, origins),
+        ) = (&self.request, &self.owner)
+        else {
+            return None;
+        };
+        let mut ids = ids.iter().copied();
+        let create_task = |origins: &[Origin]| {
+            let query = Query::FindPayments(ids.by_ref().take(origins.len()).collect());
+            Self {
+                request: Request::Query { shard, block, query },
+                owner: Owner::Read(block, origins.to_vec()),
+                ..*self
+            }
+        };
+        let calls = origins.chunk_by(|left, right| left.slot == right.slot);
+        (origins.first()?.slot != origins.last()?.slot).then(|| calls.map(create_task).collect())
     }
 
     /// Only batches are queued by caller.

@@ -15,11 +15,13 @@ use mergeledger_protocol::client::{
 use mergeledger_protocol::config::{AdminCommand, Asset, ClusterConfig, NodeRecord};
 use mergeledger_protocol::flow::{LagState, NodeProgress, compute_batch_cost};
 use mergeledger_protocol::status::NodeStatus;
-use mergeledger_types::{BlockNumber, ClusterId, NodeId, OperationTable, ShardId};
+use mergeledger_types::{BlockNumber, ClusterId, NodeId, OperationTable, PaymentId, ShardId};
 
 use crate::fake_ledger::{FakeLedger, SHARD_COUNT};
 
 const READABLE_BLOCK_COUNT: u64 = 8;
+pub const ARCHIVED_ID: PaymentId = PaymentId(1 << 40);
+pub const LAST_ARCHIVED_BLOCK: BlockNumber = BlockNumber(8);
 
 /// A node, and a number that tells its connections apart.
 pub type Connection = (NodeId, u64);
@@ -68,6 +70,9 @@ pub struct FakeCluster {
     pub export_count: usize,
     /// Queries of later shards wait.
     pub readable_shard_count: u16,
+    /// The response to each lookup of `ARCHIVED_ID`, and each export up to `LAST_ARCHIVED_BLOCK`.
+    pub archive_response: Option<Response>,
+    pub archive_query_count: usize,
     cut_block: BlockNumber,
     next_cut_time: Duration,
     /// The cost and the operation count of all batches.
@@ -104,6 +109,8 @@ impl FakeCluster {
             barrier_age_block_count: 0,
             export_count: 0,
             readable_shard_count: SHARD_COUNT.0,
+            archive_response: None,
+            archive_query_count: 0,
             cut_block: BlockNumber(0),
             next_cut_time: block_interval,
             received_totals: (0, 0),
@@ -313,6 +320,15 @@ impl FakeCluster {
         };
         if block > newest_block {
             return None;
+        }
+        let needs_archive = match query {
+            Query::FindPayments(ids) => ids.contains(&ARCHIVED_ID),
+            Query::ExportPayments { first_block, .. } => *first_block <= LAST_ARCHIVED_BLOCK,
+            _ => false,
+        };
+        if needs_archive && self.archive_response.is_some() {
+            self.archive_query_count += 1;
+            return self.archive_response.clone();
         }
         let is_readable = block + READABLE_BLOCK_COUNT >= newest_block
             || self.pins.contains(&(node, shard, block));

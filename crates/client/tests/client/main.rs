@@ -10,6 +10,7 @@ mod fake_cluster;
 mod fake_ledger;
 mod fake_server;
 mod harness;
+mod isolation;
 mod outcomes;
 mod reads;
 mod retries;

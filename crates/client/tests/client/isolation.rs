@@ -1,0 +1,88 @@
+//! A read that waits or fails delays no other read.
+
+use std::time::Duration;
+
+use mergeledger_client::core::Reply;
+use mergeledger_client::{
+    Client, ClientError, ClientOptions, Consistency, FeedPosition, Rejection,
+};
+use mergeledger_protocol::client::{ArchiveReadState, MAX_READ_KEY_COUNT, Response};
+use mergeledger_types::{AccountId, BlockNumber, PaymentId, Role};
+use tokio::time::timeout;
+
+use crate::fake_cluster::{ARCHIVED_ID, LAST_ARCHIVED_BLOCK};
+use crate::fake_ledger::{SHARD_COUNT, create_transfer, create_transfers};
+use crate::fake_server::FakeServer;
+use crate::harness::Harness;
+
+fn create_archive_response(state: ArchiveReadState) -> Response {
+    Response::ArchiveRead { state, indices: Vec::new() }
+}
+
+#[test]
+fn lookup_of_an_unreadable_id_fails_alone() {
+    for response in [
+        create_archive_response(ArchiveReadState::Failed),
+        create_archive_response(ArchiveReadState::Queued),
+        Response::Rejected(Rejection::Unavailable),
+    ] {
+        let mut harness = Harness::new(3);
+        harness.run_submission(&create_transfers(0..100));
+        harness.cluster.archive_response = Some(response);
+        let now = harness.get_time();
+        let mut start_lookup =
+            |ids: &[PaymentId]| harness.core.find_payments(now, ids, Consistency::Session);
+        let archived_call = start_lookup(&[ARCHIVED_ID]);
+        let ids = Vec::from_iter((0..100).map(PaymentId));
+        let calls = Vec::from_iter(ids.chunks(20).map(|ids| (start_lookup(ids), ids)));
+        harness.run_for(500);
+        for (call, ids) in calls {
+            let expected = ids.iter().map(|id| harness.cluster.ledger.operations.get(id).cloned());
+            assert_eq!(harness.replies.get(&call), Some(&Ok(Reply::Payments(expected.collect()))));
+        }
+        harness.wait_until(|harness| harness.replies.contains_key(&archived_call));
+        assert_eq!(harness.replies[&archived_call], Err(ClientError::Timeout));
+    }
+}
+
+#[test]
+fn reads_of_a_future_block_do_not_occupy_the_window() {
+    let mut harness = Harness::new(3);
+    let block = harness.cluster.finished_block + 10;
+    let ids = Vec::from_iter((0..4 * MAX_READ_KEY_COUNT as u64).map(AccountId));
+    let call = harness.core.read_accounts(harness.get_time(), &ids, Consistency::AtLeast(block));
+    harness.run_for(100);
+    let start_millis = harness.now_millis;
+    harness.run_call(|core, now| core.read_accounts(now, &ids[..1], Consistency::Current)).unwrap();
+    assert!(harness.now_millis - start_millis < 200);
+    harness.wait_until(|harness| harness.replies.contains_key(&call));
+    assert!(
+        matches!(&harness.replies[&call], Ok(Reply::Snapshot(snapshot)) if snapshot.block == block)
+    );
+}
+
+#[tokio::test]
+async fn feed_pages_of_archived_blocks_do_not_block_local_ones() {
+    let server = FakeServer::start().await;
+    server.wait_for_blocks(LAST_ARCHIVED_BLOCK.0).await;
+    server.lock_cluster().archive_response =
+        Some(create_archive_response(ArchiveReadState::Queued));
+    let options = ClientOptions { timeout: Duration::from_secs(600), ..Default::default() };
+    let client = Client::connect(&server.create_profile(Role::Admin), options).await.unwrap();
+    let block = client.submit(create_transfer(1, 1)).await.get_outcome().unwrap().get_block();
+    let read_page = |block| {
+        let (client, position) = (client.clone(), FeedPosition::from_block(block));
+        tokio::spawn(async move { client.read_feed_page(position, 1, Duration::ZERO).await })
+    };
+    let archived_reads =
+        Vec::from_iter((1..=LAST_ARCHIVED_BLOCK.0).map(BlockNumber).map(read_page));
+    let read_local_page = async {
+        while server.lock_cluster().archive_query_count < 4 * SHARD_COUNT.to_usize() {
+            server.wait_for_blocks(1).await;
+        }
+        read_page(block).await.unwrap().unwrap()
+    };
+    let page = timeout(Duration::from_secs(30), read_local_page).await.unwrap();
+    assert_eq!(page.operations[0].0.operation, create_transfer(1, 1));
+    assert!(!archived_reads.iter().any(|task| task.is_finished()));
+}
