@@ -112,7 +112,6 @@ def check_verified_block(archive, bug_text, *options):
         check_success(restore_backup(archive, "--to-block", block, *options), bug_text)
 
 
-@pytest.mark.known_bug("backup-1")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=40)
 def test_backup_of_nodes_stopped_in_turn_is_restorable():
@@ -172,7 +171,6 @@ def test_lost_object_can_be_put_back_after_a_restore():
     check_success(lookup, "did not answer")
 
 
-@pytest.mark.known_bug("backup-5")
 @pytest.mark.timing_dependent
 def test_verified_block_is_restorable_beside_a_corrupt_id_list():
     archive = resolve_path("archive")
@@ -181,7 +179,6 @@ def test_verified_block_is_restorable_beside_a_corrupt_id_list():
     check_verified_block(archive, ".ids is", "--archive", archive, *SMALL_HISTORY_OPTIONS)
 
 
-@pytest.mark.known_bug("backup-5")
 def test_verified_block_is_restorable_with_inherited_history():
     archive = resolve_path("archive")
     options = ["--archive", archive, "--shards", 4, "--local-history-mib", 1024]
@@ -190,7 +187,6 @@ def test_verified_block_is_restorable_with_inherited_history():
     check_verified_block(archive, "is corrupt", *options)
 
 
-@pytest.mark.known_bug("backup-5")
 def test_verified_block_is_not_one_that_a_restore_skipped():
     first_archive, archive = resolve_path("archive-1"), resolve_path("archive-2")
     create_history("--archive", first_archive, "--shards", 4)
@@ -225,7 +221,6 @@ def test_verification_as_root_does_not_block_the_repair():
     check_promise(object_path.stat().st_size > 10, f"no repair; {format_result(backup)}")
 
 
-@pytest.mark.known_bug("backup-8")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=40)
 def test_overlapping_backup_does_not_skip_the_audit():
@@ -251,7 +246,6 @@ def test_overlapping_backup_does_not_skip_the_audit():
             other_backup.wait(120)
 
 
-@pytest.mark.known_bug("backup-9")
 def test_corrupt_backup_leaves_an_earlier_one_restorable():
     archive, cluster = resolve_path("archive"), start_local_cluster("--shards", 2)
 
@@ -286,7 +280,6 @@ def test_verification_rejects_the_backup_of_another_ledger():
     check_promise(verification.returncode != 0, message)
 
 
-@pytest.mark.known_bug("backup-11")
 @pytest.mark.timing_dependent
 def test_row_gives_a_backup_if_its_voter_stopped_first():
     cluster = Deployment([{"sequencer_only": True}] * 3 + [{}] * 3)
@@ -300,7 +293,6 @@ def test_row_gives_a_backup_if_its_voter_stopped_first():
     check_success(backup, "the sequencer's log ends at block")
 
 
-@pytest.mark.known_bug("backup-13")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=150, core_share=0.125)
 def test_loss_of_inherited_history_is_declared_promptly():
@@ -379,7 +371,6 @@ def test_restore_point_whose_read_fails_is_not_deleted():
     check_promise(not is_deleted, "the audit has deleted a restore point that it could not read")
 
 
-@pytest.mark.known_bug("backup-16")
 @pytest.mark.timing_dependent
 def test_node_killed_during_a_local_deletion_gives_a_backup():
     archive = resolve_path("archive")
@@ -406,7 +397,6 @@ def test_node_killed_during_a_local_deletion_gives_a_backup():
     check_success(back_up_directories(cluster, archive, 3), "the disk is full")
 
 
-@pytest.mark.known_bug("known-6")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=60)
 def test_backup_create_finds_corruption_that_keeps_an_object_version():
@@ -445,7 +435,6 @@ def test_local_history_stays_near_its_limit():
     check_promise(not is_exceeded, f"{measure_history_mib()} MiB of history, with a limit of 64")
 
 
-@pytest.mark.known_bug("tools-6")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=60, core_count=1, core_share=1)
 def test_backup_after_a_clean_stop_has_every_confirmed_payment():

@@ -49,10 +49,17 @@ impl<'a> ShardHistory<'a> {
         if end.object_block <= block {
             return Ok(ArchivePosition { block: end.object_block, ..end });
         }
-        let first_block = self.find_object_start(block + 1)?;
-        let object_hash = self.walker.read_header(first_block)?.previous_hash;
-        let block = first_block.saturating_sub(1);
-        Ok(ArchivePosition { block, object_block: block, object_hash })
+        // An object that starts after `block` is not read, because it may be missing or corrupt.
+        let previous_block = self.find_object_start(block)?.saturating_sub(1);
+        let mut fork = ChainCursor::new(self.find_object_start(previous_block)?);
+        let mut cursor = fork;
+        while cursor.get_next_block() <= block {
+            self.walker.read_next_header(&mut cursor, &mut BTreeMap::new())?;
+            if cursor.get_next_block() <= block + 1 {
+                fork = cursor;
+            }
+        }
+        Ok(fork.to_position())
     }
 
     /// Catalogs the objects through `fork`, of which it reads only the directories.

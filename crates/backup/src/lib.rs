@@ -14,17 +14,19 @@ mod plan;
 mod repairs;
 mod replay;
 mod restore;
+mod source;
 mod uploader;
 mod verification;
 
 pub use catalog::{Backup, list_backups};
 pub use objects::{PointName, RestorePoint};
 pub use offline::back_up_directories;
-pub use plan::{RestoreTarget, find_restore_point, list_declared_losses, plan_restore};
+pub use plan::{RestoreTarget, plan_restore};
 pub use replay::{
     LedgerModel, ReplayPlan, ReplayPlanner, ReplayScope, ReplayStep, RowHistory, Suspension,
     SuspensionPhase, UpdateOrder, list_named_accounts,
 };
 pub use restore::{check_supply, restore_shards};
+pub use source::{RestoreSource, find_restore_point};
 pub use uploader::Uploader;
 pub use verification::{Verification, verify_backup};

@@ -7,14 +7,17 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, bail, ensure};
 use mergeledger_archive::Archive;
-use mergeledger_node::{ArchiveLimits, HashSeed, StoppedNode};
+use mergeledger_node::{
+    ArchiveLimits, ExecutedBlock, HashSeed, NodeError, StoppedNode, execute_stopped_block,
+};
 use mergeledger_protocol::archive::ArchivePosition;
+use mergeledger_protocol::{config::ClusterConfig, cut::Cut};
 use mergeledger_storage::{ArchiveTask, FileDisk, create_lineage_directory};
 use mergeledger_types::{BlockNumber, Lineage, ShardCount, ShardId};
 
 use crate::objects::{BackupObjects, RestorePoint};
 use crate::parallel::map_in_parallel;
-use crate::repairs::{describe_needed_loss, select_losses};
+use crate::source::RestoreSource;
 
 /// Each thread holds one shard's accounts in memory.
 const THREAD_COUNT: usize = 4;
@@ -25,8 +28,8 @@ struct StoppedReplica<'a> {
     last_block: BlockNumber,
 }
 
-/// The backup ends at the last block that the directories have logged for every shard. It has an
-/// ID of its own, and its restore point is written last, so an interrupted one is never used.
+/// The backup ends at the last block that the directories can compute for every shard. It has an ID
+/// of its own, and its restore point is written after its verification, so a failed one is never used.
 /// `report_progress` gets the number of finished shards, and that of all.
 /// Also returns the last block that may have a confirmed outcome, by the sequencer's log.
 pub fn back_up_directories(
@@ -40,37 +43,78 @@ pub fn back_up_directories(
     let mut lineages = nodes.iter().filter_map(|node| node.ledger.lineage);
     let lineage = lineages.next().context("no directory belongs to a ledger")?;
     ensure!(lineages.all(|other| other == lineage), "the directories belong to different ledgers");
-    let log_ends = nodes.iter().filter_map(|node| node.ledger.log_end.as_ref());
-    let log_end = log_ends.max_by_key(|end| (end.last_block, end.config.version)).context(
+    let log_end = StoppedNode::find_log_end(&nodes).context(
         "no directory has the sequencer's log, which holds the assets; add that of a voter",
     )?;
 
     let shard_count = log_end.config.get_shard_count();
     let replicas = shard_count.iter_shards().map(|shard| list_replicas(&nodes, directories, shard));
     let replicas = replicas.collect::<anyhow::Result<Vec<_>>>()?;
-    let block =
-        replicas.iter().map(|(_, replicas)| replicas[0].last_block).min().unwrap_or_default();
-    ensure!(
-        block <= log_end.last_block,
-        "the shards reach block {block}, but the sequencer's log ends at block {}; add the \
-         directory of a current voter",
-        log_end.last_block
-    );
+    let last_blocks = replicas.iter().map(|(_, replicas)| replicas[0].last_block);
+    // A block after the sequencer's log may use an asset that the log lacks.
+    let logged_block = last_blocks.clone().fold(log_end.last_block, Ord::min);
+    let last_active_block =
+        last_blocks.filter(|&it| it > log_end.last_block).fold(log_end.last_active_block, Ord::max);
+    let cuts = log_end.cuts.iter().skip_while(|cut| cut.block != logged_block + 1);
+    let cuts = Vec::from_iter(cuts.take_while(|cut| cut.block <= last_active_block));
+    let executed_blocks = execute_cuts(&nodes, &replicas, &log_end.config, &cuts)?;
+    let block = executed_blocks.last().map_or(logged_block, |executed| executed.block);
 
     let objects = BackupObjects { archive, id: Lineage(rand::random()) };
     create_lineage_directory(archive, objects.id)?;
     let finished_count = AtomicU64::new(0);
     let positions = map_in_parallel(&replicas, THREAD_COUNT, |(shard, replicas)| {
-        let position = upload_shard(objects, replicas, (*shard, shard_count), block)
-            .with_context(|| format!("cannot back up shard {shard}"))?;
+        // After a failure, the next replica continues from `position`.
+        let mut position = ArchivePosition::default();
+        try_replicas(replicas, logged_block, |node| {
+            upload_replica(
+                objects,
+                node,
+                (*shard, shard_count),
+                (block, &executed_blocks),
+                &mut position,
+            )
+        })
+        .with_context(|| format!("cannot back up shard {shard}"))?;
         report_progress(finished_count.fetch_add(1, Ordering::Relaxed) + 1, shard_count.0.into());
         Ok(position)
     })?;
-    check_losses(objects, shard_count)?;
     let last_cut = (log_end.last_block, log_end.timestamp_micros);
     let point = RestorePoint::new((objects.id, lineage), &log_end.config, positions, last_cut);
+    let verification = RestoreSource::new(archive, &point, block)?.verify_objects(|_, _| ())?;
+    if let Some(error) = verification.errors.last() {
+        bail!(
+            "block {block} would not be restorable: {error}; add the directories of the nodes that stopped last"
+        );
+    }
     objects.write_point(&point)?;
-    Ok((point, log_end.last_active_block))
+    Ok((point, last_active_block))
+}
+
+/// A block is answered before its effects are logged. Ends before the first cut whose entries or
+/// previous state the directories lack. It holds all accounts in memory, unless `cuts` is empty.
+fn execute_cuts(
+    nodes: &[StoppedNode],
+    replicas: &[(ShardId, Vec<StoppedReplica>)],
+    config: &ClusterConfig,
+    cuts: &[&Arc<Cut>],
+) -> anyhow::Result<Vec<ExecutedBlock>> {
+    let Some(first_cut) = cuts.first() else { return Ok(Vec::new()) };
+    let (block, seed) = (first_cut.block.saturating_sub(1), HashSeed(rand::random()));
+    let shards = map_in_parallel(replicas, THREAD_COUNT, |(shard, replicas)| {
+        let id = (*shard, config.get_shard_count());
+        try_replicas(replicas, block, |node| Ok(node.open_shard(id, block, &[], seed)?))
+            .with_context(|| format!("cannot back up shard {shard}"))
+    })?;
+    let mut executed_blocks = Vec::new();
+    for cut in cuts {
+        match execute_stopped_block(nodes, &shards, config, cut) {
+            Err(NodeError::IncompleteShard { .. }) => break,
+            result => executed_blocks
+                .extend(result.with_context(|| format!("cannot execute block {}", cut.block))?),
+        }
+    }
+    Ok(executed_blocks)
 }
 
 fn open_node(path: &PathBuf, archive: &Archive) -> anyhow::Result<StoppedNode> {
@@ -97,14 +141,13 @@ fn list_replicas<'a>(
     Ok((shard, replicas))
 }
 
-/// After a failure, the next replica that reaches `block` continues the upload.
-fn upload_shard(
-    objects: BackupObjects,
+/// Returns the first success of `read_replica` among the replicas that reach `block`.
+fn try_replicas<T>(
     replicas: &[StoppedReplica],
-    shard: (ShardId, ShardCount),
     block: BlockNumber,
-) -> anyhow::Result<ArchivePosition> {
-    let (mut position, mut errors) = (ArchivePosition::default(), Vec::new());
+    mut read_replica: impl FnMut(&StoppedNode) -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    let mut errors = Vec::new();
     for StoppedReplica { node, directory, last_block } in replicas {
         let directory = directory.display();
         if *last_block < block {
@@ -112,8 +155,8 @@ fn upload_shard(
                 .push(format!("{directory}: it ends at block {last_block}, before block {block}"));
             continue;
         }
-        match upload_replica(objects, node, shard, block, &mut position) {
-            Ok(()) => return Ok(position),
+        match read_replica(node) {
+            Ok(value) => return Ok(value),
             Err(error) => errors.push(format!("{directory}: {error:#}")),
         }
     }
@@ -125,11 +168,12 @@ fn upload_replica(
     objects: BackupObjects,
     node: &StoppedNode,
     (shard, shard_count): (ShardId, ShardCount),
-    block: BlockNumber,
+    (block, executed_blocks): (BlockNumber, &[ExecutedBlock]),
     base: &mut ArchivePosition,
 ) -> anyhow::Result<()> {
-    let (store, checkpoint) =
-        node.load_shard((shard, shard_count), block, HashSeed(rand::random()))?;
+    let seed = HashSeed(rand::random());
+    let stopped_shard = node.open_shard((shard, shard_count), block, executed_blocks, seed)?;
+    let (store, checkpoint) = node.export_shard(stopped_shard, block)?;
     if let Some(bytes) = checkpoint {
         objects.write_checkpoint(shard, block, bytes)?;
     }
@@ -149,15 +193,6 @@ fn upload_replica(
             }
             step => step?.with_context(|| format!("history ends before block {block}"))?.position,
         };
-    }
-    Ok(())
-}
-
-/// Outcomes cannot be replayed across a declared loss, so every shard then needs its checkpoint.
-fn check_losses(objects: BackupObjects, shard_count: ShardCount) -> anyhow::Result<()> {
-    let Some(loss) = select_losses(&objects.list_repairs()?).pop() else { return Ok(()) };
-    for shard in shard_count.iter_shards() {
-        ensure!(!objects.list_checkpoints(shard)?.is_empty(), describe_needed_loss(&loss));
     }
     Ok(())
 }

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{bail, ensure};
 use mergeledger_archive::{Archive, ArchiveUrl};
 use mergeledger_protocol::archive::{
     ArchivePosition, ArchiveState, InheritedHistory, ShardArchive, ShardBlocks,
@@ -13,13 +13,12 @@ use mergeledger_types::{BlockNumber, Lineage, ShardId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::catalog::{
-    find_last_backup_block, find_last_successor_block, list_backups, list_gaps, select_point,
-};
+use crate::catalog::{find_last_backup_block, find_last_successor_block, list_gaps};
 use crate::history::ShardHistory;
 use crate::objects::{BackupObjects, RestorePoint};
 use crate::parallel::{REQUEST_THREAD_COUNT, map_in_parallel};
-use crate::repairs::{describe_needed_loss, find_needed_loss, list_repairs, select_losses};
+use crate::repairs::{describe_needed_loss, find_needed_loss};
+use crate::source::RestoreSource;
 
 /// How far this machine's clock may be behind that of the old cluster.
 const CLOCK_MARGIN: Duration = Duration::from_secs(3600);
@@ -79,41 +78,14 @@ impl Plan {
     }
 }
 
-/// Returns those through the block of `target`. A restore must then inherit the history.
-pub fn list_declared_losses(target: &RestoreTarget) -> anyhow::Result<Vec<ShardBlocks>> {
-    let archive = Archive::open(&target.url)?;
-    let mut losses = select_losses(&list_repairs(&archive, &read_points(&archive, target)?.0)?);
-    losses.retain(|loss| target.block.is_none_or(|block| loss.first_block <= block));
-    Ok(losses)
-}
-
-pub fn find_restore_point(target: &RestoreTarget) -> anyhow::Result<RestorePoint> {
-    Ok(read_points(&Archive::open(&target.url)?, target)?.0)
-}
-
-/// Returns the point to restore, and the newest point of every backup.
-fn read_points(
-    archive: &Archive,
-    target: &RestoreTarget,
-) -> anyhow::Result<(RestorePoint, Vec<RestorePoint>)> {
-    let points: Vec<_> =
-        list_backups(archive)?.into_iter().map(|backup| backup.newest_point).collect();
-    let point = select_point(&points, target.lineage, target.block)
-        .with_context(|| format!("cannot restore from {}", target.url))?;
-    Ok((point.clone(), points))
-}
-
 /// With `inherits_history`, the new cluster must have the backup's archive and shard count.
 pub fn plan_restore(
-    target: &RestoreTarget,
+    source: &RestoreSource,
     inherits_history: bool,
 ) -> anyhow::Result<RestoreRequest> {
-    let archive = Archive::open(&target.url)?;
-    let (point, points) = &read_points(&archive, target)?;
-    let restored_block = target.block.unwrap_or(point.get_block());
-
-    let losses = select_losses(&list_repairs(&archive, point)?);
-    let mut plan = Plan::new(&archive, point, losses, restored_block)?;
+    let (RestoreSource { archive, point, points, losses, .. }, restored_block) =
+        (source, source.block);
+    let mut plan = Plan::new(archive, point, losses.clone(), restored_block)?;
     if let Some(loss) =
         find_needed_loss(&plan.losses, plan.find_oldest_checkpoint(), restored_block)
     {
@@ -124,13 +96,13 @@ pub fn plan_restore(
         inherits_history || plan.losses.is_empty(),
         "{} are declared lost, so the new cluster must have the archive {} and {} shards",
         plan.losses[0],
-        target.url,
+        plan.url,
         point.get_shard_count().0
     );
     let forked_shards =
         Vec::from_iter(point.get_shard_count().iter_shards().filter(|_| inherits_history));
     plan.forks = map_in_parallel(&forked_shards, REQUEST_THREAD_COUNT, |&shard| {
-        plan.get_history(&archive, shard)?.find_fork(restored_block)
+        plan.get_history(archive, shard)?.find_fork(restored_block)
     })?;
     let archive_state = create_archive_state(point, &plan.forks);
     let mut earlier_gaps = list_gaps(point, points);

@@ -3,20 +3,19 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use mergeledger_archive::Archive;
-use mergeledger_executor::HashSeed;
+use mergeledger_executor::{HashSeed, ReplayError};
 use mergeledger_protocol::archive::ShardBlocks;
-use mergeledger_storage::ChainCursor;
+use mergeledger_storage::{ChainCursor, HistoryObjectId};
 use mergeledger_types::{BlockNumber, Lineage};
 use serde::Serialize;
 
 use crate::history::ShardHistory;
 use crate::objects::{BackupObjects, CorruptObject};
 use crate::parallel::map_in_parallel;
-use crate::plan::{Plan, RestoreTarget, find_restore_point};
-use crate::repairs::{
-    describe_needed_loss, find_needed_loss, list_repairs, request_object_audit, select_losses,
-};
+use crate::plan::{Plan, RestoreTarget};
+use crate::repairs::{describe_needed_loss, find_needed_loss, request_object_audit};
 use crate::restore::{check_supply, replay_outcomes};
+use crate::source::{Failure, RestoreSource};
 
 /// Each thread holds one object in memory.
 const THREAD_COUNT: usize = 8;
@@ -31,6 +30,8 @@ pub struct Verification {
     /// Empty if `block` is the target's.
     pub errors: Vec<String>,
     pub declared_losses: Vec<ShardBlocks>,
+    #[serde(skip)]
+    unreadable_objects: Vec<HistoryObjectId>,
 }
 
 /// `report_progress` gets the number of blocks that were read, and that of all, over all shards.
@@ -38,57 +39,84 @@ pub fn verify_backup(
     target: &RestoreTarget,
     report_progress: impl Fn(u64, u64) + Sync,
 ) -> anyhow::Result<Verification> {
-    let (archive, point) = (&Archive::open(&target.url)?, &find_restore_point(target)?);
-    let (shard_count, losses) =
-        (point.get_shard_count(), select_losses(&list_repairs(archive, point)?));
-    let shards = Vec::from_iter(shard_count.iter_shards());
-    let (target_block, read_count) = (target.block.unwrap_or(point.get_block()), AtomicU64::new(0));
-    let add_progress = |count| {
-        let total_count = target_block.0 * shards.len() as u64;
-        report_progress(read_count.fetch_add(count, Ordering::Relaxed) + count, total_count);
-    };
-    let failures = map_in_parallel(&shards, THREAD_COUNT, |&shard| {
-        let history = ShardHistory::open(archive, point, &losses, shard)?;
-        let failure = find_unreadable_block(&history, target_block, add_progress)?;
-        if let Some((block, _)) = failure {
-            request_object_audit(archive, history.walker.get_object_id(block));
+    let sources = RestoreSource::list_candidates(target)?;
+    let mut verification = sources[0].verify_objects(&report_progress)?;
+    for source in &sources[1..] {
+        if source.block > verification.block {
+            let other = source.verify_objects(&report_progress)?;
+            verification.unreadable_objects.extend(other.unreadable_objects);
+            if other.block > verification.block {
+                (verification.block, verification.declared_losses) =
+                    (other.block, other.declared_losses);
+            }
         }
-        Ok(failure)
-    })?;
-    let mut failures = Vec::from_iter(failures.into_iter().flatten());
+    }
+    for &id in &verification.unreadable_objects {
+        request_object_audit(&sources[0].archive, id);
+    }
+    if verification.block == verification.target_block {
+        verification.errors.clear();
+    }
+    Ok(verification)
+}
 
-    // An earlier block has other checkpoints.
-    let (block, plan) = loop {
-        failures.sort();
-        let block = failures.first().map_or(target_block, |failure| failure.0.saturating_sub(1));
-        let plan = Plan::new(archive, point, losses.clone(), block)?;
-        let new_failures = find_checkpoint_failures(archive, &plan, block)?;
-        if new_failures.is_empty() {
-            break (block, plan);
-        }
-        failures.extend(new_failures);
-    };
-    let replay = replay_outcomes(
-        archive,
-        &plan,
-        block,
-        (&shards, shard_count),
-        HashSeed(rand::random()),
-        |_| (),
-    )?;
+impl RestoreSource {
+    /// Only reads the archive. `report_progress` is that of [`verify_backup`].
+    pub(crate) fn verify_objects(
+        &self,
+        report_progress: impl Fn(u64, u64) + Sync,
+    ) -> anyhow::Result<Verification> {
+        let (Self { archive, point, losses, .. }, target_block) = (self, self.block);
+        let (shards, read_count) =
+            (Vec::from_iter(point.get_shard_count().iter_shards()), AtomicU64::new(0));
+        let add_progress = |count| {
+            let total_count = target_block.0 * shards.len() as u64;
+            report_progress(read_count.fetch_add(count, Ordering::Relaxed) + count, total_count);
+        };
+        let failures = map_in_parallel(&shards, THREAD_COUNT, |&shard| {
+            let history = ShardHistory::open(archive, point, losses, shard)?;
+            let failure = find_unreadable_block(&history, target_block, add_progress)?;
+            Ok(failure.map(|failure| (history.walker.get_object_id(failure.0), failure)))
+        })?;
+        let (unreadable_objects, mut failures) = failures.into_iter().flatten().unzip();
+        let block = self.find_restorable_block(&mut failures, |block| {
+            let plan = Plan::new(archive, point, losses.clone(), block)?;
+            let mut failures = find_checkpoint_failures(archive, &plan, block)?;
+            if failures.is_empty() {
+                failures.extend(find_replay_failure(archive, &plan, block)?);
+            }
+            Ok(failures)
+        })?;
+        let (errors, declared_losses) =
+            (failures.into_iter().map(|it| it.1).collect(), losses.clone());
+        Ok(Verification {
+            lineage: point.lineage,
+            target_block,
+            block,
+            errors,
+            declared_losses,
+            unreadable_objects,
+        })
+    }
+}
+
+/// Computes all accounts at `block`, as the nodes of a restore do.
+fn find_replay_failure(
+    archive: &Archive,
+    plan: &Plan,
+    block: BlockNumber,
+) -> anyhow::Result<Option<Failure>> {
+    let (shard_count, seed) = (plan.point.get_shard_count(), HashSeed(rand::random()));
+    let shards = Vec::from_iter(shard_count.iter_shards());
+    let replay = replay_outcomes(archive, plan, block, (&shards, shard_count), seed, |_| ())?;
     let supply_differences = replay.compute_supply_differences();
-    replay
-        .finish_replay(point.replay_start_block, block)?
-        .try_for_each(|result| result.map(drop))?;
-    check_supply(supply_differences)?;
-    let errors = failures.into_iter().map(|(_, error)| error).collect();
-    Ok(Verification {
-        lineage: point.lineage,
-        target_block,
-        block,
-        errors,
-        declared_losses: losses,
-    })
+    match replay.finish_replay(plan.point.replay_start_block, block) {
+        Err(error @ ReplayError::UnorderedUpdates { block, .. }) => {
+            return Ok(Some((block, error.to_string())));
+        }
+        result => result?.try_for_each(|result| result.map(drop))?,
+    }
+    check_supply(supply_differences).map(|()| None)
 }
 
 fn find_unreadable_block(

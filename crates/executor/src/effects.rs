@@ -240,8 +240,8 @@ pub struct ReceivedEffects<'a> {
     pub link: ChainLink,
     pub decisions: Decisions,
     bytes: &'a Bytes,
-    account_changes: &'a [u8],
-    digest: u128,
+    pub account_changes: &'a [u8],
+    pub digest: u128,
 }
 
 impl<'a> ReceivedEffects<'a> {

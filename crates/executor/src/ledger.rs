@@ -68,6 +68,16 @@ impl ShardLedger {
         self.state.encode_checkpoint()
     }
 
+    /// Returns the checkpoint before `effects`, which are those of the last blocks in order. It lacks
+    /// the deferred queue, so only a [`crate::Replay`] may load it. Returns `None` if those blocks
+    /// update an older account, because effects do not record its previous limits.
+    pub fn encode_earlier_checkpoint(
+        &self,
+        effects: &[Bytes],
+    ) -> Result<Option<Vec<u8>>, DecodeError> {
+        self.state.encode_earlier_checkpoint(effects)
+    }
+
     /// Returns the newest committed block.
     pub fn get_block(&self) -> BlockNumber {
         self.state.block

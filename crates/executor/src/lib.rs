@@ -36,6 +36,7 @@ mod release;
 mod renewal;
 mod replay;
 mod requester;
+mod rewind;
 mod rounds;
 mod selection;
 mod settlement;

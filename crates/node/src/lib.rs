@@ -43,8 +43,8 @@ mod throttle;
 mod trace;
 
 pub use backup::{
-    BackupSource, RestoreJob, Restorer, StoppedNode, read_ledger_checkpoint,
-    write_ledger_checkpoint,
+    BackupSource, ExecutedBlock, RestoreJob, Restorer, StoppedNode, StoppedShard,
+    execute_stopped_block, read_ledger_checkpoint, write_ledger_checkpoint,
 };
 pub use error::NodeError;
 pub use job::{Job, JobResult, Task, TaskResult};

@@ -148,9 +148,14 @@ impl SequencerView {
 
     /// Returns the assets that `block` knows, sorted.
     pub fn get_assets(&self, block: BlockNumber) -> Arc<[AssetId]> {
-        let assets = self.config.assets.iter().filter(|asset| asset.first_block <= block);
-        let mut ids: Vec<_> = assets.map(|asset| asset.id).collect();
-        ids.sort_unstable();
-        ids.into()
+        list_assets(&self.config, block)
     }
+}
+
+/// Returns the assets that are registered as of `block`, sorted.
+pub(crate) fn list_assets(config: &ClusterConfig, block: BlockNumber) -> Arc<[AssetId]> {
+    let assets = config.assets.iter().filter(|asset| asset.first_block <= block);
+    let mut ids: Vec<_> = assets.map(|asset| asset.id).collect();
+    ids.sort_unstable();
+    ids.into()
 }

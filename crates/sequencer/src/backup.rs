@@ -5,14 +5,16 @@ use std::sync::Arc;
 use mergeledger_protocol::archive::ArchiveState;
 use mergeledger_protocol::backup::Origin;
 use mergeledger_protocol::config::{Asset, ClusterConfig};
+use mergeledger_protocol::cut::Cut;
 use mergeledger_protocol::replay_lock::ReplayLock;
 use mergeledger_storage::{Disk, StorageError};
-use mergeledger_types::{BlockNumber, Lineage};
+use mergeledger_types::{BlockNumber, Lineage, NodeId};
 
 use crate::SequencerLimits;
 use crate::marker::Marker;
 use crate::persistence::WriteQueue;
-use crate::state::State;
+use crate::state::{Entry, State};
+use crate::voter_log::VoterLog;
 
 /// Lets a process take part in founding a ledger. The default is for an empty one.
 #[derive(Clone, Debug, Default)]
@@ -45,7 +47,7 @@ pub struct StoredLedger {
     /// `None` if the node has never followed a ledger.
     pub lineage: Option<Lineage>,
     /// `None` unless the node has been a voter.
-    pub log_end: Option<StoredLogEnd>,
+    log: Option<VoterLog>,
 }
 
 /// The state after the last entry of a voter's log, which may be uncommitted.
@@ -55,6 +57,44 @@ pub struct StoredLogEnd {
     /// No later block has an outcome.
     pub last_active_block: BlockNumber,
     pub timestamp_micros: u64,
+    /// The last cuts whose blocks cannot have been committed with another cut, consecutive.
+    pub cuts: Vec<Arc<Cut>>,
+}
+
+impl StoredLogEnd {
+    /// Returns the end of the most recent log among the nodes' `ledgers`.
+    pub fn from_ledgers<'a>(
+        ledgers: impl Iterator<Item = (Option<NodeId>, &'a StoredLedger)>,
+    ) -> Option<Self> {
+        let logs = Vec::from_iter(ledgers.filter_map(|(node, it)| Some((node, it.log.as_ref()?))));
+        let (_, log) = logs.iter().max_by_key(|(_, log)| {
+            (log.create_summary().get_recency(), log.state.position.index)
+        })?;
+        let has_intact_log = |&&voter: &&NodeId| {
+            logs.iter().any(|&(node, log)| node == Some(voter) && !log.is_corrupt)
+        };
+        let has_majority =
+            |voters: &Vec<NodeId>| 2 * voters.iter().filter(has_intact_log).count() > voters.len();
+        let mut cuts = Vec::from(log.state.cuts.clone());
+        // The most recent log of a majority has every committed entry. In a minority's log, a later
+        // leader may have replaced the uncommitted ones.
+        if log.create_summary().voter_sets.iter().all(has_majority) {
+            cuts.extend(log.tail.iter().filter_map(|entry| match entry.decode() {
+                Entry::Cut { cut, .. } => Some(cut),
+                _ => None,
+            }));
+        }
+        let State { config, last_block, last_timestamp_micros, idle_blocks, .. } =
+            log.compute_final_state();
+        let last_active_block = last_block.saturating_sub(idle_blocks.count_final_blocks());
+        Some(Self {
+            config,
+            last_block,
+            last_active_block,
+            timestamp_micros: last_timestamp_micros,
+            cuts,
+        })
+    }
 }
 
 pub fn read_stored_ledger(disk: Arc<dyn Disk>) -> Result<StoredLedger, StorageError> {
@@ -63,16 +103,5 @@ pub fn read_stored_ledger(disk: Arc<dyn Disk>) -> Result<StoredLedger, StorageEr
         Marker::Present { lineage, .. } => Some(lineage),
         Marker::Absent | Marker::Corrupt => None,
     };
-    let log_end = stored.log.map(|log| {
-        let State { config, last_block, last_timestamp_micros, idle_blocks, .. } =
-            log.compute_final_state();
-        let last_active_block = last_block.saturating_sub(idle_blocks.count_final_blocks());
-        StoredLogEnd {
-            config,
-            last_block,
-            last_active_block,
-            timestamp_micros: last_timestamp_micros,
-        }
-    });
-    Ok(StoredLedger { lineage, log_end })
+    Ok(StoredLedger { lineage, log: stored.log })
 }

@@ -1,9 +1,8 @@
 //! Finds the first break in one shard's chain, and reads only the object versions that no node has verified.
 //!
-//! Corruption that changes no listing is found by reading old objects again, for a bounded time.
+//! Corruption that changes no listing is found by reading old objects again, for each requested backup.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
 
 use mergeledger_archive::ObjectEntry;
 use mergeledger_protocol::encode;
@@ -34,20 +33,13 @@ pub(super) struct Span {
 }
 
 impl Span {
-    pub fn has_corruption(&self) -> bool {
+    fn has_corruption(&self) -> bool {
         self.corrupt_block.is_some()
     }
 
     pub fn is_before(&self, other: &Self) -> bool {
         self.end.get_next_block() < other.end.get_next_block()
     }
-}
-
-/// How far a shard's old objects were read again. The least one is the most overdue.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct RereadPosition {
-    pass_count: u64,
-    last_block: BlockNumber,
 }
 
 pub(super) struct ChainBreak {
@@ -127,33 +119,25 @@ impl<'a> ChainAudit<'a> {
         Ok(None)
     }
 
-    /// Reads whole links from `position` until the end of `spans`, the `deadline`, or a corrupt one.
+    /// Reads whole links until the end of `spans`, or a corrupt one.
     /// Returns whether it has found one, which [`Self::find_break`] then reports until it is intact.
-    pub fn reread_links(
-        &self,
-        spans: &mut [Span],
-        position: &mut RereadPosition,
-        deadline: Instant,
-    ) -> anyhow::Result<bool> {
-        let (mut cursor, mut has_corruption) = (ChainCursor::new(position.last_block + 1), false);
+    pub fn reread_links(&self, spans: &mut [Span]) -> anyhow::Result<bool> {
+        let mut cursor = ChainCursor::default();
         for span in spans {
-            while cursor.get_next_block() < span.end.get_next_block() && !has_corruption {
+            while cursor.get_next_block() < span.end.get_next_block() {
                 let block = cursor.get_next_block();
-                position.last_block = block.saturating_sub(1);
-                if Instant::now() >= deadline {
-                    return Ok(false);
-                }
+                let entries = self.iter_entries(block, block + 1);
+                self.verifier.wait_for_transfer(entries.map(|it| it.version.byte_count).sum());
                 match self.history.walker.read_next_object(&mut cursor) {
                     Err(error) if error.is_object_loss() => {
-                        (span.corrupt_block, has_corruption) = (Some(block), true)
+                        span.corrupt_block = Some(block);
+                        return Ok(true);
                     }
                     result => drop(result?),
                 }
             }
         }
-        let pass_count = position.pass_count + u64::from(!has_corruption);
-        *position = RereadPosition { pass_count, last_block: BlockNumber(0) };
-        Ok(has_corruption)
+        Ok(false)
     }
 
     /// Only the directory is needed if the link is a large original object whose version is intact.

@@ -8,12 +8,11 @@ mod verifier;
 
 use std::collections::BTreeSet;
 use std::sync::{Mutex, MutexGuard};
-use std::time::{Duration, Instant};
 
 use mergeledger_archive::{Archive, ObjectEntry};
 use mergeledger_types::{BlockNumber, Lineage, ShardId};
 
-use self::chain::{ChainAudit, ChainBreak, RereadPosition, Span};
+use self::chain::{ChainAudit, ChainBreak, Span};
 pub(crate) use self::schedule::AuditSchedule;
 use self::verifier::VersionVerifier;
 use crate::catalog::list_backups;
@@ -21,9 +20,7 @@ use crate::history::ShardHistory;
 use crate::objects::{BackupObjects, CorruptObject, RestorePoint};
 use crate::parallel::{REQUEST_THREAD_COUNT, map_in_parallel};
 use crate::repairs::{describe_needed_loss, find_needed_loss, list_repairs, select_losses};
-
-/// How long a requested audit reads unchanged objects again. The next one goes on from there.
-const REREAD_DURATION: Duration = Duration::from_secs(5);
+use crate::source::RestoreSource;
 
 #[derive(Default)]
 struct AuditReport {
@@ -35,18 +32,11 @@ struct AuditReport {
     span_count: usize,
 }
 
-impl AuditReport {
-    fn limit_to_block(&mut self, block: BlockNumber, cause: String) {
-        if self.limit.as_ref().is_none_or(|limit| block < limit.0) {
-            self.limit = Some((block, cause));
-        }
-    }
-}
-
 #[derive(Default)]
 struct ShardAudit {
     spans: Vec<Span>,
-    reread_position: RereadPosition,
+    /// From a request until all objects have been read again and were intact.
+    is_reread_due: bool,
 }
 
 /// Keeps what earlier audits have verified.
@@ -76,57 +66,69 @@ impl Auditor {
         self.shards[index].lock().expect("no holder panics")
     }
 
-    /// `point` must have been written. Only a requested audit reads verified objects again.
+    /// `point` must have been written. After a request, all verified objects are read again.
     fn audit_point(
         &mut self,
         point: &RestorePoint,
         is_requested: bool,
     ) -> anyhow::Result<AuditReport> {
-        let mut shards = Vec::from_iter(point.get_shard_count().iter_shards());
+        let shards = Vec::from_iter(point.get_shard_count().iter_shards());
         self.load_spans(shards.len())?;
+        (0..shards.len()).for_each(|index| self.lock_shard(index).is_reread_due |= is_requested);
         let repairs = list_repairs(&self.archive, point)?;
         let losses = &select_losses(&repairs);
-        shards.sort_by_key(|shard| self.lock_shard(shard.to_index()).reread_position);
-        let deadline = Instant::now() + REREAD_DURATION;
-        let breaks = map_in_parallel(&shards, REQUEST_THREAD_COUNT, |&shard| {
+        let list_chain = |shard| {
             let history = ShardHistory::open(&self.archive, point, losses, shard)?;
-            let chain = ChainAudit::list_chain(history, &repairs, &self.verifier)?;
-            let ShardAudit { spans, reread_position } = &mut *self.lock_shard(shard.to_index());
-            // One corrupt object hides the next.
-            let is_reread_due = is_requested || spans.iter().any(Span::has_corruption);
-            match chain.find_break(spans)? {
-                None if is_reread_due
-                    && chain.reread_links(spans, reread_position, deadline)? =>
-                {
-                    chain.find_break(spans)
-                }
-                chain_break => Ok(chain_break),
-            }
+            ChainAudit::list_chain(history, &repairs, &self.verifier)
+        };
+        let mut breaks = map_in_parallel(&shards, REQUEST_THREAD_COUNT, |&shard| {
+            list_chain(shard)?.find_break(&mut self.lock_shard(shard.to_index()).spans)
         })?;
+        // Requests are repeated while a chain is broken, and must not each read the whole archive.
+        if breaks.iter().all(Option::is_none) {
+            breaks = map_in_parallel(&shards, REQUEST_THREAD_COUNT, |&shard| {
+                let ShardAudit { spans, is_reread_due } = &mut *self.lock_shard(shard.to_index());
+                // A replica may repair a corrupt link before it is confirmed, and later ones are unread.
+                while *is_reread_due {
+                    let chain = list_chain(shard)?;
+                    *is_reread_due = chain.reread_links(spans)?;
+                    if let Some(chain_break) = chain.find_break(spans)? {
+                        return Ok(Some(chain_break));
+                    }
+                }
+                Ok(None)
+            })?;
+        }
         let mut report = AuditReport { span_count: self.save_spans(), ..AuditReport::default() };
+        let mut failures = Vec::new();
         for (&shard, chain_break) in shards.iter().zip(breaks) {
             let Some(ChainBreak { block, link_block, cause }) = chain_break else { continue };
             report.breaks.push((shard, [link_block, block]));
             report.intact_block_count += block.0;
-            report.limit_to_block(block.saturating_sub(1), cause);
-        }
-
-        let block = report.limit.iter().map(|limit| limit.0).fold(point.get_block(), Ord::min);
-        let checkpoint_block = self.audit_checkpoints(&shards, block, is_requested)?;
-        if let Some(loss) = find_needed_loss(losses, checkpoint_block, block) {
-            report.limit_to_block(loss.first_block.saturating_sub(1), describe_needed_loss(loss));
-        }
-        if let Some(start_block) =
-            point.replay_start_block.filter(|&start| checkpoint_block < start)
-        {
-            let cause = format!("a shard has no checkpoint from block {start_block} on");
-            report.limit_to_block(BlockNumber(0), cause);
+            failures.push((block, cause));
         }
         let newest_block = self.audit_points()?;
         if newest_block < point.get_block() {
             let cause = format!("the restore point of block {} is missing", point.get_block());
-            report.limit_to_block(newest_block, cause);
+            failures.push((newest_block + 1, cause));
         }
+        let source = RestoreSource::new(&self.archive, point, point.get_block())?;
+        let mut first_cause = failures.iter().min().map(|failure| failure.1.clone());
+        let block = source.find_restorable_block(&mut failures, |block| {
+            let checkpoint_block = self.audit_checkpoints(&shards, block, is_requested)?;
+            // Only a replay would show whether the earlier updates have a known order.
+            let failure = match point.replay_start_block.filter(|&start| checkpoint_block < start) {
+                Some(start) => Some((
+                    BlockNumber(1),
+                    format!("a shard has no checkpoint from block {start} on"),
+                )),
+                None => find_needed_loss(losses, checkpoint_block, block)
+                    .map(|loss| (loss.first_block, describe_needed_loss(loss))),
+            };
+            first_cause = first_cause.take().or(failure.clone().map(|failure| failure.1));
+            Ok(Vec::from_iter(failure))
+        })?;
+        report.limit = first_cause.map(|cause| (block, cause));
         if is_requested {
             // A restore reads the newest point of every other ledger too.
             list_backups(&self.archive)?;

@@ -33,6 +33,10 @@ pub(crate) struct AuditSchedule {
     running: Option<RunningAudit>,
     due_time: Instant,
     served_block: BlockNumber,
+    /// The requests up to this block were made long before this node led.
+    expired_block: BlockNumber,
+    /// The oldest request that is not served. The sequencer keeps only the newest.
+    pending_block: Option<BlockNumber>,
     /// Also while the request waits for an earlier audit.
     has_request: bool,
     /// Of the last audit whose requests all got an answer.
@@ -44,11 +48,19 @@ pub(crate) struct AuditSchedule {
 impl AuditSchedule {
     pub fn new(archive: Archive, source: &BackupSource) -> Self {
         let takeover_block_count = source.config.convert_to_block_count(TAKEOVER_DURATION);
+        let expired_block =
+            source.archive.find_complete_block().saturating_sub(takeover_block_count);
+        Self::from_auditor(Auditor::new(archive, source.lineage), expired_block)
+    }
+
+    pub(super) fn from_auditor(auditor: Auditor, expired_block: BlockNumber) -> Self {
         Self {
-            auditor: Some(Auditor::new(archive, source.lineage)),
+            auditor: Some(auditor),
             running: None,
             due_time: Instant::now(),
-            served_block: source.archive.find_complete_block().saturating_sub(takeover_block_count),
+            served_block: BlockNumber(0),
+            pending_block: None,
+            expired_block,
             has_request: false,
             report: None,
             error: None,
@@ -64,8 +76,11 @@ impl AuditSchedule {
     ) -> Vec<(ShardId, BlockNumber)> {
         let finished = self.running.take_if(|running| running.thread.is_finished());
         let breaks = finished.map(|audit| self.finish_audit(audit, point)).unwrap_or_default();
+        if requested_block > self.served_block.max(self.expired_block) {
+            self.pending_block.get_or_insert(requested_block);
+        }
         // `backup create` returns once its block is restorable, so that block waits for its own audit.
-        let is_requested = (self.served_block + 1..=point.get_block()).contains(&requested_block);
+        let is_requested = self.pending_block.is_some_and(|block| block <= point.get_block());
         self.has_request = is_requested;
         if self.report.is_some() && !is_requested && self.error.is_none() {
             self.publish_block(point, point.get_block());
@@ -78,7 +93,7 @@ impl AuditSchedule {
                 let result = auditor.audit_point(&point, is_requested);
                 (auditor, result)
             });
-            let requested_block = is_requested.then_some(requested_block);
+            let requested_block = is_requested.then_some(requested_block.min(block));
             self.running = Some(RunningAudit { thread, block, requested_block });
         }
         breaks
@@ -91,7 +106,16 @@ impl AuditSchedule {
     ) -> Vec<(ShardId, BlockNumber)> {
         let (auditor, result) = audit.thread.join().expect("an audit does not panic");
         self.auditor = Some(auditor);
-        self.served_block = audit.requested_block.unwrap_or(self.served_block);
+        if let Some(block) = audit.requested_block {
+            self.served_block = block;
+            // The block may have been published before its request arrived.
+            if let Some(pending_block) = self.pending_block.take().filter(|_| result.is_err()) {
+                self.publish_block(
+                    point,
+                    self.restorable.block.min(pending_block.saturating_sub(1)),
+                );
+            }
+        }
         self.error = result.as_ref().err().map(|error| format!("{error:#}"));
         let mut breaks = Vec::new();
         if let Ok(report) = result {

@@ -238,3 +238,20 @@ fn break_after_a_delayed_upload_requests_the_repair_of_that_object() {
     let report = Auditor::new(archive, LINEAGE).audit_point(&point, false).unwrap();
     assert_eq!(report.breaks, [(ShardId(0), [4, 8].map(BlockNumber))]);
 }
+
+#[test]
+fn request_has_its_audit_although_a_later_one_has_replaced_it() {
+    let (directory, archive) = create_archive();
+    let [early_point, point] = [2, 4].map(|block_count| write_chain(&archive, block_count));
+    let mut schedule = AuditSchedule::from_auditor(Auditor::new(archive, LINEAGE), BlockNumber(0));
+    let mut poll_until_restorable = |point, requested_block, block| {
+        while schedule.get_restorable_point().block < BlockNumber(block) {
+            schedule.poll_audit(point, BlockNumber(requested_block));
+            std::thread::yield_now();
+        }
+        schedule.get_restorable_point().block.0
+    };
+    assert_eq!(poll_until_restorable(&early_point, 4, 2), 2);
+    fs::remove_file(get_object_path(directory.path(), 4)).unwrap();
+    assert_eq!(poll_until_restorable(&point, 5, 3), 3);
+}

@@ -27,9 +27,12 @@ impl VersionVerifier {
         if has_verification_marker(archive, name, *version) {
             return Ok(());
         }
-        let rate_guard = self.rate_lock.lock().expect("no holder panics");
-        thread::sleep(archive.compute_transfer_duration(version.byte_count));
-        drop(rate_guard);
+        self.wait_for_transfer(version.byte_count);
         record_verification(archive, name, || verify_object(archive).map(drop))
+    }
+
+    pub fn wait_for_transfer(&self, byte_count: u64) {
+        let _rate_guard = self.rate_lock.lock().expect("no holder panics");
+        thread::sleep(self.paced_archive.compute_transfer_duration(byte_count));
     }
 }

@@ -6,9 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use futures_util::future::try_join_all;
 use mergeledger_archive::ArchiveUrl;
-use mergeledger_backup::{
-    RestoreTarget, check_supply, find_restore_point, list_declared_losses, plan_restore,
-};
+use mergeledger_backup::{RestoreSource, RestoreTarget, check_supply, plan_restore};
 use mergeledger_client::{Client, ClientError};
 use mergeledger_protocol::backup::{Origin, RestoreProgress};
 use mergeledger_types::{BlockNumber, Lineage, NodeId};
@@ -42,8 +40,15 @@ impl RestoreOptions {
 
 /// Returns once every node has restored its shards. Nodes that already have are not restored again.
 pub(super) async fn restore_nodes(client: &Client, target: &RestoreTarget) -> anyhow::Result<()> {
-    let inherits_history = can_inherit_history(client, target).await?;
-    let request = block_in_place(|| plan_restore(target, inherits_history))?;
+    let source = &block_in_place(|| RestoreSource::open(target))?;
+    let inherits_history = can_inherit_history(client, target, source).await?;
+    if inherits_history && source.point.id != source.point.lineage {
+        print_diagnostic!(
+            "warning: this backup's objects are below {}/; never delete them",
+            source.point.id
+        );
+    }
+    let request = block_in_place(|| plan_restore(source, inherits_history))?;
     let nodes: Vec<_> = client.get_cached_config().nodes.iter().map(|record| record.id).collect();
     let message = format!("restoring block {}", request.origin.restored_block);
     let bar = create_progress_bar(&message, Some(1000 * nodes.len() as u64));
@@ -86,7 +91,11 @@ pub(super) async fn restore_nodes(client: &Client, target: &RestoreTarget) -> an
 
 /// Inherited history has no copy outside the archive, which only a cluster that deletes local
 /// history has accepted. A history with declared losses cannot be copied.
-async fn can_inherit_history(client: &Client, target: &RestoreTarget) -> anyhow::Result<bool> {
+async fn can_inherit_history(
+    client: &Client,
+    target: &RestoreTarget,
+    source: &RestoreSource,
+) -> anyhow::Result<bool> {
     let (mut deletes_local_history, mut has_same_archive) = (false, true);
     for (record, status) in client.get_node_statuses().await {
         let status = status.with_context(|| format!("node {} must be running", record.id))?;
@@ -95,10 +104,10 @@ async fn can_inherit_history(client: &Client, target: &RestoreTarget) -> anyhow:
         has_same_archive &=
             backup.archive_url.parse().is_ok_and(|url| target.url.has_same_location(&url));
     }
-    let shard_count = block_in_place(|| find_restore_point(target))?.get_shard_count();
+    let shard_count = source.point.get_shard_count();
     let is_compatible =
         has_same_archive && shard_count == client.get_cached_config().get_shard_count();
-    if let Some(loss) = block_in_place(|| list_declared_losses(target))?.first() {
+    if let Some(loss) = source.losses.first() {
         print_diagnostic!(
             "warning: the backup lacks history, such as {loss}; those IDs stay in use"
         );

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use mergeledger_backup::{RestoreTarget, plan_restore};
+use mergeledger_backup::{RestoreSource, RestoreTarget, plan_restore};
 use mergeledger_checker::{HistoryEvent, SubmissionResult, read_history_file};
 use mergeledger_client::{ClientError, generate_payment_id};
 use mergeledger_fixtures::get_disk_directory;
@@ -59,7 +59,10 @@ async fn restore_node(
     block: Option<BlockNumber>,
 ) -> Result<(), ClientError> {
     let target = RestoreTarget { url: archive.parse().unwrap(), lineage: None, block };
-    let (request, client) = (plan_restore(&target, false).unwrap(), cluster.connect_client().await);
+    let (request, client) = (
+        plan_restore(&RestoreSource::open(&target).unwrap(), false).unwrap(),
+        cluster.connect_client().await,
+    );
     loop {
         match client.restore_backup(node, request.clone()).await {
             Ok(RestoreProgress::Complete) => return Ok(()),
@@ -75,7 +78,10 @@ async fn restore_node(
 #[tokio::main]
 async fn start_node_restore(cluster: &TestCluster, archive: &str) {
     let target = RestoreTarget { url: archive.parse().unwrap(), lineage: None, block: None };
-    let (request, client) = (plan_restore(&target, false).unwrap(), cluster.connect_client().await);
+    let (request, client) = (
+        plan_restore(&RestoreSource::open(&target).unwrap(), false).unwrap(),
+        cluster.connect_client().await,
+    );
     let progress = client.restore_backup(NodeId(1), request).await.unwrap();
     assert_eq!(progress, RestoreProgress::Running { permille: 0 });
 }
@@ -393,23 +399,27 @@ fn one_row_of_stopped_nodes_is_backed_up_without_changes() {
 }
 
 /// Returns the directory of a killed cluster, and the block of its backup.
-fn back_up_first_release() -> (TestCluster, BlockNumber) {
+fn back_up_first_release(nodes: &[NodeId]) -> (TestCluster, BlockNumber) {
     let origin = TestCluster::create_directory();
     let fixture = get_disk_directory(1).with_file_name("killed-cluster-v1.tar.xz");
     let mut tar = Command::new("tar");
     assert!(
         tar.arg("-xf").arg(fixture).current_dir(origin.get_directory()).status().unwrap().success()
     );
-    let output =
-        origin.run_command("--json backup create --archive archive --data-directory node-2/data");
-    assert!(get_stderr(&output).contains("may have confirmed payments that this backup lacks"));
+    let directories = String::from_iter(nodes.iter().map(|node| format!(" node-{node}/data")));
+    let output = origin.run_command(&format!(
+        "--json backup create --archive archive --data-directory{directories}"
+    ));
+    let has_warning =
+        get_stderr(&output).contains("may have confirmed payments that this backup lacks");
+    assert_eq!(has_warning, nodes.len() == 1, "{}", get_stderr(&output));
     (origin, parse_block(&parse_output(output)["block"]))
 }
 
 #[test]
 #[should_panic(expected = "the backup lacks a confirmed outcome")]
-fn known_bug_backup_of_stopped_nodes_lacks_blocks_without_logged_effects() {
-    let (origin, block) = back_up_first_release();
+fn known_bug_backup_of_a_minority_of_voters_lacks_the_last_answered_block() {
+    let (origin, block) = back_up_first_release(&NODES[1..2]);
     read_history_file(&origin.get_directory().join("bench.jsonl"), |event| {
         if let HistoryEvent::Submission { result: SubmissionResult::Decided(outcome), .. } = event {
             assert!(outcome.get_block() <= block, "the backup lacks a confirmed outcome");
@@ -420,7 +430,18 @@ fn known_bug_backup_of_stopped_nodes_lacks_blocks_without_logged_effects() {
 
 #[test]
 fn directory_of_the_first_release_is_backed_up() {
-    let (origin, _) = back_up_first_release();
+    assert_first_release_is_restored(&NODES[1..2], 1);
+}
+
+#[test]
+fn backup_of_a_majority_of_voters_has_the_answered_block_without_logged_effects() {
+    for nodes in [&NODES[..], &NODES[..2], &NODES[1..]] {
+        assert_first_release_is_restored(nodes, 0);
+    }
+}
+
+fn assert_first_release_is_restored(nodes: &[NodeId], max_missing_block_count: u64) {
+    let (origin, _) = back_up_first_release(nodes);
     let (cluster, block) = restore_cluster(&get_archive_path(&origin), SMALL_CLUSTER);
     let (content, mut outcome_count) = (LedgerContent::read(&cluster), 0);
     read_history_file(&origin.get_directory().join("bench.jsonl"), |event| {
@@ -428,7 +449,7 @@ fn directory_of_the_first_release_is_backed_up() {
             event
         {
             // The last answered block has no logged effects.
-            assert!(outcome.get_block() <= block + 1);
+            assert!(outcome.get_block() <= block + max_missing_block_count);
             let stored = content.operations.get(&operation.id).map(|(stored, _)| stored.outcome);
             assert_eq!(stored, Some(outcome).filter(|_| outcome.get_block() <= block));
             outcome_count += usize::from(stored.is_some());

@@ -18,7 +18,7 @@ fn list_objects(cluster: &TestCluster, kind: &str) -> Vec<PathBuf> {
     paths.filter(|path| path.iter().any(|name| name == kind)).collect()
 }
 
-fn flip_last_bit(path: &Path) {
+pub fn flip_last_bit(path: &Path) {
     let mut bytes = fs::read(path).unwrap();
     *bytes.last_mut().unwrap() ^= 1;
     fs::write(path, bytes).unwrap();
@@ -64,6 +64,46 @@ fn backup_repairs_missing_and_corrupt_objects_before_it_succeeds() {
         fs::write(directory.join(name), "corrupt").unwrap();
     }
     assert_is_restorable(&cluster, &content);
+}
+
+#[test]
+fn failed_verification_causes_the_repair_of_silent_corruption() {
+    let cluster = TestCluster::start("--shards 1 --block-interval 50ms --archive archive");
+    extend_history(&cluster, 1, 20);
+    // The scrub passes the first object once per hour, and only a requested audit reads it again.
+    wait_until("the scrub has passed the first object", || {
+        (1..=3).any(|node| {
+            let (_, text) = cluster.send_http_get(NodeId(node), "/metrics");
+            let mut counts = text
+                .lines()
+                .filter_map(|it| it.strip_prefix("mergeledger_archive_scrubbed_bytes_total "));
+            counts.any(|count| count != "0")
+        })
+    });
+    let path = &list_objects(&cluster, "history")[0];
+    let (bytes, time) = (fs::read(path).unwrap(), fs::metadata(path).unwrap().modified().unwrap());
+    let corrupt_path = cluster.get_directory().join("corrupt");
+    fs::write(&corrupt_path, &bytes).unwrap();
+    flip_last_bit(&corrupt_path);
+    fs::File::open(&corrupt_path).unwrap().set_modified(time).unwrap();
+    fs::rename(corrupt_path, path).unwrap();
+    cluster.run_text("backup verify", 1);
+    wait_until("the object is repaired", || fs::read(path).unwrap() == bytes);
+}
+
+#[test]
+fn lost_inherited_objects_need_one_declaration() {
+    let options = "--nodes 1 --shards 1 --block-interval 20ms --local-history-mib 1024 --archive";
+    let origin = TestCluster::start(&format!("{options} archive"));
+    extend_history(&origin, 1, 20);
+    origin.run_json("local stop --directory .");
+    let archive = get_archive_path(&origin);
+    let (cluster, _) = restore_cluster(&archive, &format!("{options} {archive}"));
+    create_backup(&cluster);
+    remove_archive(&origin, "lost");
+    cluster.run_json("backup recreate --declare-lost --timeout 2m");
+    let losses = cluster.run_json("backup verify")["declared_losses"].take();
+    assert_eq!(losses.as_array().unwrap().len(), 1, "{losses}");
 }
 
 #[test]
@@ -137,6 +177,11 @@ fn archive_with_the_only_copy_is_started_again_after_a_declaration() {
     let archive = get_archive_path(&cluster);
     let start = format!("local start --directory . {SMALL_CLUSTER} --restore-from {archive}");
     assert!(TestCluster::create_directory().run_text(&start, 1).contains("must have the archive"));
+    let mut id_lists = list_objects(&cluster, "repairs");
+    id_lists.retain(|path| path.extension() == Some("ids".as_ref()));
+    id_lists.iter().for_each(|path| flip_last_bit(path));
+    assert!(cluster.run_text("backup verify --archive archive", 1).contains(".ids is corrupt"));
+    id_lists.iter().for_each(|path| flip_last_bit(path));
 
     let (restored, _) =
         restore_cluster(&archive, &format!("--shards 1 --block-interval 50ms --archive {archive}"));
@@ -232,6 +277,8 @@ fn stopped_nodes_give_a_backup_without_an_index_and_beside_a_corrupt_replica() {
     };
     cluster.run_json("local stop --directory .");
     assert!(!list_files(&directory, "index").is_empty(), "the shard has no index file");
+    list_files(&directory, "index").iter().for_each(|path| fs::write(path, "corrupt").unwrap());
+    cluster.run_json("backup create --archive other --data-directory node-1/data");
     list_files(&directory, "index").iter().for_each(|path| fs::remove_file(path).unwrap());
     let copy = cluster.get_directory().join("copy");
     fs::create_dir(&copy).unwrap();

@@ -32,6 +32,7 @@ mod replay;
 mod replay_chains;
 mod request_checks;
 mod resources;
+mod restore_chains;
 mod scrub;
 mod session_reads;
 mod settlements;

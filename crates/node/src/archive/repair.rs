@@ -26,6 +26,8 @@ pub(super) struct RepairQueue {
     /// Of the recent checks.
     check_times: BTreeMap<BlockNumber, MonotonicTime>,
     first_lost_block: Option<BlockNumber>,
+    /// The block of the last backup request.
+    requested_block: BlockNumber,
     /// What the check of `first_lost_block` has found.
     pub lost_blocks: Option<ShardBlocks>,
 }
@@ -51,6 +53,11 @@ impl RepairQueue {
     ) -> Option<ChainPosition> {
         let interval = context.limits.archive.interval * RECHECK_INTERVAL_COUNT;
         self.check_times.retain(|_, time| !context.has_elapsed(*time, interval));
+        // A backup waits for the checks, which a declaration may have made obsolete.
+        let requested_block = context.feed.archive.requested_block;
+        if std::mem::replace(&mut self.requested_block, requested_block) != requested_block {
+            self.check_times.clear();
+        }
         self.first_lost_block.into_iter().for_each(|block| self.request_check(block.into()));
         let recorded_blocks =
             BlockNumber(1)..=context.feed.archive.get_position(shard).object_block;

@@ -1,6 +1,7 @@
 //! What the `backup` crate needs of a node, or of its data directory.
 
 mod restore;
+mod stopped_execution;
 mod stopped_node;
 
 use std::sync::Arc;
@@ -14,7 +15,8 @@ use mergeledger_types::{BlockNumber, Lineage, NodeId, ShardId};
 
 pub(crate) use self::restore::Restore;
 pub use self::restore::{RestoreJob, Restorer};
-pub use self::stopped_node::StoppedNode;
+pub use self::stopped_execution::{ExecutedBlock, execute_stopped_block};
+pub use self::stopped_node::{StoppedNode, StoppedShard};
 use crate::NodeError;
 use crate::context::Context;
 use crate::log::Frontier;

@@ -3,11 +3,16 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use mergeledger_executor::HashSeed;
-use mergeledger_sequencer::{StoredLedger, read_stored_ledger};
-use mergeledger_storage::{Disk, LogReader, ObjectStore, ReadOnlyDisk, ShardStore, Store};
-use mergeledger_types::{BlockNumber, MonotonicTime, ShardCount, ShardId};
+use mergeledger_protocol::{cut::StreamRange, peer::StreamEntry};
+use mergeledger_sequencer::{StoredLedger, StoredLogEnd, read_stored_ledger};
+use mergeledger_storage::{
+    Disk, LogReader, ObjectStore, ReadOnlyDisk, ShardStore, StorageError, Store,
+};
+use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardCount, ShardId};
 
+use super::ExecutedBlock;
 use crate::identity::Identity;
 use crate::log::{LogWriter, ShardLog};
 use crate::replica::{Shard, ShardError};
@@ -15,18 +20,22 @@ use crate::{NodeError, NodeLimits};
 
 pub struct StoppedNode {
     pub ledger: StoredLedger,
+    /// `None` if the identity file is corrupt.
+    id: Option<NodeId>,
     store: Store,
     log_reader: LogReader,
     shard_logs: BTreeMap<ShardId, ShardLog>,
 }
 
+/// A shard's accounts in memory, and its history.
+pub struct StoppedShard(pub(super) Shard);
+
 impl StoppedNode {
     /// `archive` supplies the blocks that the node has deleted locally.
     pub fn open(disk: Arc<dyn Disk>, archive: Arc<dyn ObjectStore>) -> Result<Self, NodeError> {
-        let disk: Arc<dyn Disk> = Arc::new(ReadOnlyDisk(disk));
-        if let Some(Identity { divergence: Some((shard, block)), .. }) =
-            Identity::read_file(&*disk)?.1
-        {
+        let disk: Arc<dyn Disk> = Arc::new(ReadOnlyDisk::open(disk).map_err(StorageError::from)?);
+        let (_, identity) = Identity::read_file(&*disk)?;
+        if let Some(Identity { divergence: Some((shard, block)), .. }) = identity {
             return Err(NodeError::Diverged { shard, block });
         }
         let limits = NodeLimits::default();
@@ -38,7 +47,8 @@ impl StoppedNode {
             shard_logs.entry(shard).or_default();
         }
         let ledger = read_stored_ledger(disk)?;
-        Ok(Self { ledger, store, log_reader: log.get_reader(), shard_logs })
+        let id = identity.map(|identity| identity.node);
+        Ok(Self { ledger, id, store, log_reader: log.get_reader(), shard_logs })
     }
 
     /// Returns the last block that the shard's checkpoint and the log together reach. A corrupt
@@ -51,15 +61,20 @@ impl StoppedNode {
         Some(block + sources.len() as u64)
     }
 
-    /// Returns the shard's history through at least `block`, and the executor's checkpoint at
-    /// `block` unless the stored checkpoint is later.
-    pub fn load_shard(
+    /// Returns `None` if none of `nodes` has been a voter.
+    pub fn find_log_end(nodes: &[Self]) -> Option<StoredLogEnd> {
+        StoredLogEnd::from_ledgers(nodes.iter().map(|node| (node.id, &node.ledger)))
+    }
+
+    /// Returns the shard at `block`, or at its stored checkpoint if that is later. `executed_blocks`
+    /// continue the log.
+    pub fn open_shard(
         &self,
         (id, shard_count): (ShardId, ShardCount),
         block: BlockNumber,
+        executed_blocks: &[ExecutedBlock],
         seed: HashSeed,
-    ) -> Result<(ShardStore, Option<Vec<u8>>), NodeError> {
-        let incomplete = NodeError::IncompleteShard { shard: id, block };
+    ) -> Result<StoppedShard, NodeError> {
         let load_blocks = || {
             let (shard, extent) =
                 Shard::open(&self.store, self.log_reader.clone(), (id, shard_count), seed, 0)?;
@@ -69,17 +84,58 @@ impl StoppedNode {
             {
                 shard.apply_block(source, MonotonicTime::default())?;
             }
+            for executed in executed_blocks.iter().filter(|executed| executed.shard == id) {
+                if executed.block == shard.lock_state().ledger.get_block() + 1 {
+                    shard.apply_block(executed.to_source(), MonotonicTime::default())?;
+                }
+            }
             Ok(shard)
         };
-        let shard = match load_blocks() {
-            Ok(shard) => shard,
-            Err(ShardError::Storage(error)) => return Err(error.into()),
-            Err(_) => return Err(incomplete),
-        };
-        let ledger = &shard.lock_state().ledger;
-        if ledger.get_block() < block {
-            return Err(incomplete);
+        let shard = load_blocks().map_err(convert_shard_error(id, block))?;
+        if shard.lock_state().ledger.get_block() < block {
+            return Err(NodeError::IncompleteShard { shard: id, block });
         }
-        Ok((shard.store.clone(), (ledger.get_block() == block).then(|| ledger.encode_checkpoint())))
+        Ok(StoppedShard(shard))
+    }
+
+    /// Returns the history of a shard of this node, and its checkpoint for a restore of `block`. There
+    /// is none if the stored one is later, and the log cannot undo the blocks between them.
+    pub fn export_shard(
+        &self,
+        StoppedShard(shard): StoppedShard,
+        block: BlockNumber,
+    ) -> Result<(ShardStore, Option<Vec<u8>>), NodeError> {
+        let ledger = &shard.lock_state().ledger;
+        let later_blocks = (block.0 + 1..=ledger.get_block().0).map(BlockNumber);
+        let effects: Option<Vec<_>> =
+            later_blocks.map(|it| self.load_effects(shard.id, it)).collect();
+        let checkpoint = match effects.as_deref() {
+            None => None,
+            Some([]) => Some(ledger.encode_checkpoint()),
+            Some(effects) => (ledger.encode_earlier_checkpoint(effects))
+                .map_err(|error| NodeError::MalformedInput { shard: shard.id, error })?,
+        };
+        Ok((shard.store.clone(), checkpoint))
+    }
+
+    /// Returns `None` unless the log has all entries of `range` intact.
+    pub(super) fn load_entries(&self, range: StreamRange) -> Option<Vec<StreamEntry>> {
+        let sources = self.shard_logs.get(&range.stream.shard)?.find_entries(&[range])?;
+        sources.into_iter().map(|source| source.load_entry(&self.log_reader).ok()).collect()
+    }
+
+    pub(super) fn load_effects(&self, shard: ShardId, block: BlockNumber) -> Option<Bytes> {
+        let source = self.shard_logs.get(&shard)?.find_blocks(block, block, usize::MAX).pop()?;
+        source.effects.load_bytes(&self.log_reader).ok()
+    }
+}
+
+pub(super) fn convert_shard_error(
+    shard: ShardId,
+    block: BlockNumber,
+) -> impl Fn(ShardError) -> NodeError {
+    move |error| match error {
+        ShardError::Storage(error) => error.into(),
+        _ => NodeError::IncompleteShard { shard, block },
     }
 }

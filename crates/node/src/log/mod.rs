@@ -6,6 +6,6 @@ mod shard_log;
 mod writer;
 
 pub(crate) use frontier::Frontier;
-pub(crate) use record::{PayloadError, RecordHeader};
+pub(crate) use record::{Payload, PayloadError, RecordHeader};
 pub(crate) use shard_log::{BlockSource, EntrySource, ShardLog};
 pub(crate) use writer::{LogWriteResult, LogWriter};

@@ -48,6 +48,12 @@ pub(crate) struct BlockSource {
     pub effects: Payload,
 }
 
+impl From<StreamEntry> for EntrySource {
+    fn from(StreamEntry { id, previous_hash, batches }: StreamEntry) -> Self {
+        Self { id, previous_hash, batches: Payload::from_memory(batches) }
+    }
+}
+
 impl EntrySource {
     pub fn get_byte_count(&self) -> usize {
         self.batches.get_byte_count()

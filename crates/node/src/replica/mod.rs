@@ -47,7 +47,7 @@ pub(crate) use self::service::can_report;
 use self::service::{PendingWork, ServiceMonitor};
 use self::shard::CheckpointExtent;
 pub use self::shard::RarePaths;
-pub(crate) use self::shard::{Shard, ShardError, StepResult};
+pub(crate) use self::shard::{CutSource, Shard, ShardError, StepResult};
 use self::sibling_requests::SiblingRequests;
 use self::snapshot::SnapshotTransfer;
 use self::streams::Streams;

@@ -94,8 +94,38 @@ impl ShardStore {
         ids: &[PaymentId],
         blocks: RangeInclusive<BlockNumber>,
     ) -> Result<Vec<(u32, StoredOperation)>, StorageError> {
+        if !self.0.files.has_index {
+            return self.scan_operations(ids, blocks);
+        }
         let (lookup, loss) = self.find_intact_operations(ids, blocks)?;
         loss.map_or(Ok(lookup.stored), Err)
+    }
+
+    /// Like [`Self::find_operations_in_range`], but reads all of `blocks` instead of the index.
+    fn scan_operations(
+        &self,
+        ids: &[PaymentId],
+        blocks: RangeInclusive<BlockNumber>,
+    ) -> Result<Vec<(u32, StoredOperation)>, StorageError> {
+        const STEP_OPERATION_COUNT: usize = 1 << 16;
+        let mut records = std::collections::BTreeMap::from_iter(ids.iter().map(|&id| (id, None)));
+        let (mut first_block, last_block) = blocks.into_inner();
+        while first_block <= last_block.min(self.get_last_block()) {
+            let (blocks, covered_block) =
+                self.read_blocks(first_block, last_block, STEP_OPERATION_COUNT)?;
+            for decided in blocks {
+                for (index, row) in decided.operations.get_rows().iter().enumerate() {
+                    if let Some(record) = records.get_mut(&row.id) {
+                        *record = Some(decided.get_stored_operation(index));
+                    }
+                }
+            }
+            first_block = covered_block + 1;
+        }
+        Ok((0..)
+            .zip(ids)
+            .filter_map(|(position, id)| Some((position, records[id].clone()?)))
+            .collect())
     }
 
     /// Like [`Self::find_operations_in_range`], but a missing or corrupt archive object leaves only the

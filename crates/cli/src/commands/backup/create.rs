@@ -36,8 +36,7 @@ pub fn create_offline_backup(
     if last_active_block > block {
         print_diagnostic!(
             "warning: blocks {} to {last_active_block} may have confirmed payments that this backup \
-             lacks; to include them, start the cluster without callers, stop it once it is healthy, \
-             and repeat the command",
+             lacks; to include them, repeat the command with the directories of the other rows too",
             block + 1
         );
     }
@@ -118,14 +117,28 @@ async fn wait_until_restorable(
 ) -> anyhow::Result<BlockNumber> {
     let (mut last_progress, timeout) = (None, client.get_timeout());
     let (mut progress_time, mut request_time) = (Instant::now(), Instant::now());
+    let mut poll_time = Instant::now();
     loop {
         let statuses = get_statuses(client).await;
-        if let Some(last) = find_restorable_block(statuses.iter()).filter(|&last| last >= block) {
+        let mut backups = statuses.iter().filter_map(|status| status.backup.as_ref());
+        // A leader of release 0.2.0 has no audit.
+        let is_audited = backups.clone().any(|backup| {
+            backup.restorable_block >= block
+                && backup.audit.is_none_or(|it| it.served_block >= block)
+        });
+        if let Some(last) =
+            find_restorable_block(statuses.iter()).filter(|&last| is_audited && last >= block)
+        {
             return Ok(last);
         }
         handle_statuses(&statuses)?;
         let progress = Progress::from_statuses(&statuses, block);
-        // An audit always ends, because each of its requests has a timeout.
+        // An audit always ends, because each of its requests has a timeout. Its time does not count.
+        let is_auditing = backups.any(|it| it.audit.is_some_and(|audit| audit.is_serving_request));
+        let poll_duration = std::mem::replace(&mut poll_time, Instant::now()).elapsed();
+        if is_auditing {
+            (progress_time, request_time) = (progress_time + poll_duration, Instant::now());
+        }
         if Some(progress) > last_progress || progress == Progress::Auditing {
             (last_progress, progress_time) = (Some(progress), Instant::now());
         } else if progress_time.elapsed() >= timeout {
@@ -134,7 +147,9 @@ async fn wait_until_restorable(
                 "block {block} is not restorable, and no progress was made in {timeout:?}: {cause}"
             );
         }
-        if progress > Progress::Auditing && request_time.elapsed() >= REQUEST_INTERVAL {
+        // A new leader ignores an old request.
+        let archived = Progress::Archiving { archived_block: Some(block), slow_transfer_count: 0 };
+        if progress >= archived && request_time.elapsed() >= REQUEST_INTERVAL {
             request_backup(client).await?;
             request_time = Instant::now();
         }

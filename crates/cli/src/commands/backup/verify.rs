@@ -14,8 +14,9 @@ pub fn run_command(options: &GlobalOptions, target: &RestoreTarget) -> CommandRe
         bar.set_position(count);
     });
     bar.finish_and_clear();
-    let verification @ Verification { lineage, target_block, block, errors, declared_losses } =
-        &result?;
+    let verification @ Verification {
+        lineage, target_block, block, errors, declared_losses, ..
+    } = &result?;
     let mut lines = errors.clone();
     lines.extend(declared_losses.iter().map(|loss| format!("{loss} are declared lost")));
     lines.push(match block.0 {

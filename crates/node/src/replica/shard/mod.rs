@@ -136,17 +136,22 @@ impl Shard {
             "deferred payments of shard {} in idle block {block}",
             self.id
         );
-        let LoadedBlock { input, layout } =
-            source.load_block(&self.log_reader, &self.store, block.saturating_sub(1))?;
-        let mut state = self.lock_state();
-        state.ledger.begin_block(input);
-        state.staged_layout = layout;
-        drop(state);
+        self.begin_block(source)?;
         loop {
             if let result @ StepResult::Completed(_) = self.advance_block(&Inbox::default(), now)? {
                 return Ok(result);
             }
         }
+    }
+
+    /// Stages the next block without the pipeline, and returns its messages of step 0.
+    pub fn begin_block(&self, source: CutSource) -> Result<Outbox, ShardError> {
+        let previous_block = source.cut.block.saturating_sub(1);
+        let LoadedBlock { input, layout } =
+            source.load_block(&self.log_reader, &self.store, previous_block)?;
+        let mut state = self.lock_state();
+        state.staged_layout = layout;
+        Ok(state.ledger.begin_block(input))
     }
 
     /// Drops any staged block, and applies the logged effects of the next one.

@@ -50,6 +50,11 @@ impl ChainCursor {
     pub fn get_next_block(self) -> BlockNumber {
         self.block + 1
     }
+
+    /// Returns the end of the previous link.
+    pub fn to_position(self) -> ArchivePosition {
+        ArchivePosition { block: self.block, object_block: self.block, object_hash: self.hash }
+    }
 }
 
 pub(super) enum ChainLink {
@@ -153,20 +158,38 @@ impl<'a> ChainReader<'a> {
             // The directory may have been created after a loss of the mount.
             self.check_markers()?;
         }
-        let mut range = BlockRange { first: id.first_block, last: expected.max_block };
+        let mut range = BlockRange { first: id.first_block, last: self.find_lineage_end(id)? };
         range.last = range.find_prefix_end(id.list_first_blocks(self.archive)?);
         let listing = RepairListing::read(self.archive, id)?;
-        match self.store.read_held_blocks(range, MAX_REPAIR_BYTES)? {
+        let repair_range = BlockRange { last: range.last.min(expected.max_block), ..range };
+        match self.store.read_held_blocks(repair_range, MAX_REPAIR_BYTES)? {
             Some(sequence) if sequence.range.first == range.first => {
                 self.write_blocks(expected, &listing, sequence)?;
                 let header = self.read_object(expected, ReadDepth::Content)?;
                 Ok(ChainLink::Object { id, header, was_repaired: true })
             }
-            sequence => {
+            mut sequence => {
+                if sequence.is_none() && repair_range != range {
+                    sequence = self.store.read_held_blocks(range, MAX_REPAIR_BYTES)?;
+                }
                 range.last = range.find_prefix_end(sequence.map(|sequence| sequence.range.first));
                 Ok(ChainLink::Gap { id, last_block: listing.find_gap_end(range), cause })
             }
         }
+    }
+
+    /// Returns the last block of the chain that is recorded under the lineage of `id`.
+    fn find_lineage_end(&self, id: HistoryObjectId) -> Result<BlockNumber, StorageError> {
+        let (mut low, mut high) = (id.first_block, self.chain.end.object_block);
+        // The entries of an inherited lineage are consecutive.
+        while id.lineage != self.chain.lineage && low < high {
+            let middle = BlockNumber((low.0 + high.0).div_ceil(2));
+            match self.store.find_catalog_entry(middle)? {
+                Some((_, entry)) if entry.object.lineage == id.lineage => low = middle,
+                _ => high = middle.saturating_sub(1),
+            }
+        }
+        Ok(high)
     }
 
     pub fn check_markers(&self) -> Result<(), StorageError> {

@@ -6,12 +6,12 @@ use super::catalog::{Catalog, CatalogEntry};
 use super::chain::ChainCursor;
 use super::deletion::{create_entry_from_object, merge_ranges};
 use super::loss::IdList;
-use super::name::{HistoryObjectId, RepairKind, RepairListing};
+use super::name::{HistoryObjectId, RepairListing};
 use super::object::{HistoryObjectHeader, UNKNOWN_HASH};
+use crate::StorageError;
 use crate::history::Store;
 use crate::history::files::{BlockRange, ShardFiles};
 use crate::history::key::IndexEntry;
-use crate::{ArchiveFailure, StorageError};
 
 /// The shard must have no files, and must not be open.
 pub struct CatalogWriter {
@@ -49,10 +49,8 @@ impl CatalogWriter {
         let listing = RepairListing::read(self.files.get_archive(id)?, id)?;
         while id.first_block <= last_block {
             let remainder = BlockRange { first: id.first_block, last: last_block };
-            let name = listing.format_name(RepairKind::IdList, remainder);
             let (listed_blocks, list) =
-                IdList::find(self.files.get_archive(id)?, &listing, id.first_block)?
-                    .ok_or_else(|| name.create_error(ArchiveFailure::Missing))?;
+                IdList::read(self.files.get_archive(id)?, &listing, remainder)?;
             let blocks = remainder.intersect_range(listed_blocks);
             let outlier_blocks =
                 list.index_entries.iter().map(|&entry| IndexEntry(entry).get_block());

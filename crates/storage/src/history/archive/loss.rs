@@ -52,6 +52,23 @@ impl IdList {
         })
     }
 
+    /// Like [`Self::find`] for the first block of `range`, but fails without a list.
+    pub fn read(
+        archive: &dyn ObjectStore,
+        listing: &RepairListing,
+        range: BlockRange,
+    ) -> Result<(BlockRange, Self), StorageError> {
+        Self::find(archive, listing, range.first)?.ok_or_else(|| {
+            let listed =
+                listing.iter_ranges(RepairKind::IdList).find(|it| it.contains_block(range.first));
+            let name = listing.format_name(RepairKind::IdList, listed.unwrap_or(range));
+            match listed {
+                Some(_) => name.create_corruption_error("it is not a valid ID list"),
+                None => name.create_error(ArchiveFailure::Missing),
+            }
+        })
+    }
+
     fn write_object(
         &self,
         archive: &dyn ObjectStore,

@@ -1,4 +1,5 @@
-//! Reads a shard's chain from the archive alone, and verifies that its only gaps are declared losses.
+//! Reads a shard's chain from the archive alone, and verifies that its only gaps are declared losses
+//! with intact ID lists.
 //!
 //! A replacement takes precedence over an original object. A delayed upload may have taken the name
 //! of a lost object, and without a catalog only its successor would show that.
@@ -10,6 +11,7 @@ use mergeledger_protocol::archive::{ArchivePosition, InheritedHistory, ShardBloc
 use mergeledger_types::{BlockNumber, DecidedBlock, ShardId};
 
 use super::chain::{ChainCursor, RecordedChain};
+use super::loss::IdList;
 use super::name::{HistoryObjectId, RepairKind, RepairListing};
 use super::object::{
     HistoryObject, HistoryObjectHeader, ObjectContent, ReadDepth, is_hash_compatible,
@@ -116,7 +118,12 @@ impl<'a> ChainWalker<'a> {
                 let listing = &self.get_lineage(block).1;
                 let mut range = BlockRange { first: block, last: loss.last_block };
                 range.last = range.find_prefix_end(listing.id.list_first_blocks(self.archive)?);
-                *cursor = ChainCursor::new(listing.find_gap_end(range) + 1);
+                range.last = listing.find_gap_end(range);
+                // A restore needs the lists to keep the lost IDs in use.
+                while range.first <= range.last {
+                    range.first = IdList::read(self.archive, listing, range)?.0.last + 1;
+                }
+                *cursor = ChainCursor::new(range.last + 1);
                 Ok(None)
             }
             (result, _) => result.map(Some),

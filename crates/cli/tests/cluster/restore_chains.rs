@@ -1,0 +1,216 @@
+//! Seeded chains of restores. Every block that a command calls restorable must restore exactly.
+
+use std::fs;
+
+use mergeledger_types::{
+    AccountId, AssetId, BlockNumber, Body, Leg, LimitsPatch, NodeId, SupplyChange,
+};
+use rand::prelude::*;
+
+use crate::backup::{
+    SMALL_CLUSTER, create_backup, get_archive_path, parse_block, read_files, restore_cluster,
+};
+use crate::backup_loss::flip_last_bit;
+use crate::harness::{TestCluster, wait_until};
+use crate::ledger_content::LedgerContent;
+use crate::replay::submit_bodies;
+
+const ASSET: AssetId = AssetId(1);
+const ACCOUNT_COUNT: u64 = 40;
+
+/// Selects the backup of one restore, and the command that names its block.
+#[derive(Clone, Copy, Debug)]
+enum RestoreKind {
+    Create,
+    Status,
+    EarlierBlock,
+    StoppedNode,
+    DeletedCheckpoints,
+    CorruptHistory,
+}
+
+fn create_supply_change(account: u64, amount: u64) -> SupplyChange {
+    SupplyChange { account: AccountId(account), amount, asset: ASSET, code: 0, reference: 0 }
+}
+
+fn create_ceiling_update(account: u64, offset: i64) -> Body {
+    let patch = LimitsPatch { ceiling: Some((1 << 40) + offset), ..LimitsPatch::default() };
+    Body::UpdateAccount { account: AccountId(account), patch }
+}
+
+/// Includes refusals, and updates whose result depends on their order within a block.
+fn submit_random_operations(cluster: &TestCluster, random: &mut StdRng) {
+    let create_body = |_| {
+        let (account, amount) =
+            (random.random_range(1..=ACCOUNT_COUNT), random.random_range(1..100));
+        let (from, to) = (AccountId(account), AccountId(account % ACCOUNT_COUNT + 1));
+        match random.random_range(0..8) {
+            0 => Body::Mint(create_supply_change(account, amount)),
+            1 => Body::Burn(create_supply_change(account, amount)),
+            2 => Body::Burn(create_supply_change(account, 1 << 50)),
+            3 => Body::create_account(AccountId(random.random_range(1 << 20..1 << 60)), ASSET),
+            4 | 5 => create_ceiling_update(account, amount as i64),
+            _ => Body::Transfer {
+                legs: [Leg { from, to, amount, asset: ASSET }].into_iter().collect(),
+                code: 0,
+                reference: 0,
+            },
+        }
+    };
+    submit_bodies(cluster, Vec::from_iter((0..300).map(create_body)));
+}
+
+fn run_restore_chain(seed: u64) {
+    use RestoreKind::*;
+    let random = &mut StdRng::seed_from_u64(seed);
+    let directory = TestCluster::create_directory();
+    let (archive, mut shard_count) = (get_archive_path(&directory), 4);
+    let options = format!("--nodes 1 --block-interval 20ms --archive {archive}");
+    let mut cluster = TestCluster::start(&format!("{options} --shards {shard_count}"));
+    cluster.import_accounts((1..=ACCOUNT_COUNT).map(|id| (id, 1_000_000)));
+    // The model is the content of the live ledgers after each batch.
+    let mut snapshots = vec![LedgerContent::read(&cluster)];
+    let mut kinds = [Create, Status, EarlierBlock, StoppedNode, DeletedCheckpoints, CorruptHistory];
+    kinds.shuffle(random);
+    for kind in kinds {
+        let [earlier_backup, backup] = [(); 2].map(|()| {
+            submit_random_operations(&cluster, random);
+            snapshots.push(LedgerContent::read(&cluster));
+            cluster.run_json("backup create")
+        });
+        let (lineage, health) = (backup["lineage"].as_str().unwrap(), cluster.get_health());
+        cluster.run_json("local stop --directory .");
+        let (paths, shard) =
+            (read_files(format!("{archive}/{lineage}")), random.random_range(0..shard_count));
+        let iter_paths = |name: &str| {
+            let suffix = format!("{name}/{shard:05}");
+            paths.keys().filter(move |path| path.parent().unwrap().ends_with(&suffix))
+        };
+        let verify_backup = || {
+            let command = format!("--json backup verify --archive {archive} --lineage {lineage}");
+            let output = cluster.run_command(&command);
+            let report: serde_json::Value =
+                serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"));
+            parse_block(&report["block"])
+        };
+        let block = match kind {
+            Create => parse_block(&backup["block"]),
+            Status => parse_block(&health["restorable_block"]),
+            EarlierBlock => parse_block(&earlier_backup["block"]),
+            StoppedNode => back_up_stopped_node(&cluster, &archive),
+            DeletedCheckpoints => {
+                iter_paths("checkpoints").for_each(|path| fs::remove_file(path).unwrap());
+                verify_backup()
+            }
+            CorruptHistory => {
+                flip_last_bit(iter_paths("history").next_back().unwrap());
+                verify_backup()
+            }
+        };
+        // With the same shard count, the new ledger inherits the history.
+        if random.random_bool(0.6) {
+            shard_count = random.random_range(1..8);
+        }
+        eprintln!("seed {seed}: {kind:?} restores block {block} into {shard_count} shards");
+        let arguments = format!(
+            "{options} --shards {shard_count} --local-history-mib 1024 --lineage {lineage} --to-block {block}"
+        );
+        let (restored, _) = restore_cluster(&archive, &arguments);
+        let content = LedgerContent::read(&restored);
+        content.assert_is_prefix(snapshots.last().unwrap(), block);
+        snapshots.retain(|snapshot| snapshot.operations.len() <= content.operations.len());
+        let snapshot = snapshots.last().unwrap();
+        // Only a block that `backup verify` has lowered can split a batch.
+        if snapshot.operations.len() == content.operations.len()
+            || !matches!(kind, DeletedCheckpoints | CorruptHistory)
+        {
+            content.assert_equal(snapshot);
+        }
+        content.assert_operations_replay(&restored);
+        if matches!(kind, Create | Status | StoppedNode) {
+            cluster.restart_nodes();
+            submit_random_operations(&cluster, random);
+            let export = format!("export payments --format jsonl --from-block {}", block + 1);
+            restored.write_file("feed.jsonl", cluster.run_command(&export).stdout);
+            restored.run_json("backup replay feed.jsonl");
+            let (actual, expected) =
+                (LedgerContent::read(&restored), LedgerContent::read(&cluster));
+            let list_refusals = |content: &LedgerContent| {
+                Vec::from_iter(
+                    content.operations.iter().map(|(&id, it)| (id, it.0.outcome.get_refusal())),
+                )
+            };
+            assert_eq!(actual.accounts, expected.accounts);
+            assert_eq!(list_refusals(&actual), list_refusals(&expected));
+            snapshots.push(actual);
+        }
+        // The audit compares the supply with the balances.
+        restored.assert_audit_passes();
+        cluster = restored;
+    }
+}
+
+fn back_up_stopped_node(cluster: &TestCluster, archive: &str) -> BlockNumber {
+    let command = format!("backup create --archive {archive} --data-directory node-1/data");
+    parse_block(&cluster.run_json(&command)["block"])
+}
+
+#[test]
+fn every_restorable_block_of_a_chain_of_restores_has_the_expected_state() {
+    let seed_count = std::env::var("RESTORE_CHAIN_SEED_COUNT").map_or(2, |it| it.parse().unwrap());
+    (0..seed_count).for_each(run_restore_chain);
+}
+
+#[test]
+fn backup_ends_with_the_sequencer_log_although_checkpoints_are_later() {
+    let origin = TestCluster::start(&format!("{SMALL_CLUSTER} --archive archive"));
+    let accounts = 1..=2000;
+    origin.import_accounts(accounts.clone().map(|id| (id, 100)));
+    submit_bodies(
+        &origin,
+        accounts.clone().flat_map(|id| [1, 2].map(|it| create_ceiling_update(id, it))),
+    );
+    create_backup(&origin);
+    // The interval between a node's checkpoints is inversely proportional to its shard count.
+    let (cluster, _) = restore_cluster(&get_archive_path(&origin), "--nodes 1 --shards 120");
+    let content = LedgerContent::read(&cluster);
+    cluster.run_json("local stop --directory .");
+    let read_files_named = |pattern: &str| {
+        let paths = fs::read_dir(cluster.get_data_directory(NodeId(1)))
+            .unwrap()
+            .map(|it| it.unwrap().path());
+        let paths =
+            paths.filter(|path| path.file_name().unwrap().to_str().unwrap().contains(pattern));
+        Vec::from_iter(paths.map(|path| (fs::read(&path).unwrap(), path)))
+    };
+    let sequencer_files = read_files_named("sequencer-");
+
+    cluster.restart_nodes();
+    submit_bodies(
+        &cluster,
+        accounts.flat_map(|id| {
+            [
+                Body::Mint(create_supply_change(id, 5)),
+                Body::create_account(AccountId(id << 20), ASSET),
+            ]
+        }),
+    );
+    let get_checkpoint_count = || -> u64 {
+        let (_, text) = cluster.send_http_get(NodeId(1), "/metrics");
+        text.lines()
+            .find_map(|it| it.strip_prefix("mergeledger_checkpoints_total "))
+            .unwrap()
+            .parse()
+            .unwrap()
+    };
+    let initial_count = get_checkpoint_count();
+    wait_until("a checkpoint is written", || get_checkpoint_count() > initial_count);
+    cluster.run_json("local stop --directory .");
+    read_files_named("sequencer-").iter().for_each(|(_, path)| fs::remove_file(path).unwrap());
+    sequencer_files.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+
+    back_up_stopped_node(&cluster, "archive");
+    let (restored, _) = restore_cluster(&get_archive_path(&cluster), SMALL_CLUSTER);
+    LedgerContent::read(&restored).assert_equal(&content);
+    restored.assert_audit_passes();
+}

@@ -1,0 +1,46 @@
+//! Computes a shard's accounts and supply at a block before its checkpoint, for a backup.
+
+use bytes::Bytes;
+use mergeledger_protocol::{DecodeError, decode_prefix};
+use mergeledger_types::Limits;
+
+use crate::effects::{BalanceColumns, ReceivedEffects, revert_balance_changes};
+use crate::state::LedgerState;
+use crate::table::{AccountIndex, AccountTable};
+
+impl LedgerState {
+    /// See [`crate::ShardLedger::encode_earlier_checkpoint`].
+    pub fn encode_earlier_checkpoint(
+        &self,
+        effects: &[Bytes],
+    ) -> Result<Option<Vec<u8>>, DecodeError> {
+        let (seed, bytes) = (self.table.get_seed(), self.encode_checkpoint());
+        let mut state = Self::decode_checkpoint(self.shard, self.shard_count, seed, &bytes)?;
+        let mut min_updated_index = AccountIndex::MAX;
+        for bytes in effects.iter().rev() {
+            let received = ReceivedEffects::decode(bytes)?;
+            if received.digest != state.digest {
+                return Err(DecodeError::from_value(
+                    "digest of the effects",
+                    received.digest,
+                    state.digest,
+                ));
+            }
+            let (mut input, mut created_accounts) =
+                (received.account_changes, AccountTable::new(seed));
+            created_accounts.decode_accounts(&mut input)?;
+            let new_limits: Vec<(AccountIndex, Limits)> = decode_prefix(&mut input)?;
+            min_updated_index = new_limits.iter().map(|it| it.0).fold(min_updated_index, Ord::min);
+            let changes = Vec::from_iter(BalanceColumns::decode(&mut input)?.iter_changes_from(0));
+            revert_balance_changes(&mut state.table, &changes);
+            state.account_count -= created_accounts.get_account_count();
+            for (asset, change) in received.decisions.supply_changes {
+                state.supply.entry(asset).or_default().subtract_supply(change);
+            }
+            (state.block, state.digest) =
+                (state.block.saturating_sub(1), received.link.previous_digest);
+        }
+        state.queue = Default::default();
+        Ok((min_updated_index >= state.account_count).then(|| state.encode_checkpoint()))
+    }
+}
