@@ -70,7 +70,7 @@ directory marker `NAME/` as the object `NAME`.
 ## Corruption that changes no listing
 
 A bit flip keeps an object's size and modification time, so `backup create` called such an archive restorable. Reading everything takes hours per TB, and
-reading in every audit would only repeat the scrub, on the leader. So a requested audit reads unchanged objects for 5 s, and the next one goes on from there.
+reading in every audit would only repeat the scrub, on the leader. So a requested audit read unchanged objects for 5 s. It now [reads all of them](bug-known-6-audit-misses-silent-corruption.md).
 A finding marks its span, and every audit then reads that link until it is intact.
 
 `backup verify` may run without a cluster, so it reports a finding through the archive. Its `.audit` object below `repairs/` changes the span's digest, and a link with such an object is read whole.

@@ -1,14 +1,17 @@
 # backup-1: A backup of stopped nodes is reported as restorable, but its restore fails
 
-Status: not reached
+Status: fixed
 
-**Found by** the tester `backup`, a model acting as a tester. **Promise:** K10, K4, K6.
+**Found by** the tester `backup`, a model acting as a tester.
 
-**How it shows.** The nodes of a restored ledger stop in turn, and their directories are backed up: the backup is called restorable, but its restore can fail.
+**How it showed.** The nodes of a restored ledger stopped in turn. Their backup was called restorable, but its restore failed on the order of two account updates.
 
-**Suspected cause,** from reading the code. `StoppedNode::load_shard` (`crates/node/src/backup/stopped_node.rs`) returns no checkpoint if the stored one is later than the backup's block.
-`upload_shard` (`crates/backup/src/offline.rs`) then writes none, and `back_up_directories` writes the restore point anyway.
-The restore replays that shard from block 0, but `apply_updates` (`Replay` in `crates/executor`) rejects conflicting updates up to `replay_start_block`,
-which is the base block of any restored ledger. `Uploader::is_replayable` and the audit check this condition. The offline backup does not.
+**Cause.** A shard whose stored checkpoint was later than the backup's block got no checkpoint. The restore then replayed it from block 0, through updates whose order only the origin knew.
 
-**Test.** [`test_backup_of_nodes_stopped_in_turn_is_restorable`](../tests/known_bugs/test_backup.py), an expected failure.
+**Fix.** The command undoes the later blocks in that checkpoint, with their logged effects (`executor/src/rewind.rs`). It then runs the code of `backup verify`, and writes
+the restore point only if that reaches the block. `backup verify` now names the block before such updates, instead of failing without a block.
+
+**Tests.** `backup_ends_with_the_sequencer_log_although_checkpoints_are_later`, and the seeded chains in `restore_chains.rs`. The script exits with 1 on be566a7, and with 0 now; one run each.
+
+**Cost.** The command reads its backup again, with all accounts in memory. Effects lack previous limits, so a later block that updates one of the shard's accounts cannot
+be undone. If the shard then also has unordered updates, the command fails, and asks for the directories of the nodes that stopped last.

@@ -1,11 +1,15 @@
 # backup-11: A whole row gives no backup if its `sequencer_only` voter stopped first
 
-Status: not reached
+Status: fixed
 
-**Found by** the tester `backup`, a model acting as a tester. **Promise:** K10.
+**Found by** the tester `backup`, a model acting as a tester.
 
-**How it shows.** A row's `sequencer_only` voter stops before its other node: the row's directories give no backup.
+**How it showed.** A row's `sequencer_only` voter stopped before its other node, and `backup create` refused their directories.
 
-**Suspected cause,** from reading the code. `back_up_directories` (`crates/backup/src/offline.rs`) requires `block <= log_end.last_block`, instead of ending at the smaller one.
+**Cause.** The command required that the sequencer's log reach the shards' last block.
 
-**Test.** [`test_row_gives_a_backup_if_its_voter_stopped_first`](../tests/known_bugs/test_backup.py), an expected failure.
+**Fix.** The backup ends with that log, because a later block may use an asset that it lacks. The command warns of the later blocks. A later checkpoint is undone, as for backup-1.
+
+**Tests.** `backup_ends_with_the_sequencer_log_although_checkpoints_are_later`. The script exits with 1 on be566a7, and with 0 now; one run each.
+
+**Cost.** None.

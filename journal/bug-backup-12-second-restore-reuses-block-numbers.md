@@ -24,3 +24,7 @@ A row above the base block is lost too, unless the ledger has exactly that outco
 The two ledgers still use the same block numbers: `known_bug_second_restore_of_a_backup_reuses_block_numbers`. So a replay cannot separate their rows in one file.
 A restore only reads the archive, so only the clock could distinguish two restores. A base that rises by 1,000,000 per second would exceed the 12 digits of object
 names for a backup that is 12 days old, and a repeated restore would lose the nodes' finished work. It was not built.
+
+No base can meet all promises. The second restore has the same archive and arguments as a repeat of the first, which must choose the same base, and it cannot
+know the first ledger's block interval or clock. A random base would not be above the first ledger's blocks, and the replay orders ledgers by their blocks.
+Only a record in the old archive would separate them, but a restore is promised to need only read access.

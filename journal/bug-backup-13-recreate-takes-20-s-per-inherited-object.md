@@ -1,16 +1,15 @@
 # backup-13: `backup recreate --declare-lost` takes 20 s per object of inherited history
 
-Status: not reached
+Status: fixed
 
-**Found by** the tester `backup`, a model acting as a tester. **Promise:** K3, K7.
+**Found by** the tester `backup`, a model acting as a tester.
 
-**How it shows.** `backup recreate --declare-lost` runs on a restored ledger: it takes 20 s per object of inherited history.
+**How it showed.** `backup recreate --declare-lost` declared one inherited object per 20 s.
 
-**Suspected cause,** from reading the code.
+**Cause.** A gap in inherited history ended with its catalog entry, and a replica checked its oldest loss only every 20 s.
 
-1. `ChainReader::find_expected_object` (`crates/storage/src/history/archive/chain.rs`) sets `max_block` of an inherited object to the end of its catalog entry.
-   So `read_link` ends a gap after one object, instead of at the end of that lineage's blocks.
-2. A replica reports only its oldest loss, and `RepairQueue::find_due_position` (`crates/node/src/archive/repair.rs`) checks it again only after 20 s.
-3. `find_common_losses` (`crates/cli/src/commands/backup/recreate.rs`) declares the next gap only once all holders report the same first block.
+**Fix.** A gap extends to the end of its lineage's blocks. Each backup request also makes the check due at once, and the command repeats its request every 2 s, which serves separate gaps.
 
-**Test.** [`test_loss_of_inherited_history_is_declared_promptly`](../tests/known_bugs/test_backup.py), an expected failure.
+**Tests.** `lost_inherited_objects_need_one_declaration`. The script exits with 1 on be566a7, and with 0 now; one run each.
+
+**Cost.** A binary search of the catalog per inherited gap.

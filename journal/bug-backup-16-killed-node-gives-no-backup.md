@@ -1,12 +1,15 @@
 # backup-16: A node that was killed during a local deletion gives no backup: "the disk is full"
 
-Status: not reached
+Status: fixed
 
-**Found by** the tester `backup`, a model acting as a tester. **Promise:** K10.
+**Found by** the tester `backup`, a model acting as a tester.
 
-**How it shows.** A node is killed while it deletes local history: its directory gives no backup: "the disk is full".
+**How it showed.** A node was killed during a local deletion, and the backup of its directory failed with "the disk is full". So did one with a corrupt index file.
 
-**Suspected cause,** from reading the code. `FoundFiles::retain_archived_segments` (`crates/storage/src/history/recovery.rs`) renames the superseded segment. `ReadOnlyDisk::rename_file` fails
-with `StorageFull` on the assumption that recovery tolerates that, but this call returns the error.
+**Cause.** `ReadOnlyDisk` failed renames and links as on a full disk, which recovery does not tolerate.
 
-**Test.** [`test_node_killed_during_a_local_deletion_gives_a_backup`](../tests/known_bugs/test_backup.py), an expected failure.
+**Fix.** It renames, links and removes files in memory, so recovery sees what it would on a writable disk.
+
+**Tests.** `stopped_nodes_give_a_backup_without_an_index_and_beside_a_corrupt_replica` now also corrupts the index. The script exits with 1 on be566a7, and with 0 now; one run each.
+
+**Cost.** None.

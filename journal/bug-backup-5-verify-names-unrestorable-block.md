@@ -1,11 +1,19 @@
 # backup-5: `backup verify` names a block that the restore rejects
 
-Status: not reached
+Status: fixed
 
-**Found by** the tester `backup`, a model acting as a tester. **Promise:** K2, K6.
+**Found by** the tester `backup`, a model acting as a tester.
 
-**How it shows.** An ID list, inherited history, or a restored ledger's first checkpoint is corrupt: `backup verify` names a block that the restore rejects.
+**How it showed.** After one flipped bit, `backup verify` named a block that the restore rejected.
 
-**Suspected cause,** from reading the code. `verify_backup` (`crates/backup/src/verification.rs`) reads less than a restore needs: it skips the ID lists of declared losses, which `CatalogWriter::append_lost_blocks` needs. It also accepts a block of a corrupt object that the restore would inherit, and a block that an earlier restore skipped.
+| Corrupt object | Cause | Fix |
+| --- | --- | --- |
+| The ID list of a declared loss | Only the restore read it. | `ChainWalker` passes a loss only with intact lists, so the audit and the verification read them too. |
+| The history object after the block | An inheriting restore took the fork's hash from it. | It takes the hash from the last inherited object. |
+| A restored ledger's first checkpoint | The block before it was one that a restore had skipped. | `RestoreSource::find_restorable_block` skips those blocks. |
 
-**Test.** [`test_verified_block_is_restorable_beside_a_corrupt_id_list`](../tests/known_bugs/test_backup.py), [`test_verified_block_is_restorable_with_inherited_history`](../tests/known_bugs/test_backup.py), [`test_verified_block_is_not_one_that_a_restore_skipped`](../tests/known_bugs/test_backup.py), all expected failures.
+The audit uses that function too. Before, it did not check the checkpoints again after a declared loss or a missing restore point had lowered its block.
+
+**Tests.** The three `test_verified_block_*` tests, `archive_with_the_only_copy_is_started_again_after_a_declaration`, and the seeded chains in `restore_chains.rs`. The script exits with 1 on be566a7, and with 0 now; one run each.
+
+**Cost.** An inheriting restore lists each shard once more.

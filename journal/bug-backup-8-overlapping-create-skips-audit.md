@@ -1,13 +1,16 @@
 # backup-8: `backup create` reports a broken archive as restorable if a second `backup create` overlaps it
 
-Status: not reached
+Status: fixed
 
-**Found by** the tester `backup`, a model acting as a tester. **Promise:** K1.
+**Found by** the tester `backup`, a model acting as a tester.
 
-**How it shows.** A second `backup create` overlaps the first: the first skips its audit, and can call a broken archive restorable.
+**How it showed.** A second `backup create` overlapped the first, which then called an archive with a missing object restorable.
 
-**Suspected cause,** from reading the code. The sequencer keeps only the newest `requested_block`. `AuditSchedule::poll_audit` (`crates/backup/src/audit/schedule.rs`) withholds a point only if it
-reaches that block. A point that reaches the first request but not the second has `is_requested == false`, and `publish_block` publishes it with the old
-report. `wait_until_restorable` (`crates/cli/src/commands/backup/create.rs`) checks only `restorable_block`, and not `served_block`.
+**Cause.** The sequencer keeps only the newest request. A restore point that reached only the first one was published with the previous audit, and the command checked only that block.
 
-**Test.** [`test_overlapping_backup_does_not_skip_the_audit`](../tests/known_bugs/test_backup.py), an expected failure.
+**Fix.** The leader keeps its oldest unserved request. The command also requires that the leader has audited a request of its block, which covers a point that
+was published before the request arrived. A new leader no longer reports old requests as served, and the command repeats its request. `backup recreate` shares this code.
+
+**Tests.** `request_has_its_audit_although_a_later_one_has_replaced_it`. The script exits with 1 on be566a7, and with 0 now; one run each.
+
+**Cost.** Overlapping commands can cause an audit each.

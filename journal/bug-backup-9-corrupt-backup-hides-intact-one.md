@@ -1,12 +1,16 @@
 # backup-9: A corrupt backup makes an intact, earlier one of the same ledger unusable
 
-Status: not reached
+Status: fixed
 
-**Found by** the tester `backup`, a model acting as a tester. **Promise:** K5, K10, K2.
+**Found by** the tester `backup`, a model acting as a tester.
 
-**How it shows.** The newest backup of stopped nodes is corrupt: an earlier, intact one in that archive cannot be restored.
+**How it showed.** Two backups of stopped nodes were in one archive, and the later one was corrupt. `--to-block` with the earlier one's block failed.
 
-**Suspected cause,** from reading the code. `select_point` (`crates/backup/src/catalog.rs`) always takes the newest point of a lineage that reaches the block. `--lineage` is compared with
-`RestorePoint::lineage`, never with `RestorePoint::id`, and neither `backup create` nor `backup list` prints that ID.
+**Cause.** The restore always took the newest backup of a lineage.
 
-**Test.** [`test_corrupt_backup_leaves_an_earlier_one_restorable`](../tests/known_bugs/test_backup.py), an expected failure.
+**Fix.** If several backups of the lineage reach the block, `RestoreSource::open` verifies them in turn, and takes the first intact one. `backup verify` reports the last block
+that any of them reaches. A restore that inherits a backup of stopped nodes names the directory that it needs. An option to choose a backup was rejected, because the default would still fail.
+
+**Tests.** `test_corrupt_backup_leaves_an_earlier_one_restorable`. The script exits with 1 on be566a7, and with 0 now; one run each.
+
+**Cost.** With several such backups, the command reads at least one of them whole, with all accounts in memory, also before an inheriting restore.

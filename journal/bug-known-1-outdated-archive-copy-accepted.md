@@ -39,4 +39,9 @@ a restore had as many export rows as the ledger, and a copy from before the upgr
 **What remains.** Shards upload concurrently. A copy that is made meanwhile can have the newest marker and lack another shard's object that ends no later. If it takes the archive's
 place before any later object is recorded, it is accepted. Its content is that of an archive that has lost an object, which nodes must repair or report, and then extend.
 So they do, and later objects exist only in the copy until the operator copies them back. `known_bug_copy_made_during_concurrent_uploads_is_accepted` (simulator) shows it.
+
+No check of the archive can refuse every such copy. Take an archive, and delete one history object: the promises on repairs and lost objects require that nodes write to it.
+A copy that passed that shard's directory before the object appeared, and the markers' directories afterwards, has the same names and bytes, whatever markers nodes write.
+Only modification times or the mount differ, and the documented change of the archive's URL changes those too.
+
 Before rules version 4, the check is that of 0.3.0, because its nodes write no exact markers.

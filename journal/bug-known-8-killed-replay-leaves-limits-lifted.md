@@ -20,7 +20,8 @@ The configuration can hold a *replay lock*. A replay takes it before its first s
 - A later run takes the lock over, which excludes the earlier one.
 - While limits may be suspended, the lock has a hash of the rows. Other files, or `--skip`, cannot release it, because they would not find the suspensions.
 
-The same lock covers the debit cap of 0.
+The same lock covers the debit cap of 0. A restore point records that hash, and a ledger that is restored from it starts with it, so neither `--skip` nor `local start` opens it
+(`backup_during_a_replay_stays_locked_until_the_replay_is_repeated`).
 
 | Rejected option | Reason |
 | --- | --- |
@@ -41,5 +42,6 @@ twice and waits five blocks. The client protocol has one more request and one mo
 ## What remains
 
 Refusals that depended on the other payments of their block still need `--cancel-refusals`, and memory still grows with the rows. Both are stated
-limits, and neither gives a wrong result. A backup that is taken during a replay has its lifted limits. A replay of the same files into its restore
-sets them again, but `--skip` or `local start` opens that ledger with them: `known_bug_backup_during_a_replay_keeps_suspended_limits`.
+limits, and neither gives a wrong result. A restore whose `--to-block` is within a finished replay can have lifted limits and no lock:
+`known_bug_block_within_a_finished_replay_is_restored_with_suspended_limits`. So can one whose newest restore point was written just after the replay, for a block within it.
+The sequencer's state does not record the blocks of past locks, and a suspension's IDs can be recognized only with the replayed rows.

@@ -2,27 +2,23 @@
 
 Status: partly fixed
 
-## Who found it, and how it showed
+**Found by** the tester of the operator's tools, a model acting as a tester.
 
-The tester of the operator's tools, a model acting as a tester. All nodes got SIGTERM under load. A backup of their directories ended one block before the last confirmed one, without a warning.
+**How it showed.** All nodes got SIGTERM under load. A backup of all their directories ended one block before the last confirmed one.
 
-## Cause
+**Cause.** A block is answered before its effects are logged, and a backup of stopped nodes read only logged effects.
 
-A block is answered before its effects are logged, and a backup of stopped nodes reads only logged effects.
+**Fix.** The command executes the later cuts of the sequencer's log, with all shards in one process. It takes each stream's entries from any directory, and
+compares its effects with every logged copy. It has no index, so it checks IDs by reading the blocks of the ID window. A first change had only added a warning.
 
-## Fix
+A voter logs the commit of a cut with its next entry, so its last cut never appears committed. That cut is executed only if the directories have intact logs of
+a majority of the voters. The most recent of those has every committed entry, so no other cut can have given that block an outcome.
 
-Only the silence is fixed. The command names the later blocks that are not idle in the sequencer's log, and says how to include them. A truncated log gets the same warning.
+**Tests.** `backup_of_a_majority_of_voters_has_the_answered_block_without_logged_effects` uses the killed cluster of 0.1.0, and fails without the fix.
+`test_backup_after_a_clean_stop_has_every_confirmed_payment`, which is the tester's case, passed its 12 stops in one run.
 
-## Tests and scripts
+**Cost.** If a cut must be executed, all accounts are in memory at once, and each shard is loaded twice.
 
-`directory_of_the_first_release_is_backed_up` requires the warning. The script depends on timing, and was not rerun.
-
-## Cost
-
-None.
-
-## What remains
-
-The backup still lacks those blocks: `known_bug_backup_of_stopped_nodes_lacks_blocks_without_logged_effects`. The fix is to execute the later cuts from the logged
-entries, with all shards in one process. It was not attempted, for lack of time.
+**What remains.** With a minority of the voters, as in one row, the backup can still lack the last block, and the command warns:
+`known_bug_backup_of_a_minority_of_voters_lacks_the_last_answered_block`. No reader of those directories can fix that. The other voters can commit a cut that this
+one never received. And its files are the same whether its last cut was committed or replaced by a later leader, in which case executing it would contradict confirmed outcomes.

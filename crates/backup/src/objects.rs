@@ -52,6 +52,9 @@ pub struct RestorePoint {
     pub inherited: Vec<InheritedHistory>,
     /// See [`ClusterConfig::find_replay_start_block`].
     pub replay_start_block: Option<BlockNumber>,
+    /// Present if a replay may have suspended limits. The restored ledger's lock gets it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replay_input_hash: Option<u64>,
     pub block_interval: Duration,
     /// The newest block that was cut when the point was written.
     pub last_cut_block: BlockNumber,
@@ -82,6 +85,7 @@ impl RestorePoint {
             positions,
             inherited: Vec::new(),
             replay_start_block: config.find_replay_start_block(),
+            replay_input_hash: config.find_replay_lock().and_then(|lock| lock.input_hash),
             block_interval: config.block_interval,
             last_cut_block,
             last_cut_micros,

@@ -57,6 +57,9 @@ pub struct OriginDetails {
     /// The declared losses through the restored block. A lookup of their IDs gets no answer.
     #[serde(default)]
     pub losses: Vec<ShardBlocks>,
+    /// The [`crate::replay_lock::ReplayLock::input_hash`] of a replay that the backup has interrupted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replay_input_hash: Option<u64>,
     /// Only in a node's status: the balances of the shards that it has restored, minus their supply.
     #[serde(default)]
     pub supply_differences: Vec<(AssetId, i64)>,

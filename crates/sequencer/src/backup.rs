@@ -22,6 +22,8 @@ pub struct FoundingPermit {
     pub origin: Option<Origin>,
     pub assets: Vec<Asset>,
     pub archive: ArchiveState,
+    /// See [`ReplayLock::input_hash`].
+    pub replay_input_hash: Option<u64>,
 }
 
 impl FoundingPermit {
@@ -39,7 +41,8 @@ impl FoundingPermit {
         (config.origin, config.assets) = (self.origin, self.assets.clone());
         // A retry that precedes the replay can get another outcome than it had, and that is final.
         // The genesis may have the rules version of an earlier release's `init`, which rises later.
-        config.set_replay_lock(Some(ReplayLock::default()));
+        config
+            .set_replay_lock(Some(ReplayLock { holder: None, input_hash: self.replay_input_hash }));
     }
 }
 

@@ -255,3 +255,18 @@ fn request_has_its_audit_although_a_later_one_has_replaced_it() {
     fs::remove_file(get_object_path(directory.path(), 4)).unwrap();
     assert_eq!(poll_until_restorable(&point, 5, 3), 3);
 }
+
+#[test]
+fn requested_reread_stays_due_until_it_has_read_every_object() {
+    let (directory, archive) = create_archive();
+    let point = write_chain(&archive, 3);
+    let mut auditor = Auditor::new(archive, LINEAGE);
+    assert_eq!(find_periodic_limit(&mut auditor, &point), None);
+    corrupt_silently(&get_object_path(directory.path(), 3));
+    // The request arrives while another object is missing.
+    let (path, moved_path) = (get_object_path(directory.path(), 1), directory.path().join("moved"));
+    fs::rename(&path, &moved_path).unwrap();
+    assert_eq!(auditor.audit_point(&point, true).unwrap().limit.unwrap().0, BlockNumber(0));
+    fs::rename(moved_path, path).unwrap();
+    assert_eq!(find_periodic_limit(&mut auditor, &point), Some(2));
+}

@@ -248,14 +248,34 @@ fn saved_suspension_without_its_end_is_not_replayed() {
 }
 
 #[test]
-#[should_panic(expected = "the restored account has no floor")]
-fn known_bug_backup_during_a_replay_keeps_suspended_limits() {
+fn backup_during_a_replay_stays_locked_until_the_replay_is_repeated() {
     let arguments = "--nodes 1 --shards 1 --block-interval 1s --archive archive";
     let (_origin, copy) = create_origin_and_copy(SMALL_CLUSTER, arguments);
     copy.write_file("rows.csv", CSV_HEADER.to_owned() + &create_deadlocking_rows().concat());
     kill_replay_during_suspension(&copy);
     create_backup(&copy);
     let (restored, _) = restore_cluster(&get_archive_path(&copy), SMALL_CLUSTER);
+    assert_eq!(restored.get_health()["is_locked_for_replay"], true);
+    assert!(restored.run_text("backup replay --skip", 1).contains("may have suspended limits"));
+    restored.write_file("rows.csv", copy.read_file("rows.csv"));
+    restored.run_json("backup replay rows.csv --to-block 9000 --include-discarded");
+    let accounts = LedgerContent::read(&restored).accounts;
+    assert!(accounts.values().all(|account| account.limits == Limits::default()));
+}
+
+#[test]
+#[should_panic(expected = "the restored account has no floor")]
+fn known_bug_block_within_a_finished_replay_is_restored_with_suspended_limits() {
+    let arguments = "--nodes 1 --shards 1 --block-interval 1s --archive archive";
+    let (_origin, copy) = create_origin_and_copy(SMALL_CLUSTER, arguments);
+    copy.write_file("rows.csv", CSV_HEADER.to_owned() + &create_deadlocking_rows().concat());
+    kill_replay_during_suspension(&copy);
+    let arguments = format!("{SMALL_CLUSTER} --to-block {}", create_backup(&copy));
+    wait_until("the replay ends", || {
+        copy.run_command("backup replay rows.csv --to-block 9000").status.success()
+    });
+    create_backup(&copy);
+    let (restored, _) = restore_cluster(&get_archive_path(&copy), &arguments);
     let floor = LedgerContent::read(&restored).accounts[&AccountId(2)].limits.floor;
     let is_locked = restored.get_health()["is_locked_for_replay"] == true;
     assert!(floor == 0 || is_locked, "the restored account has no floor");

@@ -135,8 +135,10 @@ impl Restore {
         match &self.stage {
             Stage::Absent => Ok(FoundingPermit::default()),
             Stage::Complete(request) => {
-                let RestoreRequest { origin, assets, archive, .. } = *request.clone();
-                Ok(FoundingPermit { origin: Some(origin), assets, archive })
+                let RestoreRequest { origin, origin_details, assets, archive, .. } =
+                    *request.clone();
+                let replay_input_hash = origin_details.and_then(|it| it.replay_input_hash);
+                Ok(FoundingPermit { origin: Some(origin), assets, archive, replay_input_hash })
             }
             _ => Err(Rejection::Invalid(
                 "a restore is incomplete; repeat it, or empty the data directories".to_owned(),

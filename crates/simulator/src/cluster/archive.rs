@@ -1,10 +1,13 @@
 //! Checks the archive against the replicas.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use mergeledger_storage::{ChainCursor, ChainWalker, RecordedChain};
+use mergeledger_storage::{
+    ChainCursor, ChainWalker, HistoryObject, HistoryObjectId, MemoryObjectStore, ObjectStore,
+    RecordedChain,
+};
 use mergeledger_types::{BlockNumber, DecidedBlock, NodeId, ShardId, StoredOperation};
 
 use super::Cluster;
@@ -104,7 +107,49 @@ impl Cluster {
             })
             .expect("the archive is healed");
         assert_eq!(list_operations(&blocks), list_operations(expected), "archive of shard {shard}");
+        let blocks = read_chain(&archive.objects, (shard, chain), last_block);
+        assert_eq!(list_operations(&blocks), list_operations(expected), "objects of shard {shard}");
     }
+}
+
+/// Follows the objects' names and hashes independently of [`ChainWalker`].
+fn read_chain(
+    objects: &MemoryObjectStore,
+    (shard, RecordedChain { lineage, end, .. }): (ShardId, RecordedChain),
+    last_block: BlockNumber,
+) -> Vec<DecidedBlock> {
+    let (names, replacements) = (objects.list_objects(), MemoryObjectStore::default());
+    for name in names.iter().filter(|name| name.ends_with(".blocks")) {
+        replacements.replace_object(name, objects.read_object(name).ok());
+    }
+    let ids = names.iter().filter_map(|name| name.parse::<HistoryObjectId>().ok());
+    let first_blocks =
+        BTreeSet::from_iter(ids.filter(|id| id.shard == shard).map(|id| id.first_block));
+    // A replacement has no hash, and may end within an original object.
+    let (mut blocks, mut first_block, mut hash) = (Vec::new(), BlockNumber(1), Some(0));
+    while first_block <= last_block.min(end.object_block) {
+        let mut id = HistoryObjectId { lineage, shard, first_block };
+        let previous_hash = hash.take();
+        let object = HistoryObject::read_or_replacement(&replacements, id, end.object_block)
+            .unwrap_or_else(|_| {
+                id.first_block =
+                    *first_blocks.range(..=first_block).next_back().expect("an object has block 1");
+                let object = HistoryObject::read(objects, id).expect("the archive is healed");
+                assert!(
+                    object.last_block >= first_block,
+                    "no object of shard {shard} has block {first_block}"
+                );
+                assert!(
+                    previous_hash.is_none_or(|it| it == object.previous_hash),
+                    "{id:?} does not continue the chain"
+                );
+                hash = Some(object.hash);
+                object
+            });
+        let range = std::mem::replace(&mut first_block, object.last_block + 1)..=last_block;
+        blocks.extend(object.into_blocks(id, range).map(Result::unwrap));
+    }
+    blocks
 }
 
 fn list_operations(blocks: &[DecidedBlock]) -> Vec<(u64, StoredOperation)> {

@@ -184,13 +184,9 @@ fn assert_moved_log_repairs_archive(
         cluster.heal_faults();
         cluster.wait_until("the object is repaired", TIMEOUT, |cluster| is_intact(cluster, id));
 
-        let original = HistoryObject::parse(id, original_bytes.clone()).unwrap();
+        let original = HistoryObject::parse(id, original_bytes).unwrap();
         let (objects, last_block) = (get_objects(cluster), original.last_block);
         let repaired = HistoryObject::read_or_replacement(&objects, id, last_block).unwrap();
-        // The object may end with empty blocks from after the kill, of which no node has a copy.
-        if repaired.last_block < last_block {
-            objects.replace_object(&id.format_name(), Some(original_bytes));
-        }
         let decode_blocks = |object: HistoryObject| {
             Vec::from_iter(object.into_blocks(id, id.first_block..=last_block).map(Result::unwrap))
         };

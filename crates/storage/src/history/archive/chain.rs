@@ -164,7 +164,7 @@ impl<'a> ChainReader<'a> {
         let repair_range = BlockRange { last: range.last.min(expected.max_block), ..range };
         match self.store.read_held_blocks(repair_range, MAX_REPAIR_BYTES)? {
             Some(sequence) if sequence.range.first == range.first => {
-                self.write_blocks(expected, &listing, sequence)?;
+                self.write_blocks(expected, &listing, sequence, repair_range.last)?;
                 let header = self.read_object(expected, ReadDepth::Content)?;
                 Ok(ChainLink::Object { id, header, was_repaired: true })
             }
@@ -302,14 +302,17 @@ impl<'a> ChainReader<'a> {
         expected: ExpectedObject,
         listing: &RepairListing,
         sequence: BlockSequence,
+        gap_end: BlockNumber,
     ) -> Result<(), StorageError> {
         let (name, BlockSequence { range, blocks }) = (expected.id.to_name(), &sequence);
         tracing::warn!(object_name = name.0, last_block = %range.last, "repairing the archive");
-        let (bytes, hash) = encode_object(&name, range.last, expected.previous_hash, blocks);
-        if hash == self.find_recorded_hash(expected.hash, range.last)? {
-            return name.overwrite_object(self.archive, bytes);
+        // The recorded hash also proves that the blocks after those of this replica are empty.
+        for last_block in std::collections::BTreeSet::from([range.last, gap_end]) {
+            let (bytes, hash) = encode_object(&name, last_block, expected.previous_hash, blocks);
+            if hash == self.find_recorded_hash(expected.hash, last_block)? {
+                return name.overwrite_object(self.archive, bytes);
+            }
         }
-        drop(bytes);
         self.write_replacement(listing, sequence)
     }
 
