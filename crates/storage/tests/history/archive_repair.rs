@@ -326,6 +326,7 @@ fn walk_reads_the_intact_objects_of_a_declared_range() {
     let id: HistoryObjectId = archive.list_objects()[3].parse().unwrap();
     let lost_blocks = id.first_block..=HistoryObject::read_header(archive, id).unwrap().last_block;
     archive.replace_object(&id.format_name(), None);
+    declare_blocks_lost(archive, id, *lost_blocks.end(), recorded.block, Some(&[])).unwrap();
     let (first_block, last_block) = (id.first_block, recorded.block + 100);
     let losses = [ShardBlocks { lineage: LINEAGE, shard: SHARD, first_block, last_block }];
     let walker = ChainWalker::open(archive, (SHARD, create_deletion(recorded).chain), &[], &losses);
