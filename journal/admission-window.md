@@ -1,5 +1,7 @@
 # A window instead of a filtered rate
 
+The constants below were [undone](bug-known-14-overload-stops-commits.md): the window is again five shares, of which a period gets half, at 1.1 times the capacity.
+
 ## Problem
 
 [The controller](flow-control.md) filtered a rate towards a target latency, at the slowest row's pace. Its feedback is four blocks late, and the limit

@@ -1,11 +1,20 @@
 # known-14: Overload alone stops commits
 
-Status: not reached
+Status: fixed
 
 **Found in** [performance-runs.md](performance-runs.md). **Promise:** F17.
 
-**How it shows.** Three one-core nodes are overloaded: no caller gets a commit for up to 10 s.
+**How it showed.** Three one-core nodes are overloaded: no caller gets a commit for up to 10 s.
 
-**Suspected cause,** from reading the code. The admission limit is two to three times the capacity, the cut window fills, and clients resend: the loop of known-18. A block may take 4.5 intervals under overload since the admission window grew, where it took under 3.
+**Cause.** `f1ddecf` raised the budget to 1.3 times the capacity and the window to seven shares, and the test's bound of three intervals was then raised to fit. Blocks queued until the cut window closed,
+and the loop of [known-18](bug-known-18-collapse-outlasts-stalls.md) followed.
 
-**Test.** [`known_bug_overloaded_blocks_take_under_three_intervals`](../crates/sequencer/src/admission.rs), an expected failure, shows the long blocks. No test shows the gap itself: `scripts/benchmark-local.sh --pin -- --accounts 10M --rate 4M --warmup 1s --duration 30s` gave gaps of 2.2, 5.2 and 1.1 s on an idle 32-core machine.
+**Fix.** `f1ddecf` is undone, and the [window](bug-stress-4-disk-overload-raises-admission-limit.md) follows what a majority finishes.
+
+**Test.** `overload_settles_at_capacity_from_any_limit` has its bound of three intervals again, and its model calls the product's window. It fails with the constants of `f1ddecf`.
+
+**Runs and cost.** `scripts/benchmark-local.sh --pin -- --accounts 10M --rate 4M --warmup 1s --duration 30s`, on eight cores of a busy machine, before the last changes to the window's growth.
+Three runs had gaps of 0.5, 0.9 and 1.0 s, at 1.97M, 1.68M and 1.19M/s. One run of 0.3.0 had a gap of 1.4 s at 2.82M/s, so it did not show the bug there.
+The fix was a dev build and 0.3.0 a release build, so the difference overstates the cost.
+
+[The saturation runs](bug-admission-2-saturation-exceeds-the-gap-bound.md) cover links and disks too.

@@ -1,18 +1,21 @@
 # known-18: A collapse outlasts repeated stalls
 
-Status: not reached
+Status: fixed
 
 **Found in** [simulator.md](simulator.md). **Promise:** B13, F17.
 
-**How it shows.** Nodes stall repeatedly near capacity: a congestion collapse outlasts the stalls, with no commit for up to 27 s in simulation.
+**How it showed.** Nodes stall repeatedly near capacity: a congestion collapse outlasts the stalls, with no commit for up to 27 s in simulation.
 
-**Suspected cause,** from reading the code.
+**Cause.** Stalls gave wrong samples that raised the admission limit, and no cut came to lower it. The clients' backlog was admitted, and the cut window closed. Every node then reported `Lagging`,
+so clients resent their batches, after a timeout or to the first node that recovered. The first copies were still pending, and both were executed.
 
-1. The stalls raise the admission limit. In one run it went from 0.33M to 1.97M payments/s per node, for a cluster capacity of 0.52M/s.
-   In `AdmissionController::update_limit` (`crates/sequencer/src/admission.rs`), one sample can raise the capacity, and `merge_loads` combines the costs and latencies of different blocks.
-2. The clients' backlog is admitted, blocks take seconds, and the cut window closes. After 1.4 s without a cut, `can_report` (`crates/node/src/replica/service.rs`) makes every node `Lagging`.
-3. `update_limit` runs only at a cut, and discards lagging reports. The limit stayed at exactly the same value for all 30 s.
-4. Clients take `Lagging` for a node failure, and resend to a sibling without the retry budget (`crates/client/src/core/dispatcher.rs`, `resend_if_lost`, `is_failover`).
-   The first copies are still pending, so both are logged and executed. Replays were about as frequent as commits.
+**Fix.** The samples are [corrected](bug-stress-6-admission-limit-spike-after-restart.md), and each node's [window](bug-stress-4-disk-overload-raises-admission-limit.md) closes without a cut. While no replica of a shard serves, and for 1 s afterwards,
+a client resends a batch only if its node is unreachable or has rejected it.
 
-**Test.** [`test_commit_rate_recovers_after_repeated_stalls`](../tests/known_bugs/test_overload.py), an expected failure.
+**Cost.** A node that stays faulty after such a stall keeps its batches 1 s longer.
+
+**Tests.** `commit_rate_recovers_after_repeated_stalls` in [overload.rs](../crates/simulator/tests/scenarios/overload.rs) has 1.78 sends per payment and a gap of 4.7 s without the fix.
+The client's `batches_of_a_stalled_cluster_are_not_resent` fails without it too. The scenario that `69bdbcd` had weakened is back with its unscaled snapshot chunks.
+Its one seed also passes without the fix, and the other 23 were not repeated.
+
+**Runs.** The script, once each: 31% of the offered rate and a gap of 3.5 s on 0.3.0, and 104% and 0.8 s with the fix.

@@ -1,13 +1,21 @@
 # known-19: Many Rust clients collapse the cluster
 
-Status: not reached
+Status: partly fixed
 
 **Found in** [many-clients.md](many-clients.md). **Promise:** F17.
 
 **How it shows.** 500 Rust clients use one-core nodes: p99 latency reaches 8 to 10 s at a rate that fewer clients sustain. Gateways avoid this.
 
-**Suspected cause,** from reading the code. Each connection gets `MIN_CREDIT` whatever the limit (`crates/node/src/ingest/credits.rs`, `divide_credits`), and starts with `INITIAL_CREDIT` (`crates/client/src/core/credit.rs`).
-For 500 clients with two nodes each, that is 320,000 payments/s, and a first burst of up to 1M. Frames cost CPU time that the admission cost omits.
-Once the cut window closes, steps 2 to 4 of known-18 follow, and each failover adds connections.
+**Cause.** Frames and batches take CPU time that their cost omits, so a lower limit removed none of them. Callers skipped intervals only above a fixed frame rate, which a slow node never reaches.
+Every connection also had a minimum credit, whatever the limit. Then the resends of [known-18](bug-known-18-collapse-outlasts-stalls.md) followed.
 
-**Test.** [`test_500_clients_keep_the_latency_of_few`](../tests/known_bugs/test_overload.py), an expected failure.
+**Fix.** While a node with many callers has overdue cost, they skip one more interval per period, up to three, and one less every 5 s afterwards. More than 24 callers share the minimum credit of 24.
+
+**Cost.** After an overload or a stall of over 1 s, such callers wait up to 600 ms longer, for up to 15 s.
+
+**Tests.** `frames_of_many_callers_do_not_collapse_slow_nodes` in [overload.rs](../crates/simulator/tests/scenarios/overload.rs) has a p99 of 15.6 s without the fix. A unit test of the credits fails too.
+
+**Runs.** The script gave a p99 of 30 s and 6.5 sends per payment on 0.3.0, and 2.5 s and 1.01 with the fix. It offers 35% of the measured capacity, which was 305,000/s and 196,000/s.
+
+**What remains.** If one frame per caller and block takes nearly the whole core, clients scatter and resend before a node can slow them. The load model then commits 30% of the load, with 5 sends per payment.
+[`known_bug_frames_of_many_callers_do_not_collapse_saturated_event_loops`](../crates/simulator/tests/scenarios/known_bugs.rs) is an expected failure. A new connection's first credit is unchanged.

@@ -1,11 +1,20 @@
 # known-20: Local history exceeds its limit, and the archive falls behind
 
-Status: not reached
+Status: tried and failed
 
 **Found in** [independent-check.md](independent-check.md). **Promise:** A1, A4, A6.
 
 **How it shows.** A cluster with an archive is under load: local history exceeds `local_history_mib` by half or more, and an overloaded archive does not catch up after an outage.
 
-**Suspected cause,** from reading the code. A node deletes only blocks that are archived and recorded, which takes over 10 s, and nothing slows the load when the archive lags.
+**Cause of the local history.** A node deletes only blocks that are archived and recorded, which takes over 10 s. Its reads before a deletion are paced until the excess reaches half of the limit.
 
-**Test.** [`test_local_history_stays_near_its_limit`](../tests/known_bugs/test_backup.py), an expected failure. It covers only the local history. No test shows the archive's catch-up after an outage, or the suspected stall of a client's new payments behind its retries of archived IDs.
+**A rejected fix,** which was not built. Admitting less above the limit would hold payments back for 10 s at a time under a small limit, and until the archive has caught up after an outage.
+An archive's fault would then stop payments while the disk still has space.
+
+**The catch-up was not reproduced.** Three nodes on one core ran at their highest rate, and their directory archive was away until it lagged by 40 s. It caught up within 60 s, on 0.3.0 too.
+The original runs had a saturated S3 server, which was not tried.
+
+**Retries of archived IDs.** By `219b20f`, the stall was the load generator's own window. That commit also stopped verifying the repeats that time out. `bench` now resolves and compares them again,
+through the same code as its payments. No test covers that, or a client's stall.
+
+**Test.** [`test_local_history_stays_near_its_limit`](../tests/known_bugs/test_backup.py), an expected failure.

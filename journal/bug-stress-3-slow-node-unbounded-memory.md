@@ -1,14 +1,21 @@
 # stress-3: A slow node's memory and log grow without a bound, while `status` says `healthy`
 
-Status: not reached
+Status: fixed
 
 **Found by** the tester `stress`, a model acting as a tester. **Promise:** F20, F8.
 
-**How it shows.** A node is slower than its load: its memory and log grow without a bound, while `status` says `healthy`.
+**How it showed.** A node is slower than its load: its memory and log grow without a bound, while `status` says `healthy`.
 
-**Suspected cause,** from reading the code. Nothing applies back-pressure from the `Background` lane. `ShardStore::append_block` (`crates/storage/src/history/shard.rs`) adds to `HistoryState::unflushed_bytes` without a limit.
-The only storage gate in `ReplicaSet::create_tasks` and `CatchUp::request_missing_data` is the log's queue (`LogWriter::is_blocked`).
-`Background` has one thread at niceness 10, against four `Recovery` threads at niceness 5 (`crates/server/src/workers.rs`, `WorkerPool::start`), so a follower applies blocks faster than it flushes them.
-Checkpoints use the same lane, so `Retention::recycle_segments` cannot recycle the log. No metric or state shows the backlog.
+**Cause.** Nothing applied back-pressure from the `Background` lane, which has the lowest priority. So a follower applied blocks faster than it flushed their history.
+Checkpoints share that lane, so the log was not recycled either.
 
-**Test.** [`test_slow_node_bounds_its_unflushed_history`](../tests/known_bugs/test_overload.py), an expected failure.
+**Fix.** A node sums the history that is due for a flush (`node/src/history_backlog.rs`). From 128 MiB on it admits less, clients prefer its siblings, `status` is `degraded` and names it,
+and `mergeledger_history_behind` is 1. At 256 MiB it starts and applies no block. Both sizes grow up to threefold with the cores. The sum omits what only a later block could flush,
+so the wait always ends. A node that falls far behind logs no more entries, as before.
+
+**Cost.** Such a node now lags and stops serving. If a majority is that slow, commits follow its flushes.
+
+**Tests.** The two scenarios with `slow_history_flushes` in [overload.rs](../crates/simulator/tests/scenarios/overload.rs) fail without the fix.
+
+**Runs.** The script with its CPU trigger, once each. The slow node of 0.3.0 had 530 and 933 MiB of unflushed history after 30 and 60 s. With the fix, it had 531 and 521 MiB after 40 and 70 s,
+and was `recovering`. The script's disk trigger was not run.

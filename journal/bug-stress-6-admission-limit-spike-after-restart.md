@@ -1,13 +1,19 @@
 # stress-6: With a short block interval, the admission limit jumps to many times the capacity
 
-Status: not reached
+Status: fixed
 
 **Found by** the tester `stress`, a model acting as a tester. **Promise:** F17.
 
-**How it shows.** A loaded cluster with 10 ms blocks restarts: the admission limit jumps to many times the capacity.
+**How it showed.** A loaded cluster with 10 ms blocks restarts: the admission limit jumps to many times the capacity.
 
-**Suspected cause,** from reading the code. `AdmissionController::update_limit` (`crates/sequencer/src/admission.rs`) raises the capacity at once to `admitted_cost / latency / 3` of one sample. The latency's floor is `block_interval / 32`,
-or 0.3 ms, although a backlog has stretched the blocks to 200 ms. `merge_loads` sums the costs of different blocks and takes the median of their latencies, so a large block's cost can meet an empty block's latency.
-`SequencerView::get_block_age` also returns zero for a cut that the feed has dropped. `measure_capacity` keeps the value until two samples exceed the target latency.
+**Cause.** One sample could raise the capacity, and samples could be wrong. The costs of different blocks met the median of their latencies, and cuts that arrived together gave their whole cost to the last one.
+A dropped cut had a latency of zero, whose floor was 0.3 ms with 10 ms blocks.
 
-**Test.** [`test_admission_limit_with_short_blocks_stays_near_the_capacity`](../tests/known_bugs/test_overload.py), an expected failure.
+**Fix.** A quick rise needs the median of three samples, and the measured capacity omits the fastest one. The cost of another block counts at its own node's rate. Cuts that arrive together share their cost,
+a dropped cut has the age of the oldest one, and the floor is 6 ms or more. Nothing rises while a majority lags.
+
+**Tests.** `one_sample_does_not_raise_the_limit` and the two tests after it in [admission.rs](../crates/sequencer/src/admission.rs) fail on the old controller.
+
+**Runs.** The script did not show the bug in one run on 0.3.0, so it was not run on the fix. Only the unit tests are evidence.
+
+**Not tried.** A block that is too large for memory. No run had a memory limit. A block still holds one interval of the capacity, and history keeps 16 blocks in memory, so long intervals need memory in proportion.

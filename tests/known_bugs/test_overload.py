@@ -218,3 +218,15 @@ def test_500_clients_keep_the_latency_of_few():
     load = ["--rate", rate, "--warmup", "5s", "--duration", "25s", "--clients", 500, "--threads", 3]
     p99_millis = Bench(cluster, *load).wait_for_report()["latency_ms"]["p99"]
     check_promise(p99_millis <= 3000, f"p99 is {p99_millis:.0f} ms at 35% of the capacity")
+
+
+@pytest.mark.known_bug("admission-1")
+@pytest.mark.resources(seconds=60, core_count=4, core_share=1, memory_gib=12)
+def test_stretched_blocks_do_not_multiply_the_unflushed_history():
+    """An overload stretches the 640 blocks of the ID window. The documented bound is 640 MiB."""
+    cluster = start_load_cluster(SEPARATE_CORES, block_interval="5ms")
+    Bench(cluster, "--rate", "max", "--duration", "200s")
+    is_exceeded = poll_until(lambda: compute_unflushed_mib(cluster, 1) > 1000, 80, interval=2)
+    unflushed_mib = compute_unflushed_mib(cluster, 1)
+    print(f"{unflushed_mib} of {cluster.get_metric(1, 'history_bytes') >> 20} MiB are unflushed")
+    check_promise(not is_exceeded, f"node 1 has {unflushed_mib} MiB of unflushed history")

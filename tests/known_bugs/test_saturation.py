@@ -15,7 +15,7 @@ from harness.load import (
     start_load_cluster,
 )
 
-pytestmark = pytest.mark.timing_dependent
+pytestmark = [pytest.mark.timing_dependent, pytest.mark.known_bug("admission-2")]
 
 LOAD_SECONDS = 60
 # Each cluster has three cores, and `bench` the fourth.
@@ -97,13 +97,11 @@ def test_saturated_cpu_of_12_nodes():
     check_cpu_saturation([CORES[:1], CORES[1:2]] * 6)
 
 
-@pytest.mark.known_bug("stress-5")
 @pytest.mark.resources(seconds=80, core_count=4, core_share=0.5, memory_gib=4)
 def test_saturated_links_of_3_nodes():
     check_link_saturation(THREE_NODES)
 
 
-@pytest.mark.known_bug("stress-5")
 @pytest.mark.resources(seconds=80, core_count=4, core_share=0.5, memory_gib=5)
 def test_saturated_links_of_12_nodes():
     check_link_saturation(TWELVE_NODES)

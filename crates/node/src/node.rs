@@ -482,8 +482,13 @@ impl Node {
         let next_block = context.feed.last_block + 1;
         context.feed.apply_update(context.now, update, slack);
         self.exchange.update_layout(next_block, context);
+        let uncut_cost = self.replicas.get_uncut_cost();
         self.replicas.handle_feed_update(update, context);
-        self.requests.load_meter.record_cut(&context.feed, self.replicas.get_uncut_cost());
+        let own_cuts = (update.cuts.iter())
+            .filter(|cut| cut.ranges.iter().any(|range| range.stream.writer == context.node));
+        let blocks = Vec::from_iter(own_cuts.map(|cut| cut.block));
+        let cut_cost = uncut_cost.saturating_sub(self.replicas.get_uncut_cost());
+        self.requests.load_meter.record_cuts(&context.feed, &blocks, cut_cost);
         if is_new_config {
             self.replicas.iter_mut().for_each(|replica| replica.update_votes(context));
         }

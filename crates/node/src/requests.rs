@@ -271,7 +271,6 @@ impl RequestHandler {
         })?;
         let cost = compute_batch_cost(operations, bytes.len());
         self.credits.record_admission(address.connection, principal, cost);
-        self.load_meter.record_admission(cost);
         self.unflushed_bytes += bytes.len();
         self.has_unreported_batches = true;
         let mut part = BatchPart::from_batch(address, bytes, operations, cost, context.now);

@@ -23,7 +23,12 @@ const MIN_STALL_PERIOD_COUNT: usize = 4;
 const GROWTH_FACTOR: u64 = 2;
 /// That rate is measured over this many periods too, so that the share recovers quickly.
 const GROWTH_PERIOD_COUNT: usize = 2;
-/// The bound on the share ends once at most this many were outstanding in all retained periods.
+/// An overload is sustained if it still shows this many periods after its start.
+const SUSTAINED_PERIOD_COUNT: usize = 8;
+/// The share then grows by at most this fraction per period.
+const SUSTAINED_GROWTH_DIVISOR: u64 = 8;
+/// The bound on the share ends once no retained period has had more shares than this outstanding,
+/// or has admitted over two thirds of a share.
 const MAX_UNUSED_SHARE_COUNT: u64 = 3;
 
 pub struct AdmissionWindow {
@@ -38,6 +43,10 @@ pub struct AdmissionWindow {
     is_overdue: bool,
     /// The periods until `max_share` ends.
     remaining_period_count: usize,
+    /// The periods since `max_share` began.
+    bounded_period_count: usize,
+    /// The periods until the slow growth of a sustained overload ends.
+    slow_growth_period_count: usize,
     /// The newest is first.
     periods: VecDeque<Period>,
 }
@@ -59,6 +68,8 @@ impl AdmissionWindow {
             admitted_cost: 0,
             is_overdue: false,
             remaining_period_count: 0,
+            bounded_period_count: 0,
+            slow_growth_period_count: 0,
             periods: VecDeque::new(),
         }
     }
@@ -102,22 +113,36 @@ impl AdmissionWindow {
             self.periods[0].finished_cost > Some(0) && finish_rate < admission_rate / 8 * 7;
         let is_overloaded =
             self.is_overdue && (is_queue_growing || self.remaining_period_count > 0);
-        let needs_bound =
-            is_overloaded || outstanding_cost / MAX_UNUSED_SHARE_COUNT > self.max_share;
+        let needs_bound = is_overloaded
+            || outstanding_cost / MAX_UNUSED_SHARE_COUNT > self.max_share
+            || self.periods[0].admitted_cost > self.max_share / 3 * 2;
         self.remaining_period_count = match needs_bound {
             true => RETAINED_PERIOD_COUNT,
             false => self.remaining_period_count.saturating_sub(1),
         };
-        self.max_share = if is_overloaded {
-            finish_rate.clamp(self.min_share, self.max_share)
-        } else if self.remaining_period_count > 0 {
-            let periods = self.periods.iter().take(GROWTH_PERIOD_COUNT);
-            let recent_cost: u64 = periods.filter_map(|period| period.finished_cost).sum();
-            let rate = finish_rate.max(recent_cost / GROWTH_PERIOD_COUNT as u64);
-            (GROWTH_FACTOR * rate).max(self.min_share)
+        self.slow_growth_period_count = self.slow_growth_period_count.saturating_sub(1);
+        if self.remaining_period_count == 0 {
+            (self.max_share, self.bounded_period_count) = (u64::MAX, 0);
         } else {
-            u64::MAX
-        };
+            self.bounded_period_count += 1;
+            if is_overloaded && self.bounded_period_count > SUSTAINED_PERIOD_COUNT {
+                self.slow_growth_period_count = RETAINED_PERIOD_COUNT;
+            }
+            self.max_share = self.compute_max_share(is_overloaded, finish_rate).max(self.min_share);
+        }
+    }
+
+    fn compute_max_share(&self, is_overloaded: bool, finish_rate: u64) -> u64 {
+        if is_overloaded {
+            return self.max_share.min(finish_rate);
+        }
+        let share = GROWTH_FACTOR * finish_rate.max(self.measure_recent_finish_rate());
+        if self.slow_growth_period_count > 0 {
+            let grown_share = self.max_share + self.max_share.div_ceil(SUSTAINED_GROWTH_DIVISOR);
+            // A light load must not lower a share that would recover only slowly.
+            return grown_share.clamp(finish_rate, share.max(self.max_share));
+        }
+        share
     }
 
     fn record_period(&mut self, outstanding_cost: u64) {
@@ -137,14 +162,29 @@ impl AdmissionWindow {
         self.periods[0].age = self.periods.iter().take_while(is_outstanding).count();
     }
 
-    /// Returns the admitted and the finished cost per period. The latter omits the longest stall.
+    /// Includes the wait for that cost, because one log write may finish the cost of many periods.
+    fn measure_recent_finish_rate(&self) -> u64 {
+        let periods = (self.periods.iter().enumerate()).take_while(|(index, period)| {
+            *index < GROWTH_PERIOD_COUNT || period.finished_cost == Some(0)
+        });
+        let cost: u64 = periods.clone().filter_map(|(_, period)| period.finished_cost).sum();
+        cost / periods.count() as u64
+    }
+
+    /// Returns the admitted and the finished cost per period. The latter omits a single stall,
+    /// unless a recent overload may have caused that.
     fn measure_rates(&self) -> (u64, u64) {
         let periods = self.periods.iter().filter(|period| period.finished_cost.is_some());
         let periods = periods.take(RATE_PERIOD_COUNT);
         let admitted_cost: u64 = periods.clone().map(|period| period.admitted_cost).sum();
         let costs = Vec::from_iter(periods.filter_map(|period| period.finished_cost));
-        let stall_length = (costs.split(|&cost| cost > 0).map(<[u64]>::len).max())
-            .filter(|&length| length >= MIN_STALL_PERIOD_COUNT);
+        let mut gap_lengths = Vec::from_iter(costs.split(|&cost| cost > 0).map(<[u64]>::len));
+        gap_lengths.retain(|&length| length > 1);
+        let stall_length = gap_lengths.pop().filter(|&length| {
+            length >= MIN_STALL_PERIOD_COUNT
+                && gap_lengths.is_empty()
+                && self.remaining_period_count == 0
+        });
         let finishing_count = costs.len() - stall_length.unwrap_or(0);
         (
             admitted_cost / costs.len().max(1) as u64,
@@ -192,6 +232,26 @@ mod tests {
             assert!(periods.iter().all(is_short), "latency {latency}: {periods:?}");
             let rate = periods.iter().map(|period| period.0).sum::<u64>() / periods.len() as u64;
             assert!(rate >= CAPACITY * 9 / 10, "latency {latency}: rate {rate}");
+        }
+    }
+
+    /// Each write takes the whole queue, and finishes it at once.
+    #[test]
+    fn group_commits_do_not_cause_bursts() {
+        let mut window = AdmissionWindow::new(CAPACITY / 100);
+        let (mut backlog_cost, mut queued_cost, mut write_cost, mut write_end) = (0, 0, 0, 0);
+        for period in 0..500 {
+            if period >= write_end {
+                write_cost = std::mem::take(&mut queued_cost);
+                write_end = period + u64::div_ceil(write_cost, CAPACITY);
+            }
+            assert!(period < 50 || write_cost <= 10 * CAPACITY, "{write_cost} in period {period}");
+            window.start_period(queued_cost + write_cost);
+            backlog_cost += 2 * CAPACITY;
+            let admitted_cost = window.get_available_cost(LIMIT_SHARE).min(backlog_cost);
+            window.record_admission(admitted_cost);
+            backlog_cost -= admitted_cost;
+            queued_cost += admitted_cost;
         }
     }
 

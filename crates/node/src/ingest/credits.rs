@@ -374,6 +374,25 @@ mod tests {
     }
 
     #[test]
+    fn overdue_cost_lowers_the_frames_and_the_minimum_credit_of_many_callers() {
+        let timing = Timing::new(Duration::from_millis(200));
+        let (mut credits, principal) = (Credits::new(SHARE, timing, 1), create_principal("a"));
+        let mut run_period = |index, admitted_cost, outstanding_cost| {
+            let now = NOW + timing.control_period * index;
+            (0..192).for_each(|id| credits.record_frame(now, id, &principal, u64::MAX));
+            credits.record_admission(0, &principal, admitted_cost);
+            credits.handle_interval(now, SHARE, outstanding_cost);
+            credits.divide_credits();
+            (credits.get_flush_period(), credits.announce_credit(1).unwrap())
+        };
+        let stall =
+            Vec::from_iter((1..=8).map(|index| run_period(index, SHARE, u64::from(index) * SHARE)));
+        assert_eq!([stall[0], stall[7]], [(1, MIN_CREDIT / 8), (4, MIN_CREDIT / 8)]);
+        let periods = Vec::from_iter((9..90).map(|index| run_period(index, 0, 0).0));
+        assert_eq!([0, 30, 55, 80].map(|index| periods[index]), [4, 3, 2, 1]);
+    }
+
+    #[test]
     fn balances_wait_only_for_the_outcomes_of_one_of_many_callers() {
         let block = BlockNumber(1);
         let balances = [(1, Response::Answer { block, answer: Answer::Accounts(Vec::new()) })];

@@ -18,8 +18,6 @@ const EXECUTION_COST_RATIO: u32 = 3;
 pub(crate) struct LoadMeter {
     last_load: BlockLoad,
     last_finish_time: MonotonicTime,
-    /// Admitted, and in no cut.
-    uncut_cost: u64,
     /// The admitted cost in each block that the feed holds.
     block_costs: BTreeMap<BlockNumber, u64>,
     /// Of the rounds since `last_finish_time`.
@@ -48,19 +46,10 @@ impl LoadMeter {
         self.compute_time += duration * EXECUTION_COST_RATIO;
     }
 
-    pub fn record_admission(&mut self, cost: u64) {
-        self.uncut_cost += cost;
-    }
-
-    /// `uncut_cost` is what remains after the newest cut. Cuts that arrive together share their cost.
-    pub fn record_cut(&mut self, feed: &SequencerView, uncut_cost: u64) {
-        let cost = mem::replace(&mut self.uncut_cost, uncut_cost).saturating_sub(uncut_cost);
-        let previous_block = self.block_costs.keys().next_back().unwrap_or(&feed.last_block);
-        let block_count = (feed.last_block.0 - previous_block.0).max(1);
-        let blocks = (0..block_count).map(|index| feed.last_block.saturating_sub(index));
-        for block in blocks.take_while(|&block| feed.find_cut(block).is_some()) {
-            *self.block_costs.entry(block).or_default() += cost / block_count;
-        }
+    /// `blocks` are the new cuts that have entries of this node, and `cost` is that of those entries.
+    /// Batches that were rejected, or answered by the ID check, are in no block and do not count.
+    pub fn record_cuts(&mut self, feed: &SequencerView, blocks: &[BlockNumber], cost: u64) {
+        self.block_costs.extend(blocks.iter().map(|&block| (block, cost / blocks.len() as u64)));
         self.block_costs.retain(|&block, _| feed.find_cut(block).is_some());
     }
 

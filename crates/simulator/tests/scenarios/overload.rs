@@ -17,7 +17,9 @@ const HISTORY_RATE: f64 = 0.5 * NODE_CAPACITY;
 fn create_simulation_with_slow_flushes(slow_nodes: &[u32]) -> LoadSimulation {
     let mut parameters = create_parameters(1, 200.0, DEFAULT_INTERVAL);
     parameters.shard_count = 2;
-    let mut simulation = LoadSimulation::new(&parameters, 0);
+    // A checkpoint would flush a shard's whole backlog within one delayed job.
+    let mut simulation =
+        LoadSimulation::with_limits(&parameters, 0, |limits| limits.checkpoint_log_bytes = 1 << 40);
     simulation.add_caller(&CallerOptions::new(PaymentMix::Peak, HISTORY_RATE));
     for &node in slow_nodes {
         let action = NodeAction::SetLaneDelay(Lane::Background, Duration::from_secs(4));
