@@ -79,7 +79,6 @@ def test_reads_of_a_future_block_do_not_stall_other_tokens():
     check_promise(read.result() <= 0.4 or refund.result() <= 1.5, message)
 
 
-@pytest.mark.known_bug("clients-8")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=35, core_share=0.125)
 def test_cursors_of_a_future_block_do_not_stall_other_tokens():

@@ -37,7 +37,6 @@ def read_indexed_balance(cluster, account=7):
     return cluster.fetch_json(f"/v1/accounts/{account}/balance")["balance"]
 
 
-@pytest.mark.known_bug("connectors-1")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(core_share=0.5)
 def test_sqlite_index_restored_from_a_snapshot_gives_correct_balances():
@@ -85,7 +84,6 @@ def test_sqlite_index_restored_from_a_snapshot_gives_correct_balances():
         check_promise(status == 200 and reply["balance"] == expected, message)
 
 
-@pytest.mark.known_bug("connectors-4")
 @pytest.mark.timing_dependent
 def test_indexers_of_two_ledgers_do_not_share_a_database():
     clickhouse = ClickHouse()
@@ -120,7 +118,6 @@ def format_time(offset_seconds=0):
     return moment.strftime("%Y-%m-%dT%H:%M:%S.%fZ")
 
 
-@pytest.mark.known_bug("connectors-5")
 @pytest.mark.timing_dependent
 def test_statement_with_a_future_start_has_no_earlier_entry():
     cluster, from_time = start_statement_cluster(), format_time(3600)
@@ -138,7 +135,6 @@ def test_statement_with_a_future_start_has_no_earlier_entry():
             check_promise(row.get("timestamp", from_time) >= from_time, message)
 
 
-@pytest.mark.known_bug("connectors-5")
 @pytest.mark.timing_dependent
 def test_statement_accepts_a_period_without_operations():
     cluster = start_statement_cluster()
@@ -152,7 +148,6 @@ def test_statement_accepts_a_period_without_operations():
     )
 
 
-@pytest.mark.known_bug("connectors-7")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=45)
 def test_rust_index_client_follows_a_failover():
@@ -180,7 +175,6 @@ def test_rust_index_client_follows_a_failover():
     check_promise(reply == "100", f"the 40th read after the failover gave {reply}")
 
 
-@pytest.mark.known_bug("connectors-8")
 @pytest.mark.timing_dependent
 @pytest.mark.background
 @pytest.mark.resources(seconds=320)
@@ -213,7 +207,6 @@ def test_indexer_recovers_from_a_lost_reply_during_an_audit():
     check_promise(is_current, "the index is behind 300 s after the lost reply")
 
 
-@pytest.mark.known_bug("connectors-12")
 def test_index_has_the_reference_of_an_opening_balance():
     cluster = start_local_cluster(*SINGLE_NODE_OPTIONS, "--indexer")
     cluster.import_accounts([7], opening_balance=100, reference=42)
@@ -246,7 +239,6 @@ def delete_blocks(clickhouse, condition):
         clickhouse.run_statement(f"ALTER TABLE mergeledger.{table} DELETE WHERE {condition}")
 
 
-@pytest.mark.known_bug("connectors-13")
 @pytest.mark.timing_dependent
 def test_upgraded_clickhouse_index_notices_deleted_blocks():
     clickhouse, cluster, indexer, block = index_two_mints()
@@ -259,7 +251,6 @@ def test_upgraded_clickhouse_index_notices_deleted_blocks():
     check_promise(balance == "1005", f"expected the balance 1005, got {balance} with status 200")
 
 
-@pytest.mark.known_bug("connectors-15")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=70, core_share=0.125)
 def test_read_with_min_block_0_does_not_wait_for_a_lagging_index():
@@ -282,7 +273,6 @@ def test_read_with_min_block_0_does_not_wait_for_a_lagging_index():
     check_promise(seconds <= 5, f"a read with min_block=0 took {seconds:.0f} s")
 
 
-@pytest.mark.known_bug("connectors-18")
 @pytest.mark.timing_dependent
 def test_empty_indexer_does_not_replace_one_that_restarts():
     clickhouse, cluster = ClickHouse(), start_local_cluster(*SINGLE_NODE_OPTIONS)
@@ -302,7 +292,6 @@ def test_empty_indexer_does_not_replace_one_that_restarts():
         check_promise(len(reply.get("entries", [])) == 1, f"expected 1 entry, got {status} {reply}")
 
 
-@pytest.mark.known_bug("known-9")
 @pytest.mark.timing_dependent
 def test_block_that_an_old_store_lost_gives_no_wrong_balance():
     clickhouse, cluster, indexer, block = index_two_mints()
@@ -315,7 +304,6 @@ def test_block_that_an_old_store_lost_gives_no_wrong_balance():
     check_promise(status != 200 or reply["balance"] == "1000", f"expected 1000, got {reply}")
 
 
-@pytest.mark.known_bug("known-25")
 @pytest.mark.timing_dependent
 def test_indexers_that_cannot_reach_each_other_do_not_alternate():
     clickhouse, cluster = ClickHouse(), start_local_cluster(*SINGLE_NODE_OPTIONS)
@@ -343,7 +331,6 @@ def check_repeated_loss(cluster, statement):
         )
 
 
-@pytest.mark.known_bug("callers-1")
 @pytest.mark.timing_dependent
 def test_index_notices_the_second_drop_of_a_partition():
     def start_ledger(number, *options):
@@ -363,7 +350,6 @@ def test_index_notices_the_second_drop_of_a_partition():
     check_repeated_loss(cluster, "DROP PARTITION 0")
 
 
-@pytest.mark.known_bug("callers-2")
 @pytest.mark.timing_dependent
 def test_audit_of_the_index_does_not_count_duplicates_as_lost_rows():
     cluster = start_local_cluster("--nodes", 1, "--shards", 1)

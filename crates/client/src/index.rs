@@ -11,12 +11,17 @@ use mergeledger_protocol::{decode, encode};
 use mergeledger_transport::Connection;
 use mergeledger_types::{AccountId, BlockNumber, Lineage, StoredOperation};
 use tokio::sync::{OnceCell, Semaphore};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Client, ClientError, Consistency};
 
 /// Further concurrent reads wait for a connection.
 const MAX_CONNECTION_COUNT: usize = 128;
+/// Further reads that wait for a block hold no connection, and poll the indexer.
+const MAX_WAITING_CONNECTION_COUNT: usize = MAX_CONNECTION_COUNT / 2;
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A rejection needs no node, so it is reported after this time even if none answers.
+const CONFIG_REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
 
 type ExchangeError = Box<dyn std::error::Error + Send + Sync>;
 
@@ -55,6 +60,7 @@ pub struct IndexClient {
     wait_time: Duration,
     lineage: OnceCell<Lineage>,
     connection_permits: Semaphore,
+    waiting_permits: Semaphore,
     /// Each with its address.
     idle_connections: Mutex<Vec<(String, Connection)>>,
 }
@@ -68,6 +74,7 @@ impl IndexClient {
             wait_time,
             lineage: OnceCell::new(),
             connection_permits: Semaphore::new(MAX_CONNECTION_COUNT),
+            waiting_permits: Semaphore::new(MAX_WAITING_CONNECTION_COUNT),
             idle_connections: Mutex::default(),
         }
     }
@@ -152,7 +159,8 @@ impl IndexClient {
         if config.find_indexer_address().is_none() {
             config = self.client.get_current_config().await?;
         }
-        let address = config.find_indexer_address().ok_or(IndexError::NotConfigured)?.to_owned();
+        let mut address =
+            config.find_indexer_address().ok_or(IndexError::NotConfigured)?.to_owned();
         let min_block = match min_block {
             Some(block) if self.waits_for_newest_block => {
                 let newest_block = self.client.get_newest_block().unwrap_or_default();
@@ -162,19 +170,61 @@ impl IndexClient {
             None => self.client.fetch_current_block().await?,
         };
         let (lineage, wait_time) = (self.get_lineage().await?, self.wait_time);
-        let request = encode(&IndexRequest { lineage, min_block, wait_time, period, query });
+        let request = IndexRequest { lineage, min_block, wait_time, period, query };
+        let (start_time, mut has_retried) = (Instant::now(), false);
         let time_limit = wait_time.saturating_add(self.client.get_timeout());
-        let exchange = timeout(time_limit, self.send_request(&address, &request));
-        let message = match self.client.run_until_closed(exchange).await? {
-            Ok(Ok(response)) => {
-                return Ok(response.inspect(|(block, _)| self.client.record_block(*block))?);
+        loop {
+            let exchange = self.wait_for_response(&address, &request, start_time);
+            let exchange = timeout(time_limit.saturating_sub(start_time.elapsed()), exchange);
+            let result = self.client.run_until_closed(exchange).await?;
+            // After any failure, another indexer may have taken over.
+            let error = match result
+                .unwrap_or_else(|_| Err(format!("no answer within {time_limit:?}").into()))
+            {
+                Ok(Ok((block, answer))) => {
+                    self.client.record_block(block);
+                    return Ok((block, answer));
+                }
+                Ok(Err(rejection)) => {
+                    _ = timeout(CONFIG_REFRESH_TIMEOUT, self.client.get_config()).await;
+                    rejection.into()
+                }
+                Err(error) => {
+                    self.client.get_config().await?;
+                    IndexError::Unreachable { address: address.clone(), message: error.to_string() }
+                }
+            };
+            let can_retry = !has_retried && start_time.elapsed() < time_limit;
+            match self.client.get_cached_config().find_indexer_address() {
+                Some(current) if can_retry && current != address => {
+                    (address, has_retried) = (current.to_owned(), true)
+                }
+                _ => return Err(error),
             }
-            Ok(Err(error)) => error.to_string(),
-            Err(_) => format!("no answer within {time_limit:?}"),
-        };
-        // The indexer may have moved, which an otherwise idle client would never learn.
-        self.client.get_config().await?;
-        Err(IndexError::Unreachable { address, message })
+        }
+    }
+
+    /// `request.wait_time` counts from `start_time`.
+    async fn wait_for_response(
+        &self,
+        address: &str,
+        request: &IndexRequest,
+        start_time: Instant,
+    ) -> Result<IndexResponse, ExchangeError> {
+        let get_remaining_time = || request.wait_time.saturating_sub(start_time.elapsed());
+        loop {
+            let permit = self.waiting_permits.try_acquire();
+            let wait_time = if permit.is_ok() { get_remaining_time() } else { Duration::ZERO };
+            let frame = encode(&IndexRequest { wait_time, ..*request });
+            match self.send_request(address, &frame).await? {
+                Err(IndexRejection::Behind { .. } | IndexRejection::Store(_))
+                    if permit.is_err() && !get_remaining_time().is_zero() =>
+                {
+                    sleep(POLL_INTERVAL.min(get_remaining_time())).await;
+                }
+                response => return Ok(response),
+            }
+        }
     }
 
     async fn send_request(
@@ -207,7 +257,8 @@ impl IndexClient {
     }
 }
 
-fn check_period(period: Period) -> Result<(), IndexError> {
+#[doc(hidden)]
+pub fn check_period(period: Period) -> Result<(), IndexError> {
     let message = match period {
         Period { first_block: Some(first), last_block: Some(last), .. } if first > last => {
             format!("its first block {first} is after its last block {last}")

@@ -5,7 +5,7 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use axum::response::Response;
 use mergeledger_client::Consistency;
-use mergeledger_client::index::{IndexPage, Order, PageRequest, Period, RowPosition};
+use mergeledger_client::index::{IndexPage, Order, PageRequest, Period, RowPosition, check_period};
 use mergeledger_schema::response::{BalanceResponse, EntryResponse, PaymentResponse};
 use mergeledger_schema::{FieldError, parse_reference, parse_timestamp};
 use mergeledger_types::{BlockNumber, Lineage};
@@ -40,6 +40,26 @@ impl PageParameters {
         let limit = check_range("limit", self.limit.unwrap_or(DEFAULT_LIMIT), 1..=MAX_PAGE_SIZE)?;
         Ok(PageRequest { order: Order::NewestFirst, cursor: cursor.transpose()?, limit })
     }
+}
+
+/// Waits before the page's memory is reserved. Returns a `min_block` that the index has reached.
+async fn wait_for_index(
+    gateway: &SharedGateway,
+    request: PageRequest,
+    consistency: ReadConsistency,
+) -> Result<BlockNumber, Problem> {
+    let mut min_block = match consistency.get_min_block() {
+        Some(block) => block,
+        None => gateway.client.get_current_block().await?,
+    };
+    if let Some(cursor) = request.cursor {
+        reject_future_block(&gateway.client, "the block of cursor", cursor.block).await?;
+        min_block = min_block.max(cursor.block);
+    }
+    if min_block > BlockNumber(0) {
+        gateway.index.get_indexed_block(Some(min_block)).await?;
+    }
+    Ok(min_block)
 }
 
 fn format_next_cursor<T>(lineage: Lineage, page: &IndexPage<T>) -> Option<String> {
@@ -96,10 +116,12 @@ pub(crate) async fn list_entries(
         start_time: parse_time_field("from_time", bounds.from_time.as_deref())?,
         end_time: parse_time_field("to_time", bounds.to_time.as_deref())?,
     };
+    check_period(period)?;
     let lineage = gateway.index.get_lineage().await?;
     let request = paging?.to_request(lineage)?;
+    let min_block = wait_for_index(&gateway, request, consistency).await?;
     let reservation = gateway.index_budget.reserve_page(request.limit).await?;
-    let page = gateway.index.list_entries(id, period, request, consistency.get_min_block()).await?;
+    let page = gateway.index.list_entries(id, period, request, Some(min_block)).await?;
     if page.rows.is_empty() {
         read_account(&gateway, id, Consistency::AtLeast(page.block)).await?;
     }
@@ -182,9 +204,9 @@ pub(crate) async fn find_payments(
         .map_err(|message| FieldError::new("reference", message))?;
     let lineage = gateway.index.get_lineage().await?;
     let request = paging?.to_request(lineage)?;
+    let min_block = wait_for_index(&gateway, request, consistency).await?;
     let reservation = gateway.index_budget.reserve_page(request.limit).await?;
-    let page =
-        gateway.index.find_reference(reference, request, consistency.get_min_block()).await?;
+    let page = gateway.index.find_reference(reference, request, Some(min_block)).await?;
     Ok(reservation.create_response(PaymentListResponse {
         payments: page.rows.iter().map(PaymentResponse::from).collect(),
         next_cursor: format_next_cursor(lineage, &page),

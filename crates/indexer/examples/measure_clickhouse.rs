@@ -5,10 +5,11 @@
 //! A block has 400,000 payments, as at 2M payments/s, and takes about 25 MB of disk. The database is
 //! `measurement`. A second run continues after the blocks that exist.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use mergeledger_indexer::store::{ClickHouseStore, Store};
-use mergeledger_indexer::{IndexBatch, answer_query};
+use mergeledger_indexer::{IndexWriter, answer_query};
 use mergeledger_protocol::index::{IndexAnswer, IndexQuery, Order, PageRequest, Period};
 use mergeledger_types::{
     AccountId, AssetId, BlockNumber, DecidedBlock, Leg, Lineage, OperationTable, PaymentId,
@@ -27,13 +28,14 @@ fn main() {
     let arguments: Vec<_> = std::env::args().collect();
     let [_, url, block_count] = &arguments[..] else { panic!("expected URL and BLOCK_COUNT") };
     let last_block = BlockNumber(block_count.parse().expect("BLOCK_COUNT is an integer"));
-    let store = ClickHouseStore::open(url, "measurement").unwrap();
+    let store = Arc::new(ClickHouseStore::open(url, "measurement").unwrap());
+    let mut writer = IndexWriter::new(store.clone(), Lineage(1));
     let audit_time = Instant::now();
-    let stored_block = store.load_checkpoint().unwrap().map_or(0, |(_, block)| block.0);
+    let stored_block = writer.load_checkpoint().unwrap().0;
     println!("audited {stored_block} blocks in {:.1?}", audit_time.elapsed());
     let start_time = Instant::now();
     for block in stored_block + 1..=last_block.0 {
-        store.write_batch(IndexBatch::new(Lineage(1), vec![create_block(block)])).unwrap();
+        writer.append_blocks(vec![create_block(block)], BlockNumber(block)).unwrap();
     }
     let written_count = last_block.0.saturating_sub(stored_block) * BLOCK_PAYMENT_COUNT;
     println!("wrote {written_count} payments in {:.1?}", start_time.elapsed());
@@ -41,8 +43,8 @@ fn main() {
     let mut random = SmallRng::seed_from_u64(0);
     // The second pass is a day after the last payment.
     for (state, block) in [("active", last_block), ("idle", last_block + 432_000)] {
-        measure_reads(&format!("{state} wallet"), &store, block, || draw_wallet(&mut random));
-        measure_reads(&format!("{state} merchant"), &store, block, || HOTTEST_MERCHANT);
+        measure_reads(&format!("{state} wallet"), &*store, block, || draw_wallet(&mut random));
+        measure_reads(&format!("{state} merchant"), &*store, block, || HOTTEST_MERCHANT);
     }
 }
 

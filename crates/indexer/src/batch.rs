@@ -5,11 +5,19 @@ use mergeledger_types::{
     AccountId, AssetId, BlockNumber, Body, BodyView, DecidedBlock, Lineage, OperationRow,
 };
 
+use crate::checksum::{TableHashes, compute_checksum, hash_block, hash_entry, hash_reference};
+
+/// The references of opening balances are numbered separately, so that the other rows have the same
+/// positions as in the stores and cursors of 0.3.0.
+const FIRST_OPENING_REFERENCE_INDEX: u32 = 1 << 31;
+
 /// The rows of consecutive, whole blocks.
 pub struct IndexBatch {
     pub(crate) lineage: Lineage,
     /// The non-empty blocks in ascending order.
     pub(crate) blocks: Vec<BlockSummary>,
+    /// The first `blocks`, of which the store needs only the checksums.
+    stored_block_count: usize,
     pub(crate) entry_keys: Vec<EntryKey>,
     pub(crate) entry_source: EntrySource,
     pub(crate) references: Vec<ReferenceRow>,
@@ -21,6 +29,20 @@ pub(crate) struct BlockSummary {
     pub timestamp_micros: u64,
     pub entry_count: u32,
     pub reference_count: u32,
+    opening_reference_count: u32,
+    pub previous_block: BlockNumber,
+    pub hashes: TableHashes,
+}
+
+impl BlockSummary {
+    pub fn get_checksum(&self) -> u64 {
+        compute_checksum(self.previous_block, self.hashes)
+    }
+
+    /// In the order of [`TableHashes`].
+    pub fn get_row_counts(&self) -> [u64; 3] {
+        [self.entry_count.into(), self.reference_count.into(), 1]
+    }
 }
 
 /// Locates an entry in an [`EntrySource`], in a fifth of the entry's size.
@@ -51,6 +73,7 @@ impl IndexBatch {
         let mut batch = Self {
             lineage,
             blocks: Vec::new(),
+            stored_block_count: 0,
             entry_keys: Vec::with_capacity(2 * leg_count),
             entry_source: EntrySource(Vec::new()),
             references: Vec::new(),
@@ -76,6 +99,45 @@ impl IndexBatch {
         parts.iter().map(estimate_part_bytes).sum()
     }
 
+    /// `previous_block` is the last non-empty block before the batch.
+    pub(crate) fn hash_blocks(&mut self, mut previous_block: BlockNumber) {
+        let mut entries =
+            self.entry_source.iter_entries(&self.entry_keys).map(|entry| hash_entry(&entry));
+        let mut references = self.references.iter().map(hash_reference);
+        for summary in &mut self.blocks {
+            summary.previous_block = std::mem::replace(&mut previous_block, summary.block);
+            summary.hashes = [
+                entries.by_ref().take(summary.entry_count as usize).fold(0, u64::wrapping_add),
+                references
+                    .by_ref()
+                    .take(summary.reference_count as usize)
+                    .fold(0, u64::wrapping_add),
+                hash_block(summary.block, summary.timestamp_micros, self.lineage),
+            ];
+        }
+    }
+
+    /// Returns zeros for an empty block.
+    pub(crate) fn get_hashes(&self, block: BlockNumber) -> TableHashes {
+        let index = self.blocks.binary_search_by_key(&block, |summary| summary.block);
+        index.map_or([0; 3], |index| self.blocks[index].hashes)
+    }
+
+    /// Removes the rows of the first `block_count` blocks.
+    pub(crate) fn remove_stored_rows(&mut self, block_count: usize) {
+        let blocks = &self.blocks[..block_count];
+        self.entry_keys
+            .drain(..blocks.iter().map(|block| block.entry_count as usize).sum::<usize>());
+        self.references
+            .drain(..blocks.iter().map(|block| block.reference_count as usize).sum::<usize>());
+        self.stored_block_count = block_count;
+    }
+
+    /// Returns the blocks whose rows are in the batch.
+    pub(crate) fn get_new_blocks(&self) -> &[BlockSummary] {
+        &self.blocks[self.stored_block_count..]
+    }
+
     fn add_part(&mut self, part: DecidedBlock) {
         let DecidedBlock { block, timestamp_micros, .. } = part;
         let mut summary = (self.blocks.pop_if(|summary| summary.block == block))
@@ -85,7 +147,13 @@ impl IndexBatch {
         for (operation_index, row) in (0..).zip(part.operations.get_rows()) {
             let body = part.operations.get_body(row);
             if let (_, reference @ 1..) = get_caller_data(body) {
-                let position = RowPosition { block, index: summary.reference_count };
+                let is_opening = matches!(body, BodyView::Other(Body::OpenAccount(_)));
+                let index = match is_opening {
+                    true => FIRST_OPENING_REFERENCE_INDEX + summary.opening_reference_count,
+                    false => summary.reference_count - summary.opening_reference_count,
+                };
+                summary.opening_reference_count += u32::from(is_opening);
+                let position = RowPosition { block, index };
                 let row =
                     ReferenceRow { reference, position, timestamp_micros, payment_id: row.id };
                 self.references.push(row);
@@ -185,6 +253,9 @@ fn get_caller_data(body: BodyView) -> (u16, u128) {
     match body {
         BodyView::Transfer { code, reference, .. } => (code, reference),
         BodyView::Other(Body::Mint(change) | Body::Burn(change)) => (change.code, change.reference),
+        BodyView::Other(Body::OpenAccount(account)) if account.balance != 0 => {
+            (0, account.reference)
+        }
         BodyView::Plain(_) | BodyView::Other(_) => (0, 0),
     }
 }

@@ -1,6 +1,7 @@
 //! Copies the feed into the store. Fetching overlaps writing, and batches grow with the backlog.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use mergeledger_client::{ClientError, PaymentFeed};
@@ -16,7 +17,7 @@ use crate::{Indexer, IndexerError};
 const READ_AHEAD_OPERATION_COUNT: usize = 3 << 20;
 /// The longest time between two integrity checks while no block arrives.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-const RETRY_DELAY: Duration = Duration::from_secs(1);
+pub(crate) const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// The non-empty blocks since the previous range, through `last_block`.
 struct FetchedRange<'a> {
@@ -29,7 +30,7 @@ struct FetchedRange<'a> {
 pub(crate) async fn follow_feed(indexer: &Indexer) -> Result<(), IndexerError> {
     loop {
         let Err(error) = copy_feed(indexer).await;
-        if matches!(error, IndexerError::OtherLineage { .. }) {
+        if error.needs_empty_store() {
             return Err(error);
         }
         tracing::warn!(%error, "indexing failed; retrying");
@@ -83,12 +84,10 @@ async fn write_ranges(
         _ = timeout(CHECK_INTERVAL, receiver.recv_many(&mut ranges, usize::MAX)).await;
         let last_block = ranges.last().map(|range| range.last_block);
         let blocks: Vec<_> = ranges.into_iter().flat_map(|range| range.blocks).collect();
-        let lineage = indexer.lineage;
-        let write_and_check = move |store: &dyn Store| {
-            if !blocks.is_empty() {
-                store.write_batch(IndexBatch::new(lineage, blocks))?;
-            }
-            store.check_integrity()
+        let writer = Arc::clone(&indexer.writer);
+        let write_and_check = move |store: &dyn Store| match last_block {
+            Some(last_block) => writer.lock().append_blocks(blocks, last_block),
+            None => store.check_integrity(),
         };
         indexer.access_store(write_and_check).await?;
         if let Some(block) = last_block {

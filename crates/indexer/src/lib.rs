@@ -4,11 +4,13 @@
 //! depend only on the ledger's history, and a query sees only blocks that are completely written.
 
 mod batch;
+mod checksum;
 mod follower;
 mod queries;
 mod registration;
 mod service;
 pub mod store;
+mod writer;
 
 use std::{net::SocketAddr, sync::Arc};
 
@@ -16,21 +18,22 @@ use mergeledger_client::{Client, ClientError, ClientOptions, Profile};
 use mergeledger_protocol::PROTOCOL_VERSIONS;
 use mergeledger_transport::{Endpoint, TransportError};
 use mergeledger_types::{BlockNumber, Lineage};
+use parking_lot::Mutex;
 use tokio::{net::TcpListener, sync::watch};
 
 pub use crate::batch::{IndexBatch, sum_account_entries};
+pub use crate::checksum::compute_checksum;
 pub use crate::queries::answer_query;
 use crate::store::{Store, StoreError};
+pub use crate::writer::IndexWriter;
 
 /// Bounds a request. A longer response is sent in fragments.
 const MAX_FRAME_BYTES: usize = 64 << 10;
+/// A store that fails this often at the start is taken for misconfigured.
+const START_ATTEMPT_COUNT: u32 = 4;
 
 #[derive(Debug, thiserror::Error)]
 pub enum IndexerError {
-    #[error(
-        "the store is of the lineage {stored}, but the ledger has {actual}; use an empty store"
-    )]
-    OtherLineage { stored: Lineage, actual: Lineage },
     #[error("cannot listen on {0}: {1}")]
     Listen(SocketAddr, std::io::Error),
     #[error("clients cannot use the advertised address {0}: {1}")]
@@ -41,6 +44,12 @@ pub enum IndexerError {
     Client(#[from] ClientError),
     #[error(transparent)]
     Transport(#[from] TransportError),
+}
+
+impl IndexerError {
+    fn needs_empty_store(&self) -> bool {
+        matches!(self, Self::Store(StoreError::OtherLineage { .. } | StoreError::ForeignRows(_)))
+    }
 }
 
 pub struct IndexerSettings {
@@ -57,6 +66,7 @@ struct Indexer {
     client: Client,
     lineage: Lineage,
     store: Arc<dyn Store>,
+    writer: Arc<Mutex<IndexWriter>>,
     progress: watch::Sender<Progress>,
 }
 
@@ -89,16 +99,24 @@ impl Indexer {
             progress.generation += 1;
             progress.indexed_block = Err("its rows are being verified".to_owned());
         });
-        let result = match self.access_store(|store| store.load_checkpoint()).await {
-            Ok(Some((stored, _))) if stored != self.lineage => {
-                Err(IndexerError::OtherLineage { stored, actual: self.lineage })
-            }
-            Ok(checkpoint) => Ok(checkpoint.map_or(BlockNumber(0), |(_, block)| block)),
-            Err(error) => Err(error.into()),
-        };
+        let writer = Arc::clone(&self.writer);
+        let result = self.access_store(move |_| writer.lock().load_checkpoint()).await;
         let indexed_block = result.as_ref().copied().map_err(ToString::to_string);
         self.progress.send_modify(|progress| progress.indexed_block = indexed_block);
-        result
+        Ok(result?)
+    }
+
+    async fn open_store(&self) -> Result<(), IndexerError> {
+        let mut attempt_count = 0;
+        while let Err(error) = self.load_indexed_block().await {
+            attempt_count += 1;
+            if error.needs_empty_store() || attempt_count == START_ATTEMPT_COUNT {
+                return Err(error);
+            }
+            tracing::warn!(%error, "cannot open the store; retrying");
+            tokio::time::sleep(follower::RETRY_DELAY).await;
+        }
+        Ok(())
     }
 }
 
@@ -114,8 +132,9 @@ pub async fn run_indexer(settings: IndexerSettings) -> Result<(), IndexerError> 
     let lineage = client.get_lineage().await?;
     let progress =
         watch::Sender::new(Progress { generation: 0, indexed_block: Ok(BlockNumber(0)) });
-    let indexer = Arc::new(Indexer { client, lineage, store, progress });
-    indexer.load_indexed_block().await?;
+    let writer = Arc::new(Mutex::new(IndexWriter::new(Arc::clone(&store), lineage)));
+    let indexer = Arc::new(Indexer { client, lineage, store, writer, progress });
+    indexer.open_store().await?;
 
     let register_and_follow = async {
         // A wrong address or certificate must not replace a working indexer's registration.

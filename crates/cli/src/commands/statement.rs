@@ -119,7 +119,7 @@ pub async fn run_command(
     }
     match arguments {
         Arguments::Entries { limit, .. } => target.print_entries(options, client, limit).await?,
-        Arguments::Statement { .. } => target.print_statement(options.json).await?,
+        Arguments::Statement { .. } => target.print_statement(client, options.json).await?,
         Arguments::Balance { .. } => {
             let answer = target.index.get_balance(account, period, target.min_block).await?;
             let balance = format_amount(client, answer.balance.into(), asset);
@@ -178,22 +178,32 @@ impl AccountPeriod {
         print_result(options, &json!({"entries": entries, "block": page.block}), table)
     }
 
-    async fn print_statement(&self, is_json: bool) -> anyhow::Result<()> {
+    async fn print_statement(&self, client: &Client, is_json: bool) -> anyhow::Result<()> {
         let Self { ref index, account, asset, period, min_block } = *self;
-        let preceding_period = match period.start_time {
-            Some(time) => Period { end_time: Some(time), ..Period::default() },
-            None => {
-                let last_block = period.first_block.unwrap_or(BlockNumber(0)).saturating_sub(1);
-                Period { last_block: Some(last_block), ..Period::default() }
-            }
+        let mut closing = index.get_balance(account, period, min_block).await?;
+        // The index grows between the queries, so `closing.block` also bounds the opening balance.
+        let preceding_block = match period.start_time {
+            Some(_) => closing.block,
+            None => period.first_block.unwrap_or(BlockNumber(0)).saturating_sub(1),
         };
-        let opening = index.get_balance(account, preceding_period, min_block).await?;
-        let closing = index.get_balance(account, period, min_block).await?;
+        if preceding_block > closing.block {
+            // For an end time, `closing.block` omits the empty blocks at the period's end.
+            let mut feed = client.export_payments(closing.block + 1, Some(preceding_block));
+            ensure!(
+                Some(preceding_block) <= min_block && feed.next_blocks().await?.is_none(),
+                "the period starts at block {}, but ends at {}",
+                preceding_block + 1,
+                closing.block
+            );
+            closing.block = preceding_block;
+        }
+        let preceding_period = Period {
+            last_block: Some(preceding_block),
+            end_time: period.start_time,
+            ..Period::default()
+        };
+        let opening = index.get_balance(account, preceding_period, Some(closing.block)).await?;
         let (first_block, last_block) = (opening.block + 1, closing.block);
-        ensure!(
-            opening.block <= last_block,
-            "the period starts at block {first_block}, but ends at {last_block}"
-        );
 
         let mut output = BufWriter::new(io::stdout());
         if !is_json {
@@ -212,16 +222,15 @@ impl AccountPeriod {
         let mut request =
             PageRequest { order: Order::OldestFirst, cursor: None, limit: MAX_PAGE_SIZE };
         let mut sum = i128::from(opening.balance);
-        loop {
+        let mut has_next_page = first_block <= last_block;
+        while has_next_page {
             let page = index.list_entries(account, blocks, request, Some(last_block)).await?;
             for entry in &page.rows {
                 sum += i128::from(entry.amount);
                 write_row(serde_json::to_value(EntryResponse::from(entry))?)?;
             }
             request.cursor = page.next_cursor;
-            if request.cursor.is_none() {
-                break;
-            }
+            has_next_page = request.cursor.is_some();
         }
         let expected = closing.balance;
         ensure!(

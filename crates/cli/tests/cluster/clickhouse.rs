@@ -1,7 +1,7 @@
 //! The indexer on a real ClickHouse server. `.ci/run` unpacks one, and runs these tests.
 
 use std::fs;
-use std::net::TcpListener;
+use std::net::UdpSocket;
 use std::process::Command;
 
 use mergeledger_client::Profile;
@@ -11,10 +11,26 @@ use crate::http_client::HttpClient;
 use crate::indexer::{assert_statement_amounts, mint_amount};
 use crate::statements::{assert_index_covers_history, assert_index_survives_restarts};
 
-/// Returns a port below the ephemeral range, so that no outgoing connection takes it.
+/// Reserves a TCP port and the next one until this process exits, also against other test processes.
+/// The range excludes ephemeral ports, those of `local start`, and the fixed ones of other tests.
 pub fn find_free_port() -> u16 {
-    let mut ports = std::iter::repeat_with(|| rand::random_range(2000..10_000));
-    ports.find(|&port| TcpListener::bind(("127.0.0.1", port)).is_ok()).unwrap()
+    loop {
+        let port = 2 * rand::random_range(1000..3500);
+        // The UDP port of the same number is the lock.
+        if let Ok(lock) = UdpSocket::bind(("127.0.0.1", port))
+            && [port, port + 1].into_iter().all(can_bind_port)
+        {
+            std::mem::forget(lock);
+            return port;
+        }
+    }
+}
+
+/// The socket must not listen: a child that another thread is spawning keeps it open until its `exec`.
+fn can_bind_port(port: u16) -> bool {
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.set_reuseaddr(true).unwrap();
+    socket.bind(([127, 0, 0, 1], port).into()).is_ok()
 }
 
 struct IndexProcesses<'a> {
@@ -47,6 +63,13 @@ impl<'a> IndexProcesses<'a> {
         request.send(sql)?.body_mut().read_to_string()
     }
 
+    fn delete_rows(&self, table: &str, condition: &str) {
+        self.send_statement(&format!("ALTER TABLE mergeledger.{table} DELETE WHERE {condition}"))
+            .unwrap();
+        let sql = "SELECT count() FROM system.mutations WHERE NOT is_done";
+        wait_until("the rows are deleted", || self.send_statement(sql).unwrap() == "0\n");
+    }
+
     fn restart_server(&mut self) {
         self.server = None;
         let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/run-clickhouse");
@@ -77,7 +100,10 @@ impl<'a> IndexProcesses<'a> {
         self.indexer = Some(BackgroundProcess::spawn(&mut command));
         let http = HttpClient::new(self.cluster, 0);
         wait_until("the indexer answers", || {
-            assert!(self.indexer.as_mut().unwrap().is_running());
+            assert!(
+                self.indexer.as_mut().unwrap().is_running(),
+                "the indexer exited; see its stderr"
+            );
             http.get_path("/v1/payments?reference=1").status == 200
         });
     }
@@ -166,10 +192,7 @@ fn rows_lost_before_the_checkpoint_are_indexed_again() {
     let [block, _] = [900, 5].map(|amount| mint_amount(&cluster, amount));
     let assert_complete = || assert_statement_amounts(&cluster, &[100, 900, 5]);
     let delete_block = |processes: &IndexProcesses, table| {
-        let sql = format!("ALTER TABLE mergeledger.{table} DELETE WHERE block = {block}");
-        processes.send_statement(&sql).unwrap();
-        let sql = "SELECT count() FROM system.mutations WHERE NOT is_done";
-        wait_until("the rows are deleted", || processes.send_statement(sql).unwrap() == "0\n");
+        processes.delete_rows(table, &format!("block = {block}"));
     };
     assert_complete();
     // Each repair leaves duplicates, which outnumber the rows of the next loss.
@@ -232,4 +255,44 @@ fn https_needs_a_trusted_certificate() {
     command.env("SSL_CERT_FILE", directory.join("authority.pem"));
     processes.start_indexer(command);
     assert_statement_amounts(&cluster, &[100]);
+}
+
+#[test]
+#[ignore = "needs the variables from scripts/unpack-clickhouse"]
+fn duplicates_and_missing_checksums_hide_no_loss() {
+    let cluster = TestCluster::start("--nodes 1 --shards 6 --block-interval 20ms");
+    let mut processes = IndexProcesses::start(&cluster);
+    cluster.import_accounts([(1, 0), (2, 1000), (3, 0)]);
+    // Account 1 has the row indexes 1 and 2, whose sum equals that of the other two.
+    let block = cluster.run_json("pay --from 2 --to 1 --amount 100 --leg 1:3:30")["block"].take();
+    let assert_complete = || assert_eq!(cluster.run_json("account balance 1")["balance"], "70");
+    assert_complete();
+    for _ in 0..2 {
+        processes.delete_rows("entries", "account = 1");
+        assert_complete();
+    }
+    processes.indexer.as_ref().unwrap().send_signal(rustix::process::Signal::KILL);
+    for table in ["entries", "blocks"] {
+        processes.delete_rows(table, &format!("block = {block}"));
+    }
+    processes.send_statement("DROP TABLE mergeledger.block_sizes").unwrap();
+    processes.restart_indexer();
+    assert_complete();
+    processes.send_statement("ALTER TABLE mergeledger.entries DROP PARTITION 0").unwrap();
+    assert_complete();
+}
+
+#[test]
+#[ignore = "needs the variables from scripts/unpack-clickhouse"]
+fn empty_database_of_another_ledger_is_rejected() {
+    let [cluster, other_cluster] =
+        [(); 2].map(|()| TestCluster::start("--nodes 1 --shards 6 --block-interval 20ms"));
+    let processes = IndexProcesses::start(&cluster);
+    let other =
+        IndexProcesses { cluster: &other_cluster, server: None, indexer: None, ..processes };
+    other_cluster.run_json("certificate issue --name indexer --role admin --host 127.0.0.1");
+    let mut command = other.create_indexer_command("secret");
+    let mut indexer = BackgroundProcess::spawn(command.stderr(std::process::Stdio::piped()));
+    wait_until("the second indexer exits", || !indexer.is_running());
+    assert!(get_stderr(&indexer.wait_for_output()).contains("the store is of the lineage"));
 }

@@ -3,7 +3,9 @@
 use std::{fs, os::unix::fs::MetadataExt};
 
 use mergeledger_client::{OperationTable, generate_payment_id};
-use mergeledger_types::{AccountId, AssetId, BodyView, Leg};
+use mergeledger_indexer::compute_checksum;
+use mergeledger_indexer::store::{SqliteStore, Store};
+use mergeledger_types::{AccountId, AssetId, BlockNumber, BodyView, Leg};
 use rusqlite::{Connection, MAIN_DB};
 use serde_json::Value;
 
@@ -39,6 +41,23 @@ fn open_file(cluster: &TestCluster, name: &str) -> Connection {
     Connection::open(cluster.get_directory().join(name)).unwrap()
 }
 
+/// Runs `sql` on the index, and recomputes the checksums, so that the audit passes.
+fn forge_rows(cluster: &TestCluster, sql: &str) {
+    let (mut store, path) =
+        (open_file(cluster, "index.sqlite"), cluster.get_directory().join("copy"));
+    store.backup(MAIN_DB, &path, None::<fn(_)>).unwrap();
+    open_file(cluster, "copy").execute_batch(sql).unwrap();
+    let mut previous_block = BlockNumber(0);
+    let result =
+        SqliteStore::open(&path).unwrap().hash_blocks(previous_block, BlockNumber(u64::MAX));
+    for (block, stored) in result.unwrap().0 {
+        let row = [block.0, compute_checksum(previous_block, stored.hashes)].map(u64::cast_signed);
+        open_file(cluster, "copy").execute("REPLACE INTO checksums VALUES (?, ?)", row).unwrap();
+        previous_block = block;
+    }
+    store.restore(MAIN_DB, &path, None::<fn(_)>).unwrap();
+}
+
 #[test]
 fn lost_rows_are_indexed_again() {
     let cluster = TestCluster::start(CLUSTER_OPTIONS);
@@ -53,7 +72,11 @@ fn lost_rows_are_indexed_again() {
     mint_amount(&cluster, 5);
     assert_statement_amounts(&cluster, &[100, 900, 5]);
 
-    for sql in ["DELETE FROM entries WHERE amount = 900", "DELETE FROM payment_references"] {
+    for sql in [
+        "DELETE FROM entries WHERE amount = 900",
+        "DELETE FROM payment_references",
+        "UPDATE entries SET running_sum = 0",
+    ] {
         store.execute_batch(sql).unwrap();
         assert_statement_amounts(&cluster, &[100, 900, 5]);
     }
@@ -73,7 +96,7 @@ fn statement_fails_if_the_index_differs_from_the_ledger() {
     cluster.import_accounts([(1, 100)]);
     assert_statement_amounts(&cluster, &[100]);
     let sql = "UPDATE entries SET amount = 99, running_sum = 99";
-    open_file(&cluster, "index.sqlite").execute_batch(sql).unwrap();
+    forge_rows(&cluster, sql);
     let output = cluster.run_command("account statement 1");
     assert!(!output.status.success() && output.stdout.is_empty(), "{output:?}");
     assert!(get_stderr(&output).contains("100 in the ledger, but 99 in the index"), "{output:?}");
@@ -89,7 +112,10 @@ fn lagging_index_is_compared_with_the_ledger_too() {
     store.execute_batch(FAILING_WRITE_TRIGGER).unwrap();
     mint_amount(&cluster, 7);
     assert_eq!(cluster.run_json(&command)["balance"], "105");
-    store.execute_batch("UPDATE entries SET running_sum = running_sum - 1").unwrap();
+    forge_rows(
+        &cluster,
+        "UPDATE entries SET amount = min(amount, 99), running_sum = running_sum - 1",
+    );
     let output = cluster.run_command(&command);
     assert!(get_stderr(&output).contains("112 in the ledger, but 111 in the index"), "{output:?}");
 }

@@ -317,3 +317,33 @@ fn entry_of_a_refund_leads_to_its_payment() {
         assert_eq!(&cluster.run_json(&format!("payment get {id}"))["settled_payment_id"], expected);
     }
 }
+
+#[test]
+fn statement_of_a_period_without_operations_is_empty() {
+    let cluster = TestCluster::start("--nodes 1 --shards 6 --block-interval 20ms --indexer");
+    cluster.import_accounts([(1, 100)]);
+    let get_block = || cluster.run_json("account balance 1")["block"].as_u64().unwrap();
+    let block = get_block() + 2;
+    wait_until("empty blocks follow", || get_block() >= block);
+    for start in [format!("--from-block {block}"), "--from-time 9999-01-01".to_owned()] {
+        let rows =
+            run_json_lines(&cluster, &format!("account statement 1 {start} --to-time 9999-12-31"));
+        assert_eq!(Vec::from_iter(rows.iter().map(|row| &row["balance"])), ["100", "100"]);
+    }
+}
+
+#[tokio::test]
+async fn reads_of_a_future_block_delay_no_other_read() {
+    let cluster = TestCluster::start("--nodes 1 --shards 6 --indexer");
+    let index = std::sync::Arc::new(IndexClient::new(cluster.connect_client().await, TIMEOUT));
+    let lineage = index.get_lineage().await.unwrap();
+    index.get_indexed_block(None).await.unwrap();
+    let mut reads = tokio::task::JoinSet::new();
+    for block in std::iter::repeat_n(1 << 40, 130).chain([0]) {
+        let index = index.clone();
+        reads.spawn(async move { index.get_indexed_block(Some(BlockNumber(block))).await });
+    }
+    reads.join_next().await.unwrap().unwrap().unwrap();
+    let path = format!("/v1/accounts/1/entries?cursor={lineage}.1000000000.0");
+    HttpClient::new(&cluster, 0).get_path(&path).assert_problem(422, "block_in_future");
+}

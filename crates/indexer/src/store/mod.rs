@@ -1,10 +1,11 @@
 //! What the indexer needs from a database.
 //!
-//! A store has the tables `entries`, `payment_references` and `blocks`. Its *checkpoint* is the last
-//! block through which no row is missing. It goes back if the store loses rows.
+//! A store has the tables `entries`, `payment_references` and `blocks`, and each block's checksum.
 
 mod clickhouse;
 mod sqlite;
+
+use std::collections::BTreeMap;
 
 use mergeledger_protocol::index::{Entry, Order, ReferenceRow, RowPosition};
 use mergeledger_types::{AccountId, BlockNumber, Lineage};
@@ -12,6 +13,22 @@ use mergeledger_types::{AccountId, BlockNumber, Lineage};
 pub use self::clickhouse::ClickHouseStore;
 pub use self::sqlite::SqliteStore;
 use crate::IndexBatch;
+use crate::checksum::TableHashes;
+
+/// In the order of [`TableHashes`].
+const TABLE_NAMES: [&str; 3] = ["entries", "payment_references", "blocks"];
+/// Bounds the result of [`Store::hash_blocks`] to about 150 MiB.
+const MAX_HASHED_BLOCK_COUNT: usize = 1 << 21;
+
+pub type StoredBlocks = BTreeMap<BlockNumber, StoredBlock>;
+
+#[derive(Clone, Copy, Default)]
+pub struct StoredBlock {
+    /// Of the rows that queries read.
+    pub hashes: TableHashes,
+    /// As it was written, or 0 if it is missing.
+    pub checksum: u64,
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
@@ -27,6 +44,25 @@ pub enum StoreError {
     File(#[from] std::io::Error),
     #[error("the store may have lost rows: {0}")]
     Changed(String),
+    #[error(
+        "the store is of the lineage {stored}, but the ledger has {actual}; use an empty store"
+    )]
+    OtherLineage { stored: Lineage, actual: Lineage },
+    #[error("block {0} of the store has rows that the ledger lacks; use an empty store")]
+    ForeignRows(BlockNumber),
+}
+
+impl StoreError {
+    fn from_due_audit() -> Self {
+        Self::Changed("it needs an audit".to_owned())
+    }
+}
+
+fn check_lineage(stored: Option<Lineage>, actual: Lineage) -> Result<(), StoreError> {
+    match stored {
+        Some(stored) if stored != actual => Err(StoreError::OtherLineage { stored, actual }),
+        _ => Ok(()),
+    }
 }
 
 /// Up to `limit` rows from `first` to `last`, both included.
@@ -49,19 +85,25 @@ impl Scan {
 
 /// All methods block. Reads may run concurrently with each other and with one write.
 pub trait Store: Send + Sync {
-    /// Returns the checkpoint and its lineage, or `None` for an empty store. It precedes the
-    /// first write, and the write after any error.
-    fn load_checkpoint(&self) -> Result<Option<(Lineage, BlockNumber)>, StoreError>;
+    /// Creates the missing tables, claims the store for `lineage`, and resets [`Self::check_integrity`].
+    fn prepare_audit(&self, lineage: Lineage) -> Result<(), StoreError>;
 
-    /// Fails with [`StoreError::Changed`] if the store may have lost a row since
-    /// [`Self::load_checkpoint`]. Its cost does not depend on the number of rows.
+    /// Reads every row from the block `first` through the returned block, which is at most `last`.
+    fn hash_blocks(
+        &self,
+        first: BlockNumber,
+        last: BlockNumber,
+    ) -> Result<(StoredBlocks, BlockNumber), StoreError>;
+
+    /// Fails with [`StoreError::Changed`] if anything but [`Self::write_batch`] may have changed a row
+    /// since [`Self::prepare_audit`]. It reads no rows.
     fn check_integrity(&self) -> Result<(), StoreError>;
 
     /// Bounds the memory of a batch of several blocks, and of the blocks that wait behind it.
     fn get_max_batch_bytes(&self) -> usize;
 
     /// `batch` starts with the first non-empty block after the checkpoint.
-    fn write_batch(&self, batch: IndexBatch) -> Result<(), StoreError>;
+    fn write_batch(&self, batch: &mut IndexBatch) -> Result<(), StoreError>;
 
     /// Returns the last non-empty block with a timestamp below `timestamp_micros`, or block 0.
     fn find_block_before(&self, timestamp_micros: u64) -> Result<BlockNumber, StoreError>;

@@ -5,9 +5,9 @@ const COMMON_COLUMNS: &str =
 const SAMPLE_COLUMNS: &str = "key FixedString(16), block UInt64, row_index UInt32";
 const ENTRY_COLUMNS: &str = "leg_index UInt8, amount Int64, asset UInt32, \
     counterparty Nullable(UInt64), code UInt16, reference FixedString(16)";
-/// `previous_block` is the preceding non-empty block, or 0 if there is none or it is unknown.
-const SIZE_COLUMNS: &str =
-    "block UInt64, previous_block UInt64, entry_count UInt64, reference_count UInt64";
+/// `previous_block` is the preceding non-empty block, or 0. Only 0.3.0 reads the counts.
+const SIZE_COLUMNS: &str = "block UInt64, previous_block UInt64, entry_count UInt64, \
+    reference_count UInt64, checksum UInt64";
 
 pub(super) fn format_columns(table: &str) -> String {
     match table {
@@ -15,7 +15,7 @@ pub(super) fn format_columns(table: &str) -> String {
         "payment_references" => format!("reference FixedString(16), {COMMON_COLUMNS}"),
         "entries_samples" | "payment_references_samples" => SAMPLE_COLUMNS.to_owned(),
         "blocks" => "block UInt64, timestamp_micros UInt64, lineage UInt64".to_owned(),
-        "block_sizes" | "new_block_sizes" => SIZE_COLUMNS.to_owned(),
+        "block_sizes" => SIZE_COLUMNS.to_owned(),
         "audits" => "id UInt64".to_owned(),
         _ => panic!("unknown table {table}"),
     }

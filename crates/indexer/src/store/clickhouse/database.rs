@@ -1,8 +1,9 @@
 //! Statements to one ClickHouse database, over HTTP.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use mergeledger_types::is_loopback_host;
+use parking_lot::Mutex;
 use ureq::http::Uri;
 use ureq::tls::{RootCerts, TlsConfig};
 use ureq::{Agent, AsSendBody, SendBody};
@@ -10,13 +11,28 @@ use ureq::{Agent, AsSendBody, SendBody};
 use super::columns::format_columns;
 use super::native::encode_insert;
 use super::row::Row;
-use crate::store::StoreError;
+use crate::store::{StoreError, TABLE_NAMES};
+
+/// Above the rows of `block_sizes` that an audit reads at once.
+const MAX_REPLY_BYTES: u64 = 128 << 20;
+/// A long query may take this many times as long as the slowest one before it.
+const LONG_TIMEOUT_FACTOR: u32 = 4;
+const MAX_LONG_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
 pub(super) struct Database {
     /// Needs no escaping.
     pub name: String,
     agent: Agent,
     url: String,
+    timeout: Duration,
+    long_durations: Mutex<LongQueryDurations>,
+}
+
+#[derive(Default)]
+struct LongQueryDurations {
+    slowest_success: Duration,
+    /// The last query that failed, with its longest attempt, until it succeeds.
+    failure: Option<(String, Duration)>,
 }
 
 impl Database {
@@ -35,8 +51,14 @@ impl Database {
         // A redirect could lead to plain HTTP.
         let config = config.max_redirects(0);
         // The server closes an idle connection after 3 s.
-        let config = config.max_idle_age(Duration::from_secs(1)).timeout_global(Some(timeout));
-        Ok(Self { agent: config.build().into(), url: url.to_owned(), name: name.to_owned() })
+        let config = config.max_idle_age(Duration::from_secs(1));
+        Ok(Self {
+            agent: config.build().into(),
+            url: url.to_owned(),
+            name: name.to_owned(),
+            timeout,
+            long_durations: Mutex::default(),
+        })
     }
 
     /// `source` starts with the name of a table.
@@ -44,12 +66,34 @@ impl Database {
         format!("`{}`.{source}", self.name)
     }
 
+    /// Selects the non-empty, active parts of `TABLE_NAMES`.
+    pub fn format_parts_source(&self) -> String {
+        let (name, tables) = (&self.name, TABLE_NAMES.join("', '"));
+        format!(
+            "system.parts WHERE active AND rows > 0 AND database = '{name}' AND table IN ('{tables}')"
+        )
+    }
+
     pub fn send_statement(&self, statement: impl AsSendBody) -> Result<Vec<u8>, StoreError> {
+        self.send_with_timeout(statement, self.timeout)
+    }
+
+    fn send_with_timeout(
+        &self,
+        statement: impl AsSendBody,
+        timeout: Duration,
+    ) -> Result<Vec<u8>, StoreError> {
         let convert_error = |error: ureq::Error| StoreError::ClickHouse(error.to_string());
         // Without this setting, a late error follows the status 200 and a part of the rows.
         let request = self.agent.post(&self.url).query("wait_end_of_query", "1");
+        let request = request.config().timeout_global(Some(timeout)).build();
         let mut response = request.send(statement).map_err(convert_error)?;
-        let body = response.body_mut().read_to_vec().map_err(convert_error)?;
+        let body = response
+            .body_mut()
+            .with_config()
+            .limit(MAX_REPLY_BYTES)
+            .read_to_vec()
+            .map_err(convert_error)?;
         if !response.status().is_success() {
             let text = String::from_utf8_lossy(&body);
             let message = text.lines().next().unwrap_or_default();
@@ -63,7 +107,32 @@ impl Database {
     }
 
     pub fn run_query<T: Row>(&self, sql: &str) -> Result<Vec<T>, StoreError> {
-        let body = self.send_statement(format!("{sql} FORMAT RowBinary"))?;
+        self.run_query_with_timeout(sql, self.timeout)
+    }
+
+    /// For a query whose duration grows with the store. A lost reply looks like a slow query, so the
+    /// timeout starts as that of any statement, and grows with the durations of earlier attempts.
+    pub fn run_long_query<T: Row>(&self, sql: &str) -> Result<Vec<T>, StoreError> {
+        let mut durations = self.long_durations.lock();
+        let failure = durations.failure.take_if(|(failed_sql, _)| failed_sql == sql);
+        let longest = durations.slowest_success.max(failure.unwrap_or_default().1);
+        let timeout = (longest * LONG_TIMEOUT_FACTOR).clamp(self.timeout, MAX_LONG_TIMEOUT);
+        let start_time = Instant::now();
+        let result = self.run_query_with_timeout(sql, timeout);
+        let duration = start_time.elapsed();
+        match result {
+            Ok(_) => durations.slowest_success = durations.slowest_success.max(duration),
+            Err(_) => durations.failure = Some((sql.to_owned(), longest.max(duration))),
+        }
+        result
+    }
+
+    fn run_query_with_timeout<T: Row>(
+        &self,
+        sql: &str,
+        timeout: Duration,
+    ) -> Result<Vec<T>, StoreError> {
+        let body = self.send_with_timeout(format!("{sql} FORMAT RowBinary"), timeout)?;
         let (mut input, mut rows) = (&body[..], Vec::new());
         while !input.is_empty() {
             let create_error = || StoreError::ClickHouse(format!("incomplete row from {sql}"));
@@ -128,6 +197,20 @@ fn check_url(url: &str) -> Result<(), String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn long_query_without_a_reply_times_out_and_gets_a_longer_retry() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let timeout = Duration::from_millis(50);
+        let database = Database::new(&url, "index", timeout).unwrap();
+        for min_duration in [timeout / 2, timeout * 2] {
+            let start_time = Instant::now();
+            let error = database.run_long_query::<u64>("SELECT 1").unwrap_err();
+            assert!(error.to_string().contains("timeout"), "{error}");
+            assert!((min_duration..Duration::from_secs(120)).contains(&start_time.elapsed()));
+        }
+    }
 
     #[test]
     fn plain_http_is_limited_to_loopback() {

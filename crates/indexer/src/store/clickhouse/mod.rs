@@ -10,6 +10,7 @@
 mod audit;
 mod columns;
 mod database;
+mod metadata;
 mod native;
 mod row;
 mod schema;
@@ -18,19 +19,17 @@ use std::{thread, time::Duration};
 
 use mergeledger_protocol::index::{Entry, Order, ReferenceRow, RowPosition};
 use mergeledger_types::{AccountId, BlockNumber, Lineage};
-use parking_lot::Mutex;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use self::audit::AuditedState;
 use self::database::Database;
+use self::metadata::Metadata;
 use self::row::Row;
 use self::schema::INDEX_GRANULARITY;
-use super::{Scan, Store, StoreError};
+use super::{Scan, Store, StoreError, StoredBlocks};
 use crate::batch::{IndexBatch, sort_entry_keys};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
-/// One statement of an audit reads two columns of a whole partition.
-const AUDIT_REQUEST_TIMEOUT: Duration = Duration::from_secs(3600);
 /// An insert takes one thread on each side, so a large batch uses several inserts at once.
 const MAX_CONCURRENT_INSERT_COUNT: usize = 8;
 /// Each insert is a part, and smaller parts take more merges.
@@ -40,23 +39,22 @@ const MAX_BATCH_BYTES: usize = 256 << 20;
 
 pub struct ClickHouseStore {
     database: Database,
-    audit_database: Database,
     /// `None` while an audit is due.
-    state: Mutex<Option<AuditedState>>,
+    expected_metadata: Mutex<Option<Metadata>>,
 }
 
 impl ClickHouseStore {
-    /// `url` may hold a user and password. Loading the checkpoint creates the database and its tables.
+    /// `url` may hold a user and password. The first audit creates the database and its tables.
     pub fn open(url: &str, database: &str) -> Result<Self, StoreError> {
         Ok(Self {
             database: Database::new(url, database, REQUEST_TIMEOUT)?,
-            audit_database: Database::new(url, database, AUDIT_REQUEST_TIMEOUT)?,
-            state: Mutex::default(),
+            expected_metadata: Mutex::default(),
         })
     }
 
-    fn get_state(&self) -> Result<AuditedState, StoreError> {
-        self.state.lock().ok_or_else(|| StoreError::Changed("it needs an audit".to_owned()))
+    fn lock_metadata(&self) -> Result<MappedMutexGuard<'_, Metadata>, StoreError> {
+        MutexGuard::try_map(self.expected_metadata.lock(), Option::as_mut)
+            .map_err(|_| StoreError::from_due_audit())
     }
 
     /// Inserts `create_rows` of each chunk of `items`. `get_key` returns a row's first column and
@@ -81,7 +79,7 @@ impl ClickHouseStore {
     }
 
     /// `condition` selects the rows whose first column is `key`.
-    fn scan_rows<T: Row + PartialEq>(
+    fn scan_rows<T: Row>(
         &self,
         table: &str,
         condition: &str,
@@ -102,8 +100,8 @@ impl ClickHouseStore {
                 (Some(first), Order::NewestFirst) => Scan { first, ..scan },
                 (None, _) => scan,
             });
-            let source = format!("{table} WHERE {condition} AND {range}");
-            let rows = self.database.select_distinct_rows(&source, limit)?;
+            let source = format!("{table} FINAL WHERE {condition} AND {range} LIMIT {limit}");
+            let rows = self.database.select_rows("*", &source)?;
             if rows.len() == limit || bound.is_none() {
                 return Ok(rows);
             }
@@ -135,27 +133,46 @@ fn format_range(scan: Scan) -> String {
 }
 
 impl Store for ClickHouseStore {
-    fn load_checkpoint(&self) -> Result<Option<(Lineage, BlockNumber)>, StoreError> {
-        if self.check_integrity().is_err() {
-            let state = AuditedState::run_audit(&self.audit_database)?;
-            *self.state.lock() = Some(state);
-        }
-        Ok(self.get_state()?.checkpoint)
+    fn prepare_audit(&self, lineage: Lineage) -> Result<(), StoreError> {
+        schema::create_missing_tables(&self.database)?;
+        // This comes first, so that a replacement of the claimed database fails the next check.
+        let metadata = Metadata::register_audit(&self.database)?;
+        schema::claim_database(&self.database, lineage)?;
+        *self.expected_metadata.lock() = Some(metadata);
+        Ok(())
+    }
+
+    fn hash_blocks(
+        &self,
+        first: BlockNumber,
+        last: BlockNumber,
+    ) -> Result<(StoredBlocks, BlockNumber), StoreError> {
+        audit::hash_blocks(&self.database, first, last)
     }
 
     fn check_integrity(&self) -> Result<(), StoreError> {
-        let state = self.get_state()?;
-        let Some(reason) = state.find_change(&self.database)? else { return Ok(()) };
-        self.state.lock().take_if(|current| current.audit_id == state.audit_id);
-        Err(StoreError::Changed(reason))
+        let earlier = self.lock_metadata()?.clone();
+        let actual = Metadata::fetch(&self.database, earlier.audit_id)?;
+        let mut guard = self.expected_metadata.lock();
+        let current = guard.as_mut().filter(|current| current.audit_id == earlier.audit_id);
+        let current = current.ok_or_else(StoreError::from_due_audit)?;
+        if let Some(reason) = earlier.find_loss(&actual).or(current.find_foreign_insert(&actual)) {
+            *guard = None;
+            return Err(StoreError::Changed(reason));
+        }
+        current.add_parts(actual);
+        Ok(())
     }
 
     fn get_max_batch_bytes(&self) -> usize {
         MAX_BATCH_BYTES
     }
 
-    fn write_batch(&self, mut batch: IndexBatch) -> Result<(), StoreError> {
-        let (mut state, source, lineage) = (self.get_state()?, &batch.entry_source, batch.lineage);
+    fn write_batch(&self, batch: &mut IndexBatch) -> Result<(), StoreError> {
+        // Another ledger's indexer may have claimed the database after a `DROP DATABASE`.
+        self.check_integrity()?;
+        self.lock_metadata()?.record_insert_start(batch.get_new_blocks());
+        let (source, lineage) = (&batch.entry_source, batch.lineage);
         self.insert_with_samples(
             "entries",
             &mut batch.entry_keys,
@@ -176,15 +193,17 @@ impl Store for ClickHouseStore {
             },
         )?;
         let rows = batch
-            .blocks
+            .get_new_blocks()
             .iter()
             .map(|summary| [summary.block.0, summary.timestamp_micros, lineage.0]);
         self.database.insert_rows("blocks", rows)?;
-        let sizes = batch.blocks.iter().map(|summary| state.add_block(lineage, summary));
+        self.lock_metadata()?.record_insert_end(batch.get_new_blocks());
+        let sizes = batch.blocks.iter().map(|summary| {
+            let [entry_count, reference_count, _] = summary.get_row_counts();
+            let (block, previous_block) = (summary.block.0, summary.previous_block.0);
+            [block, previous_block, entry_count, reference_count, summary.get_checksum()]
+        });
         self.database.insert_rows("block_sizes", sizes)?;
-        if let Some(current) = &mut *self.state.lock() {
-            *current = state;
-        }
         Ok(())
     }
 

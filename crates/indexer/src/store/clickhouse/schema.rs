@@ -1,8 +1,10 @@
 //! The tables of the ClickHouse store.
 
+use mergeledger_types::Lineage;
+
 use super::columns::format_columns;
 use super::database::Database;
-use crate::store::StoreError;
+use crate::store::{StoreError, check_lineage};
 
 /// The rows per mark of the primary index, below which a shorter range saves no read.
 pub(super) const INDEX_GRANULARITY: u32 = 1024;
@@ -10,7 +12,7 @@ pub(super) const INDEX_GRANULARITY: u32 = 1024;
 const MERGED_PART_LIFETIME_SECONDS: u32 = 10;
 
 /// Partitioning also gives each part a range of blocks, by which scans skip it.
-const PARTITION_BLOCK_COUNT: u64 = 1 << 22;
+pub(super) const PARTITION_BLOCK_COUNT: u64 = 1 << 22;
 
 pub(super) fn create_missing_tables(database: &Database) -> Result<(), StoreError> {
     database.send_statement(format!("CREATE DATABASE IF NOT EXISTS `{}`", database.name))?;
@@ -20,14 +22,18 @@ pub(super) fn create_missing_tables(database: &Database) -> Result<(), StoreErro
         ("entries_samples", "key, block, row_index"),
         ("payment_references_samples", "key, block, row_index"),
         ("blocks", "timestamp_micros, block"),
+        ("block_sizes", "block"),
     ] {
         create_table(database, table, key)?;
     }
-    if database
-        .run_query::<u8>(&format!("EXISTS TABLE {}", database.qualify_table("block_sizes")))?
-        == [0]
-    {
-        create_block_sizes(database)?;
+    let sql = format!(
+        "SELECT count() FROM system.columns \
+         WHERE database = '{}' AND table = 'block_sizes' AND name = 'checksum'",
+        database.name
+    );
+    if database.run_query::<u64>(&sql)? != [1] {
+        let table = database.qualify_table("block_sizes");
+        database.send_statement(format!("ALTER TABLE {table} ADD COLUMN checksum UInt64"))?;
     }
     // The server empties this table when it restarts.
     let (table, columns) = (database.qualify_table("audits"), format_columns("audits"));
@@ -47,29 +53,16 @@ fn create_table(database: &Database, table: &str, key: &str) -> Result<(), Store
     database.send_statement(sql).map(drop)
 }
 
-/// A store of an earlier release has no sizes, so each is derived from its block's last row.
-fn create_block_sizes(database: &Database) -> Result<(), StoreError> {
-    create_table(database, "new_block_sizes", "block")?;
-    let [new_sizes, sizes, blocks, entries, references] =
-        ["new_block_sizes", "block_sizes", "blocks", "entries", "payment_references"]
-            .map(|table| database.qualify_table(table));
-    let (zero, count) = ("toUInt64(0)", "max(row_index) + 1");
-    for condition in list_partition_conditions(database.select_aggregate("max(block)", "blocks")?) {
-        let groups = format!("WHERE {condition} GROUP BY block");
-        database.send_statement(format!(
-            "INSERT INTO {new_sizes} SELECT block, {zero}, sum(entry_count), sum(reference_count) FROM (
-                SELECT block, {zero} AS entry_count, {zero} AS reference_count FROM {blocks} {groups}
-                UNION ALL SELECT block, {count}, {zero} FROM {entries} {groups}
-                UNION ALL SELECT block, {zero}, {count} FROM {references} {groups}
-            ) GROUP BY block"
-        ))?;
-    }
-    database.send_statement(format!("RENAME TABLE {new_sizes} TO {sizes}")).map(drop)
-}
-
-/// A query that groups by block handles one partition at a time, which bounds the server's memory.
-pub(super) fn list_partition_conditions(last_block: u64) -> impl Iterator<Item = String> {
-    (0..=last_block).step_by(PARTITION_BLOCK_COUNT as usize).map(move |first| {
-        format!("block BETWEEN {first} AND {}", last_block.min(first + PARTITION_BLOCK_COUNT - 1))
-    })
+/// The first indexer creates the view `owner`, which is atomic. Earlier releases wrote only `blocks`.
+pub(super) fn claim_database(database: &Database, lineage: Lineage) -> Result<(), StoreError> {
+    let check_table = |table: &str| {
+        let source = format!("{table} WHERE lineage != {} LIMIT 1", lineage.0);
+        check_lineage(database.select_rows("lineage", &source)?.pop().map(Lineage), lineage)
+    };
+    check_table("blocks")?;
+    let (view, value) = (database.qualify_table("owner"), lineage.0);
+    database.send_statement(format!(
+        "CREATE VIEW IF NOT EXISTS {view} AS SELECT toUInt64({value}) AS lineage FROM system.one"
+    ))?;
+    check_table("owner")
 }

@@ -1,0 +1,86 @@
+//! The hashes of rows, and the checksum of a block. Stores keep checksums, so these must not change.
+
+use mergeledger_protocol::index::{Entry, ReferenceRow};
+use mergeledger_types::{BlockNumber, Lineage};
+
+/// The wrapping sums of one block's row hashes in `entries`, `payment_references` and `blocks`.
+pub type TableHashes = [u64; 3];
+
+/// Equals ClickHouse's `intHash64`, so that the server can hash its rows.
+const fn hash_integer(mut value: u64) -> u64 {
+    value ^= 0x4cf2_d2ba_ae6d_a887;
+    value = (value ^ value >> 33).wrapping_mul(0xff51_afd7_ed55_8ccd);
+    value = (value ^ value >> 33).wrapping_mul(0xc4ce_b9fe_1a85_ec53);
+    value ^ value >> 33
+}
+
+fn hash_fields<const FIELD_COUNT: usize>(fields: [u64; FIELD_COUNT]) -> u64 {
+    fields.into_iter().fold(0, |hash, field| hash_integer(hash ^ field))
+}
+
+pub(crate) fn hash_reference(row: &ReferenceRow) -> u64 {
+    let ReferenceRow { reference, position, timestamp_micros, payment_id } = *row;
+    hash_fields([
+        position.block.0,
+        position.index.into(),
+        timestamp_micros,
+        // ClickHouse reads each half of a big-endian string as a little-endian integer.
+        ((payment_id.0 >> 64) as u64).swap_bytes(),
+        (payment_id.0 as u64).swap_bytes(),
+        ((reference >> 64) as u64).swap_bytes(),
+        (reference as u64).swap_bytes(),
+    ])
+}
+
+pub(crate) fn hash_entry(entry: &Entry) -> u64 {
+    let Entry { reference, position, timestamp_micros, payment_id, .. } = *entry;
+    hash_fields([
+        hash_reference(&ReferenceRow { reference, position, timestamp_micros, payment_id }),
+        entry.account.0,
+        entry.leg_index.into(),
+        entry.amount.cast_unsigned(),
+        entry.asset.0.into(),
+        entry.counterparty.is_none().into(),
+        entry.counterparty.map_or(0, |account| account.0),
+        entry.code.into(),
+    ])
+}
+
+pub(crate) fn hash_block(block: BlockNumber, timestamp_micros: u64, lineage: Lineage) -> u64 {
+    hash_fields([block.0, timestamp_micros, lineage.0])
+}
+
+/// `previous_block` is the preceding non-empty block, or block 0. It reveals the loss of a whole block.
+pub fn compute_checksum(previous_block: BlockNumber, hashes: TableHashes) -> u64 {
+    hash_fields([previous_block.0, hashes[0], hashes[1], hashes[2]])
+}
+
+/// Returns `hash_entry`, `hash_reference` and `hash_block` as ClickHouse expressions.
+pub(crate) fn format_hash_expressions() -> [String; 3] {
+    let format_hash = |fields: &[&str]| {
+        let add_field = |hash, field| format!("intHash64(bitXor({hash}, toUInt64({field})))");
+        fields.iter().fold("0".to_owned(), add_field)
+    };
+    let format_half =
+        |column, offset| format!("reinterpretAsUInt64(substring({column}, {offset}, 8))");
+    let reference_hash = format_hash(&[
+        "block",
+        "row_index",
+        "timestamp_micros",
+        &format_half("payment_id", 1),
+        &format_half("payment_id", 9),
+        &format_half("reference", 1),
+        &format_half("reference", 9),
+    ]);
+    let entry_hash = format_hash(&[
+        &reference_hash,
+        "account",
+        "leg_index",
+        "amount",
+        "asset",
+        "isNull(counterparty)",
+        "ifNull(counterparty, 0)",
+        "code",
+    ]);
+    [entry_hash, reference_hash, format_hash(&["block", "timestamp_micros", "lineage"])]
+}
