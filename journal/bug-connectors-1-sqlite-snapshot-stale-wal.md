@@ -1,12 +1,12 @@
 # connectors-1: A SQLite index that is restored from a snapshot gives wrong balances with status 200
 
-Status: not reached
+Status: fixed
 
 **Found by** the tester `connectors`, a model acting as a tester. **Promise:** X8, X2, X5.
 
-**How it shows.** A SQLite index is restored from a snapshot while its `-wal` file remains: it gives wrong balances with status 200.
+**How it showed.** A SQLite index is restored from a snapshot while its `-wal` file remains: it gives wrong balances with status 200.
 
-**Suspected cause,** from reading the code. The old `index.sqlite-wal` is applied to the snapshot. That log has only the pages written since the last checkpoint. The last page of `blocks` is
+**Cause.** The old `index.sqlite-wal` is applied to the snapshot. That log has only the pages written since the last checkpoint. The last page of `blocks` is
 among them, so the indexer's checkpoint looks current, while the other pages of `entries` are those of the snapshot.
 
 - `crates/cli/src/commands/mod.rs`, `execute_command`, ends with `runtime.shutdown_background()`, and nothing closes the store before that. So
@@ -16,4 +16,9 @@ among them, so the indexer's checkpoint looks current, while the other pages of 
   still have their names.
 - `check_checkpoint` compares only the last row of `blocks`, and `SQLITE_CORRUPT` from a query causes no rebuild.
 
-**Test.** [`test_sqlite_index_restored_from_a_snapshot_gives_correct_balances`](../tests/known_bugs/test_index.py), an expected failure.
+**Fix.** Each block has a checksum from the feed, which an audit compares with all stored rows; see [index-integrity.md](index-integrity.md#checksums-040), also for the cost. A corrupt file is rebuilt, and a new file gets no old log.
+
+**Test.** [`test_sqlite_index_restored_from_a_snapshot_gives_correct_balances`](../tests/known_bugs/test_index.py).
+Also `indexer::lost_rows_are_indexed_again`.
+
+**Scripts.** The script fails on be566a7, and passes with the fix (one run each). So does `--while-running`. `--remove-wal` passes on both.

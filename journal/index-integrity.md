@@ -36,3 +36,17 @@ The indexer that started last took all queries, even with an empty store, and ke
 would leave a first indexer's readers with "no indexer" during its whole backlog. So each indexer asks the registered one for its own
 block once per second, and replaces it if that fails. This needed no change in the sequencer. Two indexers that cannot reach each
 other replace each other repeatedly; both still answer only from complete blocks.
+
+## Checksums (0.4.0)
+
+These replace the row counts, the derived sizes and SQLite's triggers. Each block's checksum covers every column of its rows and its predecessor, and is
+computed only from the feed. A block is served if the audit has matched its rows with that checksum, or with the feed. Between audits, SQLite's
+`data_version` and the file's change time show another writer. On ClickHouse, each known part must be covered by an active one, and no table may have more rows than were inserted.
+
+Comparing each answer with the ledger's balance was rejected without being built: it misses lost references, and losses that sum to 0.
+
+For a failed writeback, SQLite now syncs each commit and checkpoint, and an I/O error causes an audit after the page cache is dropped. No test injects that fault.
+
+**Cost,** not measured: each start reads all columns of the whole store, ClickHouse scans use `FINAL`, and an older store is compared once with the whole feed.
+
+**Unnoticed until the next audit:** a copy over a running SQLite file that starts and ends within one checkpoint, and a change of ClickHouse's columns that is no mutation.
