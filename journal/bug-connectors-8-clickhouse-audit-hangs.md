@@ -14,4 +14,4 @@ TCP keepalive; `ss -o` shows a keepalive timer on the indexer's other connection
 **Test.** [`test_indexer_recovers_from_a_lost_reply_during_an_audit`](../tests/known_bugs/test_index.py).
 Also `long_query_without_a_reply_times_out_and_gets_a_longer_retry`.
 
-**Scripts.** SCRIPT8
+**Scripts.** The script fails on be566a7. With the fix, reads resume 123 s after the lost reply (one run each).
