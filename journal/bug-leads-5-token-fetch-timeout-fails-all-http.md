@@ -14,6 +14,7 @@ slow node, so the client now moves requests for the current block, the status an
 **Test.** `payment_outlasts_a_token_check_of_six_seconds`, which gets 503 from 0.3.0.
 
 **Scripts.** `reproduce` fails on 0.3.0. It passes now, in two of two runs, but its criterion is weak: three HTTP payments committed in 17 to 22 s, and one got no answer within 60 s.
+In one later run, without a further change to the token check, all three HTTP payments committed in 16 to 21 s, and `mint` in 7 to 9 s. The expected failure below passed once too.
 
 **What remains.** With commits this slow, nodes accept batches only intermittently, and the gateway sends only for up to 1 s after each fetch
 ([clients-12](bug-clients-12-revoked-token-pays-minutes-later.md)). A node also holds each batch for a barrier ([operator-7](bug-operator-7-partitioned-node-serves-revoked-certificate.md)), so `mint`

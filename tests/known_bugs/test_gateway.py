@@ -41,7 +41,6 @@ def test_refund_key_rejects_another_amount_with_the_same_hash():
     check_promise(status == 422, f"24,074 was refunded, but a refund of 27,599 gave {reply}")
 
 
-@pytest.mark.known_bug("clients-2")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(core_share=0.5)
 def test_reads_of_a_future_block_do_not_stall_other_tokens():
@@ -104,7 +103,6 @@ def test_cursors_of_a_future_block_do_not_stall_other_tokens():
     check_promise(min(latencies) <= 5, f"each of 3 statements took over {min(latencies):.0f} s")
 
 
-@pytest.mark.known_bug("clients-13")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=55, core_share=0.5)
 def test_resent_multi_leg_batches_do_not_block_later_payments():
@@ -169,7 +167,6 @@ class ArchiveOutage:
         check_promise(failure_count == 0, message)
 
 
-@pytest.mark.known_bug("record-2")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=60)
 def test_lookup_of_an_archived_id_does_not_fail_other_callers():
@@ -186,7 +183,6 @@ def test_lookup_of_an_archived_id_does_not_fail_other_callers():
     outage.check_checkout_replies()
 
 
-@pytest.mark.known_bug("record-3")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=60)
 def test_feed_of_archived_blocks_does_not_stall_the_live_feed():
@@ -221,7 +217,6 @@ def test_idle_gateway_finds_the_cluster_after_all_nodes_were_replaced():
     check_promise(has_commit, "no commit through the gateway within 45 s")
 
 
-@pytest.mark.known_bug("known-24")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(core_share=1, memory_gib=6)
 def test_bulk_batches_do_not_delay_another_token_at_a_separate_gateway():
