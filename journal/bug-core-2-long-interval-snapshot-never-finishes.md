@@ -1,17 +1,17 @@
 # core-2: With long blocks, an emptied node restarts its snapshot in every interval and keeps nothing
 
-Status: not reached
+Status: fixed
 
 **Found by** the tester `core`, a model acting as a tester. **Promise:** F2.
 
 **How it shows.** A disk is emptied under load, with blocks of 10 s: the node restarts its snapshot in every interval, and does not recover until the load ends.
 
-**Suspected cause,** from reading the code.
+**Cause.** `SnapshotThrottle` was refilled once per block interval, so a source that had used its share was silent for up to 10 s. Its rate stayed at the minimum, because
+every long block takes over 150 ms. The receiver gave up after five requests of 1 s, and discarded what it had.
 
-1. `SnapshotThrottle` (`crates/node/src/throttle.rs`) is refilled once per block interval, so a source that has used its share is silent for up to 10 s.
-   Its rate stays at the minimum, because a block of 10 s takes over `SLOW_EXECUTION_TIME` (150 ms) even at a low utilization.
-2. The receiver gives up after `MAX_REQUEST_COUNT` (5) unanswered requests of 1 s (`crates/node/src/replica/snapshot.rs`), and reopens the shard.
-3. That discards the partial checkpoint and all unflushed blocks. `plan_flush` never flushes the newest `recent_block_count` (8) blocks,
-   and an attempt receives fewer, so each starts at block 1.
+**Fix.** The throttle is refilled every 200 ms. A block counts as slow only beyond 75% of its interval. A receiver waits for 15 requests while the source answers its other shards.
 
-**Test.** [`test_emptied_node_installs_a_snapshot_with_long_blocks`](../tests/known_bugs/test_storage.py), an expected failure.
+**Cost.** With long blocks, a transfer takes more of the CPU before it yields.
+
+**Tests.** `test_emptied_node_installs_a_snapshot_with_long_blocks` was an expected failure, and passed in one run. It was not run again without the fix.
+`throttle_reopens_within_a_request_timeout_without_any_block` is a unit test of the new refill.

@@ -1,11 +1,26 @@
 # known-17: Commits stop when the sibling of a very slow node fails
 
-Status: not reached
+Status: fixed
 
 **Found in** [followers.md](followers.md). **Promise:** F6, F8.
 
 **How it shows.** A node with too little CPU time to follow loses its sibling: commits stop for seconds.
 
-**Suspected cause,** from reading the code. A majority must receive every payment, and the entries alone saturate the slow node. Its acknowledgements are then late, and the cut window closes. Separately, three slow siblings swap the follower role every second, because a follower counts as the faster sibling (`crates/sequencer/src/routes.rs`).
+**Cause.** A majority must receive every payment, and the entries alone saturate the slow node. Admission did not notice that, so the cut window closed.
+Separately, a follower counted as the faster sibling of an executor, although its delay is only an estimate, so slow siblings took turns.
 
-**Test.** [`known_bug_commits_continue_when_the_sibling_of_an_overloaded_follower_fails`](../crates/simulator/tests/scenarios/known_bugs.rs), an expected failure. In the load model, a node with a quarter of its CPU time stops commits for 1.4 s. The swapping has no test.
+**Fix.** The admission window of [stress-4](bug-stress-4-disk-overload-raises-admission-limit.md) and [known-14](bug-known-14-overload-stops-commits.md) admits what a majority finishes. Only an executing sibling can make a node slow (`sequencer/src/routes.rs`).
+A failed row now counts too ([replication-1](bug-replication-1-failed-row-never-substituted.md)).
+
+**Cost.** While the slow node is needed, the ledger commits only what that node can receive.
+
+**Tests.** `commits_continue_when_the_sibling_of_an_overloaded_follower_fails` was an expected failure with a gap of 1.4 s, and now stays within 500 ms.
+`executor_is_not_slow_if_only_a_follower_is_faster` tests the rule alone. Neither case was run on real processes.
+
+**Restored tests.**
+
+- `commits_continue_when_the_sibling_of_a_distant_node_fails` has its limit of 1 s again. It failed at 1,025 ms, because each lost entry waited for a new timeout after its predecessor.
+  After two resends of an entry, the next one now keeps its timer. Doing so after one resend lowered the rate under a CPU overload from 3.17M/s to 2.53M/s in one seed.
+- The scenarios of the routes require a substitution within 3 s again.
+- Their exact check at a job delay of 60 ms fails, and is not restored. That delay is at the threshold from which a needed node goes on following, so either result is correct.
+  The routes are checked exactly on both sides, at 30 ms and now at 90 ms.

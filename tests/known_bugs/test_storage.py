@@ -163,7 +163,6 @@ def test_recycling_of_a_log_segment_does_not_stall_short_blocks():
         check_promise(len(stalls) < 2, f"two recyclings delayed a commit by {stalls} s")
 
 
-@pytest.mark.known_bug("core-2")
 @pytest.mark.timing_dependent
 @pytest.mark.background
 @pytest.mark.resources(seconds=480, memory_gib=9)

@@ -134,7 +134,7 @@ impl Default for NodeLimits {
             fetch_timeout: Duration::from_secs(1),
             max_execution_lag: Duration::from_millis(600),
             catch_up_bytes: 8 << 20,
-            max_snapshot_transfer_count: 4,
+            max_snapshot_transfer_count: 16,
             frame_cost_bytes: 30 << 10,
             hop_cost_bytes: 360 << 10,
             log_segment_bytes: 64 << 20,

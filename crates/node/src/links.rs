@@ -12,7 +12,7 @@ const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(100);
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(400);
 /// The time from the creation of a message until the driver has queued its frame.
 const DISPATCH_DELAY: Duration = Duration::from_millis(20);
-const MIN_WINDOW_BYTES: usize = 32 << 10;
+const MIN_WINDOW_BYTES: usize = 16 << 10;
 const INITIAL_WINDOW_BYTES: usize = 4 << 20;
 const MAX_WINDOW_BYTES: usize = 16 << 20;
 
@@ -103,6 +103,16 @@ impl Links {
     /// Returns whether `peer` is down, or receives much less than this node sends to it.
     pub fn is_congested(&self, peer: NodeId) -> bool {
         self.get_link(peer).delay >= Some(MAX_QUEUE_DELAY)
+    }
+
+    /// Returns whether a link to a working peer has recently limited this node.
+    pub fn is_saturated(&self) -> bool {
+        const SATURATION_DURATION: Duration = Duration::from_secs(2);
+        self.links.iter().any(|(&peer, link)| {
+            link.window_bytes < INITIAL_WINDOW_BYTES
+                && self.update_time - link.decrease_time < SATURATION_DURATION
+                && !self.is_congested(peer)
+        })
     }
 
     /// Returns the unused part of the window.

@@ -110,6 +110,17 @@ mod tests {
     }
 
     #[test]
+    fn throttle_reopens_within_a_request_timeout_without_any_block() {
+        let mut throttle = SnapshotThrottle::default();
+        throttle.record_chunk(2 << 20);
+        let open_millis = (0..1000).step_by(20).find(|&millis| {
+            throttle.start_due_interval(MonotonicTime(Duration::from_millis(millis)), 0);
+            throttle.is_open()
+        });
+        assert_eq!(open_millis, Some(400));
+    }
+
+    #[test]
     fn slow_node_transfers_four_times_as_fast_as_its_log_grows() {
         assert!((799..=801).contains(&transfer_greedily(
             &mut SnapshotThrottle::default(),

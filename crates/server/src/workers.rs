@@ -41,13 +41,13 @@ impl WorkerPool {
                 // Its long tasks yield to the short rounds of the previous block.
                 Lane::Demand => (worker_count, 7),
                 Lane::IdCheck => (worker_count, 0),
-                Lane::Compute | Lane::Query => (worker_count, 5),
+                Lane::Compute | Lane::Query | Lane::Transfer => (worker_count, 5),
                 // Snapshot transfers wait for the archive.
                 Lane::Recovery => (worker_count.max(4), 5),
                 // Their threads mostly wait for the network.
                 Lane::Archive | Lane::ArchiveMaintenance => (4, 10),
                 Lane::ArchiveRead => (16, 10),
-                Lane::ColdIdCheck | Lane::HistoryQuery | Lane::Transfer => (worker_count, 10),
+                Lane::ColdIdCheck | Lane::HistoryQuery => (worker_count, 10),
                 Lane::Background => (worker_count.div_ceil(2), 10),
             };
             let workers = (0..thread_count).map(|_| spawn_worker(lane, niceness, inputs.clone()));

@@ -19,7 +19,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const WRITE_BUFFER_BYTES: usize = 1 << 20;
 /// A write waits while the kernel holds more, so the next frame takes a connection that is free,
 /// and a backlog stays in the send queue, where the node measures it.
-const MAX_UNSENT_PEER_BYTES: u32 = 64 << 10;
+const MAX_UNSENT_PEER_BYTES: u32 = 16 << 10;
 
 /// Which protocol a connection carries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

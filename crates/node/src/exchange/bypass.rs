@@ -37,11 +37,23 @@ pub(super) struct Bypass {
 struct Redirect {
     /// Selects the provider among the source's replicas.
     attempt_count: usize,
+    /// Of the last attempt.
+    round: RoundId,
+    /// The attempts for `round`.
+    repeat_count: usize,
     request_time: MonotonicTime,
     last_block: BlockNumber,
     destinations: BTreeSet<ShardId>,
     /// For each recent block, the rounds in which this node's own row was on time.
     timely_rounds: BTreeMap<BlockNumber, u8>,
+}
+
+impl Redirect {
+    /// Once every row has been asked, the round is probably in flight, and further copies would delay it.
+    fn scale_timeout(&self, timeout: Duration) -> Duration {
+        const MAX_TIMEOUT_FACTOR: usize = 6;
+        timeout * self.repeat_count.clamp(1, MAX_TIMEOUT_FACTOR) as u32
+    }
 }
 
 /// The sources and destinations to request, by provider and first round.
@@ -121,9 +133,9 @@ impl Bypass {
         for waiter in waiters.filter(is_overdue) {
             for source in inboxes.iter_missing_sources(waiter.shard, waiter.round, shard_count) {
                 let redirect = self.redirects.get(&source);
-                if redirect
-                    .is_none_or(|redirect| context.has_elapsed(redirect.request_time, timeout))
-                {
+                if redirect.is_none_or(|redirect| {
+                    context.has_elapsed(redirect.request_time, redirect.scale_timeout(timeout))
+                }) {
                     let first_round = match waiter.round.step {
                         RoundId::DEFERRED_DEMAND_STEP => get_first_round(waiter.round.block),
                         _ => waiter.round,
@@ -174,12 +186,16 @@ impl Bypass {
     ) -> usize {
         let redirect = self.redirects.entry(source).or_insert_with(|| Redirect {
             attempt_count: 0,
+            round,
+            repeat_count: 0,
             request_time: context.now,
             last_block: round.block,
             destinations: BTreeSet::new(),
             timely_rounds: BTreeMap::new(),
         });
         redirect.attempt_count += 1;
+        redirect.repeat_count = if redirect.round == round { redirect.repeat_count + 1 } else { 1 };
+        redirect.round = round;
         redirect.request_time = context.now;
         redirect.last_block = round.block + SUBSCRIPTION_BLOCK_COUNT;
         redirect.destinations.extend(destinations);

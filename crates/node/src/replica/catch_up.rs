@@ -329,6 +329,15 @@ impl CatchUp {
         let Some(cut) = context.feed.find_cut(progress.block) else { return };
         let ids = log.list_missing_entries(cut.get_shard_ranges(self.shard));
         let Some(writer) = ids.first().map(|id| id.stream.writer) else { return };
+        // On a saturated network, the entry is probably in the writer's queue.
+        let timing = &context.feed.timing;
+        if context.outgoing.links.is_saturated()
+            && !context.is_peer_silent(writer, timing.control_period)
+            && context.feed.get_block_age(progress.block, context.now)
+                < timing.certification_timeout
+        {
+            return;
+        }
         // The writer failed to deliver the entry, so it is asked last.
         let mut siblings = list_siblings(self.shard, context);
         siblings.sort_by_key(|&sibling| sibling == writer);

@@ -115,7 +115,7 @@ impl SiblingRequests {
         Self { entries: mem::take(&mut self.entries), ..Self::default() }.into_work(context)
     }
 
-    /// These answers are large, and must yield the CPU and the links to this node's own blocks.
+    /// These answers are large, and must yield the links to this node's own blocks.
     pub fn create_transfer_work(&mut self, context: &mut Context) -> Option<Work> {
         let links = &mut context.outgoing.links;
         let blocks = self.blocks.extract_if(.., |&(sibling, _), sources| {

@@ -197,6 +197,21 @@ fn slow_node_executes_again_when_its_sibling_fails() {
 }
 
 #[test]
+fn node_that_cannot_keep_up_still_follows_when_its_sibling_fails() {
+    run_routes_scenario(3, |ledger| {
+        let replicas = list_replicas(&ledger.cluster, choose_node(ledger));
+        set_job_delay(ledger, replicas[0], SLOW_JOB_DELAY * 3 / 2);
+        wait_for_substitution(ledger, &replicas[..1], Duration::from_secs(3));
+        let first_call = ledger.cluster.get_calls().len();
+        ledger.cluster.apply_to_node(replicas[1], NodeAction::CutPower);
+        wait_for_substitution(ledger, &replicas[..2], Duration::from_secs(2));
+        ledger.run_load(Duration::from_secs(5));
+        wait_for_substitution(ledger, &replicas[..2], Duration::ZERO);
+        assert!(ledger.measure_max_latency(first_call) < MAX_OUTAGE_LATENCY);
+    });
+}
+
+#[test]
 fn one_of_two_slow_siblings_executes_and_both_survive_the_third() {
     run_with_job_delays(|ledger, delay| {
         let replicas = list_replicas(&ledger.cluster, choose_node(ledger));
