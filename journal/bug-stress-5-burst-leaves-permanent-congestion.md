@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** A node did not know what its send queues held: up to 32 MiB per peer, or 5 s of these links. It appended every admitted batch at once, and resent the
 oldest entry of each of 60 streams on a timeout. Entries waited for longer than the ID window, so their block skipped them, and the writer appended them again, without a limit.
 
-**Fix.** The driver reports each link's backlog before every poll (`node/src/links.rs`). The kernel holds at most 64 KiB of unsent data per connection, so that this is the whole backlog.
+**Fix.** The driver reports each link's backlog before every poll (`node/src/links.rs`). The kernel holds little unsent data per connection, so that this is most of the backlog.
 
 - Each link has a window. It halves when a frame has waited for 100 ms, and doubles when a full window has drained.
 - A writer appends only what the links to a majority can take. The rest stays in the intake, where its ID check is renewed, and counts against the admission window.
@@ -28,3 +28,8 @@ No message or format changed.
 `send_queue.rs` tests the priority and the backlog.
 
 **Script.** On be566a7, a node was still not ready 90 s after the burst. With the fix, all were ready at the first check, after 10 s, with no skipped entry and no dropped frame in that time.
+
+**What remains.** `tests/known_bugs/test_saturation.py` offers 200,000 payments/s for 60 s to links that carry half of that. The longest commit gap was 2.5 s on 3 nodes, and 8.3 s on 12.
+On such slow links, the kernel's 64 KiB per connection hid much of the backlog. It now holds 16 KiB, repeated subscriptions back off, and a saturated node waits longer before it fetches an entry.
+Two runs on a heavily loaded machine then had gaps of 1.1 and 2.5 s on 3 nodes, and 2.2 and 2.6 s on 12, against a bound of 2 s. They committed 44,000 to 66,000/s,
+and were healthy within about 1 s of the load's end. Both tests remain expected failures.

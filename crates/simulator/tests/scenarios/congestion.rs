@@ -37,7 +37,7 @@ fn check_burst(mut simulation: LoadSimulation) {
     let report = simulation.run_step(Duration::from_secs(10)).callers[0];
     assert!(report.committed_rate >= 1.5 * BASE_RATE, "during the burst: {report}");
     assert!(report.max_commit_gap <= Duration::from_secs(2), "during the burst: {report}");
-    simulation.set_rate(BASE_RATE / 10.0);
+    simulation.set_rate(BASE_RATE);
     simulation.run_step(Duration::from_secs(15));
     check_base_rate(&mut simulation);
 }
