@@ -117,7 +117,7 @@ mod tests {
             throttle.start_due_interval(MonotonicTime(Duration::from_millis(millis)), 0);
             throttle.is_open()
         });
-        assert_eq!(open_millis, Some(400));
+        assert_eq!(open_millis, Some(200));
     }
 
     #[test]
