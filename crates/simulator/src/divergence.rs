@@ -85,9 +85,10 @@ pub(crate) fn check_detection_after_block(
 ) {
     let timeout = cluster.scale_duration(DETECTION_TIMEOUT);
     let has_stopped = cluster.run_until(timeout, |cluster| cluster.get_status(node).is_none());
-    if has_stopped || !cluster.has_sibling_copied_after(node, fork_block) {
+    if has_stopped {
         return check_divergence_detection(cluster, node);
     }
+    assert!(cluster.has_sibling_copied_after(node, fork_block), "node {node} has not stopped");
     let status = cluster.get_status(node).expect("the node has not stopped");
     assert!(status.disputed_replica_count > 0 && status.serving_replica_count == 0, "{status:?}");
     assert_siblings_raise_alert(cluster, node);
