@@ -88,38 +88,65 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [access-1](bug-access-1-paused-gateway-sends-revoked-payment.md),
 [access-2](bug-access-2-slow-disks-fail-python-reads.md),
 [access-3](bug-access-3-outage-hands-queries-to-empty-indexer.md),
+[backup-1](bug-backup-1-stopped-node-backup-not-restorable.md),
 [backup-2](bug-backup-2-restore-gives-wrong-supply.md),
 [backup-3](bug-backup-3-replay-reverses-freezes.md),
 [backup-4](bug-backup-4-lost-object-cannot-be-put-back.md),
+[backup-5](bug-backup-5-verify-names-unrestorable-block.md),
 [backup-6](bug-backup-6-replay-applies-discarded-operations.md),
 [backup-7](bug-backup-7-verify-as-root-blocks-repairs.md),
+[backup-8](bug-backup-8-overlapping-create-skips-audit.md),
+[backup-9](bug-backup-9-corrupt-backup-hides-intact-one.md),
 [backup-10](bug-backup-10-verify-checks-another-ledger.md),
+[backup-11](bug-backup-11-row-gives-no-backup-if-voter-stops-first.md),
+[backup-13](bug-backup-13-recreate-takes-20-s-per-inherited-object.md),
 [backup-14](bug-backup-14-unreadable-archive-object-is-never-repaired.md),
 [backup-15](bug-backup-15-declare-lost-accepts-intact-blocks.md),
+[backup-16](bug-backup-16-killed-node-gives-no-backup.md),
 [backup-17](bug-backup-17-replay-times-out-on-lost-blocks.md),
+[callers-1](bug-callers-1-clickhouse-drop-partition-unnoticed.md),
+[callers-2](bug-callers-2-clickhouse-audit-passes-with-lost-rows.md),
 [callers-3](bug-callers-3-follow-exits-in-outage.md),
 [callers-4](bug-callers-4-export-resume-repeats-rows-with-stderr.md),
 [callers-4b](bug-callers-4b-full-stderr-changes-exit-code.md),
 [callers-5](bug-callers-5-python-settlement-timestamp-raises.md),
+[callers-6](bug-callers-6-export-balances-fails-on-slow-link.md),
 [clients-1](bug-clients-1-pay-token-uses-import-id.md),
+[clients-2](bug-clients-2-future-reads-stall-gateway.md),
 [clients-3](bug-clients-3-rust-read-older-than-seen-commit.md),
 [clients-4](bug-clients-4-late-revoke-deletes-rotated-token.md),
 [clients-5](bug-clients-5-invalid-batch-takes-gigabytes.md),
+[clients-6](bug-clients-6-python-resends-to-same-paused-node.md),
+[clients-7](bug-clients-7-forked-python-client-hangs.md),
+[clients-8](bug-clients-8-future-index-cursor-blocks-statements.md),
 [clients-9](bug-clients-9-python-raises-after-commit.md),
 [clients-10](bug-clients-10-refund-repeat-depends-on-leg-order.md),
 [clients-11](bug-clients-11-feed-reports-future-block.md),
 [clients-12](bug-clients-12-revoked-token-pays-minutes-later.md),
+[clients-13](bug-clients-13-resends-collapse-batch-pacer.md),
 [clients-14](bug-clients-14-refund-request-hash-collision.md),
 [clients-15](bug-clients-15-python-truncated-headers-not-retried.md),
+[clients-16](bug-clients-16-python-timeouts-ignored-on-slow-link.md),
 [clients-17](bug-clients-17-revoked-certificate-creates-admin-token.md),
+[clients-18](bug-clients-18-close-account-rerun-never-finishes.md),
 [clients-19](bug-clients-19-abandoned-batches-bypass-memory-budget.md),
+[connectors-1](bug-connectors-1-sqlite-snapshot-stale-wal.md),
 [connectors-2](bug-connectors-2-import-rerun-pays-refused-row.md),
 [connectors-3](bug-connectors-3-import-partial-with-low-role.md),
+[connectors-4](bug-connectors-4-clickhouse-mixes-two-ledgers.md),
+[connectors-5](bug-connectors-5-statement-period-bounds.md),
+[connectors-6](bug-connectors-6-export-balances-slow-reader.md),
+[connectors-7](bug-connectors-7-rust-index-client-ignores-failover.md),
+[connectors-8](bug-connectors-8-clickhouse-audit-hangs.md),
 [connectors-9](bug-connectors-9-import-drops-and-misreads-rows.md),
 [connectors-10](bug-connectors-10-export-cursor-corrupts-file.md),
 [connectors-11](bug-connectors-11-import-ignores-changed-file.md),
+[connectors-12](bug-connectors-12-search-omits-opening-mint.md),
+[connectors-13](bug-connectors-13-upgraded-clickhouse-misses-loss.md),
 [connectors-14](bug-connectors-14-overlapping-import-refuses-valid-row.md),
+[connectors-15](bug-connectors-15-lagging-index-blocks-all-reads.md),
 [connectors-17](bug-connectors-17-export-trusts-rows-after-failed-sync.md),
+[connectors-18](bug-connectors-18-empty-indexer-takes-over.md),
 [core-1](bug-core-1-row-clock-freezes-block-time.md),
 [files-1](bug-files-1-transient-eio-deletes-all-restore-points.md),
 [files-2](bug-files-2-recreate-fails-for-inherited-history.md),
@@ -131,8 +158,14 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [known-2](bug-known-2-resent-patch-undoes-later-change.md),
 [known-5](bug-known-5-diverged-after-catch-up-never-stops.md),
 [known-7](bug-known-7-retry-before-replay-refunds-twice.md),
+[known-9](bug-known-9-old-index-store-gives-wrong-balance.md),
 [known-13](bug-known-13-moved-segments-logged-as-corrupt.md),
+[known-14](bug-known-14-overload-stops-commits.md),
+[known-18](bug-known-18-collapse-outlasts-stalls.md),
+[known-23](bug-known-23-idle-gateway-loses-replaced-cluster.md),
+[known-24](bug-known-24-bulk-batches-delay-other-tokens.md),
 [known-28](bug-known-28-clickhouse-password-in-clear.md),
+[known-29](bug-known-29-bootstrap-does-not-wait.md),
 [leads-1](bug-leads-1-follower-vote-finishes-move-loses-blocks.md),
 [leads-3](bug-leads-3-recovery-outruns-newer-non-voter.md),
 [losses-1](bug-losses-1-future-loss-declaration-pays-twice.md),
@@ -141,13 +174,31 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [losses-4](bug-losses-4-first-log-segment-accepts-forged-records.md),
 [losses-5](bug-losses-5-upload-recreates-missing-archive-directory.md),
 [losses-6](bug-losses-6-new-node-certificate-called-revoked.md),
+[money-1](bug-money-1-message-completes-partial-row.md),
+[money-2](bug-money-2-followed-export-waits-after-restore.md),
+[money-3](bug-money-3-keyless-creation-commits-after-cancel.md),
+[money-4](bug-money-4-rows-with-asset-id-dropped-as-titles.md),
+[operator-1](bug-operator-1-declare-lost-unroutable-after-replacement.md),
 [operator-2](bug-operator-2-revoked-token-reads-later-payments.md),
+[operator-3](bug-operator-3-tolerates-ignores-failed-link.md),
+[operator-4](bug-operator-4-init-overwrites-lineage.md),
 [operator-5](bug-operator-5-snapshot-keeps-diverged-history-pays-twice.md),
 [operator-6](bug-operator-6-divergence-alert-misses-outvoted-node.md),
 [operator-7](bug-operator-7-partitioned-node-serves-revoked-certificate.md),
 [operator-8](bug-operator-8-one-wrong-directory-halts-ledger-permanently.md),
+[operator-9](bug-operator-9-full-disks-no-halt-alert.md),
+[operator-10](bug-operator-10-local-start-fails-after-node-remove.md),
+[operator-12](bug-operator-12-tolerance-alert-forgets-down-rows.md),
 [operator-13](bug-operator-13-node-add-drops-archive.md),
+[operator-14](bug-operator-14-isolated-seed-hides-replaced-cluster.md),
 [operator-15](bug-operator-15-move-skips-verification-under-rules-2.md),
+[record-2](bug-record-2-archived-lookup-fails-other-callers.md),
+[record-3](bug-record-3-archived-feed-stalls-live-feed.md),
+[replication-1](bug-replication-1-failed-row-never-substituted.md),
+[replication-8](bug-replication-8-only-submission-marked-replayed.md),
+[reports-1](bug-reports-1-slow-dns-blocks-all-connections.md),
+[reports-2](bug-reports-2-blocked-log-halts-ledger.md),
+[reports-4](bug-reports-4-ipv6-host-name-unreachable.md),
 [restores-1](bug-restores-1-partly-replayed-ledger-reverses-freeze.md),
 [restores-2](bug-restores-2-abandoned-restore-makes-lost-rows-discarded.md),
 [restores-3](bug-restores-3-old-init-restores-without-lock.md),
@@ -156,12 +207,19 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [restores-6](bug-restores-6-export-cannot-resume-in-append-only-file.md),
 [restores-7](bug-restores-7-followed-export-waits-at-lost-block.md),
 [restores-lead-6](bug-restores-lead-6-skip-invalid-skips-forbidden-rows.md),
+[review-2](bug-review-2-short-blocks-defeat-audit-pin.md),
 [review-3](bug-review-3-certificate-lifetime-limit.md),
 [storage-1](bug-storage-1-colliding-ids-stop-all-nodes.md),
 [storage-3](bug-storage-3-forged-trailer-pays-twice.md),
 [storage-4](bug-storage-4-repair-widens-dense-ranges.md),
 [storage-5](bug-storage-5-corrupt-block-fails-other-ids.md),
 [storage-7](bug-storage-7-bad-sector-exits-node.md),
+[stress-1](bug-stress-1-catch-up-collapses-siblings.md),
+[stress-2](bug-stress-2-network-overload-bypass-storm.md),
+[stress-3](bug-stress-3-slow-node-unbounded-memory.md),
+[stress-4](bug-stress-4-disk-overload-raises-admission-limit.md),
+[stress-5](bug-stress-5-burst-leaves-permanent-congestion.md),
+[stress-6](bug-stress-6-admission-limit-spike-after-restart.md),
 [tools-1](bug-tools-1-revocation-impossible-during-shard-halt.md),
 [tools-2](bug-tools-2-timed-out-admin-command-applies.md),
 [tools-3](bug-tools-3-appended-node-setting-is-ignored.md),
@@ -179,91 +237,42 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [known-1](bug-known-1-outdated-archive-copy-accepted.md),
 [known-3](bug-known-3-tied-replicas-answer.md),
 [known-4](bug-known-4-follower-votes-unchecked.md),
+[known-6](bug-known-6-audit-misses-silent-corruption.md),
 [known-8](bug-known-8-killed-replay-leaves-limits-lifted.md),
 [known-10](bug-known-10-import-reason-spelling-truncation.md),
+[known-11](bug-known-11-status-misreports.md),
+[known-19](bug-known-19-many-clients-collapse.md),
+[known-25](bug-known-25-indexers-replace-each-other.md),
 [known-26](bug-known-26-peer-messages-panic-or-expand.md),
 [known-27](bug-known-27-starting-node-gives-status-to-revoked-certificate.md),
 [leads-5](bug-leads-5-token-fetch-timeout-fails-all-http.md),
 [reports-3](bug-reports-3-block-time-stops-beside-down-voter.md),
 [tools-6](bug-tools-6-clean-stop-backup-lacks-confirmed-payments.md)
 
+### Tried and failed
+
+[admission-2](bug-admission-2-saturation-exceeds-the-gap-bound.md),
+[known-20](bug-known-20-archive-falls-behind.md)
+
 ### Not reached
 
-[backup-1](bug-backup-1-stopped-node-backup-not-restorable.md),
-[backup-5](bug-backup-5-verify-names-unrestorable-block.md),
-[backup-8](bug-backup-8-overlapping-create-skips-audit.md),
-[backup-9](bug-backup-9-corrupt-backup-hides-intact-one.md),
-[backup-11](bug-backup-11-row-gives-no-backup-if-voter-stops-first.md),
-[backup-13](bug-backup-13-recreate-takes-20-s-per-inherited-object.md),
-[backup-16](bug-backup-16-killed-node-gives-no-backup.md),
-[callers-1](bug-callers-1-clickhouse-drop-partition-unnoticed.md),
-[callers-2](bug-callers-2-clickhouse-audit-passes-with-lost-rows.md),
-[callers-6](bug-callers-6-export-balances-fails-on-slow-link.md),
-[clients-2](bug-clients-2-future-reads-stall-gateway.md),
-[clients-6](bug-clients-6-python-resends-to-same-paused-node.md),
-[clients-7](bug-clients-7-forked-python-client-hangs.md),
-[clients-8](bug-clients-8-future-index-cursor-blocks-statements.md),
-[clients-13](bug-clients-13-resends-collapse-batch-pacer.md),
-[clients-16](bug-clients-16-python-timeouts-ignored-on-slow-link.md),
-[clients-18](bug-clients-18-close-account-rerun-never-finishes.md),
-[connectors-1](bug-connectors-1-sqlite-snapshot-stale-wal.md),
-[connectors-4](bug-connectors-4-clickhouse-mixes-two-ledgers.md),
-[connectors-5](bug-connectors-5-statement-period-bounds.md),
-[connectors-6](bug-connectors-6-export-balances-slow-reader.md),
-[connectors-7](bug-connectors-7-rust-index-client-ignores-failover.md),
-[connectors-8](bug-connectors-8-clickhouse-audit-hangs.md),
-[connectors-12](bug-connectors-12-search-omits-opening-mint.md),
-[connectors-13](bug-connectors-13-upgraded-clickhouse-misses-loss.md),
-[connectors-15](bug-connectors-15-lagging-index-blocks-all-reads.md),
-[connectors-18](bug-connectors-18-empty-indexer-takes-over.md),
+[admission-1](bug-admission-1-stretched-blocks-multiply-memory.md),
 [core-2](bug-core-2-long-interval-snapshot-never-finishes.md),
-[known-6](bug-known-6-audit-misses-silent-corruption.md),
-[known-9](bug-known-9-old-index-store-gives-wrong-balance.md),
-[known-11](bug-known-11-status-misreports.md),
 [known-12](bug-known-12-check-misjudges-incomplete-history.md),
-[known-14](bug-known-14-overload-stops-commits.md),
 [known-15](bug-known-15-emptied-node-stays-unready.md),
 [known-16](bug-known-16-failure-during-recovery-halts.md),
 [known-17](bug-known-17-overloaded-follower-halts-commits.md),
-[known-18](bug-known-18-collapse-outlasts-stalls.md),
-[known-19](bug-known-19-many-clients-collapse.md),
-[known-20](bug-known-20-archive-falls-behind.md),
 [known-21](bug-known-21-second-voter-crash-halts.md),
 [known-22](bug-known-22-delayed-messages-postpone-election.md),
-[known-23](bug-known-23-idle-gateway-loses-replaced-cluster.md),
-[known-24](bug-known-24-bulk-batches-delay-other-tokens.md),
-[known-25](bug-known-25-indexers-replace-each-other.md),
-[known-29](bug-known-29-bootstrap-does-not-wait.md),
 [leads-2](bug-leads-2-paused-non-voter-consumes-handover.md),
 [leads-4](bug-leads-4-full-destination-blocks-rereplication.md),
 [leads-6](bug-leads-6-leadership-alternates-with-slow-voter.md),
-[operator-1](bug-operator-1-declare-lost-unroutable-after-replacement.md),
-[operator-3](bug-operator-3-tolerates-ignores-failed-link.md),
-[operator-4](bug-operator-4-init-overwrites-lineage.md),
-[operator-9](bug-operator-9-full-disks-no-halt-alert.md),
-[operator-10](bug-operator-10-local-start-fails-after-node-remove.md),
 [operator-11](bug-operator-11-node-remove-blocked-by-unrelated-node.md),
-[operator-12](bug-operator-12-tolerance-alert-forgets-down-rows.md),
-[operator-14](bug-operator-14-isolated-seed-hides-replaced-cluster.md),
-[record-2](bug-record-2-archived-lookup-fails-other-callers.md),
-[record-3](bug-record-3-archived-feed-stalls-live-feed.md),
-[replication-1](bug-replication-1-failed-row-never-substituted.md),
 [replication-2](bug-replication-2-restart-halts-beside-full-disk-voter.md),
 [replication-3](bug-replication-3-routes-frozen-after-aborted-transfer.md),
 [replication-4](bug-replication-4-restart-halts-beside-one-failed-link.md),
 [replication-6](bug-replication-6-log-recycling-stalls-short-blocks.md),
 [replication-7](bug-replication-7-removing-voter-never-rejoins.md),
-[replication-8](bug-replication-8-only-submission-marked-replayed.md),
-[reports-1](bug-reports-1-slow-dns-blocks-all-connections.md),
-[reports-2](bug-reports-2-blocked-log-halts-ledger.md),
-[reports-4](bug-reports-4-ipv6-host-name-unreachable.md),
 [review-1](bug-review-1-reads-keep-restarted-voter-out.md),
-[review-2](bug-review-2-short-blocks-defeat-audit-pin.md),
 [storage-2](bug-storage-2-two-counters-scan-all-history.md),
-[storage-6](bug-storage-6-idle-log-index-memory.md),
-[stress-1](bug-stress-1-catch-up-collapses-siblings.md),
-[stress-2](bug-stress-2-network-overload-bypass-storm.md),
-[stress-3](bug-stress-3-slow-node-unbounded-memory.md),
-[stress-4](bug-stress-4-disk-overload-raises-admission-limit.md),
-[stress-5](bug-stress-5-burst-leaves-permanent-congestion.md),
-[stress-6](bug-stress-6-admission-limit-spike-after-restart.md)
+[storage-6](bug-storage-6-idle-log-index-memory.md)

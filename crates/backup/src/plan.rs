@@ -32,6 +32,9 @@ pub struct RestoreTarget {
     pub lineage: Option<Lineage>,
     /// The default is the last restorable block.
     pub block: Option<BlockNumber>,
+    /// A restore of release 0.3.0 can have left the ledger with a supply that differs from its balances.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub accepts_wrong_supply: bool,
 }
 
 #[derive(Serialize, Deserialize)]

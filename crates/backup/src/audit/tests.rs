@@ -183,8 +183,12 @@ fn requested_audit_finds_corruption_that_keeps_size_and_modification_time() {
 fn failed_verification_makes_the_next_audit_find_silent_corruption() {
     let (directory, archive) = create_archive();
     let point = write_large_chain(&archive, 2);
-    let target =
-        crate::RestoreTarget { url: archive.get_url().clone(), lineage: None, block: None };
+    let target = crate::RestoreTarget {
+        url: archive.get_url().clone(),
+        lineage: None,
+        block: None,
+        accepts_wrong_supply: false,
+    };
     let mut auditor = Auditor::new(archive, LINEAGE);
     flip_last_bit(&get_object_path(directory.path(), 1), |time| time);
     assert_eq!(find_periodic_limit(&mut auditor, &point), None);

@@ -30,11 +30,19 @@ pub struct RestoreOptions {
     /// The ledger to restore, if the archive has several; see `backup list`
     #[arg(long, value_name = "ID", requires = "restore_from")]
     lineage: Option<Lineage>,
+    /// Restore a ledger whose supply already differed from its balances; `audit` keeps reporting that
+    #[arg(long, requires = "restore_from")]
+    accept_wrong_supply: bool,
 }
 
 impl RestoreOptions {
     pub fn into_target(self) -> Option<RestoreTarget> {
-        Some(RestoreTarget { url: self.restore_from?, lineage: self.lineage, block: self.to_block })
+        Some(RestoreTarget {
+            url: self.restore_from?,
+            lineage: self.lineage,
+            block: self.to_block,
+            accepts_wrong_supply: self.accept_wrong_supply,
+        })
     }
 }
 
@@ -86,7 +94,14 @@ pub(super) async fn restore_nodes(client: &Client, target: &RestoreTarget) -> an
         let differences = status.origin_details.into_iter().flat_map(|it| it.supply_differences);
         row_differences.entry(record.row).or_default().extend(differences);
     }
-    row_differences.into_values().try_for_each(check_supply)
+    match row_differences.into_values().try_for_each(check_supply) {
+        Err(error) if target.accepts_wrong_supply => print_diagnostic!("warning: {error}"),
+        Err(error) => bail!(
+            "{error}. If `audit` of the old ledger reported this difference, pass --accept-wrong-supply"
+        ),
+        Ok(()) => {}
+    }
+    Ok(())
 }
 
 /// Inherited history has no copy outside the archive, which only a cluster that deletes local

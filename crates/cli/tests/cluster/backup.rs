@@ -58,7 +58,12 @@ async fn restore_node(
     archive: &str,
     block: Option<BlockNumber>,
 ) -> Result<(), ClientError> {
-    let target = RestoreTarget { url: archive.parse().unwrap(), lineage: None, block };
+    let target = RestoreTarget {
+        url: archive.parse().unwrap(),
+        lineage: None,
+        block,
+        accepts_wrong_supply: false,
+    };
     let (request, client) = (
         plan_restore(&RestoreSource::open(&target).unwrap(), false).unwrap(),
         cluster.connect_client().await,
@@ -77,7 +82,12 @@ async fn restore_node(
 /// Starts a restore of node 1, and returns without its result, as an interrupted `bootstrap` does.
 #[tokio::main]
 async fn start_node_restore(cluster: &TestCluster, archive: &str) {
-    let target = RestoreTarget { url: archive.parse().unwrap(), lineage: None, block: None };
+    let target = RestoreTarget {
+        url: archive.parse().unwrap(),
+        lineage: None,
+        block: None,
+        accepts_wrong_supply: false,
+    };
     let (request, client) = (
         plan_restore(&RestoreSource::open(&target).unwrap(), false).unwrap(),
         cluster.connect_client().await,

@@ -95,8 +95,12 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
         }
         Arguments::Verify { archive, to_block, lineage } => {
             let (url, cluster_lineage) = archive.resolve_url(options).await?;
-            let target =
-                RestoreTarget { url, lineage: lineage.or(cluster_lineage), block: to_block };
+            let target = RestoreTarget {
+                url,
+                lineage: lineage.or(cluster_lineage),
+                block: to_block,
+                accepts_wrong_supply: false,
+            };
             return block_in_place(|| verify::run_command(options, &target));
         }
         Arguments::Recreate { declare_lost } => {
