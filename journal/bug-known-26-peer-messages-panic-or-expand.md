@@ -23,4 +23,5 @@ Dropping messages also hid the planted bug of a restarted voter, which the simul
 
 **What remains.** A node stops on a *committed* input that is invalid: a Raft entry that contradicts the state, such as a cut that skips a block, or a stream entry in a cut that does not decode.
 Only a node with a valid certificate and faulty code can send one. Skipping it would let replicas continue from an input that is known to be wrong, so stopping is the safe result.
+A second review found no safe change: the leader applies each entry to its own state before it proposes it, so this code cannot send one.
 The expected failure is `known_bug_committed_entry_that_contradicts_the_state_panics_a_member`.

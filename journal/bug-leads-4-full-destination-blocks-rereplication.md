@@ -1,13 +1,18 @@
 # leads-4: A move to a node with a full disk is not cancelled, and blocks re-replication in another row
 
-Status: not reached
+Status: fixed
 
 **Found by** the tester `leads`, a model acting as a tester. **Promise:** F13.
 
-**How it shows.** A replica moves to a node with a full disk: the move is not cancelled, and blocks re-replication in other rows.
+**How it showed.** A replica moves to a node with a full disk: the move is not cancelled, and blocks re-replication in other rows.
 
-**Suspected cause,** from reading the code. `advance_moves` (`crates/sequencer/src/placement.rs`) cancels a move only if the destination is being removed or sends no reports.
-A node with a full disk keeps reporting, and there is no timeout on progress. A shard has one move at a time, so `start_moves` starts none for
-these shards in any other row.
+**Cause.** Placement took a node for down only if it sent no reports, and a node with a full disk goes on reporting. Its reports showed only a stall of the sequencer's own files, which a non-voter rarely writes.
 
-**Test.** [`test_move_to_a_full_disk_does_not_block_rereplication`](../tests/known_bugs/test_membership.py), an expected failure.
+**Fix.** A node also reports a stalled disk while it has no space for its replicas, and `ReportTable::is_down` counts from the last report without a stall. So no move to such a node starts, a running one
+is cancelled after 10 s, and its row copies its shards after `rereplication_timeout`.
+
+**Safety.** A joining replica has no vote, so a cancellation loses nothing. A replica that leaves the full node is deleted by the rule of every move: once the watermark of the new placement has passed the switch.
+
+**Cost.** A node whose disk is too small for its share gets moves again whenever it has space.
+
+**Test.** `move_to_a_full_disk_does_not_block_rereplication` in the simulator's [full_disks.rs](../crates/simulator/tests/scenarios/full_disks.rs).

@@ -1,13 +1,17 @@
 # leads-6: With one voter down and one slow, the leadership alternates continuously
 
-Status: not reached
+Status: fixed
 
 **Found by** the tester `leads`, a model acting as a tester. **Promise:** F6.
 
-**How it shows.** One voter is down, and one has a slow disk: the leadership alternates continuously.
+**How it showed.** One voter is down, and one has a slow disk: the leadership alternates continuously.
 
-**Suspected cause,** from reading the code. `CommitTimer` (`crates/sequencer/src/consensus/commit_timer.rs`) does not remember that a transfer did not help. `end_term` discards the
-measurements, and `stalled_index` limits node 1's early transfer to once per commit index, which node 2 advances in each of its terms.
-`RaftMember::find_successor` (`consensus/mod.rs`) accepts the slow node if there is no other. Which condition of `is_leader_slow` holds on node 2 was not traced.
+**Cause.** A leader compares its commits with its predecessor's fastest. The slow voter handed the leadership back before its first commit, so it never passed on a figure, and the other voter kept comparing with one from before the fault.
 
-**Test.** [`test_leadership_is_stable_with_one_voter_down_and_one_slow`](../tests/known_bugs/test_sequencer.py), an expected failure.
+**Fix.** A member that has handed over twice without learning a new figure compares only with its own commits (`CommitTimer`). Once would not do: a successor may have crashed, while another is fast.
+
+**Safety.** It only omits transfers, which no guarantee depends on. An overdue entry still causes one.
+
+**Cost.** None.
+
+**Test.** `transfers_end_until_a_successor_passes_on_its_fastest_commit`, a unit test. A simulated cluster with one slow disk did not show the bug, so the cause is from reading the code.

@@ -1,14 +1,17 @@
 # operator-11: `node remove` of a voter does not finish while an unrelated node that is no voter is down
 
-Status: not reached
+Status: fixed
 
 **Found by** the tester `operator`, a model acting as a tester. **Promise:** F12.
 
-**How it shows.** A voter is removed while an unrelated non-voter is down: `node remove` does not finish.
+**How it showed.** A voter is removed while an unrelated non-voter is down: `node remove` does not finish.
 
-**Suspected cause,** from reading the code. `select_desired_voters` (`crates/sequencer/src/reconfiguration.rs`) only ranks unavailable nodes last. With five candidates,
-`select_voters` (`membership.rs`) always returns all five, including node 6. That node never becomes a learner, so `promote_learners`
-falls back to the current voters, which include node 1. It never tries the three available voters. `Placement::plan_entries` drops
-a node only when it is no Raft member.
+**Cause.** With five candidates, all five were desired as voters, including the one that was down. It never became a learner, so the voters never changed.
 
-**Test.** [`test_voter_is_removed_while_an_unrelated_non_voter_is_down`](../tests/known_bugs/test_membership.py), an expected failure.
+**Fix.** If the desired voters include a non-voter that has failed for 10 s, the leader selects among the available nodes only (`select_desired_voters`). The group grows again when that node returns.
+
+**Safety.** The change uses joint consensus and the same limit per row. It never selects fewer than three voters, or fewer than there are rows, so the group survives as many failed rows as before. Otherwise the removal waits.
+
+**Cost.** The cluster may have three voters instead of five until the node returns.
+
+**Tests.** `voter_is_removed_while_a_non_voter_is_down` and `unstarted_node_does_not_block_the_replacement_of_a_voter` in [restarts.rs](../crates/sequencer/tests/simulation/restarts.rs).

@@ -1,13 +1,17 @@
 # replication-7: A voter that restarts while its removal is pending does not vote again
 
-Status: not reached
+Status: fixed
 
 **Found by** the tester `replication`, a model acting as a tester. **Promise:** F2, F1.
 
-**How it shows.** A voter restarts while its removal is pending: it does not vote again, so one more failure halts the ledger.
+**How it showed.** A voter restarts while its removal is pending: it does not vote again, so one more failure halts the ledger.
 
-**Suspected cause,** from reading the code. `plan_membership_step` (`crates/sequencer/src/reconfiguration.rs`) adds a learner only for a node of `select_desired_voters`, which
-excludes `removing_nodes` and includes the unavailable node 4. So the fallback of `promote_learners`, which replaces obsolete voters
-on the same nodes, has no learner for node 3.
+**Cause.** The leader added a learner only on a desired voter's node, and a node that is being removed is not desired. While its successor did not run, it stayed a voter in a process that no longer existed.
 
-**Test.** [`test_voter_that_restarts_during_its_removal_votes_again`](../tests/known_bugs/test_sequencer.py), an expected failure.
+**Fix.** Every current voter whose process has changed gets a learner (`plan_membership_step`). The unstarted node that blocked the replacement of a failed voter is fixed with [operator-11](bug-operator-11-node-remove-blocked-by-unrelated-node.md).
+
+**Safety.** The steps are those of any restarted voter: a new Raft ID, a snapshot on disk, and joint consensus. The voting nodes stay the same.
+
+**Cost.** None.
+
+**Test.** `voter_rejoins_while_its_removal_is_pending` in [restarts.rs](../crates/sequencer/tests/simulation/restarts.rs).

@@ -1,6 +1,6 @@
 # reports-3: Block time stops while one voter is down, if another voter's clock is behind
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the tester `reports`, a model acting as a tester. **Promise:** L14.
 
@@ -17,6 +17,11 @@ Keeping old samples was rejected, because a new leader has none, and a wrong sam
 
 **Cost.** None.
 
-**What remains.** If the sequencer also recovers in that state, the new generation has only two clocks that disagree, and cannot tell which is wrong. The later one could move
-block time ahead for good. So it continues from the last block at the real rate, and is early by the length of the outage until the absent voter is back or the clock is corrected.
-`known_bug_block_time_is_right_after_a_recovery_with_two_clocks_that_disagree` is the expected failure.
+**After a recovery** in that state, the new generation had only two clocks that disagreed, and block time was early by the length of the outage. Now each surviving member sends its extrapolation with its
+probe responses, and the coordinator starts with the earliest one. A recovery without a voter needs such a survivor, or `declare-lost`.
+
+**Safety.** The extrapolation only stands in for absent voters, as it did before the recovery. It comes from a monotonic clock, and delays make it earlier, so one wrong wall clock still cannot move block time ahead.
+
+**Test.** `block_time_is_right_after_a_recovery_with_two_clocks_that_disagree` failed without the fix. It covers a clock that is behind or ahead, on the survivor or the restarted voter.
+
+**Limit.** If every voter has restarted, one is declared lost and the other two clocks disagree, no process knows which is right. Block time then takes the earlier one, because a late time would persist.

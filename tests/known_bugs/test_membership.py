@@ -68,7 +68,6 @@ def test_isolated_seed_does_not_hide_a_cluster_whose_original_nodes_were_replace
     check_promise(not errors, f"{len(errors)} of 18 payments failed: {errors[:1]}")
 
 
-@pytest.mark.known_bug("operator-11")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=50, core_share=0.125)
 def test_voter_is_removed_while_an_unrelated_non_voter_is_down():
@@ -93,7 +92,6 @@ def test_local_cluster_restarts_after_node_remove():
         check_success(cluster.start_nodes(check=False), "node 4 has been removed")
 
 
-@pytest.mark.known_bug("leads-4")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=70, core_share=0.125)
 def test_move_to_a_full_disk_does_not_block_rereplication():

@@ -52,7 +52,6 @@ def test_failed_row_is_substituted_beside_a_slow_follower():
     check_promise(block_count >= 80, f"{block_count} of 100 blocks were cut after the kill")
 
 
-@pytest.mark.known_bug("replication-2")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=60, core_share=0.125)
 def test_voter_restarts_beside_a_voter_with_a_full_disk():
@@ -66,7 +65,6 @@ def test_voter_restarts_beside_a_voter_with_a_full_disk():
     check_commits_resume(cluster, [1, 2], 40)
 
 
-@pytest.mark.known_bug("replication-3")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=70, core_share=0.125)
 def test_routes_apply_after_an_aborted_leadership_transfer():
@@ -99,7 +97,6 @@ def test_routes_apply_after_an_aborted_leadership_transfer():
     check_promise(all(paused_node in view for view in views), message)
 
 
-@pytest.mark.known_bug("replication-4")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=60, core_share=0.125)
 def test_voter_restarts_beside_one_failed_link():
@@ -124,7 +121,6 @@ def test_voter_restarts_beside_one_failed_link():
     check_commits_resume(cluster, [2, 3], 40)
 
 
-@pytest.mark.known_bug("replication-7")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=55, core_share=0.125)
 def test_voter_that_restarts_during_its_removal_votes_again():
@@ -192,7 +188,6 @@ def test_block_time_advances_with_one_voter_down_and_one_clock_behind():
     check_promise(seconds <= 5, f"a payment's timestamp is {seconds:.0f} s wrong")
 
 
-@pytest.mark.known_bug("review-1")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=70, core_share=1)
 def test_reads_do_not_keep_a_restarted_distant_voter_out():
@@ -226,7 +221,6 @@ def read_continuously(cluster, node):
             response = connection.recv(1 << 16)
 
 
-@pytest.mark.known_bug("leads-2")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=40)
 def test_briefly_paused_non_voter_does_not_abort_a_recovery():
@@ -296,7 +290,6 @@ def test_http_payments_commit_while_the_ledger_is_slow():
     check_promise(201 in statuses, f"`mint` commits, but HTTP gives {statuses}")
 
 
-@pytest.mark.known_bug("leads-6")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=140, core_share=0.125)
 def test_leadership_is_stable_with_one_voter_down_and_one_slow():

@@ -83,5 +83,6 @@ pub(crate) fn send_due_report(
             limited_credentials,
         };
         sequencer.set_reports(reports.collect(), load);
+        sequencer.set_disk_full(context.log.is_disk_full());
     }
 }

@@ -25,15 +25,24 @@ pub(crate) struct FeedDistributor {
 }
 
 impl FeedDistributor {
-    pub fn new(leadership: Leadership, admission_limit: u64, routes: Arc<Routes>) -> Self {
+    pub fn new(
+        leadership: Leadership,
+        push_count: u64,
+        admission_limit: u64,
+        routes: Arc<Routes>,
+    ) -> Self {
         Self {
             leadership,
             min_commit_duration: None,
             admission_limit,
             routes,
-            push_count: 0,
+            push_count,
             relays: RelaySelector::default(),
         }
+    }
+
+    pub fn get_push_count(&self) -> u64 {
+        self.push_count
     }
 
     /// Tells a node without a feed who leads, without making it wait for the next push.

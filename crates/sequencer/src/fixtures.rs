@@ -195,6 +195,7 @@ fn messages_match_fixtures() {
                 start: LogPosition { generation: LATER_BALLOT, index: 7 },
                 ancestry: Ancestry { generation_ends: vec![POSITION], stalled_voters: vec![NODE] },
                 promised_ballots,
+                block_time_micros: Some(1_800_000_000_000_000),
             },
         ),
         Message::CommandRequest(

@@ -13,6 +13,7 @@ use crate::context::Context;
 use crate::marker::Marker;
 use crate::message::{FeedContent, Message};
 use crate::state::{Entry, LogPosition, State};
+use crate::trailing_index::TrailingIndex;
 use crate::{FeedUpdate, SequencerOutput};
 
 pub(crate) struct Follower {
@@ -21,6 +22,7 @@ pub(crate) struct Follower {
     state: Option<State>,
     /// The encoded entries that end at the state's position.
     recent_entries: VecDeque<Bytes>,
+    trailing_index: TrailingIndex,
     /// A node that has reached a position beyond the state's.
     repair_source: Option<(NodeId, LogPosition)>,
     repair_timer: MonotonicTime,
@@ -37,6 +39,7 @@ impl Follower {
             boot_marker,
             state: None,
             recent_entries: VecDeque::new(),
+            trailing_index: TrailingIndex::default(),
             repair_source: None,
             repair_timer: MonotonicTime::default(),
             first_request: None,
@@ -95,7 +98,10 @@ impl Follower {
             state.apply_entry(&entry);
             self.recent_entries.push_back(bytes.clone());
         }
-        let excess = self.recent_entries.len().saturating_sub(context.limits.retained_entry_count);
+        let (index, min_count) = (state.position.index, context.limits.retained_entry_count as u64);
+        self.trailing_index.record_index(context, index);
+        let retained_count = index - self.trailing_index.get_window_base(index, min_count);
+        let excess = self.recent_entries.len().saturating_sub(retained_count as usize);
         self.recent_entries.drain(..excess);
     }
 

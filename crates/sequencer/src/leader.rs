@@ -63,6 +63,7 @@ impl Leader {
     pub fn new(
         context: &Context,
         leadership: Leadership,
+        push_count: u64,
         state: State,
         admission_limit: u64,
         routes: Arc<Routes>,
@@ -84,7 +85,7 @@ impl Leader {
             routes: RoutePlanner::new(context.now, Arc::clone(&routes)),
             barriers: Barriers::default(),
             command_fence: CommandFence::new(state.config.version),
-            distributor: FeedDistributor::new(leadership, admission_limit, routes),
+            distributor: FeedDistributor::new(leadership, push_count, admission_limit, routes),
             pushed_position: LogPosition { index, ..state.position },
             urgent_indexes: Vec::new(),
             dropped_nodes: Vec::new(),
@@ -97,6 +98,10 @@ impl Leader {
 
     pub fn get_leadership(&self) -> Leadership {
         self.leadership
+    }
+
+    pub fn get_push_count(&self) -> u64 {
+        self.distributor.get_push_count()
     }
 
     pub fn get_admission_limit(&self) -> u64 {

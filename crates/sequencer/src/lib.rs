@@ -54,6 +54,7 @@ mod router;
 mod routes;
 mod sequencer;
 mod state;
+mod trailing_index;
 mod voter;
 mod voter_log;
 

@@ -30,9 +30,10 @@ pub struct SequencerLimits {
     pub recovery_timeout: Duration,
     /// The time after which a command or a current-block request is dropped without an answer.
     pub request_timeout: Duration,
-    /// The time without a report after which a voter is replaced and a move to a node is cancelled.
+    /// The time without a report, or with a stalled disk, after which a voter is replaced and a move
+    /// to a node is cancelled.
     pub voter_replacement_timeout: Duration,
-    /// The time without a report after which a node's replicas are re-created on other nodes.
+    /// The same time, after which a node's replicas are re-created on other nodes.
     pub rereplication_timeout: Duration,
     /// No move starts for this long after a node was added or removed, so that a series of such
     /// commands is planned as a whole and the shard ranges stay contiguous.
@@ -52,8 +53,10 @@ pub struct SequencerLimits {
     pub request_spread_per_node: Duration,
     /// The most nodes that get the answer of one barrier.
     pub max_fan_out_count: usize,
-    /// Applied entries kept in memory. A node that lags by more receives a snapshot.
+    /// Applied entries kept in memory: this many, or those of `retained_entry_duration` if that is
+    /// more. A node that lags further receives a snapshot.
     pub retained_entry_count: usize,
+    pub retained_entry_duration: Duration,
     /// Entries between two snapshots on a voter's disk.
     pub snapshot_entry_count: usize,
     pub log_segment_bytes: u64,
@@ -87,6 +90,7 @@ impl Default for SequencerLimits {
             request_spread_per_node: Duration::from_millis(2),
             max_fan_out_count: 64,
             retained_entry_count: 64,
+            retained_entry_duration: Duration::from_secs(1),
             snapshot_entry_count: 512,
             log_segment_bytes: 1 << 20,
             panics_on_invalid_raft_message: false,

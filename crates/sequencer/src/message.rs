@@ -230,6 +230,8 @@ pub(crate) struct LogOrigin {
     pub start: LogPosition,
     pub ancestry: Ancestry,
     pub promised_ballots: PromisedBallots,
+    /// The last cut's time plus the time since, if the sender still is the member that saw that cut.
+    pub block_time_micros: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -176,6 +176,8 @@ pub(crate) struct WriteQueue {
     durable_ticket: WriteTicket,
     /// When the unfinished write was first attempted.
     write_start_time: Option<MonotonicTime>,
+    /// The log counts as failed from then on, unless the unfinished write succeeds.
+    log_failure_time: Option<MonotonicTime>,
     retry_time: MonotonicTime,
     is_writing_marker: bool,
     is_lineage_durable: bool,
@@ -209,6 +211,7 @@ impl WriteQueue {
             started_ticket: WriteTicket::default(),
             durable_ticket: WriteTicket::default(),
             write_start_time: None,
+            log_failure_time: None,
             retry_time: MonotonicTime::default(),
             is_writing_marker: false,
             is_lineage_durable: matches!(stored.marker_file.marker, Marker::Present { .. }),
@@ -263,6 +266,16 @@ impl WriteQueue {
             .is_some_and(|time| context.now - time >= context.limits.recovery_timeout)
     }
 
+    /// Returns whether a record has lacked space for `recovery_timeout`, or a write has hung for
+    /// `voter_replacement_timeout`. A disk that is only stalled may still complete a majority.
+    pub fn has_log_failed(&self, context: &Context) -> bool {
+        self.log_failure_time.is_some_and(|time| context.now >= time)
+    }
+
+    fn schedule_log_failure(&mut self, time: MonotonicTime) {
+        self.log_failure_time = Some(self.log_failure_time.map_or(time, |it| it.min(time)));
+    }
+
     pub fn handle_result(
         &mut self,
         context: &mut Context,
@@ -270,6 +283,9 @@ impl WriteQueue {
     ) {
         if write.record.is_none() {
             self.durable_ticket = self.started_ticket;
+            self.log_failure_time = None;
+        } else {
+            self.schedule_log_failure(context.now + context.limits.recovery_timeout);
         }
         self.is_lineage_durable |= self.is_writing_marker && write.marker_file.is_none();
         self.idle_write = Some(write);
@@ -304,6 +320,7 @@ impl WriteQueue {
         write.marker_file = self.pending_marker_file.take().or(write.marker_file.take());
         self.is_writing_marker = write.marker_file.is_some();
         self.write_start_time.get_or_insert(context.now);
+        self.schedule_log_failure(context.now + context.limits.voter_replacement_timeout);
         context.outputs.push(SequencerOutput::Write(WriteJob(write)));
     }
 }

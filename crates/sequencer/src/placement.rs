@@ -53,7 +53,7 @@ impl Placement {
         state: &State,
         reports: &ReportTable,
     ) -> PendingMoves {
-        let is_unreachable = |node| reports.find_recent_report(context, node).is_none();
+        let is_unreachable = |node| !reports.can_write(context, node);
         MovePlanner { config: &state.config }.count_pending_moves(is_unreachable)
     }
 }
@@ -80,7 +80,7 @@ fn advance_moves(context: &Context, state: &State, reports: &ReportTable) -> Vec
         {
             return Some(MoveStep::Cancel);
         }
-        let is_up = reports.find_recent_report(context, destination).is_some();
+        let is_up = reports.can_write(context, destination);
         (is_up && caught_up_shards.contains(&shard)).then_some(MoveStep::Switch)
     };
     let shards = state.config.get_shard_count().iter_shards();
@@ -106,7 +106,7 @@ fn start_moves(context: &Context, state: &State, reports: &ReportTable) -> Vec<E
                 && placement.leaving.is_none()
                 && has_capacity(destination)
                 && (has_capacity(source) || is_replaced(config, source, is_down))
-                && reports.find_recent_report(context, destination).is_some();
+                && reports.can_write(context, destination);
             if can_start && started_shards.insert(shard) {
                 for node in [source, destination] {
                     *move_counts.entry(node).or_default() += 1;

@@ -11,6 +11,8 @@ use crate::membership::{Member, MemberId, Membership, is_majority, list_nodes, s
 use crate::reports::ReportTable;
 use crate::state::State;
 
+const MIN_REDUNDANT_VOTER_COUNT: usize = 3;
+
 pub(crate) enum MembershipStep {
     Change(Membership),
     /// The leader is about to lose its vote, and must first transfer the leadership.
@@ -19,21 +21,32 @@ pub(crate) enum MembershipStep {
 
 fn select_desired_voters(context: &Context, state: &State, reports: &ReportTable) -> Vec<NodeId> {
     let current_voters = state.membership.list_voter_nodes();
-    let rank_candidate = |record: &NodeRecord| {
-        let is_voter = current_voters.contains(&record.id);
-        let is_available = if is_voter {
-            !reports.has_voter_failed(context, state, record.id)
+    let has_failed = |node| reports.has_voter_failed(context, state, node);
+    let is_available = |node| {
+        if current_voters.contains(&node) {
+            !has_failed(node)
         } else {
-            reports.find_recent_report(context, record.id).is_some_and(|r| !r.voter.is_disk_stalled)
-                && !context.has_proxy_route(record.id)
-        };
-        (!is_available, is_available && record.accepts_replicas, !is_voter)
+            reports.can_write(context, node) && !context.has_proxy_route(node)
+        }
     };
-    let candidates: Vec<_> = (state.config.nodes.iter())
+    let rank_candidate = |record: &NodeRecord| {
+        let is_available = is_available(record.id);
+        let is_voter = current_voters.contains(&record.id);
+        (!is_available, is_available && record.accepts_replicas, !is_voter, has_failed(record.id))
+    };
+    let mut candidates: Vec<_> = (state.config.nodes.iter())
         .filter(|record| !state.removing_nodes.contains(&record.id))
         .map(|record| (rank_candidate(record), record))
         .collect();
-    select_voters(&candidates, &state.config)
+    let voters = select_voters(&candidates, &state.config);
+    if !voters.iter().any(|&node| !current_voters.contains(&node) && has_failed(node)) {
+        return voters;
+    }
+    // That node cannot join. A smaller group suffices if it survives as many failed rows.
+    candidates.retain(|(_, record)| is_available(record.id));
+    let available_voters = select_voters(&candidates, &state.config);
+    let min_count = usize::from(state.config.row_count).max(MIN_REDUNDANT_VOTER_COUNT);
+    if available_voters.len() >= min_count { available_voters } else { voters }
 }
 
 /// Returns the next step towards the desired voters, each in its node's current process.
@@ -52,8 +65,10 @@ pub(crate) fn plan_membership_step(
 
     let desired_nodes = select_desired_voters(context, state, reports);
     let is_obsolete = |member: &Member| reports.is_member_obsolete(state, member);
+    // A voter that is not desired still counts until its successor is ready.
+    let member_nodes = [&desired_nodes[..], &next.list_voter_nodes()].concat();
     let needs_learner = |node: NodeId| {
-        desired_nodes.contains(&node)
+        member_nodes.contains(&node)
             && !next.voters.iter().any(|voter| voter.node == node && !is_obsolete(voter))
     };
     let is_useless = |learner: &Member| is_obsolete(learner) || !needs_learner(learner.node);
@@ -62,7 +77,7 @@ pub(crate) fn plan_membership_step(
         return Some(MembershipStep::Change(next));
     }
 
-    let new_learner_report = (desired_nodes.iter())
+    let new_learner_report = (member_nodes.iter())
         .filter(|&&node| needs_learner(node) && !list_nodes(&next.learners).contains(&node))
         .find_map(|&node| reports.find_recent_report(context, node));
     if let Some(report) = new_learner_report {

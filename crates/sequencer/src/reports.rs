@@ -18,6 +18,7 @@ struct NodeHealth {
     report: Option<NodeReport>,
     last_report_time: MonotonicTime,
     last_unproxied_report_time: MonotonicTime,
+    last_unstalled_report_time: MonotonicTime,
     /// The time of the last report without a stalled disk and without a proxy, which Raft does not use.
     last_eligible_time: MonotonicTime,
 }
@@ -31,6 +32,7 @@ impl ReportTable {
                 report: None,
                 last_report_time: now,
                 last_unproxied_report_time: now,
+                last_unstalled_report_time: now,
                 last_eligible_time: now,
             };
             self.nodes.entry(record.id).or_insert(health);
@@ -67,6 +69,9 @@ impl ReportTable {
         }
         if last_sequence < Some(report.id.sequence) {
             health.last_report_time = now;
+            if !report.voter.is_disk_stalled {
+                health.last_unstalled_report_time = now;
+            }
             health.report = Some(report);
         }
     }
@@ -117,8 +122,8 @@ impl ReportTable {
         self.nodes.get(&node).map_or(Duration::ZERO, |health| context.now - health.last_report_time)
     }
 
-    /// Returns whether `node` has not reported for `timeout`, or for a much shorter time if it was
-    /// declared lost.
+    /// Returns whether `node` has been silent or had a stalled disk for `timeout`. A much shorter
+    /// silence suffices if it was declared lost.
     pub fn is_down(
         &self,
         context: &Context,
@@ -126,9 +131,14 @@ impl ReportTable {
         node: NodeId,
         timeout: Duration,
     ) -> bool {
-        let is_lost = state.lost_nodes.contains(&node);
-        let timeout = if is_lost { context.limits.get_report_timeout() } else { timeout };
-        self.get_report_age(context, node) >= timeout
+        (state.lost_nodes.contains(&node) && self.is_overdue(context, node))
+            || (self.nodes.get(&node))
+                .is_some_and(|health| context.now - health.last_unstalled_report_time >= timeout)
+    }
+
+    /// Returns whether `node` has recently reported a working disk.
+    pub fn can_write(&self, context: &Context, node: NodeId) -> bool {
+        self.find_recent_report(context, node).is_some_and(|report| !report.voter.is_disk_stalled)
     }
 
     pub fn has_voter_failed(&self, context: &Context, state: &State, node: NodeId) -> bool {

@@ -48,6 +48,11 @@ impl Router {
         self.last_push_time
     }
 
+    /// After an aborted transfer, a new leader role continues the pushes of the same `leadership`.
+    pub fn get_push_count(&self, leadership: Leadership) -> u64 {
+        if self.leadership == Some(leadership) { self.last_push_sequence } else { 0 }
+    }
+
     pub fn get_min_commit_duration(&self) -> Option<Duration> {
         self.min_commit_duration
     }
@@ -72,8 +77,9 @@ impl Router {
         is_current
     }
 
-    pub fn record_own_push(&mut self, now: MonotonicTime, leadership: Leadership) {
+    pub fn record_own_push(&mut self, now: MonotonicTime, leadership: Leadership, sequence: u64) {
         if self.observe_leader(now, leadership) {
+            self.last_push_sequence = sequence;
             self.last_unproxied_push_time = Some(now);
         }
     }

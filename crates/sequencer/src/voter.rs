@@ -80,13 +80,15 @@ impl Voter {
         self.summary.clone()
     }
 
-    pub fn get_log_origin(&self) -> Option<LogOrigin> {
+    pub fn get_log_origin(&self, context: &Context) -> Option<LogOrigin> {
         let member_state = self.member.as_ref().and_then(RaftMember::get_applied_state);
         let state = member_state.or(self.former_log.as_ref().map(|log| &log.state))?;
         Some(LogOrigin {
             start: state.get_generation_start(),
             ancestry: state.ancestry.clone(),
             promised_ballots: self.writes.get_promised_ballots().clone(),
+            block_time_micros: (self.member.as_ref())
+                .and_then(|member| member.get_clocks().extrapolate_block_time(context)),
         })
     }
 
@@ -154,7 +156,7 @@ impl Voter {
             );
         }
         let member = self.member.as_mut().expect("the addressed member exists");
-        member.handle_message(context, envelope);
+        member.handle_message(context, &self.writes, envelope);
     }
 
     /// Stops acting as a member and promises `ballot`, unless it is outdated. While a cluster is

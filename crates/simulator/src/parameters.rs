@@ -163,6 +163,8 @@ fn draw_limits(random: &mut Random) -> NodeLimits {
     limits.history.segment_bytes = limits.log_segment_bytes;
     let sequencer = &mut limits.sequencer;
     sequencer.retained_entry_count = random.draw_log_uniform(2..=64) as usize;
+    sequencer.retained_entry_duration =
+        sequencer.retained_entry_duration * sequencer.retained_entry_count as u32 / 64;
     sequencer.snapshot_entry_count = random.draw_log_uniform(4..=512) as usize;
     sequencer.log_segment_bytes = 4096 * random.draw_log_uniform(1..=16);
     sequencer.max_direct_node_count = random.choose_item(&[3, 24, 24, 24]);

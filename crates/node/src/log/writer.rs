@@ -27,6 +27,8 @@ pub(crate) struct LogWriter {
     /// Includes the records of the job in flight.
     queued_bytes: usize,
     max_queue_bytes: usize,
+    /// With at most this much free space, the disk counts as full.
+    full_disk_free_bytes: u64,
     is_write_requested: bool,
     finished_write_count: u64,
     /// Set while the disk is full.
@@ -85,6 +87,7 @@ impl LogWriter {
             queue: Vec::new(),
             queued_bytes: 0,
             max_queue_bytes: limits.max_log_queue_bytes,
+            full_disk_free_bytes: limits.disk_reserve_bytes / 8,
             is_write_requested: false,
             finished_write_count: 0,
             retry_time: None,
@@ -165,6 +168,11 @@ impl LogWriter {
     /// While this holds, the node must create no further records.
     pub fn is_blocked(&self) -> bool {
         self.retry_time.is_some() || self.queued_bytes > self.max_queue_bytes
+    }
+
+    /// Preallocated segments can hide a full disk from the log, and an idle node writes nothing.
+    pub fn is_disk_full(&self) -> bool {
+        self.retry_time.is_some() || self.disk_free_bytes <= self.full_disk_free_bytes
     }
 
     pub fn is_write_pending(&self) -> bool {

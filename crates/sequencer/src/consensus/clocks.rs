@@ -12,13 +12,14 @@ const MAX_CLOCK_DEVIATION: Duration = Duration::from_secs(1);
 /// Measured from the newest sample, so that a pause of this process discards nothing by itself.
 const MAX_SAMPLE_AGE: Duration = Duration::from_secs(10);
 
-struct ClockSample {
-    unix_micros: u64,
-    receive_time: MonotonicTime,
+#[derive(Clone, Copy)]
+pub(crate) struct ClockSample {
+    pub unix_micros: u64,
+    pub receive_time: MonotonicTime,
 }
 
 impl ClockSample {
-    fn extrapolate_time(&self, context: &Context) -> u64 {
+    pub fn extrapolate_time(&self, context: &Context) -> u64 {
         self.unix_micros.saturating_add((context.now - self.receive_time).as_micros() as u64)
     }
 }
@@ -35,9 +36,14 @@ impl MemberClocks {
         self.samples.insert(node, ClockSample { unix_micros, receive_time: now });
     }
 
-    /// Called when this member proposes a cut, or applies another member's.
+    /// Called when this member proposes a cut, applies another member's, or starts a generation.
     pub fn record_block_time(&mut self, now: MonotonicTime, unix_micros: u64) {
         self.block_time = Some(ClockSample { unix_micros, receive_time: now });
+    }
+
+    /// Returns the last cut's time plus the time since.
+    pub fn extrapolate_block_time(&self, context: &Context) -> Option<u64> {
+        Some(self.block_time?.extrapolate_time(context))
     }
 
     /// Returns this node's clock if it is near the median of `voters`, and otherwise the median.
@@ -55,7 +61,7 @@ impl MemberClocks {
             times.sort_unstable();
             times[times.len() / 2]
         };
-        let block_micros = self.block_time.as_ref().map_or(0, |it| it.extrapolate_time(context));
+        let block_micros = self.extrapolate_block_time(context).unwrap_or(0);
         let (min_median, median) = (compute_median(0), compute_median(block_micros));
         // The earliest clock nearby replaces the extrapolation, which a fast clock would drag along.
         let max_deviation_micros = MAX_CLOCK_DEVIATION.as_micros() as u64;

@@ -14,6 +14,9 @@ const LATE_COMMIT_MARGIN: Duration = Duration::from_millis(50);
 /// The leader is slow once consecutive late commits span this time, or one entry is this overdue.
 const SLOW_LEADER_TIMEOUT: Duration = Duration::from_millis(400);
 
+/// After this many transfers from which no successor has passed on a figure, none is faster.
+const MAX_TRANSFER_COUNT: u32 = 2;
+
 #[derive(Clone, Copy)]
 pub(super) struct LogIndexes {
     pub last: u64,
@@ -25,7 +28,9 @@ pub(super) struct LogIndexes {
 #[derive(Default)]
 pub(crate) struct CommitTimer {
     /// Zero if unknown, so a slow first leader lets another voter try.
-    pub predecessor_min_duration: Duration,
+    predecessor_min_duration: Duration,
+    /// The terms with commits that this member has handed over since that figure changed.
+    transfer_count: u32,
     term: TermTimes,
     /// The commit index when this member last handed over before its first commit. It does so once
     /// per index, so that a group with a slow majority keeps a leader.
@@ -40,6 +45,7 @@ struct TermTimes {
     /// When the first of the consecutive late commits was appended.
     first_late_time: Option<MonotonicTime>,
     are_commits_slow: bool,
+    has_started_transfer: bool,
 }
 
 struct Sample {
@@ -53,7 +59,14 @@ impl CommitTimer {
         self.term.min_duration
     }
 
+    pub fn set_predecessor_min_duration(&mut self, duration: Duration) {
+        if std::mem::replace(&mut self.predecessor_min_duration, duration) != duration {
+            self.transfer_count = 0;
+        }
+    }
+
     pub(super) fn end_term(&mut self) {
+        self.transfer_count += u32::from(self.term.has_started_transfer);
         self.term = TermTimes::default();
     }
 
@@ -67,8 +80,12 @@ impl CommitTimer {
             let duration = now - sample.append_time;
             let min_duration =
                 *term.min_duration.insert(term.min_duration.unwrap_or(duration).min(duration));
-            let is_late =
-                duration > min_duration.min(self.predecessor_min_duration) * 2 + LATE_COMMIT_MARGIN;
+            let expected_duration = if self.transfer_count < MAX_TRANSFER_COUNT {
+                min_duration.min(self.predecessor_min_duration)
+            } else {
+                min_duration
+            };
+            let is_late = duration > expected_duration * 2 + LATE_COMMIT_MARGIN;
             // One late commit alone may be a pause of the leader that has ended.
             term.are_commits_slow = is_late
                 && term.first_late_time.is_some_and(|time| now - time > SLOW_LEADER_TIMEOUT);
@@ -97,6 +114,8 @@ impl CommitTimer {
     pub(super) fn record_transfer(&mut self, committed_index: u64) {
         if self.term.min_duration.is_none() {
             self.stalled_index = Some(committed_index);
+        } else {
+            self.term.has_started_transfer = true;
         }
     }
 }
@@ -152,6 +171,22 @@ mod tests {
             assert!(!advance_timer(timer, 430, pending_indexes));
             assert!(advance_timer(timer, 431, pending_indexes));
             assert!(!advance_timer(timer, 431, [2, 2, 2]));
+        }
+    }
+
+    #[test]
+    fn transfers_end_until_a_successor_passes_on_its_fastest_commit() {
+        let timer = &mut CommitTimer::default();
+        let terms = [(2, true), (2, true), (2, false), (3, true)];
+        for (term, (predecessor_millis, expected)) in (1..).zip(terms) {
+            timer.set_predecessor_min_duration(Duration::from_millis(predecessor_millis));
+            let [_, is_slow] = [term * 2, term * 2 + 1].map(|index| {
+                advance_timer(timer, index * 1500, [index, index - 1, index]);
+                advance_timer(timer, (index + 1) * 1500, [index; 3])
+            });
+            assert_eq!(is_slow, expected, "in term {term}");
+            timer.record_transfer(term * 2 + 1);
+            timer.end_term();
         }
     }
 

@@ -20,6 +20,9 @@ use crate::state::Ballot;
 
 /// The context of a heartbeat whose response is not sent.
 const NO_RESPONSE: &[u8] = &[0];
+/// The protobuf field that numbers a member's messages. raft-rs does not define it, so a peer of
+/// protocol 3 skips it, and sends none.
+const SEQUENCE_FIELD_NUMBER: u32 = 1000;
 
 #[derive(Default)]
 struct FollowerTimes {
@@ -35,30 +38,49 @@ pub(super) struct Links {
     pub identity: Member,
     /// Addresses responses to members that the applied state does not know yet.
     last_senders: BTreeMap<NodeId, Member>,
+    sent_count: u64,
+    /// By node, the sender and sequence number of the newest message.
+    newest_messages: BTreeMap<NodeId, (MemberId, u64)>,
     /// Empty unless this member leads.
     followers: BTreeMap<MemberId, FollowerTimes>,
 }
 
 impl Links {
     pub fn new(generation: Ballot, identity: Member) -> Self {
-        Self { generation, identity, last_senders: BTreeMap::new(), followers: BTreeMap::new() }
+        Self {
+            generation,
+            identity,
+            last_senders: BTreeMap::new(),
+            sent_count: 0,
+            newest_messages: BTreeMap::new(),
+            followers: BTreeMap::new(),
+        }
     }
 
+    /// Returns false if a later message has overtaken this one, which then is no sign of life.
     pub fn record_message(
         &mut self,
         now: MonotonicTime,
         sender: Member,
-        message_type: MessageType,
-    ) {
+        message: &RaftMessage,
+    ) -> bool {
         self.last_senders.insert(sender.node, sender);
+        let field = message.unknown_fields.get(SEQUENCE_FIELD_NUMBER);
+        let id = (sender.id, field.and_then(|field| field.varint.first().copied()).unwrap_or(0));
+        let newest_id = self.newest_messages.entry(sender.node).or_insert(id);
+        if id < *newest_id {
+            return false;
+        }
+        *newest_id = id;
         // A follower that does not hear the leader still sends it vote requests.
         let is_response = matches!(
-            message_type,
+            message.msg_type,
             MessageType::MsgAppendResponse | MessageType::MsgHeartbeatResponse
         );
         if is_response && let Some(times) = self.followers.get_mut(&sender.id) {
             (times.last_response, times.first_unanswered_send) = (Some(now), None);
         }
+        true
     }
 
     pub fn clear_followers(&mut self) {
@@ -73,11 +95,22 @@ impl Links {
         unanswered_since.is_none_or(|time| context.now - time < context.limits.election_timeout)
     }
 
-    pub fn has_quorum(&self, context: &Context, membership: &Membership) -> bool {
-        membership.iter_voter_sets().all(|voters| {
-            let responsive = voters.iter().filter(|voter| self.is_responsive(context, voter.id));
-            is_majority(responsive.count(), voters.len())
-        })
+    pub fn has_quorum(
+        &self,
+        context: &Context,
+        membership: &Membership,
+        has_log_failed: bool,
+    ) -> bool {
+        let can_acknowledge = |voter: &&Member| {
+            if voter.id == self.identity.id {
+                !has_log_failed
+            } else {
+                self.is_responsive(context, voter.id)
+            }
+        };
+        membership
+            .iter_voter_sets()
+            .all(|voters| is_majority(voters.iter().filter(can_acknowledge).count(), voters.len()))
     }
 
     /// Has the leader `node` send the heartbeats that are due, and repeat lost snapshots.
@@ -127,6 +160,8 @@ impl Links {
             if let Some(state) = state {
                 attach_ancestry(&mut message, state);
             }
+            self.sent_count += 1;
+            message.unknown_fields.add_varint(SEQUENCE_FIELD_NUMBER, self.sent_count);
             let envelope = RaftEnvelope {
                 generation: self.generation,
                 ballot_floor: state.map_or(self.generation, |state| state.ballot_floor),

@@ -24,7 +24,7 @@ use protobuf::Message as _;
 use raft::eraftpb::{Message as RaftMessage, MessageType};
 use raft::{RawNode, Ready, StateRole};
 
-pub(crate) use self::clocks::MemberClocks;
+pub(crate) use self::clocks::{ClockSample, MemberClocks};
 use self::commit_timer::{CommitTimer, LogIndexes};
 use self::election_timer::ElectionTimer;
 use self::links::Links;
@@ -34,6 +34,7 @@ use crate::membership::{Member, MemberId};
 use crate::message::RaftEnvelope;
 use crate::persistence::{WriteQueue, WriteTicket};
 use crate::state::{Ballot, Entry, LogPosition, State};
+use crate::trailing_index::TrailingIndex;
 use crate::voter_log::{LogAppend, VoterLog};
 
 /// raft-rs is never ticked. It compares `election_elapsed` with this to decide whether to ignore a
@@ -43,7 +44,8 @@ const MAX_APPEND_BYTES: u64 = 1 << 20;
 const MAX_INFLIGHT_APPEND_COUNT: usize = 32;
 /// A follower with a stalled disk drops further entries.
 const MAX_UNPERSISTED_ENTRY_COUNT: u64 = 4096;
-/// A member that lags the commit index by at most this many entries may be promoted.
+/// A member may be promoted if it lags the commit index by at most this many entries, or by
+/// `retained_entry_duration`.
 const MAX_CAUGHT_UP_LAG: u64 = 8;
 
 /// Entries that were committed and applied, in order.
@@ -65,6 +67,7 @@ pub(crate) struct RaftMember {
     clocks: MemberClocks,
     pending_readies: VecDeque<PendingReady>,
     entry_count_since_snapshot: usize,
+    trailing_commit_index: TrailingIndex,
     election_timer: ElectionTimer,
 
     last_transfer_time: Option<MonotonicTime>,
@@ -119,6 +122,7 @@ impl RaftMember {
             clocks: MemberClocks::default(),
             pending_readies: VecDeque::new(),
             entry_count_since_snapshot: 0,
+            trailing_commit_index: TrailingIndex::default(),
             election_timer: ElectionTimer::new(election_deadline),
 
             last_transfer_time: None,
@@ -144,6 +148,10 @@ impl RaftMember {
     /// A leader has samples of the majority that elected it.
     pub fn get_clocks_mut(&mut self) -> &mut MemberClocks {
         &mut self.clocks
+    }
+
+    pub fn get_clocks(&self) -> &MemberClocks {
+        &self.clocks
     }
 
     pub fn export_log(&self) -> Option<VoterLog> {
@@ -182,10 +190,10 @@ impl RaftMember {
     }
 
     pub fn is_caught_up(&self, context: &Context, id: MemberId) -> bool {
-        let matched_index = self.get_matched_index(id);
-        matched_index > 0
-            && matched_index + MAX_CAUGHT_UP_LAG >= self.get_committed_index()
-            && self.links.is_responsive(context, id)
+        let min_index = self
+            .trailing_commit_index
+            .get_window_base(self.get_committed_index(), MAX_CAUGHT_UP_LAG);
+        self.get_matched_index(id) >= min_index.max(1) && self.links.is_responsive(context, id)
     }
 
     pub fn get_committed_index(&self) -> u64 {
@@ -238,11 +246,17 @@ impl RaftMember {
         candidates.min_by_key(is_substituted)
     }
 
-    pub fn handle_message(&mut self, context: &Context, envelope: &RaftEnvelope) {
+    pub fn handle_message(
+        &mut self,
+        context: &Context,
+        writes: &WriteQueue,
+        envelope: &RaftEnvelope,
+    ) {
         let RaftEnvelope { from: sender, unix_micros, ref payload, .. } = *envelope;
         let Ok(mut message) = RaftMessage::parse_from_carllerche_bytes(payload) else { return };
         storage::restore_ancestry(&mut message);
-        if message.from != sender.id.0 || !self.can_accept(&message) {
+        if message.from != sender.id.0 || !self.can_accept(&message, writes.has_log_failed(context))
+        {
             return;
         }
         if let Err(reason) = validation::check_message(&self.node.raft, &message) {
@@ -250,8 +264,10 @@ impl RaftMember {
             assert!(!context.limits.panics_on_invalid_raft_message, "{message_type:?}: {reason}");
             return tracing::error!(sender = %sender.node, ?message_type, reason, "dropped a Raft message");
         }
-        self.links.record_message(context.now, sender, message.msg_type);
-        self.clocks.record_sample(context.now, sender.node, unix_micros);
+        let is_newest = self.links.record_message(context.now, sender, &message);
+        if is_newest {
+            self.clocks.record_sample(context.now, sender.node, unix_micros);
+        }
         if message.msg_type == MessageType::MsgTimeoutNow {
             self.campaign_request = Some(message);
             return;
@@ -264,7 +280,7 @@ impl RaftMember {
         let _ = self.node.step(message);
 
         let raft = &self.node.raft;
-        let is_from_leader = raft.leader_id == sender.id.0 && raft.term == term;
+        let is_from_leader = is_newest && raft.leader_id == sender.id.0 && raft.term == term;
         let has_voted = message_type == MessageType::MsgRequestVote && raft.vote == sender.id.0;
         if is_from_leader || has_voted || was_leader {
             self.election_timer.restart_timer(context, self.get_election_rank());
@@ -274,9 +290,21 @@ impl RaftMember {
         }
     }
 
-    fn can_accept(&self, message: &RaftMessage) -> bool {
+    /// A member whose log has failed answers no request. Its votes and heartbeat responses would
+    /// sustain a leader that cannot commit, and so prevent a recovery.
+    fn can_accept(&self, message: &RaftMessage, has_log_failed: bool) -> bool {
+        use MessageType::*;
+        if has_log_failed {
+            return matches!(
+                message.msg_type,
+                MsgAppendResponse
+                    | MsgHeartbeatResponse
+                    | MsgRequestVoteResponse
+                    | MsgRequestPreVoteResponse
+            );
+        }
         let log = &self.node.raft.raft_log;
-        message.msg_type != MessageType::MsgAppend
+        message.msg_type != MsgAppend
             || log.last_index() - log.persisted.max(log.first_index() - 1)
                 < MAX_UNPERSISTED_ENTRY_COUNT
     }
@@ -303,7 +331,7 @@ impl RaftMember {
         let mut applied = AppliedEntries { base: LogPosition::default(), entries: Vec::new() };
         self.process_readies(context, writes, &mut applied);
         if self.is_leader() {
-            self.poll_leader_timers(context);
+            self.poll_leader_timers(context, writes.has_log_failed(context));
         }
         if !self.is_leader() {
             self.links.clear_followers();
@@ -327,8 +355,9 @@ impl RaftMember {
         }
     }
 
-    fn poll_leader_timers(&mut self, context: &mut Context) {
-        if !self.is_voter() || !self.links.has_quorum(context, self.node.store().get_membership()) {
+    fn poll_leader_timers(&mut self, context: &mut Context, has_log_failed: bool) {
+        let membership = self.node.store().get_membership();
+        if !self.is_voter() || !self.links.has_quorum(context, membership, has_log_failed) {
             return self.step_down(context);
         }
         self.election_timer.last_leader_contact = Some(context.now);
@@ -499,6 +528,8 @@ impl RaftMember {
         let index = commit_index.min(self.node.raft.raft_log.persisted);
         self.node.advance_apply_to(index);
         let retained_count = context.limits.retained_entry_count as u64;
-        self.node.mut_store().discard_entries_through(index.saturating_sub(retained_count));
+        self.trailing_commit_index.record_index(context, commit_index);
+        let base_index = self.trailing_commit_index.get_window_base(index, retained_count);
+        self.node.mut_store().discard_entries_through(base_index);
     }
 }

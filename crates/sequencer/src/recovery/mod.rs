@@ -13,16 +13,19 @@ mod plan;
 mod prober;
 mod witnesses;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use mergeledger_protocol::config::{ClusterConfig, NodeRecord};
 use mergeledger_types::{MonotonicTime, NodeId};
 
 pub(crate) use self::plan::has_all_revocations;
-use self::plan::{RecoveryPlan, Statuses, VoterView, plan_recovery};
+use self::plan::{
+    RecoveryPlan, Statuses, VoterView, check_voter_answers, is_missing_answers, plan_recovery,
+};
 use self::prober::{Prober, get_full_round_delay};
 use self::witnesses::Witnesses;
+use crate::consensus::ClockSample;
 use crate::context::Context;
 use crate::directory::Directory;
 use crate::membership::is_majority;
@@ -39,12 +42,12 @@ pub(crate) struct RecoveredState {
     pub boot_nonces: BTreeMap<NodeId, u64>,
     /// Their promises are not durable.
     pub stalled_voters: Vec<NodeId>,
+    pub block_time: Option<ClockSample>,
 }
 
 struct Attempt {
     ballot: Ballot,
     promises: BTreeMap<NodeId, Promise>,
-    fence_timer: MonotonicTime,
 }
 
 impl Attempt {
@@ -72,6 +75,13 @@ impl Attempt {
     }
 }
 
+/// From `time` on, this node coordinates in place of the processes with `boot_nonces`. Each of their
+/// statuses is renewed before then, so one that has only just started to probe is not replaced.
+struct Takeover {
+    boot_nonces: Vec<u64>,
+    time: MonotonicTime,
+}
+
 /// The state of one outage, as seen by one node.
 #[derive(Default)]
 pub(crate) struct Recovery {
@@ -85,6 +95,14 @@ pub(crate) struct Recovery {
     plan_time: Option<MonotonicTime>,
     attempt: Option<Attempt>,
     last_round: u64,
+    /// The ballot of the last attempt, unless that has completed. A handover is valid for one ballot,
+    /// so an interrupted attempt is repeated with the same one.
+    unused_ballot: Option<Ballot>,
+    /// Outlasts an attempt, or a promise that ends one would cause further fences at once.
+    fence_timer: MonotonicTime,
+    takeover: Option<Takeover>,
+    /// Each surviving member's last extrapolation of block time. A fenced node has none any more.
+    block_times: BTreeMap<NodeId, ClockSample>,
     waiting_for: Option<String>,
 }
 
@@ -95,7 +113,8 @@ impl Recovery {
             self.lost_nodes.clear();
         }
         let lost_nodes = std::mem::take(&mut self.lost_nodes);
-        *self = Self { lost_nodes, last_round: self.last_round, ..Self::default() };
+        let Self { last_round, unused_ballot, .. } = *self;
+        *self = Self { lost_nodes, last_round, unused_ballot, ..Self::default() };
     }
 
     pub fn get_waiting_for(&self) -> Option<&String> {
@@ -149,6 +168,9 @@ impl Recovery {
         {
             promises.remove(&from);
         }
+        if let Some(unix_micros) = log_origin.as_ref().and_then(|origin| origin.block_time_micros) {
+            self.block_times.insert(from, ClockSample { unix_micros, receive_time: context.now });
+        }
         self.witnesses.record_status(from, &status, log_origin);
         self.statuses.insert(from, (request_time, status));
     }
@@ -173,19 +195,33 @@ impl Recovery {
 
         let statuses = self.collect_statuses();
         let view = VoterView::new(&statuses, genesis);
-        let is_coordinator = view.coordinator == Some(context.node);
+        let first_candidate = view.candidates.first().copied();
+        let takeover =
+            list_replaceable_processes(context.node, &statuses, &view).map(|boot_nonces| {
+                let unchanged = self.takeover.as_ref().filter(|it| it.boot_nonces == boot_nonces);
+                Takeover {
+                    time: unchanged.map_or(now + status_lifetime, |it| it.time),
+                    boot_nonces,
+                }
+            });
+        let takeover_time = takeover.as_ref().map(|takeover| takeover.time);
+        let is_coordinator = first_candidate == Some(context.node)
+            || takeover_time.is_some_and(|time| context.poll_deadline(time));
         let plan = if is_coordinator {
             let awaited_nodes = self.witnesses.list_awaited_nodes(context, directory);
             plan_recovery(&statuses, &view, &self.witnesses, awaited_nodes, genesis)
         } else {
-            // Only the coordinator probes all nodes, so it knows best what is missing.
-            let explanation = view.coordinator.and_then(|node| statuses[&node].waiting_for.clone());
+            // Only the coordinator probes all nodes, so it knows best what is missing. A voter that
+            // is about to take over must not repeat that, or later voters would take over too.
+            let coordinator = first_candidate.filter(|_| takeover_time.is_none());
+            let explanation = coordinator.and_then(|node| statuses[&node].waiting_for.clone());
             Err(explanation.unwrap_or_else(|| "contact with the sequencer's voters".into()))
         };
-        let mut targets: BTreeSet<_> = view.voter_sets.into_iter().flatten().collect();
+        let mut targets = view.collect_voters();
         targets.extend(view.newest_log.map(|(node, _)| node));
         self.prober.probe_nodes(context, directory, targets, is_coordinator);
         self.witnesses.set_coordinating(is_coordinator);
+        self.takeover = takeover;
 
         match plan {
             Ok(plan) => self.execute_plan(context, &plan),
@@ -214,8 +250,7 @@ impl Recovery {
         self.waiting_for = Some("the sequencer's voters to elect a leader".into());
         let plan_time = *self.plan_time.get_or_insert(context.now);
         if self.attempt.is_none()
-            && plan.has_voting_quorum
-            && !context.poll_deadline(plan_time + context.limits.recovery_timeout * 2)
+            && !context.poll_deadline(plan_time + self.compute_attempt_delay(context, plan))
         {
             return None;
         }
@@ -224,14 +259,17 @@ impl Recovery {
         let attempt = self.attempt.as_mut().expect("renew_ballot starts an attempt");
         if attempt.is_complete(plan) {
             let Attempt { ballot, mut promises, .. } = self.attempt.take()?;
+            self.unused_ballot = None;
             let state = promises.get_mut(&plan.source?)?.final_state.take()?;
             let boot_nonces =
                 promises.iter().map(|(&node, p)| (node, p.status.boot_nonce)).collect();
             promises.retain(|_, promise| !promise.is_durable);
             let stalled_voters = promises.into_keys().collect();
-            return Some(RecoveredState { ballot, state, boot_nonces, stalled_voters });
+            let block_time =
+                self.block_times.values().copied().min_by_key(|it| it.extrapolate_time(context));
+            return Some(RecoveredState { ballot, state, boot_nonces, stalled_voters, block_time });
         }
-        if context.poll_timer(&mut attempt.fence_timer, context.limits.retry_interval) {
+        if context.poll_timer(&mut self.fence_timer, context.limits.retry_interval) {
             for &node in plan.participants.iter().filter(|node| !attempt.has_durable_promise(node))
             {
                 let (ballot, is_founding) = (attempt.ballot, plan.is_founding);
@@ -246,6 +284,20 @@ impl Recovery {
         None
     }
 
+    /// A second ballot would discard a handover, so a plan that needs one yields to an earlier voter
+    /// that may coordinate behind a failed link.
+    fn compute_attempt_delay(&self, context: &Context, plan: &RecoveryPlan) -> Duration {
+        let may_have_rival = plan.omitted_voters.iter().any(|&voter| voter < context.node);
+        let is_fenced_by_rival = |(_, status): &(_, RecoveryStatus)| {
+            status.promised_ballot.boot_nonce != context.boot_nonce
+                && status.log.as_ref().is_some_and(|log| log.ballot_floor < status.promised_ballot)
+        };
+        let has_rival =
+            !plan.omitted_voters.is_empty() && self.statuses.values().any(is_fenced_by_rival);
+        context.limits.recovery_timeout * 2 * u32::from(plan.has_voting_quorum || has_rival)
+            + context.limits.keepalive_interval * 2 * u32::from(may_have_rival)
+    }
+
     /// Starts a new attempt, unless the current one's ballot is above every known ballot floor.
     fn renew_ballot(&mut self, context: &Context) {
         let statuses = self.collect_statuses();
@@ -254,10 +306,29 @@ impl Recovery {
         if self.attempt.as_ref().is_some_and(|attempt| attempt.ballot > floor) {
             return;
         }
-        let promised_rounds = statuses.values().map(|status| status.promised_ballot.round);
-        self.last_round = promised_rounds.fold(floor.round.max(self.last_round), u64::max) + 1;
-        let ballot = Ballot { round: self.last_round, boot_nonce: context.boot_nonce };
-        self.attempt =
-            Some(Attempt { ballot, promises: BTreeMap::new(), fence_timer: context.now });
+        let promised =
+            statuses.values().map(|status| status.promised_ballot).max().unwrap_or_default();
+        self.unused_ballot.take_if(|ballot| *ballot <= floor || *ballot < promised);
+        let ballot = *self.unused_ballot.get_or_insert_with(|| {
+            self.fence_timer = context.now;
+            self.last_round = self.last_round.max(floor.round).max(promised.round) + 1;
+            Ballot { round: self.last_round, boot_nonce: context.boot_nonce }
+        });
+        self.attempt = Some(Attempt { ballot, promises: BTreeMap::new() });
     }
+}
+
+/// Returns the boot nonces of the candidates before `node`, if they all lack voters' answers and
+/// `node` does not.
+fn list_replaceable_processes(
+    node: NodeId,
+    statuses: &Statuses,
+    view: &VoterView,
+) -> Option<Vec<u64>> {
+    let index = view.candidates.iter().position(|&candidate| candidate == node)?;
+    let earlier = view.candidates[..index].iter().map(|candidate| statuses[candidate]);
+    (index > 0
+        && earlier.clone().all(is_missing_answers)
+        && check_voter_answers(statuses, view).is_ok())
+    .then(|| earlier.map(|status| status.boot_nonce).collect())
 }

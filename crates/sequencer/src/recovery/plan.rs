@@ -23,6 +23,9 @@ const WRONG_DIRECTORY_ADVICE: &str = "stop each node whose directory is from a c
 const NEWER_NODE_ADVICE: &str =
     "either the voters' data is old, or that node's is from a copy of the cluster";
 
+/// Part of the peer protocol: it tells the other voters that the sender cannot coordinate.
+const MISSING_ANSWER_PREFIX: &str = "an answer from ";
+
 pub(super) type Statuses<'a> = BTreeMap<NodeId, &'a RecoveryStatus>;
 
 #[derive(Debug, PartialEq)]
@@ -31,6 +34,8 @@ pub(super) struct RecoveryPlan {
     pub source: Option<NodeId>,
     /// The nodes that must promise.
     pub participants: BTreeSet<NodeId>,
+    /// The voters without an answer or a loss declaration, for which a handover makes up.
+    pub omitted_voters: Vec<NodeId>,
     /// A majority of each set must promise durably, so that every later attempt learns the ballot.
     pub voter_sets: Vec<Vec<NodeId>>,
     /// No node has ever followed the sequencer.
@@ -43,8 +48,9 @@ pub(super) struct RecoveryPlan {
 pub(super) struct VoterView<'a> {
     pub newest_log: Option<(NodeId, &'a LogSummary)>,
     pub voter_sets: Vec<Vec<NodeId>>,
-    /// The first final voter that has answered.
-    pub coordinator: Option<NodeId>,
+    /// The final voters that have answered, in the order in which they may coordinate: the one
+    /// with an unfinished attempt, and then by node.
+    pub candidates: Vec<NodeId>,
 }
 
 impl<'a> VoterView<'a> {
@@ -60,8 +66,18 @@ impl<'a> VoterView<'a> {
                 (vec![voters.clone()], voters)
             }
         };
-        let coordinator = final_voters.into_iter().find(|node| statuses.contains_key(node));
-        Self { newest_log, voter_sets, coordinator }
+        let mut candidates: Vec<_> =
+            final_voters.into_iter().filter(|node| statuses.contains_key(node)).collect();
+        let floor = newest_log.map(|(_, log)| log.ballot_floor).unwrap_or_default();
+        let promised = statuses.values().map(|status| status.promised_ballot).max();
+        if let Some(ballot) = promised.filter(|&ballot| ballot > floor) {
+            candidates.sort_by_key(|node| statuses[node].boot_nonce != ballot.boot_nonce);
+        }
+        Self { newest_log, voter_sets, candidates }
+    }
+
+    pub fn collect_voters(&self) -> BTreeSet<NodeId> {
+        self.voter_sets.iter().flatten().copied().collect()
     }
 }
 
@@ -93,7 +109,6 @@ pub(super) fn plan_recovery(
     if let Some((node, _)) = statuses.iter().find(|(_, status)| status.is_active) {
         return Err(format!("the sequencer's leader, with which node {node} is in contact"));
     }
-    let lost_nodes: BTreeSet<_> = statuses.values().flat_map(|s| &s.lost_nodes).copied().collect();
     let founding_check = check_founding(statuses, genesis);
     let is_founding = founding_check.is_ok();
     let founded_log = view.newest_log.filter(|(_, log)| log.lineage.is_some());
@@ -106,28 +121,7 @@ pub(super) fn plan_recovery(
         None => founding_check.and_then(|()| check_founding_permits(statuses, genesis))?,
     }
 
-    let voters: BTreeSet<_> = view.voter_sets.iter().flatten().copied().collect();
-    // Only `voters` count, because only they are fenced, which ends their attestations' other uses.
-    let attestations = voters.iter().filter_map(|node| Some(&statuses.get(node)?.attestations));
-    let has_handover = attestations.clone().any(|list| list.len() > 1);
-    let attestations: Vec<_> = attestations.flatten().copied().collect();
-    let is_attested = view.newest_log.is_some_and(|(_, log)| is_log_attested(log, &attestations));
-    let is_awaited = |node: &NodeId| !statuses.contains_key(node) && !lost_nodes.contains(node);
-    if let Some(awaited) = format_nodes(voters.iter().copied().filter(is_awaited))
-        && !(has_handover && is_attested)
-    {
-        let is_corrupt = |node: &NodeId| statuses.get(node).is_some_and(|s| !has_intact_log(s));
-        let advice = match format_nodes(voters.iter().copied().filter(is_corrupt)) {
-            Some(corrupt) => format!(
-                "lost voters must stay a minority, and the log is already empty or corrupt on {corrupt}"
-            ),
-            None => "start each one, or declare it lost if its data is gone".into(),
-        };
-        return Err(format!(
-            "an answer from {awaited}: the sequencer has no quorum, and needs every voter to \
-             recover; {advice}"
-        ));
-    }
+    let is_attested = check_voter_answers(statuses, view)?;
     for voter_set in &view.voter_sets {
         check_intact_majority(statuses, voter_set, is_founding)?;
     }
@@ -135,7 +129,7 @@ pub(super) fn plan_recovery(
     if let Some((_, log)) = founded_log.filter(|_| !is_attested && !is_founding) {
         let nodes = awaited_nodes.ok_or("the nodes to report their newest blocks")?;
         let is_member = |node: &NodeId| !log.revocations.removed_nodes.contains(node);
-        if let Some(awaited) = format_nodes(nodes.into_iter().filter(is_awaited).filter(is_member))
+        if let Some(awaited) = format_nodes(filter_awaited_nodes(statuses, nodes).filter(is_member))
         {
             return Err(format!("{awaited} to report the newest block, or to time out"));
         }
@@ -148,15 +142,57 @@ pub(super) fn plan_recovery(
     };
     Ok(RecoveryPlan {
         source,
-        participants: voters
+        participants: view
+            .collect_voters()
             .into_iter()
             .filter(|n| statuses.contains_key(n))
             .chain(source)
             .collect(),
+        omitted_voters: filter_awaited_nodes(statuses, view.collect_voters()).collect(),
         voter_sets: view.voter_sets.clone(),
         is_founding,
         has_voting_quorum: view.voter_sets.iter().all(has_voting_majority),
     })
+}
+
+/// Requires an answer or a loss declaration for every voter, unless a handover makes up for them.
+/// Returns whether the newest log is attested.
+pub(super) fn check_voter_answers(statuses: &Statuses, view: &VoterView) -> Result<bool, String> {
+    let voters = view.collect_voters();
+    // Only `voters` count, because only they are fenced, which ends their attestations' other uses.
+    let attestations = voters.iter().filter_map(|node| Some(&statuses.get(node)?.attestations));
+    let has_handover = attestations.clone().any(|list| list.len() > 1);
+    let attestations: Vec<_> = attestations.flatten().copied().collect();
+    let is_attested = view.newest_log.is_some_and(|(_, log)| is_log_attested(log, &attestations));
+    if let Some(awaited) = format_nodes(filter_awaited_nodes(statuses, voters.iter().copied()))
+        && !(has_handover && is_attested)
+    {
+        let is_corrupt = |node: &NodeId| statuses.get(node).is_some_and(|s| !has_intact_log(s));
+        let advice = match format_nodes(voters.iter().copied().filter(is_corrupt)) {
+            Some(corrupt) => format!(
+                "lost voters must stay a minority, and the log is already empty or corrupt on {corrupt}"
+            ),
+            None => "start each one, or declare it lost if its data is gone".into(),
+        };
+        return Err(format!(
+            "{MISSING_ANSWER_PREFIX}{awaited}: the sequencer has no quorum, and needs every voter \
+             to recover; {advice}"
+        ));
+    }
+    Ok(is_attested)
+}
+
+pub(super) fn is_missing_answers(status: &RecoveryStatus) -> bool {
+    status.waiting_for.as_ref().is_some_and(|text| text.starts_with(MISSING_ANSWER_PREFIX))
+}
+
+/// Yields those of `nodes` that have neither answered nor been declared lost.
+fn filter_awaited_nodes(
+    statuses: &Statuses,
+    nodes: impl IntoIterator<Item = NodeId>,
+) -> impl Iterator<Item = NodeId> {
+    let lost_nodes: BTreeSet<_> = statuses.values().flat_map(|s| &s.lost_nodes).copied().collect();
+    nodes.into_iter().filter(move |node| !statuses.contains_key(node) && !lost_nodes.contains(node))
 }
 
 /// A first start looks the same as a cluster whose voters were all emptied, except on the other

@@ -38,7 +38,7 @@ impl Prober {
     ///
     /// After an emptied or rolled-back disk, `node` may be a voter that `directory` does not list as
     /// one, and only its answer can show that. No round covers an unknown node, and a node without a
-    /// log would need a round for each known one.
+    /// log that names it as a voter would need a round for each known one.
     pub fn probe_new_node(
         &mut self,
         context: &mut Context,
@@ -46,9 +46,10 @@ impl Prober {
         node: NodeId,
         has_log: bool,
     ) {
+        let knows_own_vote = has_log && !self.voters.is_empty();
         let is_needed = self.voters.contains(&node)
             || !directory.contains_node(node)
-            || (!has_log && !directory.get_voters().contains(&node))
+            || (!knows_own_vote && !directory.get_voters().contains(&node))
             || self.is_probing_all_nodes(context);
         if is_needed && self.new_nodes.insert(node) {
             send_probes(context, [node]);
@@ -113,4 +114,30 @@ pub(super) fn get_full_round_delay(context: &Context) -> Duration {
 fn send_probes(context: &mut Context, nodes: impl IntoIterator<Item = NodeId>) {
     let id = ProbeId::new(context.boot_nonce, context.now);
     context.broadcast_message(nodes, &Message::Probe(id));
+}
+
+#[cfg(test)]
+mod tests {
+    use mergeledger_protocol::config::ClusterConfig;
+    use mergeledger_types::{ClusterId, ShardCount};
+
+    use super::*;
+    use crate::SequencerOutput;
+    use crate::fixtures::create_node;
+
+    #[test]
+    fn supposed_non_voter_with_a_log_returns_probes() {
+        let nodes = (0..300).map(create_node).collect();
+        let genesis = ClusterConfig::new(ClusterId(1), nodes, 1, ShardCount(1), Duration::ZERO);
+        let directory = Directory::new(Default::default(), &genesis);
+        let mut context =
+            Context::new(NodeId(200), 1, Default::default(), MonotonicTime::default());
+        let mut prober = Prober::default();
+        prober.probe_nodes(&mut context, &directory, BTreeSet::new(), false);
+        context.outputs.clear();
+        for _ in 0..2 {
+            prober.probe_new_node(&mut context, &directory, NodeId(201), true);
+        }
+        assert!(matches!(context.outputs[..], [SequencerOutput::Send { to: NodeId(201), .. }]));
+    }
 }

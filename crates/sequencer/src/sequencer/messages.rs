@@ -69,10 +69,12 @@ impl Sequencer {
                 }
                 let status = Box::new(self.create_recovery_status());
                 let is_origin_due = status.log.is_some() && id.accepts_origin();
-                let response = match is_origin_due.then(|| self.voter.get_log_origin()).flatten() {
-                    Some(origin) => Message::ProbeResponseWithOrigin(id, status, origin),
-                    None => Message::ProbeResponse(id, status),
-                };
+                let response =
+                    match is_origin_due.then(|| self.voter.get_log_origin(&self.context)).flatten()
+                    {
+                        Some(origin) => Message::ProbeResponseWithOrigin(id, status, origin),
+                        None => Message::ProbeResponse(id, status),
+                    };
                 self.context.send_message(from, response);
             }
             Message::ProbeResponse(id, status) => {

@@ -52,6 +52,7 @@ pub struct Sequencer {
     founding_permit: Option<FoundingPermit>,
     /// The leader to which requests were last sent, and the proxy for it.
     request_route: (Option<Leadership>, Option<NodeId>),
+    is_disk_full: bool,
     has_stopped: bool,
 }
 
@@ -80,6 +81,7 @@ impl Sequencer {
             stored_block,
             founding_permit: None,
             request_route: (None, None),
+            is_disk_full: false,
             has_stopped: false,
         };
         #[cfg(feature = "planted-bugs")]
@@ -108,6 +110,11 @@ impl Sequencer {
         if self.reporter.set_reports(self.context.now, reports, load) {
             self.schedule_poll();
         }
+    }
+
+    /// A node with a full disk counts as down when the leader places replicas and selects voters.
+    pub fn set_disk_full(&mut self, is_disk_full: bool) {
+        self.is_disk_full = is_disk_full;
     }
 
     /// Ends in one of the `Command` outputs, or without an answer after `request_timeout`, in which
@@ -219,6 +226,8 @@ impl Sequencer {
         let has_feed = self.has_feed();
         let waiting_for = if !has_feed {
             Some(self.recovery.get_waiting_for().map_or("the sequencer's leader", |text| text))
+        } else if self.is_voter_behind_proxy() {
+            Some("a direct link between the sequencer's leader and each voter")
         } else if self.follower.has_delivered_update() {
             self.is_rejoining().then_some("the sequencer to restore this node's vote")
         } else if self.voter.writes.is_stalled(&self.context) {
@@ -273,6 +282,14 @@ impl Sequencer {
         own_voters.any(|voter| voter.boot_nonce != Some(boot_nonce) || !has_log)
     }
 
+    /// Raft uses no proxy, so such a voter does not count towards the quorum.
+    fn is_voter_behind_proxy(&self) -> bool {
+        let (Some(leadership), Some(proxy)) = self.request_route else { return false };
+        proxy != leadership.node
+            && self.voter.get_member().is_some_and(RaftMember::is_voter)
+            && !self.is_recent(self.voter.get_last_activity_time())
+    }
+
     fn schedule_poll(&mut self) {
         self.context.next_deadline = self.context.now;
     }
@@ -315,8 +332,9 @@ impl Sequencer {
 
     fn poll_consensus(&mut self) {
         if let Some(member) = self.voter.get_member_mut() {
-            member.commit_timer.predecessor_min_duration =
-                self.router.get_min_commit_duration().unwrap_or_default();
+            member.commit_timer.set_predecessor_min_duration(
+                self.router.get_min_commit_duration().unwrap_or_default(),
+            );
         }
         self.update_leader_role();
         if let (Some(leader), Some(member)) = (&mut self.leader, self.voter.get_member_mut()) {
@@ -332,7 +350,11 @@ impl Sequencer {
         self.follower.install_snapshot(&mut self.context, state);
         if self.follower.get_position() == Some(state.position) {
             if leader.publish_commits(&mut self.context, &self.follower) {
-                self.router.record_own_push(self.context.now, leader.get_leadership());
+                self.router.record_own_push(
+                    self.context.now,
+                    leader.get_leadership(),
+                    leader.get_push_count(),
+                );
                 self.router.admission_limit = Some(leader.get_admission_limit());
                 self.router.routes = leader.get_routes().clone();
             }
@@ -356,6 +378,7 @@ impl Sequencer {
             self.leader = Some(Leader::new(
                 &self.context,
                 leadership,
+                self.router.get_push_count(leadership),
                 state.clone(),
                 self.get_admission_limit(),
                 self.router.routes.clone(),
@@ -383,7 +406,9 @@ impl Sequencer {
         self.follower.request_repair(context, leader);
         let state = self.follower.get_state();
         if let Some(state) = state {
-            self.reporter.poll(context, state, &self.router, self.voter.get_status(context));
+            let mut status = self.voter.get_status(context);
+            status.is_disk_stalled |= self.is_disk_full;
+            self.reporter.poll(context, state, &self.router, status);
         }
         let state = state.filter(|_| self.follower.has_delivered_update());
         self.commands.poll(context, leader, state, self.directory.get_revocations());

@@ -34,7 +34,8 @@ impl Sequencer {
         RecoveryStatus {
             boot_nonce: self.context.boot_nonce,
             is_active,
-            is_voting: self.voter.get_member().is_some_and(RaftMember::is_voter),
+            is_voting: self.voter.get_member().is_some_and(RaftMember::is_voter)
+                && !self.voter.writes.has_log_failed(&self.context),
             promised_ballot: self.voter.writes.get_promised_ballot(),
             marker: self.follower.get_marker(),
             log: if is_active { None } else { self.voter.summarize_log() },
@@ -62,7 +63,8 @@ impl Sequencer {
         let recovered = self.recovery.poll(&mut self.context, &self.genesis, &self.directory);
         // That poll has discarded the expired probe responses.
         self.accept_loss_declarations();
-        if let Some(RecoveredState { ballot, mut state, boot_nonces, stalled_voters }) = recovered
+        if let Some(RecoveredState { ballot, mut state, boot_nonces, stalled_voters, block_time }) =
+            recovered
             && self.voter.is_fenced(ballot)
         {
             if state.lineage.is_none() {
@@ -72,6 +74,9 @@ impl Sequencer {
             tracing::info!(round = ballot.round, block = %state.last_block, "starting a sequencer generation");
             state.start_generation(ballot, &boot_nonces, stalled_voters);
             self.voter.start_generation(&self.context, state);
+            if let (Some(member), Some(sample)) = (self.voter.get_member_mut(), block_time) {
+                member.get_clocks_mut().record_block_time(sample.receive_time, sample.unix_micros);
+            }
             self.schedule_poll();
         }
     }

@@ -6,11 +6,11 @@ use mergeledger_types::NodeId;
 
 use crate::cluster::{Cluster, create_genesis, from_millis, from_secs};
 
-pub const HOUR_MICROS: i64 = 3_600_000_000;
+const HOUR_MICROS: i64 = 3_600_000_000;
 const DAY_MICROS: i64 = 24 * HOUR_MICROS;
 
 /// Requires a cut per interval for `duration`, each dated `offset_micros` from the correct time.
-pub fn check_block_times(cluster: &mut Cluster, duration: Duration, offset_micros: i64) {
+fn check_block_times(cluster: &mut Cluster, duration: Duration, offset_micros: i64) {
     let end_time = cluster.now + duration;
     while cluster.now < end_time {
         let block = cluster.checker.get_last_block() + 1;
@@ -131,4 +131,21 @@ fn block_time_does_not_follow_a_fast_clock_while_a_voter_is_down() {
         cluster.run_for(from_secs(1));
     }
     check_block_times(&mut cluster, from_secs(1), 0);
+}
+
+#[test]
+fn block_time_is_right_after_a_recovery_with_two_clocks_that_disagree() {
+    for offset_micros in [-HOUR_MICROS, HOUR_MICROS] {
+        for (wrong_id, restarted_id) in [(1, 1), (0, 1), (1, 0), (0, 0)] {
+            let mut cluster = Cluster::launch(&create_genesis(3, 3, 12));
+            cluster.get_machine(NodeId(wrong_id)).clock_offset_micros = offset_micros;
+            cluster.crash_machine(NodeId(2));
+            cluster.run_for(from_secs(1));
+            cluster.stop_machine(NodeId(restarted_id));
+            cluster.run_for(from_secs(10));
+            cluster.start_process(NodeId(restarted_id));
+            cluster.wait_for_progress(from_secs(3));
+            check_block_times(&mut cluster, from_secs(1), 0);
+        }
+    }
 }

@@ -87,6 +87,10 @@ pub struct Machine {
     pub longest_cut_gap: Duration,
     /// The CPU time of sending or receiving one message. Each `BYTES_PER_MESSAGE_COST` add as much.
     pub message_cost: Duration,
+    /// Added to the latency of each write.
+    pub write_delay: Duration,
+    /// Added to the latency of each message to this machine.
+    pub receive_delay: Duration,
     busy_until: MonotonicTime,
     /// `Some` from the first input until the machine is idle, if messages have a cost.
     queued_inputs: Option<Vec<Input>>,
@@ -179,6 +183,8 @@ impl Cluster {
             write_count: 0,
             longest_cut_gap: Duration::ZERO,
             message_cost: Duration::ZERO,
+            write_delay: Duration::ZERO,
+            receive_delay: Duration::ZERO,
             busy_until: self.now,
             queued_inputs: None,
         };
@@ -271,6 +277,11 @@ impl Cluster {
         self.crash_machine(node);
     }
 
+    pub fn restart_process(&mut self, node: NodeId) {
+        self.stop_machine(node);
+        self.start_process(node);
+    }
+
     pub fn crash_all_machines(&mut self) {
         self.list_nodes().into_iter().for_each(|node| self.crash_machine(node));
     }
@@ -296,8 +307,12 @@ impl Cluster {
 
     pub fn isolate_node(&mut self, node: NodeId) {
         for other in self.list_nodes() {
-            self.conditions.blocked_links.extend([(node, other), (other, node)]);
+            self.block_link(node, other);
         }
+    }
+
+    pub fn block_link(&mut self, node: NodeId, other: NodeId) {
+        self.conditions.blocked_links.extend([(node, other), (other, node)]);
     }
 
     pub fn submit_command(&mut self, node: NodeId, command: AdminCommand) -> u64 {
@@ -538,7 +553,8 @@ impl Cluster {
                 assert!(!std::mem::replace(&mut process.has_outstanding_write, true));
                 machine.write_count += 1;
                 let input = Input::RunWrite(process.boot_nonce, job);
-                let time = self.draw_time(self.conditions.write_latency_micros.clone());
+                let delay = machine.write_delay;
+                let time = self.draw_time(self.conditions.write_latency_micros.clone()) + delay;
                 self.schedule_input(time, node, input);
             }
             SequencerOutput::Update(update) => self.handle_update(node, update),
@@ -595,11 +611,12 @@ impl Cluster {
         {
             return;
         }
+        let receive_delay = self.machines.get(&to).map_or(Duration::ZERO, |it| it.receive_delay);
         for _ in 0..=u8::from(self.random.random_bool(self.conditions.duplication_probability)) {
             let is_delayed = self.random.random_bool(self.conditions.long_delay_probability);
             let latency =
                 if is_delayed { 0..3_000_000 } else { self.conditions.latency_micros.clone() };
-            let time = self.draw_time(latency) + send_delay;
+            let time = self.draw_time(latency) + send_delay + receive_delay;
             self.schedule_input(time, to, Input::Message(from, message.clone()));
         }
     }

@@ -233,3 +233,46 @@ fn the_first_cut_of_a_new_leader_has_the_entries_that_waited_for_it() {
     cluster.wait_until("a cut", from_secs(1), |cluster| cluster.checker.get_last_block() >= block);
     assert_eq!(cluster.checker.cuts[&block].ranges.len(), 2 * 12);
 }
+
+/// Returns the time from the leader's crash to the next election. For 3 s before the crash, each
+/// message takes up to 3 s with `delay_probability`, so that later ones overtake it.
+fn measure_election_delay(phase: Duration, delay_probability: f64) -> Duration {
+    let mut cluster = Cluster::launch(&create_genesis(3, 3, 12));
+    cluster.conditions.long_delay_probability = delay_probability;
+    cluster.run_for(from_secs(3) + phase);
+    cluster.conditions.long_delay_probability = 0.0;
+    cluster.wait_for_progress(from_secs(5));
+    let leader = cluster.get_leader();
+    cluster.crash_machine(leader);
+    cluster.wait_until("a new leader", from_secs(10), |cluster| cluster.find_leader().is_some())
+}
+
+#[test]
+fn overtaken_messages_do_not_postpone_an_election() {
+    let [normal, delayed] = [0.0, 0.3].map(|probability| {
+        let phases = (0..200).step_by(10).map(from_millis);
+        phases.map(|phase| measure_election_delay(phase, probability)).max().unwrap()
+    });
+    assert!(normal <= from_millis(560), "without delays, the election took {normal:?}");
+    assert!(delayed <= from_millis(560), "overtaken messages postponed the election: {delayed:?}");
+}
+
+#[test]
+fn routes_apply_after_an_aborted_leadership_transfer() {
+    let genesis = ClusterConfig { block_interval: from_secs(1), ..create_genesis(6, 3, 12) };
+    let mut cluster = Cluster::launch(&genesis);
+    cluster.run_for(from_secs(60));
+    let (leader, successor) = (cluster.get_leader(), find_follower(&cluster));
+    // Cuts fall on whole seconds.
+    cluster.run_for(from_millis(1900 - u64::from(cluster.now.0.subsec_millis())));
+    cluster.get_machine(leader).write_delay = from_millis(600);
+    cluster.run_for(from_millis(450));
+    cluster.get_machine(leader).write_delay = Duration::ZERO;
+    cluster.crash_machine(successor);
+    cluster.run_for(from_secs(5));
+    assert_eq!(cluster.get_leader(), leader);
+    for (node, process) in cluster.iter_processes() {
+        let routes = &process.last_update.as_ref().unwrap().routes;
+        assert!(routes.is_substituted(successor), "node {node} has {routes:?}");
+    }
+}

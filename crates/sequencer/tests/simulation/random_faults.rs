@@ -9,7 +9,7 @@ use mergeledger_protocol::config::{AdminCommand, ClusterConfig, NodeRecord};
 use mergeledger_sequencer::SequencerLimits;
 use mergeledger_storage::MemoryDisk;
 use mergeledger_types::{AssetId, ClusterId, NodeId, ShardCount};
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use crate::cluster::{Cluster, Conditions, create_genesis, create_record, from_millis, from_secs};
@@ -49,6 +49,7 @@ fn draw_limits(random: &mut StdRng) -> SequencerLimits {
         limits.request_spread_per_node = from_millis(*[2, 2, 40].choose(random).unwrap());
         limits.max_fan_out_count = *[2, 64].choose(random).unwrap();
         limits.retained_entry_count = random.random_range(0..16);
+        limits.retained_entry_duration = from_millis(*[0, 0, 1000].choose(random).unwrap());
         limits.snapshot_entry_count = random.random_range(1..32);
         limits.log_segment_bytes = 4096 << random.random_range(0..4);
     }
@@ -117,6 +118,36 @@ impl Scenario {
         let is_emptied = cluster.random.random_bool(0.3);
         cluster.replace_disk(node, if is_emptied { MemoryDisk::new(0) } else { own_disk });
         (cluster.get_machine(node).stop_reason, cluster.checker.foreign_node) = (None, None);
+        self.heal_cluster();
+    }
+
+    /// Voters restart cleanly while another has a full disk, has lost one link, or is down.
+    fn run_lasting_fault_round(&mut self) {
+        let cluster = &mut self.cluster;
+        cluster.run_for(from_secs(3));
+        let mut voters = cluster.list_voters();
+        voters.shuffle(&mut cluster.random);
+        let [faulty, peer, restarted, ref others @ ..] = voters[..] else { return };
+        // Of five voters, the restarted one is then needed for a quorum.
+        others.iter().take(1).for_each(|&node| cluster.crash_machine(node));
+        println!("DBG {voters:?}");
+        match cluster.random.random_range(0..4) {
+            0 => cluster.get_machine(faulty).disk.set_capacity_bytes(0),
+            1 => cluster.block_link(faulty, peer),
+            2 => cluster.conditions.blocked_links.extend([(faulty, peer)]),
+            _ => cluster.crash_machine(faulty),
+        }
+        for _ in 0..2 {
+            let [uptime, downtime] =
+                [2000..6000, 0..3000].map(|range| from_millis(cluster.random.random_range(range)));
+            cluster.run_for(uptime);
+            cluster.stop_machine(restarted);
+            cluster.run_for(downtime);
+            cluster.start_process(restarted);
+            cluster.wait_until("the registration to commit", HEALING_TIMEOUT, |cluster| {
+                cluster.machines[&restarted].process.as_ref().unwrap().last_update.is_some()
+            });
+        }
         self.heal_cluster();
     }
 
@@ -428,6 +459,17 @@ fn refuses_a_directory_of_a_copy_and_recovers() {
     let failures = find_failures(60, |seed| {
         let mut scenario = Scenario { can_resize: false, ..Scenario::new(seed, |_| {}) };
         scenario.run_wrong_directory_round();
+        scenario.cluster.trace_hash
+    });
+    assert!(failures.is_empty(), "failures by seed: {failures:#?}");
+}
+
+#[test]
+fn clean_restart_recovers_beside_a_lasting_fault() {
+    let failures = find_failures(150, |seed| {
+        let mut scenario = Scenario { can_resize: false, ..Scenario::new(seed, |_| {}) };
+        scenario.heal_cluster();
+        scenario.run_lasting_fault_round();
         scenario.cluster.trace_hash
     });
     assert!(failures.is_empty(), "failures by seed: {failures:#?}");

@@ -17,6 +17,7 @@ mod exchange_bytes;
 mod failures;
 mod fastest_row;
 mod followers;
+mod full_disks;
 mod id_check;
 mod idle_nodes;
 mod known_bugs;

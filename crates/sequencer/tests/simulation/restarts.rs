@@ -1,0 +1,146 @@
+//! Restarts and changes of the voters beside another, lasting fault.
+
+use mergeledger_protocol::config::AdminCommand;
+use mergeledger_types::NodeId;
+
+use crate::cluster::{Cluster, create_genesis, create_record, from_millis, from_secs};
+
+const VOTER_PERMUTATIONS: [[u32; 3]; 6] =
+    [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
+
+#[track_caller]
+fn wait_for_vote(cluster: &mut Cluster, node: NodeId) {
+    let is_voting = |cluster: &Cluster| cluster.get_status(node).waiting_for.is_none();
+    cluster.wait_until("the node to vote", from_secs(5), is_voting);
+}
+
+#[test]
+fn voter_restarts_beside_a_voter_whose_disk_is_full_or_hung() {
+    let faults: [fn(&mut Cluster, NodeId); 2] = [
+        |cluster, node| cluster.get_machine(node).disk.set_capacity_bytes(0),
+        |cluster, node| cluster.get_machine(node).write_delay = from_secs(3600),
+    ];
+    for fault in faults {
+        for [failed, restarted, other] in VOTER_PERMUTATIONS.map(|ids| ids.map(NodeId)) {
+            let mut cluster = Cluster::launch(&create_genesis(3, 3, 12));
+            fault(&mut cluster, failed);
+            cluster.run_for(from_secs(12));
+            for node in [restarted, other, restarted] {
+                cluster.restart_process(node);
+                cluster.wait_for_progress(from_secs(5));
+                cluster.run_for(from_secs(2));
+            }
+        }
+    }
+}
+
+#[test]
+fn voter_restarts_beside_a_failed_link() {
+    for [leader, restarted, other] in VOTER_PERMUTATIONS.map(|ids| ids.map(NodeId)) {
+        let mut cluster = Cluster::launch(&create_genesis(3, 3, 12));
+        let first_leader = cluster.get_leader();
+        if first_leader != leader {
+            // Only `leader` has the newest log, and so wins the election.
+            let lagging = if first_leader == other { restarted } else { other };
+            cluster.block_link(first_leader, lagging);
+            cluster.run_for(from_secs(1));
+            cluster.isolate_node(first_leader);
+            cluster.run_for(from_secs(2));
+            cluster.conditions.blocked_links.clear();
+            cluster.run_for(from_secs(2));
+        }
+        cluster.block_link(leader, other);
+        cluster.run_for(from_secs(4));
+        assert_eq!(cluster.get_leader(), leader);
+        assert!(cluster.get_status(other).waiting_for.unwrap().contains("a direct link"));
+        cluster.restart_process(restarted);
+        cluster.wait_for_progress(from_secs(8));
+    }
+}
+
+#[test]
+fn power_loss_is_recovered_beside_a_failed_link() {
+    for (node_count, other_id) in [(3, 1), (3, 2), (5, 1), (5, 4)] {
+        let mut cluster = Cluster::launch(&create_genesis(node_count, 3, 12));
+        cluster.block_link(NodeId(0), NodeId(other_id));
+        cluster.crash_all_machines();
+        cluster.start_all_processes();
+        cluster.wait_for_progress(from_secs(5));
+    }
+}
+
+#[test]
+fn distant_voter_rejoins_under_continuous_reads() {
+    for round_trip_millis in [60, 200] {
+        let mut cluster = Cluster::launch(&create_genesis(3, 3, 12));
+        let node = NodeId(2);
+        cluster.conditions.latency_micros = 50..51;
+        cluster.conditions.write_latency_micros = 50..51;
+        cluster.get_machine(node).receive_delay = from_millis(round_trip_millis);
+        cluster.restart_process(node);
+        for _ in 0..10_000 {
+            cluster.request_current_block(NodeId(0));
+            cluster.run_for(from_millis(1) / 2);
+        }
+        assert_eq!(cluster.get_status(node).waiting_for, None, "at {round_trip_millis} ms");
+    }
+}
+
+#[test]
+fn voter_rejoins_while_its_removal_is_pending() {
+    let mut cluster = Cluster::launch(&create_genesis(3, 3, 12));
+    let node = NodeId(2);
+    for command in [AdminCommand::AddNode(create_record(3, 2)), AdminCommand::RemoveNode(node)] {
+        cluster.execute_command(NodeId(0), command).unwrap();
+    }
+    cluster.run_for(from_secs(20));
+    cluster.restart_process(node);
+    wait_for_vote(&mut cluster, node);
+    assert_eq!(cluster.list_voters(), [0, 1, 2].map(NodeId));
+    cluster.crash_machine(NodeId(0));
+    cluster.wait_for_progress(from_secs(2));
+}
+
+#[test]
+fn voter_is_removed_while_a_non_voter_is_down() {
+    let mut cluster = Cluster::launch(&create_genesis(6, 3, 6));
+    assert_eq!(cluster.list_voters(), [0, 1, 2, 3, 4].map(NodeId));
+    cluster.crash_machine(NodeId(5));
+    cluster.execute_command(NodeId(1), AdminCommand::RemoveNode(NodeId(0))).unwrap();
+    let is_removed = |cluster: &Cluster| cluster.get_config().find_node(NodeId(0)).is_none();
+    cluster.wait_until("the removal", from_secs(30), is_removed);
+    assert_eq!(cluster.list_voters().len(), 3);
+    cluster.start_process(NodeId(5));
+    cluster.run_for(from_secs(2));
+    assert_eq!(cluster.list_voters(), [1, 2, 3, 4, 5].map(NodeId));
+}
+
+#[test]
+fn unstarted_node_does_not_block_the_replacement_of_a_voter() {
+    let mut cluster = Cluster::launch(&create_genesis(4, 3, 12));
+    cluster.execute_command(NodeId(1), AdminCommand::AddNode(create_record(4, 1))).unwrap();
+    cluster.crash_machine(NodeId(0));
+    cluster.run_for(from_secs(13));
+    assert_eq!(cluster.list_voters(), [1, 2, 3].map(NodeId));
+}
+
+#[test]
+fn resumed_non_voter_does_not_invalidate_a_handover() {
+    for restarted in [0, 1].map(NodeId) {
+        let mut cluster = Cluster::launch(&create_genesis(4, 3, 12));
+        cluster.crash_machine(NodeId(2));
+        cluster.run_for(from_secs(2));
+        cluster.pause_process(NodeId(3));
+        cluster.run_for(from_millis(300));
+        cluster.stop_machine(restarted);
+        cluster.run_for(from_secs(2));
+        cluster.get_machine(restarted).write_delay = from_millis(300);
+        cluster.start_process(restarted);
+        cluster.wait_until("the fence", from_secs(2), |cluster| {
+            cluster.get_status(NodeId(0)).waiting_for.unwrap().contains("to write a recovery")
+        });
+        cluster.run_for(from_millis(5));
+        cluster.resume_process(NodeId(3));
+        cluster.wait_for_progress(from_secs(8));
+    }
+}
