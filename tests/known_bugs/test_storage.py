@@ -126,7 +126,6 @@ def test_node_repairs_a_sector_that_the_scrub_cannot_read():
     raise BugDetectedError(f"node 1 exited 3 times: {cluster.read_log(1).splitlines()[-1]}")
 
 
-@pytest.mark.known_bug("storage-6")
 @pytest.mark.timing_dependent
 @pytest.mark.background
 @pytest.mark.resources(seconds=540, memory_gib=3)
@@ -140,12 +139,11 @@ def test_idle_ledger_with_short_blocks_stays_within_its_documented_memory():
         check_promise(memory_mib <= 1024, f"the node has {memory_mib} MiB of anonymous memory")
 
 
-@pytest.mark.known_bug("replication-6")
 @pytest.mark.timing_dependent
 @pytest.mark.background
 @pytest.mark.resources(seconds=840, memory_gib=4)
 def test_recycling_of_a_log_segment_does_not_stall_short_blocks():
-    """The log reaches 1 GiB, and recycles its first segment, after about 11 minutes."""
+    """A log without a record limit would reach 1 GiB after about 11 minutes."""
     cluster = create_row_deployment([0], block_interval="5ms", shard_count=60)
     cluster.bootstrap_ledger()
 

@@ -68,6 +68,9 @@ pub struct NodeLimits {
     pub retained_log_bytes: u64,
     /// Replaces `retained_log_bytes` for the blocks that a sibling is about to copy.
     pub leased_log_bytes: u64,
+    /// Like `retained_log_bytes`, for the memory of the log's index: about 210 bytes per record,
+    /// however small it is. The record limits of segments, checkpoints and leases derive from it.
+    pub retained_log_record_count: u64,
 
     /// Keys of one replica's waiting queries. Above this, a query gets `Overloaded`.
     pub max_query_key_count: usize,
@@ -144,6 +147,7 @@ impl Default for NodeLimits {
             max_checkpoint_interval: Duration::from_secs(600),
             retained_log_bytes: 1 << 30,
             leased_log_bytes: 4 << 30,
+            retained_log_record_count: 1 << 20,
             max_query_key_count: 1 << 17,
             query_timeout: Duration::from_secs(1),
             page_size: 1 << 14,

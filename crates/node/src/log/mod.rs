@@ -2,10 +2,13 @@
 
 mod frontier;
 mod record;
+mod segment_keys;
 mod shard_log;
+#[cfg(test)]
+mod tests;
 mod writer;
 
 pub(crate) use frontier::Frontier;
 pub(crate) use record::{Payload, PayloadError, RecordHeader};
 pub(crate) use shard_log::{BlockSource, EntrySource, ShardLog};
-pub(crate) use writer::{LogWriteResult, LogWriter};
+pub(crate) use writer::{LogSize, LogWriteResult, LogWriter};

@@ -60,6 +60,10 @@ impl Payload {
         self.location
     }
 
+    pub fn is_in_segment(&self, segment: u64) -> bool {
+        self.location.is_some_and(|location| location.segment == segment)
+    }
+
     pub fn set_location(&mut self, location: LogLocation) {
         self.location = Some(location);
     }

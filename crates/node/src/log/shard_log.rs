@@ -12,12 +12,15 @@ use mergeledger_storage::{LogLocation, LogReader};
 use mergeledger_types::{BlockNumber, ShardId};
 
 use super::record::{Payload, PayloadError, RecordHeader};
+use super::segment_keys::SegmentKeys;
 use super::{Frontier, LogWriter};
 
 #[derive(Clone, Default)]
 pub(crate) struct ShardLog {
     entries: BTreeMap<EntryId, LoggedEntry>,
     blocks: BTreeMap<BlockNumber, LoggedBlock>,
+    /// Covers every durable record, by segment number.
+    segments: BTreeMap<u64, SegmentKeys>,
 }
 
 #[derive(Clone)]
@@ -81,7 +84,7 @@ impl ShardLog {
         bytes: &[u8],
     ) {
         let payload = Payload::from_disk(location, bytes.len());
-        match header {
+        match header.clone() {
             RecordHeader::Entry { id, previous_hash } => {
                 let hash = StreamEntry::compute_hash(previous_hash, bytes);
                 self.entries.insert(id, LoggedEntry { previous_hash, hash, batches: payload });
@@ -90,6 +93,7 @@ impl ShardLog {
                 self.blocks.insert(block, LoggedBlock { ranges, effects: payload });
             }
         }
+        self.mark_durable(&header, location);
     }
 
     /// Queues `entry` for the disk unless it is known. Returns the stream's hash after it.
@@ -123,6 +127,7 @@ impl ShardLog {
             effects.clone(),
         );
         self.blocks.insert(block, LoggedBlock { ranges, effects: Payload::from_memory(effects) });
+        self.record_block_dependencies(block);
     }
 
     pub fn mark_durable(&mut self, header: &RecordHeader, location: LogLocation) {
@@ -134,8 +139,21 @@ impl ShardLog {
                 self.blocks.get_mut(block).map(|block| &mut block.effects)
             }
         };
-        if let Some(payload) = payload {
-            payload.set_location(location);
+        let Some(payload) = payload else { return };
+        payload.set_location(location);
+        self.segments.entry(location.segment).or_default().include_record(header);
+        if let RecordHeader::Effects { block, .. } = header {
+            self.record_block_dependencies(*block);
+        }
+    }
+
+    fn record_block_dependencies(&mut self, block: BlockNumber) {
+        let LoggedBlock { ranges, effects } = &self.blocks[&block];
+        let entries = iter_entry_ids(ranges).filter_map(|id| self.entries.get(&id));
+        let payloads = entries.map(|entry| &entry.batches).chain([effects]);
+        for location in payloads.filter_map(Payload::get_location) {
+            let keys = self.segments.entry(location.segment).or_default();
+            keys.last_dependent_block = keys.last_dependent_block.max(Some(block));
         }
     }
 
@@ -236,27 +254,36 @@ impl ShardLog {
         self.entries.len() + self.blocks.len() < record_count
     }
 
+    pub fn remove_segments_before(&mut self, first_kept_segment: u64) {
+        while let Some((&segment, _)) = self.segments.range(..first_kept_segment).next() {
+            let entries = self.iter_uncovered_entries(segment, None);
+            for id in Vec::from_iter(entries.map(|(id, _)| *id)) {
+                self.entries.remove(&id);
+            }
+            for block in Vec::from_iter(self.iter_segment_blocks(segment, BlockNumber(0))) {
+                self.blocks.remove(&block);
+            }
+            self.segments.remove(&segment);
+        }
+    }
+
     /// Returns the oldest segment with a record that the checkpoint does not cover.
     pub fn find_oldest_needed_segment(
         &self,
         checkpoint_block: BlockNumber,
         checkpoint_frontier: &Frontier,
     ) -> Option<u64> {
-        let entries =
-            self.entries.iter().filter(|(id, _)| !checkpoint_frontier.contains_entry(**id));
-        let blocks = self.blocks.range(checkpoint_block + 1..);
-        let payloads =
-            entries.map(|(_, entry)| &entry.batches).chain(blocks.map(|(_, block)| &block.effects));
-        payloads.filter_map(Payload::get_location).map(|location| location.segment).min()
+        self.segments.keys().copied().find(|&segment| {
+            self.iter_segment_blocks(segment, checkpoint_block + 1).next().is_some()
+                || self.iter_uncovered_entries(segment, Some(checkpoint_frontier)).next().is_some()
+        })
     }
 
-    /// Returns the oldest segment with a record of `first_block` or of a later block.
+    /// Returns a segment before which no record of `first_block` or of a later block is stored.
     pub fn find_oldest_segment_from(&self, first_block: BlockNumber) -> Option<u64> {
-        let payloads = self.blocks.range(first_block..).flat_map(|(_, block)| {
-            let entries = iter_entry_ids(&block.ranges).filter_map(|id| self.entries.get(&id));
-            entries.map(|entry| &entry.batches).chain([&block.effects])
-        });
-        payloads.filter_map(Payload::get_location).map(|location| location.segment).min()
+        let mut segments = self.segments.iter();
+        let oldest = segments.find(|(_, keys)| keys.last_dependent_block >= Some(first_block));
+        oldest.map(|(&segment, _)| segment)
     }
 
     /// Queues a copy of each entry in `segment` that still waits for its block. Until that copy is
@@ -267,16 +294,42 @@ impl ShardLog {
         checkpoint_frontier: &Frontier,
         log: &mut LogWriter,
     ) {
-        for (&id, LoggedEntry { previous_hash, batches, .. }) in &self.entries {
+        let entries = self.iter_uncovered_entries(segment, Some(checkpoint_frontier));
+        for (&id, LoggedEntry { previous_hash, batches, .. }) in entries {
             // Only the entries of durable blocks and of earlier processes have left memory.
-            if let Some(bytes) = batches.get_bytes_in_memory()
-                && batches.get_location().is_some_and(|location| location.segment == segment)
-                && !checkpoint_frontier.contains_entry(id)
-            {
+            if let Some(bytes) = batches.get_bytes_in_memory() {
                 let header = RecordHeader::Entry { id, previous_hash: *previous_hash };
                 log.queue_record(header, bytes.clone());
             }
         }
+    }
+
+    /// Iterates over the entries stored in `segment`, except those that `frontier` contains.
+    fn iter_uncovered_entries(
+        &self,
+        segment: u64,
+        frontier: Option<&Frontier>,
+    ) -> impl Iterator<Item = (&EntryId, &LoggedEntry)> {
+        let is_covered = move |id: &EntryId| frontier.is_some_and(|it| it.contains_entry(*id));
+        let keys = self.segments.get(&segment).into_iter();
+        // A frontier that contains an entry also contains the earlier ones of its stream.
+        keys.flat_map(|keys| keys.entry_ranges.values())
+            .filter(move |range| !is_covered(range.end()))
+            .flat_map(|range| self.entries.range(range.clone()))
+            .filter(move |(id, entry)| entry.batches.is_in_segment(segment) && !is_covered(id))
+    }
+
+    /// Iterates over the blocks from `first_block` on whose effects are stored in `segment`.
+    fn iter_segment_blocks(
+        &self,
+        segment: u64,
+        first_block: BlockNumber,
+    ) -> impl Iterator<Item = BlockNumber> {
+        let range = self.segments.get(&segment).and_then(|keys| keys.block_range.as_ref());
+        let range = range.map(|range| first_block.max(*range.start())..=*range.end());
+        let blocks =
+            range.into_iter().filter(|it| !it.is_empty()).flat_map(|it| self.blocks.range(it));
+        blocks.filter(move |(_, it)| it.effects.is_in_segment(segment)).map(|(&block, _)| block)
     }
 
     /// Returns whether the entries of `range` chain to its hash, or `None` if one is missing.

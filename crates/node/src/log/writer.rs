@@ -17,6 +17,15 @@ use crate::limits::STORAGE_RETRY_INTERVAL;
 
 /// Records that nobody waits for are written once they reach this size.
 const LAZY_WRITE_BYTES: usize = 4 << 20;
+/// A segment ends once it has this fraction of `retained_log_record_count`.
+const SEGMENT_RECORD_DIVISOR: u64 = 32;
+
+/// The bytes take disk space, and each record takes memory in the index.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct LogSize {
+    pub byte_count: u64,
+    pub record_count: u64,
+}
 
 pub(crate) struct LogWriter {
     /// `None` while a job has it.
@@ -36,8 +45,10 @@ pub(crate) struct LogWriter {
     /// The next job removes the segments before this one.
     first_retained_segment: u64,
     /// Segment numbers and sizes, oldest first.
-    segments: Vec<(u64, u64)>,
+    segments: BTreeMap<u64, LogSize>,
+    max_segment_record_count: u64,
     written_bytes: u64,
+    written_record_count: u64,
     disk_free_bytes: u64,
 }
 
@@ -61,12 +72,14 @@ impl LogWriter {
         limits: &NodeLimits,
     ) -> Result<(Self, BTreeMap<ShardId, ShardLog>), StorageError> {
         let mut shard_logs = BTreeMap::<ShardId, ShardLog>::new();
+        let mut segments = BTreeMap::<u64, LogSize>::new();
         let options = LogOptions { name_prefix: "log", segment_bytes: limits.log_segment_bytes };
         let (log, recovery) =
             Log::open(Arc::clone(&disk), options, |location, header, payload| {
                 let header: RecordHeader = decode(header)?;
                 let shard_log = shard_logs.entry(header.get_shard()).or_default();
                 shard_log.recover_record(header, location, payload);
+                segments.entry(location.segment).or_default().record_count += 1;
                 Ok(())
             })?;
         // Corruption needs no special repair: a starting replica fetches whatever its log lacks.
@@ -80,7 +93,8 @@ impl LogWriter {
         }
         let writer = Self {
             reader: log.create_reader(),
-            segments: log.get_segments(),
+            segments: measure_segments(&log, &segments),
+            max_segment_record_count: limits.retained_log_record_count / SEGMENT_RECORD_DIVISOR,
             log: Some(log),
             disk_free_bytes: disk.get_free_bytes()?,
             disk,
@@ -93,6 +107,7 @@ impl LogWriter {
             retry_time: None,
             first_retained_segment: 0,
             written_bytes: 0,
+            written_record_count: 0,
         };
         Ok((writer, shard_logs))
     }
@@ -138,13 +153,21 @@ impl LogWriter {
         mut on_durable: impl FnMut(&RecordHeader, LogLocation),
     ) -> Result<(), StorageError> {
         let LogWriteResult { log, mut records, locations, disk_free_bytes } = result;
-        self.segments = log.get_segments();
-        self.log = Some(log);
+        self.segments = measure_segments(&log, &self.segments);
+        let log = self.log.insert(log);
         self.disk_free_bytes = disk_free_bytes;
         match locations {
             Ok(locations) => {
                 self.retry_time = None;
                 self.finished_write_count += 1;
+                self.written_record_count += locations.len() as u64;
+                if let Some(location) = locations.first() {
+                    let size = self.segments.entry(location.segment).or_default();
+                    size.record_count += locations.len() as u64;
+                    if size.record_count >= self.max_segment_record_count {
+                        log.close_segment();
+                    }
+                }
                 for ((header, payload), location) in records.iter().zip(locations) {
                     self.queued_bytes -= payload.len();
                     self.written_bytes += payload.len() as u64;
@@ -192,12 +215,12 @@ impl LogWriter {
         self.reader.clone()
     }
 
-    pub fn get_segments(&self) -> &[(u64, u64)] {
+    pub fn get_segments(&self) -> &BTreeMap<u64, LogSize> {
         &self.segments
     }
 
     pub fn get_total_bytes(&self) -> u64 {
-        self.segments.iter().map(|(_, byte_count)| byte_count).sum()
+        self.segments.values().map(|size| size.byte_count).sum()
     }
 
     /// Returns the payload bytes written since the node started.
@@ -205,9 +228,22 @@ impl LogWriter {
         self.written_bytes
     }
 
+    pub fn get_written_record_count(&self) -> u64 {
+        self.written_record_count
+    }
+
     pub fn get_disk_free_bytes(&self) -> u64 {
         self.disk_free_bytes
     }
+}
+
+/// Returns the current segments of `log`, with the record counts of `known_sizes`.
+fn measure_segments(log: &Log, known_sizes: &BTreeMap<u64, LogSize>) -> BTreeMap<u64, LogSize> {
+    let measure_segment = |(segment, byte_count)| {
+        let record_count = known_sizes.get(&segment).map_or(0, |size| size.record_count);
+        (segment, LogSize { byte_count, record_count })
+    };
+    log.get_segments().into_iter().map(measure_segment).collect()
 }
 
 fn write_records(

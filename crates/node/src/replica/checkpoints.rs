@@ -45,7 +45,7 @@ impl Replica {
     }
 
     pub fn remove_segments_before(&mut self, segment: u64) {
-        self.log.remove_records(|location| location.segment < segment);
+        self.log.remove_segments_before(segment);
     }
 
     /// Loads a checkpoint that a repair has made usable, or replaces a corrupt one from memory.

@@ -1,10 +1,11 @@
 //! Log recycling beside uncut entries, leases and full disks.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use mergeledger_node::{Lane, NodeLimits};
 use mergeledger_simulator::{Action, Call, Cluster, ClusterParameters, NodeAction};
-use mergeledger_storage::Disk;
+use mergeledger_storage::{Disk, Log, LogOptions};
 use mergeledger_types::{AccountId, Body, Limits, NodeId};
 
 use crate::ledger::{ASSET, Ledger, run_custom_scenario};
@@ -202,4 +203,37 @@ fn snapshot_transfer_keeps_its_minimum_rate_while_blocks_are_slow() {
         let counters = ledger.cluster.get_status(NODE).unwrap().counters;
         assert_eq!(counters.installed_snapshot_count, expected_count);
     }
+}
+
+fn count_log_records(cluster: &Cluster, stopped_node: NodeId) -> u64 {
+    let mut record_count = 0;
+    let options = LogOptions { name_prefix: "log", segment_bytes: 0 };
+    Log::open(Arc::new(cluster.get_disk(stopped_node).clone()), options, |_, _, _| {
+        record_count += 1;
+        Ok(())
+    })
+    .unwrap();
+    record_count
+}
+
+/// The limits on bytes and on time are not reached.
+#[test]
+fn empty_blocks_keep_the_log_within_its_record_limit() {
+    const RECORD_LIMIT: u64 = 256;
+    let create_limited_parameters = |seed| ClusterParameters {
+        limits: NodeLimits { retained_log_record_count: RECORD_LIMIT, ..NodeLimits::default() },
+        ..ClusterParameters::new(3, 3, 8, seed)
+    };
+    run_custom_scenario(create_limited_parameters, |ledger| {
+        // The second iteration depends on the record counts that the restart recovers.
+        for idle_seconds in [30, 5] {
+            ledger.run_load(Duration::from_secs(1));
+            ledger.cluster.run_for(Duration::from_secs(idle_seconds));
+            ledger.cluster.apply_to_node(WRITER, NodeAction::Kill);
+            let record_count = count_log_records(&ledger.cluster, WRITER);
+            let expected_range = RECORD_LIMIT / 2..RECORD_LIMIT * 5 / 4;
+            assert!(expected_range.contains(&record_count), "record_count is {record_count}");
+            ledger.cluster.apply_to_node(WRITER, NodeAction::Start);
+        }
+    });
 }

@@ -120,6 +120,11 @@ impl Log {
         result
     }
 
+    /// Makes the next append start a new segment. The last append must have succeeded.
+    pub fn close_segment(&mut self) {
+        self.writer = None;
+    }
+
     /// Durably removes the segments numbered below `segment`, except the newest one.
     pub fn remove_segments_before(&mut self, segment: u64) -> Result<(), StorageError> {
         let LogReader { disk, options, segments, .. } = &self.reader;
