@@ -20,3 +20,5 @@ To the voters, the second attempt is a repeated fence of the first. If the old g
 **Cost.** None.
 
 **Test.** `resumed_non_voter_does_not_invalidate_a_handover` in [restarts.rs](../crates/sequencer/tests/simulation/restarts.rs).
+
+**Script.** It showed the bug on be566a7, and passed with the fix, in one run each. Its variants were not run.

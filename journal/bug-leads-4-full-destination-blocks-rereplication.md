@@ -16,3 +16,6 @@ is cancelled after 10 s, and its row copies its shards after `rereplication_time
 **Cost.** A node whose disk is too small for its share gets moves again whenever it has space.
 
 **Test.** `move_to_a_full_disk_does_not_block_rereplication` in the simulator's [full_disks.rs](../crates/simulator/tests/scenarios/full_disks.rs).
+
+**Script.** It showed the bug on be566a7, and passed with the fix, in one run each. Its variants were not run.
+The simulator test was not run without the fix.

@@ -15,3 +15,5 @@ Status: fixed
 **Cost.** The cluster may have three voters instead of five until the node returns.
 
 **Tests.** `voter_is_removed_while_a_non_voter_is_down` and `unstarted_node_does_not_block_the_replacement_of_a_voter` in [restarts.rs](../crates/sequencer/tests/simulation/restarts.rs).
+
+**Script.** It showed the bug on be566a7, and passed with the fix, in one run each. Its variants were not run.

@@ -19,3 +19,5 @@ leader it does not count itself towards the quorum. It still answers probes, pro
 **Cost.** A voter whose every write takes over 10 s counts as down. Beside an fsync that has just hung, a restart pauses commits for those 10 s. A full node of 0.3.0 still causes the halt.
 
 **Tests.** `voter_restarts_beside_a_voter_whose_disk_is_full_or_hung` in [restarts.rs](../crates/sequencer/tests/simulation/restarts.rs), and the random `clean_restart_recovers_beside_a_lasting_fault`.
+
+**Script.** It showed the bug on be566a7, and passed with the fix, in one run each. Its variants were not run.

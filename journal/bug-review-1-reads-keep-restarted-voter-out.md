@@ -18,3 +18,5 @@ all three were shorter than a distant node's round trip. The learner was never p
 **Not changed.** A voter writes its whole state every 512 entries, so reads make that frequent. It delays commits by one write, but keeps no voter out. Not counting barriers would let the log on disk grow with the read rate.
 
 **Test.** `distant_voter_rejoins_under_continuous_reads` in [restarts.rs](../crates/sequencer/tests/simulation/restarts.rs).
+
+**Script.** It showed the bug on be566a7, and passed with the fix, in one run each. Its variants were not run.
