@@ -148,6 +148,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [connectors-17](bug-connectors-17-export-trusts-rows-after-failed-sync.md),
 [connectors-18](bug-connectors-18-empty-indexer-takes-over.md),
 [core-1](bug-core-1-row-clock-freezes-block-time.md),
+[core-2](bug-core-2-long-interval-snapshot-never-finishes.md),
 [files-1](bug-files-1-transient-eio-deletes-all-restore-points.md),
 [files-2](bug-files-2-recreate-fails-for-inherited-history.md),
 [files-3](bug-files-3-no-declaration-for-offline-backup-history.md),
@@ -161,13 +162,17 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [known-9](bug-known-9-old-index-store-gives-wrong-balance.md),
 [known-13](bug-known-13-moved-segments-logged-as-corrupt.md),
 [known-14](bug-known-14-overload-stops-commits.md),
+[known-17](bug-known-17-overloaded-follower-halts-commits.md),
 [known-18](bug-known-18-collapse-outlasts-stalls.md),
 [known-23](bug-known-23-idle-gateway-loses-replaced-cluster.md),
 [known-24](bug-known-24-bulk-batches-delay-other-tokens.md),
 [known-28](bug-known-28-clickhouse-password-in-clear.md),
 [known-29](bug-known-29-bootstrap-does-not-wait.md),
 [leads-1](bug-leads-1-follower-vote-finishes-move-loses-blocks.md),
+[leads-2](bug-leads-2-paused-non-voter-consumes-handover.md),
 [leads-3](bug-leads-3-recovery-outruns-newer-non-voter.md),
+[leads-4](bug-leads-4-full-destination-blocks-rereplication.md),
+[leads-6](bug-leads-6-leadership-alternates-with-slow-voter.md),
 [losses-1](bug-losses-1-future-loss-declaration-pays-twice.md),
 [losses-2](bug-losses-2-forged-version-stops-all-nodes.md),
 [losses-3](bug-losses-3-lost-mount-becomes-the-archive.md),
@@ -188,6 +193,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [operator-8](bug-operator-8-one-wrong-directory-halts-ledger-permanently.md),
 [operator-9](bug-operator-9-full-disks-no-halt-alert.md),
 [operator-10](bug-operator-10-local-start-fails-after-node-remove.md),
+[operator-11](bug-operator-11-node-remove-blocked-by-unrelated-node.md),
 [operator-12](bug-operator-12-tolerance-alert-forgets-down-rows.md),
 [operator-13](bug-operator-13-node-add-drops-archive.md),
 [operator-14](bug-operator-14-isolated-seed-hides-replaced-cluster.md),
@@ -195,9 +201,15 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [record-2](bug-record-2-archived-lookup-fails-other-callers.md),
 [record-3](bug-record-3-archived-feed-stalls-live-feed.md),
 [replication-1](bug-replication-1-failed-row-never-substituted.md),
+[replication-2](bug-replication-2-restart-halts-beside-full-disk-voter.md),
+[replication-3](bug-replication-3-routes-frozen-after-aborted-transfer.md),
+[replication-4](bug-replication-4-restart-halts-beside-one-failed-link.md),
+[replication-6](bug-replication-6-log-recycling-stalls-short-blocks.md),
+[replication-7](bug-replication-7-removing-voter-never-rejoins.md),
 [replication-8](bug-replication-8-only-submission-marked-replayed.md),
 [reports-1](bug-reports-1-slow-dns-blocks-all-connections.md),
 [reports-2](bug-reports-2-blocked-log-halts-ledger.md),
+[reports-3](bug-reports-3-block-time-stops-beside-down-voter.md),
 [reports-4](bug-reports-4-ipv6-host-name-unreachable.md),
 [restores-1](bug-restores-1-partly-replayed-ledger-reverses-freeze.md),
 [restores-2](bug-restores-2-abandoned-restore-makes-lost-rows-discarded.md),
@@ -207,12 +219,14 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [restores-6](bug-restores-6-export-cannot-resume-in-append-only-file.md),
 [restores-7](bug-restores-7-followed-export-waits-at-lost-block.md),
 [restores-lead-6](bug-restores-lead-6-skip-invalid-skips-forbidden-rows.md),
+[review-1](bug-review-1-reads-keep-restarted-voter-out.md),
 [review-2](bug-review-2-short-blocks-defeat-audit-pin.md),
 [review-3](bug-review-3-certificate-lifetime-limit.md),
 [storage-1](bug-storage-1-colliding-ids-stop-all-nodes.md),
 [storage-3](bug-storage-3-forged-trailer-pays-twice.md),
 [storage-4](bug-storage-4-repair-widens-dense-ranges.md),
 [storage-5](bug-storage-5-corrupt-block-fails-other-ids.md),
+[storage-6](bug-storage-6-idle-log-index-memory.md),
 [storage-7](bug-storage-7-bad-sector-exits-node.md),
 [stress-1](bug-stress-1-catch-up-collapses-siblings.md),
 [stress-2](bug-stress-2-network-overload-bypass-storm.md),
@@ -233,6 +247,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 
 [backup-12](bug-backup-12-second-restore-reuses-block-numbers.md),
 [connectors-16](bug-connectors-16-import-check-memory.md),
+[disks-1](bug-disks-1-wrong-supply-backup-unrestorable.md),
 [forks-1](bug-forks-1-snapshot-comparison-needs-archive.md),
 [known-1](bug-known-1-outdated-archive-copy-accepted.md),
 [known-3](bug-known-3-tied-replicas-answer.md),
@@ -241,12 +256,15 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [known-8](bug-known-8-killed-replay-leaves-limits-lifted.md),
 [known-10](bug-known-10-import-reason-spelling-truncation.md),
 [known-11](bug-known-11-status-misreports.md),
+[known-15](bug-known-15-emptied-node-stays-unready.md),
+[known-16](bug-known-16-failure-during-recovery-halts.md),
 [known-19](bug-known-19-many-clients-collapse.md),
+[known-21](bug-known-21-second-voter-crash-halts.md),
+[known-22](bug-known-22-delayed-messages-postpone-election.md),
 [known-25](bug-known-25-indexers-replace-each-other.md),
 [known-26](bug-known-26-peer-messages-panic-or-expand.md),
 [known-27](bug-known-27-starting-node-gives-status-to-revoked-certificate.md),
 [leads-5](bug-leads-5-token-fetch-timeout-fails-all-http.md),
-[reports-3](bug-reports-3-block-time-stops-beside-down-voter.md),
 [tools-6](bug-tools-6-clean-stop-backup-lacks-confirmed-payments.md)
 
 ### Tried and failed
@@ -257,22 +275,5 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 ### Not reached
 
 [admission-1](bug-admission-1-stretched-blocks-multiply-memory.md),
-[core-2](bug-core-2-long-interval-snapshot-never-finishes.md),
 [known-12](bug-known-12-check-misjudges-incomplete-history.md),
-[known-15](bug-known-15-emptied-node-stays-unready.md),
-[known-16](bug-known-16-failure-during-recovery-halts.md),
-[known-17](bug-known-17-overloaded-follower-halts-commits.md),
-[known-21](bug-known-21-second-voter-crash-halts.md),
-[known-22](bug-known-22-delayed-messages-postpone-election.md),
-[leads-2](bug-leads-2-paused-non-voter-consumes-handover.md),
-[leads-4](bug-leads-4-full-destination-blocks-rereplication.md),
-[leads-6](bug-leads-6-leadership-alternates-with-slow-voter.md),
-[operator-11](bug-operator-11-node-remove-blocked-by-unrelated-node.md),
-[replication-2](bug-replication-2-restart-halts-beside-full-disk-voter.md),
-[replication-3](bug-replication-3-routes-frozen-after-aborted-transfer.md),
-[replication-4](bug-replication-4-restart-halts-beside-one-failed-link.md),
-[replication-6](bug-replication-6-log-recycling-stalls-short-blocks.md),
-[replication-7](bug-replication-7-removing-voter-never-rejoins.md),
-[review-1](bug-review-1-reads-keep-restarted-voter-out.md),
-[storage-2](bug-storage-2-two-counters-scan-all-history.md),
-[storage-6](bug-storage-6-idle-log-index-memory.md)
+[storage-2](bug-storage-2-two-counters-scan-all-history.md)
