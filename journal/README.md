@@ -276,5 +276,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 
 [admission-1](bug-admission-1-stretched-blocks-multiply-memory.md),
 [known-12](bug-known-12-check-misjudges-incomplete-history.md),
+[simulator-1](bug-simulator-1-gap-beside-distant-node.md),
 [storage-2](bug-storage-2-two-counters-scan-all-history.md),
 [stores-1](bug-stores-1-clickhouse-clear-column-unnoticed.md)
