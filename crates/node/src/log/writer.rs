@@ -17,6 +17,8 @@ use crate::limits::STORAGE_RETRY_INTERVAL;
 
 /// Records that nobody waits for are written once they reach this size.
 const LAZY_WRITE_BYTES: usize = 4 << 20;
+/// The queue is long above this fraction of `max_log_queue_bytes`.
+const LONG_QUEUE_DIVISOR: usize = 16;
 /// A segment ends once it has this fraction of `retained_log_record_count`.
 const SEGMENT_RECORD_DIVISOR: u64 = 32;
 
@@ -191,6 +193,11 @@ impl LogWriter {
     /// While this holds, the node must create no further records.
     pub fn is_blocked(&self) -> bool {
         self.retry_time.is_some() || self.queued_bytes > self.max_queue_bytes
+    }
+
+    /// Returns whether a new record would wait noticeably for the queued ones.
+    pub fn has_long_queue(&self) -> bool {
+        self.queued_bytes > self.max_queue_bytes / LONG_QUEUE_DIVISOR
     }
 
     /// Preallocated segments can hide a full disk from the log, and an idle node writes nothing.

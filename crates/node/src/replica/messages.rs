@@ -4,7 +4,7 @@ use mergeledger_protocol::peer::{BlockRequest, ReplicaMessage, StreamEntry};
 use mergeledger_types::{BlockNumber, NodeId};
 
 use super::digests::Digest;
-use super::{Phase, Replica};
+use super::{Phase, Replica, can_report};
 use crate::context::Context;
 
 impl Replica {
@@ -97,8 +97,12 @@ impl Replica {
         }
     }
 
+    /// Without recent cuts, as after a pause, the entries may be a backlog that is long certified.
+    /// One write of all of them would delay the votes for new entries.
     fn can_log_entries(&self, context: &Context) -> bool {
-        !context.is_distant(self.id, self.get_finished_block()) && !context.log.is_blocked()
+        !context.is_distant(self.id, self.get_finished_block())
+            && !context.log.is_blocked()
+            && (can_report(context) || !context.log.has_long_queue())
     }
 
     fn handle_entries(&mut self, from: NodeId, entries: Vec<StreamEntry>, context: &mut Context) {

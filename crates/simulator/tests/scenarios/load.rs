@@ -202,10 +202,9 @@ fn commits_continue_when_the_sibling_of_a_resumed_node_fails() {
     check_failure_of_node_5(&mut pause_and_resume_node_6(10, 2), NODE_CAPACITY, 2 * NORMAL_LATENCY);
 }
 
-/// The node's log is still blocked by the frames of the pause, so it drops entries.
+/// The entries of the pause arrive at once, and would fill the node's log queue.
 #[test]
-#[should_panic(expected = "longest commit gap 502 ms")]
-fn known_bug_commits_continue_when_the_sibling_of_a_distant_node_fails() {
+fn commits_continue_when_the_sibling_of_a_distant_node_fails() {
     check_failure_of_node_5(&mut pause_and_resume_node_6(20, 1), NODE_CAPACITY, 2 * NORMAL_LATENCY);
 }
 
