@@ -1,16 +1,17 @@
 # storage-2: With IDs from two counters, each new payment searches every block of history
 
-Status: not reached
+Status: fixed
 
 **Found by** the tester `storage`, a model acting as a tester. **Promise:** B12, F20.
 
-**How it shows.** Payment IDs come from two counters: each new payment searches every block of history.
+**How it showed.** One counter numbered 20% of the payments, and a higher one the others. After a minute, most of a batch of 100,000 new IDs of the first timed out.
 
-**Suspected cause,** from reading the code. `RecentRanges::choose_window` (`crates/storage/src/history/dense_range.rs`) applies `MAX_OVERLAP_COUNT` only to the block's **median** ID.
-The median belongs to counter 2 and is above all earlier ranges, so every block gets a dense range. But that range extends from counter 1's
-current value to counter 2's, and so contains every future ID of counter 1.
+**Cause.** A block's dense range had every ID within a fixed distance of its median, so it spanned both counters, and every future ID of the lower one. The limit on overlapping ranges looked only at the median, and only at the last 64 ranges.
 
-`CandidateSearch::search_part` (`lookup.rs`) then probes every flushed block for each such ID. A block of up to 128 operations has no filter, so its page is
-read and searched. The ranges are stored in the segments, so the cost stays after a restart.
+**Fix.** Where IDs are not near the block's time, the window is eight times the narrowest half of the sample, which lies within one counter. The others go to the index. A block also gets no range if its median is in the ranges of 24 segments, which covers prefixes that recur too rarely for the last 64 ranges.
 
-**Test.** [`test_ids_from_two_counters_do_not_search_all_history`](../tests/known_bugs/test_storage.py), an expected failure.
+**Failed attempt.** Clipping the window at the ends of recent ranges bounded the growth, but each start of a node stored 49 wide ranges first. The script's batch then took 9.4 s.
+
+**Tests.** `minority_counter_does_not_search_all_history` and `constant_prefix_of_occasional_blocks_does_not_search_all_history` count disk reads, which grow fourfold without the fix. The script's last batch now takes 0.6 s, as its control does.
+
+**Cost.** IDs outside the narrower window take 15 bytes each in the index. Blocks that an older release has stored keep their wide ranges.

@@ -53,7 +53,6 @@ def check_batch_latency(cluster, id_values):
     require_condition(status == 200, f"the batch got status {status}")
 
 
-@pytest.mark.known_bug("storage-2")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=85, core_share=0.75, memory_gib=9)
 def test_ids_from_two_counters_do_not_search_all_history():

@@ -8,15 +8,17 @@ use std::collections::VecDeque;
 use mergeledger_types::DecidedBlock;
 
 use super::key::{ID_SUFFIX_BITS, KeyRange};
+use super::segment_list::SegmentList;
 
 const SAMPLE_COUNT: usize = 32;
 /// About one second of UUIDv7 time.
 const WINDOW_RADIUS: u128 = 1024 << ID_SUFFIX_BITS;
+const RADIUS_PER_HALF_WIDTH: u128 = 8;
 /// About one minute of UUIDv7 time.
 const MAX_CLOCK_SKEW: u128 = 65_536 << ID_SUFFIX_BITS;
 /// In a smaller block, a cluster far from the block's time may be a coincidence.
 const MIN_UNANCHORED_OPERATION_COUNT: usize = 64;
-/// Beyond this many overlapping blocks, probing their filters costs more than the index does.
+/// Beyond this many overlapping blocks or segments, probing them costs more than the index does.
 const MAX_OVERLAP_COUNT: usize = 24;
 const RECENT_RANGE_COUNT: usize = 64;
 
@@ -33,7 +35,7 @@ impl RecentRanges {
     }
 
     /// Returns the window whose IDs form the dense range of `block`. It may be empty.
-    pub fn choose_window(&self, block: &DecidedBlock) -> KeyRange {
+    pub fn choose_window(&self, block: &DecidedBlock, segments: &SegmentList) -> KeyRange {
         let sample = take_sorted_sample(block.operations.get_rows(), |row| row.id.0);
         let block_time = u128::from(block.timestamp_micros / 1000) << ID_SUFFIX_BITS;
         let mut anchored_sample = sample.clone();
@@ -42,26 +44,47 @@ impl RecentRanges {
         // IDs near the block's time are preferred, so consecutive blocks choose the same cluster
         // and a segment's range stays narrow. Counters and a wrong block clock are the second case.
         let mut cluster = find_largest_cluster(&anchored_sample);
-        if cluster.len() * 8 < sample.len() {
+        let is_anchored = cluster.len() * 8 >= sample.len();
+        if !is_anchored {
             cluster = find_largest_cluster(&sample);
             let is_dominant = cluster.len() * 4 >= sample.len() * 3;
             if !is_dominant || block.operations.len() < MIN_UNANCHORED_OPERATION_COUNT {
                 return KeyRange::EMPTY;
             }
         }
-        let count_overlaps = |id| self.0.iter().filter(|range| range.contains_key(id)).count();
-        match cluster.get(cluster.len() / 2) {
-            Some(&median) if count_overlaps(median) < MAX_OVERLAP_COUNT => create_window(median),
-            _ => KeyRange::EMPTY,
+        let Some(&median) = cluster.get(cluster.len() / 2) else { return KeyRange::EMPTY };
+        // The segments show an overlap that recurs too rarely for the recent ranges.
+        let groups = segments.iter_groups().filter(|group| group.0.contains_key(median));
+        let segment_ranges = groups.flat_map(|group| group.1).map(|segment| &segment.dense_range);
+        if exceeds_overlap_limit(self.0.iter(), median)
+            || exceeds_overlap_limit(segment_ranges, median)
+        {
+            KeyRange::EMPTY
+        } else {
+            create_window(median, if is_anchored { WINDOW_RADIUS } else { measure_radius(cluster) })
         }
     }
+}
+
+/// A window of [`WINDOW_RADIUS`] can span several counters, and so all future IDs of one. The
+/// narrowest half of `cluster` is within one counter.
+fn measure_radius(cluster: &[u128]) -> u128 {
+    let halves = cluster.windows(cluster.len().div_ceil(2));
+    let width = halves.map(|half| half[half.len() - 1] - half[0]).min().unwrap_or(0);
+    WINDOW_RADIUS.min(width * RADIUS_PER_HALF_WIDTH)
+}
+
+fn exceeds_overlap_limit<'a>(ranges: impl Iterator<Item = &'a KeyRange>, id: u128) -> bool {
+    ranges.filter(|range| range.contains_key(id)).nth(MAX_OVERLAP_COUNT - 1).is_some()
 }
 
 /// Returns a narrow window that contains as many of the items' IDs as possible.
 pub(super) fn find_densest_window<T>(items: &[T], get_id: impl Fn(&T) -> u128) -> KeyRange {
     let sample = take_sorted_sample(items, get_id);
     let cluster = find_largest_cluster(&sample);
-    cluster.get(cluster.len() / 2).map_or(KeyRange::EMPTY, |&median| create_window(median))
+    cluster
+        .get(cluster.len() / 2)
+        .map_or(KeyRange::EMPTY, |&median| create_window(median, WINDOW_RADIUS))
 }
 
 fn take_sorted_sample<T>(items: &[T], get_id: impl Fn(&T) -> u128) -> Vec<u128> {
@@ -80,9 +103,6 @@ fn find_largest_cluster(sorted_ids: &[u128]) -> &[u128] {
     (0..sorted_ids.len()).map(get_cluster).max_by_key(|cluster| cluster.len()).unwrap_or_default()
 }
 
-fn create_window(median: u128) -> KeyRange {
-    KeyRange {
-        first: median.saturating_sub(WINDOW_RADIUS),
-        last: median.saturating_add(WINDOW_RADIUS),
-    }
+fn create_window(median: u128, radius: u128) -> KeyRange {
+    KeyRange { first: median.saturating_sub(radius), last: median.saturating_add(radius) }
 }

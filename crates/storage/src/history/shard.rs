@@ -67,7 +67,8 @@ impl ShardStore {
             block.block
         );
         let is_needed = block.block > last_block && !block.operations.is_empty();
-        let window = is_needed.then(|| state.recent_ranges.choose_window(&block));
+        let window =
+            is_needed.then(|| state.recent_ranges.choose_window(&block, &state.view.segments));
         drop(state);
         let encoded = window.map(|window| MemoryBlock::encode(&block, window));
         self.0.state.lock().extend_history(encoded, block.block);

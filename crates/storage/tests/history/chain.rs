@@ -16,6 +16,10 @@ pub enum IdKind {
     },
     Random,
     Counter,
+    /// A counter in the low half.
+    PrefixedCounter {
+        prefix: u128,
+    },
     /// Random below 2^64, so all have the same prefix.
     Narrow,
     /// Near 0 and `u128::MAX`.
@@ -111,6 +115,7 @@ impl Chain {
             }
             IdKind::Random => bits,
             IdKind::Counter => self.used_ids.len() as u128 * 4 + bits % 64,
+            IdKind::PrefixedCounter { prefix } => prefix << 64 | self.used_ids.len() as u128,
             IdKind::Narrow => bits >> 64,
             IdKind::Extreme => {
                 let offset = (bits >> 1) % (self.used_ids.len() as u128 + 2);

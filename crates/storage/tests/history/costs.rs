@@ -58,6 +58,41 @@ fn minority_of_other_ids_keeps_range_pruning() {
     assert!(run_count <= 12, "run_count is {run_count}");
 }
 
+/// Checks that a lookup of new IDs of `kind` reads about as much after 1,200 blocks as after 300.
+fn assert_lookup_cost_is_bounded(kind: IdKind, list_kinds: impl Fn(u64) -> Vec<IdKind>) {
+    let options =
+        HistoryOptions { flush_operation_count: 800, segment_bytes: 15_000, ..Default::default() };
+    let (mut chain, mut replica) = (Chain::new(1), Replica::new(1, options));
+    let read_counts = [300, 1_200].map(|last_block| {
+        while chain.get_last_block().0 < last_block {
+            chain.push_block(100, &list_kinds(chain.get_last_block().0));
+        }
+        replica.apply_through(&chain, chain.get_last_block()).unwrap();
+        replica.write_checkpoint().unwrap();
+        replica.restart().unwrap();
+        let ids = list_ids(chain.push_block(100, &[kind]));
+        let operation_count = replica.disk.get_operation_count();
+        assert_eq!(replica.history.find_operations(&ids, replica.applied_block).unwrap(), []);
+        replica.disk.get_operation_count() - operation_count
+    });
+    assert!(read_counts[1] < read_counts[0] * 2, "read_counts is {read_counts:?}");
+    replica.apply_through(&chain, chain.get_last_block()).unwrap();
+    replica.verify_history(&chain).unwrap();
+}
+
+#[test]
+fn minority_counter_does_not_search_all_history() {
+    let [rare, frequent] = [1, 2].map(|prefix| IdKind::PrefixedCounter { prefix });
+    assert_lookup_cost_is_bounded(rare, |_| vec![rare, frequent, frequent, frequent, frequent]);
+}
+
+#[test]
+fn constant_prefix_of_occasional_blocks_does_not_search_all_history() {
+    let list_kinds =
+        |block| vec![[IdKind::Narrow, IdKind::TimeOrdered][usize::from(block % 4 > 0)]];
+    assert_lookup_cost_is_bounded(IdKind::Narrow, list_kinds);
+}
+
 #[test]
 fn payment_takes_at_most_48_bytes() {
     for kind in [IdKind::TimeOrdered, IdKind::Random] {
