@@ -151,7 +151,6 @@ def test_audit_does_not_pass_without_a_node():
     check_promise(audit.returncode != 0, format_result(audit))
 
 
-@pytest.mark.known_bug("known-12")
 @pytest.mark.timing_dependent
 def test_check_reports_no_violation_for_an_incomplete_history():
     """The first history lacks the last operations of its `bench`, which is killed."""
@@ -171,3 +170,4 @@ def test_check_reports_no_violation_for_an_incomplete_history():
     result = run_command("check", *paths, check=False)
     violations = [line for line in result.stdout.splitlines() if "WrongRead" in line]
     check_promise(not violations, f"a correct ledger gave {violations[:1]}")
+    check_promise(result.returncode == 4, f"check exited with {result.returncode}")

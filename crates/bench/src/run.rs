@@ -54,7 +54,7 @@ pub async fn run_bench(
     } else {
         run.follow_steps().await?
     };
-    run.control.history.as_deref().map(HistoryWriter::flush).transpose()?;
+    run.control.history.as_deref().map(HistoryWriter::finish_recording).transpose()?;
     run.control.client.close().await;
     run.create_report(steps, violations)
 }

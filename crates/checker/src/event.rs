@@ -32,6 +32,8 @@ pub enum HistoryEvent {
     /// Blocks from `first_block` on execute under rules `version`, until a higher one is activated.
     /// A block before every activation may have the outcomes of any version.
     RulesActivation { version: u16, first_block: BlockNumber },
+    /// The recorder has written an event for each of its submissions.
+    RecordingEnd,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,4 +1,5 @@
 //! The history file: a header line with the format version, then one JSON event per line.
+//! From version 2, a complete file ends with [`HistoryEvent::RecordingEnd`].
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
@@ -10,7 +11,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::HistoryEvent;
 
-pub const HISTORY_VERSION: u32 = 1;
+pub const HISTORY_VERSION: u32 = 2;
 
 const MAX_LINE_BYTES: u64 = 256 << 20;
 /// Lines are parsed in parallel, in chunks of about this size.
@@ -28,7 +29,7 @@ pub enum HistoryError {
     #[error("line {line_number} of history file {} is malformed: {error}", path.display())]
     Malformed { path: PathBuf, line_number: usize, error: serde_json::Error },
     #[error(
-        "history file {} has version {version}, but this build reads version {HISTORY_VERSION}",
+        "history file {} has version {version}, but this build reads versions 1 to {HISTORY_VERSION}",
         path.display()
     )]
     UnsupportedVersion { path: PathBuf, version: u32 },
@@ -56,8 +57,9 @@ impl HistoryWriter {
         self.write_lines(events)
     }
 
-    /// Dropping the writer also flushes it, but ignores errors.
-    pub fn flush(&self) -> Result<(), HistoryError> {
+    /// Marks the history as complete, and flushes it. Every submission must have an event by now.
+    pub fn finish_recording(&self) -> Result<(), HistoryError> {
+        self.write_events([HistoryEvent::RecordingEnd])?;
         self.access_file(BufWriter::flush)
     }
 
@@ -80,29 +82,33 @@ impl HistoryWriter {
 }
 
 /// Passes the events of the file at `path` to `visit`, in order. Skips blank lines.
+/// Returns whether the file is complete, which one of version 1 is assumed to be.
 pub fn read_history_file(
     path: &Path,
     mut visit: impl FnMut(HistoryEvent),
-) -> Result<(), HistoryError> {
+) -> Result<bool, HistoryError> {
     let mut reader = BufReader::new(File::open(path).map_err(convert_io_error(path))?);
     let mut read_chunk =
         |min_bytes| read_lines(&mut reader, min_bytes).map_err(convert_io_error(path));
     let header: Header = parse_line(path, 1, &read_chunk(1)?.concat())?;
-    if header.history_version != HISTORY_VERSION {
+    if !(1..=HISTORY_VERSION).contains(&header.history_version) {
         let version = header.history_version;
         return Err(HistoryError::UnsupportedVersion { path: path.to_owned(), version });
     }
-    let mut line_number = 2;
+    let (mut line_number, mut is_complete) = (2, header.history_version == 1);
     loop {
         let lines = read_chunk(CHUNK_BYTES)?;
         if lines.is_empty() {
-            return Ok(());
+            return Ok(is_complete);
         }
         let parse_event = |(index, line): (usize, &Vec<u8>)| {
             (!line.trim_ascii().is_empty()).then(|| parse_line(path, line_number + index, line))
         };
         for event in lines.par_iter().enumerate().filter_map(parse_event).collect::<Vec<_>>() {
-            visit(event?);
+            match event? {
+                HistoryEvent::RecordingEnd => is_complete = true,
+                event => visit(event),
+            }
         }
         line_number += lines.len();
     }

@@ -6,6 +6,7 @@
 //! outcomes are consistent with the limits.
 //!
 //! The history must contain every operation that changed the ledger after its opening state.
+//! If a file is incomplete, only contradictions between recorded replies count as violations.
 //! The order of events is irrelevant. An operation without a known outcome never causes a false
 //! violation: the accounts that it names are excluded from the replay, and counted in the report.
 
@@ -41,7 +42,9 @@ pub fn check_history(events: impl IntoIterator<Item = HistoryEvent>) -> CheckRep
 pub fn check_files(paths: &[PathBuf]) -> Result<CheckReport, HistoryError> {
     let mut checker = Checker::default();
     for path in paths {
-        read_history_file(path, |event| checker.add_event(event))?;
+        if !read_history_file(path, |event| checker.add_event(event))? {
+            checker.report.incomplete_files.push(path.display().to_string());
+        }
     }
     Ok(checker.create_report())
 }
@@ -79,6 +82,7 @@ impl Checker {
             HistoryEvent::ScanEnd { min_block, block, account_count, balance_sum } => {
                 reads.add_scan_end(min_block, block, account_count, balance_sum, report);
             }
+            HistoryEvent::RecordingEnd => {}
         }
     }
 

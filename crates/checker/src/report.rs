@@ -23,6 +23,8 @@ pub struct CheckReport {
     pub read_count: u64,
     pub lookup_count: u64,
     pub scan_count: u64,
+    /// Files whose recorder did not finish. They may lack operations that the ledger decided.
+    pub incomplete_files: Vec<String>,
     pub violation_count: u64,
     /// The first 100 violations.
     pub violations: Vec<Violation>,
@@ -61,6 +63,11 @@ pub enum ViolationKind {
 }
 
 impl ViolationKind {
+    /// Returns whether an operation that the history lacks could explain such a violation.
+    fn needs_complete_history(self) -> bool {
+        !matches!(self, Self::LostOutcome | Self::ConflictingOutcomes | Self::StaleRead)
+    }
+
     pub fn get_promise(self) -> &'static str {
         match self {
             Self::LostOutcome => "P1",
@@ -80,6 +87,9 @@ impl CheckReport {
     }
 
     pub(crate) fn add_violation(&mut self, kind: ViolationKind, message: fmt::Arguments<'_>) {
+        if !self.incomplete_files.is_empty() && kind.needs_complete_history() {
+            return;
+        }
         self.violation_count += 1;
         if self.violations.len() < MAX_LISTED_VIOLATION_COUNT {
             let message = message.to_string();
@@ -110,6 +120,10 @@ impl fmt::Display for CheckReport {
         ];
         for (label, count) in counts {
             writeln!(formatter, "{label:<19} {count}")?;
+        }
+        for path in &self.incomplete_files {
+            let note = "its recorder did not finish, so balances and refusals are not checked";
+            writeln!(formatter, "{:<19} {path}: {note}", "incomplete")?;
         }
         write!(formatter, "{:<19} {}", "violations", self.violation_count)?;
         self.violations.iter().try_for_each(|violation| write!(formatter, "\n  {violation}"))

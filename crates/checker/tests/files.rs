@@ -54,8 +54,25 @@ fn skips_blank_lines() {
 
 #[test]
 fn rejects_a_newer_version() {
-    let error = check_contents(&[br#"{"history_version":2}"#]).unwrap_err();
-    assert!(matches!(error, HistoryError::UnsupportedVersion { version: 2, .. }), "{error}");
+    let error = check_contents(&[br#"{"history_version":3}"#]).unwrap_err();
+    assert!(matches!(error, HistoryError::UnsupportedVersion { version: 3, .. }), "{error}");
+}
+
+#[test]
+fn incomplete_file_gives_only_violations_that_no_missing_operation_explains() {
+    let unexplained_scan =
+        r#"{"scan_end":{"min_block":4,"block":4,"account_count":1,"balance_sum":0}}"#;
+    let incomplete_text = VERSION_1_SAMPLE.replace(":1}", ":2}") + unexplained_scan;
+    let check_text = |text: &str| {
+        let report = check_contents(&[text.as_bytes()]).unwrap();
+        let kinds = Vec::from_iter(report.violations.iter().map(|violation| violation.kind));
+        (report.incomplete_files.len(), kinds)
+    };
+    assert_eq!(check_text(&incomplete_text), (1, vec![ViolationKind::StaleRead]));
+    assert_eq!(
+        check_text(&format!("{incomplete_text}\n\"recording_end\"\n")),
+        (0, vec![ViolationKind::StaleRead, ViolationKind::SupplyMismatch])
+    );
 }
 
 #[test]
@@ -77,7 +94,7 @@ proptest! {
         let file = tempfile::NamedTempFile::new().unwrap();
         let writer = HistoryWriter::create(file.path()).unwrap();
         writer.write_events(expected.clone()).unwrap();
-        writer.flush().unwrap();
+        writer.finish_recording().unwrap();
         let mut actual = Vec::new();
         read_history_file(file.path(), |event| actual.push(event)).unwrap();
         prop_assert_eq!(actual, expected);

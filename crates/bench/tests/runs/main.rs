@@ -33,6 +33,7 @@ async fn run_with_history(profile: &Profile, arguments: &str) -> (BenchReport, V
         check.committed_count >= report.committed
             && check.unresolved_count == 0
             && check.scan_count == 2
+            && check.incomplete_files.is_empty()
     );
     (report, check.violations.iter().map(|violation| violation.kind).collect())
 }

@@ -16,5 +16,8 @@ pub struct Arguments {
 pub fn run_command(options: &GlobalOptions, arguments: &Arguments) -> CommandResult {
     let report = mergeledger_checker::check_files(&arguments.files)?;
     print_result(options, &report, &report)?;
+    if report.is_ok() && !report.incomplete_files.is_empty() {
+        return Ok(ExitStatus::Unknown);
+    }
     Ok(ExitStatus::from_success(report.is_ok()))
 }
