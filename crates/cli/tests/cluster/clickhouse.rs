@@ -296,3 +296,47 @@ fn empty_database_of_another_ledger_is_rejected() {
     wait_until("the second indexer exits", || !indexer.is_running());
     assert!(get_stderr(&indexer.wait_for_output()).contains("the store is of the lineage"));
 }
+
+#[test]
+#[ignore = "needs the variables from scripts/unpack-clickhouse"]
+fn cleared_column_is_indexed_again() {
+    let cluster = TestCluster::start("--nodes 1 --shards 6 --block-interval 20ms");
+    let processes = IndexProcesses::start(&cluster);
+    cluster.import_accounts([(1, 100)]);
+    mint_amount(&cluster, 1);
+    assert_statement_amounts(&cluster, &[100, 1]);
+    for is_merged in [false, true] {
+        let indexer = processes.indexer.as_ref().unwrap();
+        indexer.send_signal(rustix::process::Signal::STOP);
+        let sql = "ALTER TABLE mergeledger.entries CLEAR COLUMN amount IN PARTITION 0";
+        processes.send_statement(sql).unwrap();
+        if is_merged {
+            processes.send_statement("OPTIMIZE TABLE mergeledger.entries FINAL").unwrap();
+        }
+        indexer.send_signal(rustix::process::Signal::CONT);
+        assert_statement_amounts(&cluster, &[100, 1]);
+    }
+}
+
+#[test]
+#[ignore = "needs the variables from scripts/unpack-clickhouse"]
+#[should_panic(expected = "stores-1")]
+fn known_bug_column_that_is_cleared_and_merged_during_a_pause_is_unnoticed() {
+    let cluster = TestCluster::start("--nodes 1 --shards 6 --block-interval 20ms");
+    let processes = IndexProcesses::start(&cluster);
+    cluster.import_accounts([(1, 100)]);
+    assert_statement_amounts(&cluster, &[100]);
+    let indexer = processes.indexer.as_ref().unwrap();
+    indexer.send_signal(rustix::process::Signal::STOP);
+    let sql = "SELECT count() FROM system.processes";
+    wait_until("the indexer's check ends", || processes.send_statement(sql).unwrap() == "1\n");
+    let sql = "ALTER TABLE mergeledger.entries CLEAR COLUMN amount IN PARTITION 0";
+    processes.send_statement(sql).unwrap();
+    processes.send_statement("OPTIMIZE TABLE mergeledger.entries FINAL").unwrap();
+    let sql = "SELECT count() FROM system.parts WHERE table = 'entries' AND NOT active";
+    wait_until("the merge's input is deleted", || processes.send_statement(sql).unwrap() == "0\n");
+    indexer.send_signal(rustix::process::Signal::CONT);
+    let read_entries = || HttpClient::new(&cluster, 0).get_path("/v1/accounts/1/entries");
+    wait_until("the indexer answers", || read_entries().status == 200);
+    assert_eq!(read_entries().expect_status(200)["entries"][0]["amount"], "100", "stores-1");
+}

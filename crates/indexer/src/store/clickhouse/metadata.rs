@@ -2,6 +2,7 @@
 
 use std::hash::{BuildHasher, RandomState};
 
+use super::columns::format_columns;
 use super::database::Database;
 use super::schema::PARTITION_BLOCK_COUNT;
 use crate::batch::BlockSummary;
@@ -31,6 +32,8 @@ pub(super) struct Metadata {
     /// A row of the table `audits`, which the server empties when it restarts. 0 if it is missing.
     pub audit_id: u64,
     mutation_hash: u64,
+    /// A hash of each part that lacks a column, and of how many it has.
+    incomplete_parts: Vec<u64>,
     parts: Vec<Part>,
     /// With duplicates, so merges can only reduce them.
     row_counts: [u64; 3],
@@ -68,6 +71,18 @@ impl Metadata {
         );
         [metadata.audit_id, metadata.mutation_hash] =
             database.run_query(&sql)?.pop().unwrap_or_default();
+        // `CLEAR COLUMN` of 18.16 is no mutation. A merge fills the column with zeros, but its
+        // inputs stay listed as inactive parts.
+        let column_counts =
+            TABLE_NAMES.map(|table| format_columns(table).split(',').count().to_string());
+        let tables = TABLE_NAMES.join("', '");
+        metadata.incomplete_parts = database.run_query(&format!(
+            "SELECT cityHash64(table, name, count()) FROM system.parts_columns \
+             WHERE database = '{}' AND table IN ('{tables}') GROUP BY table, name \
+             HAVING count() < [{}][indexOf(['{tables}'], table)]",
+            database.name,
+            column_counts.join(", "),
+        ))?;
         Ok(metadata)
     }
 
@@ -76,7 +91,9 @@ impl Metadata {
         if actual.audit_id != self.audit_id {
             return Some("the server has restarted".to_owned());
         }
-        if actual.mutation_hash != self.mutation_hash {
+        if actual.mutation_hash != self.mutation_hash
+            || actual.incomplete_parts.iter().any(|hash| !self.incomplete_parts.contains(hash))
+        {
             return Some("an ALTER statement has changed rows".to_owned());
         }
         let part = self.parts.iter().find(|part| !part.is_covered(&actual.parts))?;
