@@ -120,3 +120,4 @@ machine, which is inside the promise, to catch a case that is outside it.
 | **Send it to one voter, for one ballot** | Chosen. Each voter then counts in at most one such recovery. |
 
 Only the position travels, not the log. If the restarted disk is behind it, the recovery waits as before.
+The recipient is [the first voter that answers a probe](bug-voters-2-handover-goes-to-stale-leader.md).

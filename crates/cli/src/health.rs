@@ -320,7 +320,10 @@ impl fmt::Display for ClusterHealth {
             writeln!(output, "Moving      {} replicas remain", self.pending_move_count)?;
         }
         for node in &self.unreachable_destinations {
-            writeln!(output, "Unbalanced  until node {node} is started or removed")?;
+            writeln!(
+                output,
+                "Unbalanced  until node {node} is started, has free disk space, or is removed"
+            )?;
         }
         write!(output, "\n{}", self.create_node_table())
     }
@@ -487,7 +490,7 @@ mod tests {
         let config = create_config();
         for (newest_leader, expected_line) in [
             (1, "Moving      4 replicas remain"),
-            (2, "Unbalanced  until node 7 is started or removed"),
+            (2, "Unbalanced  until node 7 is started, has free disk space, or is removed"),
         ] {
             let create_sample = |record: &NodeRecord| {
                 let last_cut_block = BlockNumber((record.id.0 == newest_leader).into());

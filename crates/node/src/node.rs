@@ -367,6 +367,11 @@ impl Node {
         self.sequencer.hand_over_vote(now);
     }
 
+    /// Returns whether a stopping node still looks for the recipient of its vote.
+    pub fn is_handover_pending(&self) -> bool {
+        self.sequencer.is_handover_pending()
+    }
+
     fn is_other_lineage(&self, lineage: Option<Lineage>) -> bool {
         lineage.zip(self.sequencer.get_lineage()).is_some_and(|(other, own)| other != own)
     }

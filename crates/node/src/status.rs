@@ -52,7 +52,7 @@ pub(crate) fn collect_status(
     replicas.iter().for_each(|replica| replica.add_to_status(&mut status, context));
     status.serving_replica_count = status.serving_shards.len() as u32;
     add_peer_contact(&mut status, context);
-    if status.replica_count > 0 && status.has_full_disk {
+    if status.has_full_disk && (status.replica_count > 0 || context.log.is_disk_full()) {
         let (node, reserve_bytes) = (context.node, context.limits.disk_reserve_bytes);
         let reason = || format!("{} MiB of free disk space on node {node}", reserve_bytes >> 20);
         status.sequencer.waiting_for.get_or_insert_with(reason);

@@ -80,7 +80,7 @@ fn create_attestation() -> Attestation {
     Attestation { member: create_initial_state().membership.voters[0], recency: (BALLOT, 4, 6) }
 }
 
-fn create_recovery_status() -> RecoveryStatus {
+pub(crate) fn create_recovery_status() -> RecoveryStatus {
     RecoveryStatus {
         boot_nonce: 7,
         is_active: true,

@@ -32,6 +32,7 @@ mod distribution;
 #[cfg(test)]
 mod fixtures;
 mod follower;
+mod handover;
 mod idle_blocks;
 mod leader;
 mod limits;

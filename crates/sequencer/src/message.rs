@@ -256,6 +256,14 @@ pub(crate) struct RecoveryStatus {
     pub waiting_for: Option<String>,
 }
 
+impl RecoveryStatus {
+    /// Returns whether an inactive sender still is a voter of its group, also with a failed log.
+    pub fn has_unfenced_member(&self) -> bool {
+        !self.attestations.is_empty()
+            && self.log.as_ref().is_some_and(|log| self.promised_ballot <= log.ballot_floor)
+    }
+}
+
 /// The sender has left its group and promised `ballot`, so its log no longer changes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Promise {

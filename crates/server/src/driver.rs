@@ -17,7 +17,7 @@ use crate::workers::WorkerPool;
 /// How long a shutdown waits for running jobs. Storage is crash-safe, so a timeout loses nothing.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// How long a node runs on after a stop signal, so that the handover of its vote is sent.
+/// How long a node runs on after the handover of its vote, so that the frame is sent.
 const HANDOVER_DURATION: Duration = Duration::from_millis(100);
 
 /// Only frees resources: the node checks the certificate of every request.
@@ -59,7 +59,12 @@ impl Driver {
     ) -> Result<(), NodeError> {
         let mut inputs = Vec::new();
         let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
-        while self.stop_time.is_none_or(|time| self.read_clock() < time) {
+        loop {
+            if self.node.is_handover_pending() {
+                self.stop_time = Some(self.read_clock() + HANDOVER_DURATION);
+            } else if self.stop_time.is_some_and(|time| self.read_clock() >= time) {
+                break;
+            }
             let mut outputs = self.node.poll(self.read_clock(), read_unix_micros())?;
             self.add_keepalive_frames(&mut outputs);
             let deadline = (self.clock_origin + outputs.next_deadline.0).into();

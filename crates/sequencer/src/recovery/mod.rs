@@ -3,6 +3,7 @@
 //! 1. Every node without a leader *probes* the voters. A probe changes nothing.
 //! 2. Once the answers permit a recovery (`plan`), the coordinator *fences* the voters with a new
 //!    ballot. Each leaves its group, writes its *promise* to disk, and returns its final state.
+//!    Voters that still are members come last, and only if the attempt can then complete.
 //! 3. The coordinator starts a new Raft group from the most recent state. The group's voters are
 //!    the same nodes, and nothing is published until a majority of them has persisted that state.
 //!
@@ -48,6 +49,7 @@ pub(crate) struct RecoveredState {
 struct Attempt {
     ballot: Ballot,
     promises: BTreeMap<NodeId, Promise>,
+    has_deferred_fence: bool,
 }
 
 impl Attempt {
@@ -56,12 +58,6 @@ impl Attempt {
     }
 
     fn is_complete(&self, plan: &RecoveryPlan) -> bool {
-        let has_durable_majority = |voters: &Vec<NodeId>| {
-            is_majority(
-                voters.iter().filter(|node| self.has_durable_promise(node)).count(),
-                voters.len(),
-            )
-        };
         // A founder without the genesis on its disk would later count as a voter that has lost data.
         let has_promised = |node| {
             if plan.is_founding {
@@ -71,7 +67,7 @@ impl Attempt {
             }
         };
         plan.participants.iter().all(has_promised)
-            && plan.voter_sets.iter().all(has_durable_majority)
+            && has_majorities(&plan.voter_sets, |node| self.has_durable_promise(node))
     }
 }
 
@@ -93,6 +89,8 @@ pub(crate) struct Recovery {
     witnesses: Witnesses,
     /// Since when a recovery has been possible without interruption.
     plan_time: Option<MonotonicTime>,
+    /// Likewise, since when the remaining members could have elected a leader instead.
+    voting_quorum_time: Option<MonotonicTime>,
     attempt: Option<Attempt>,
     last_round: u64,
     /// The ballot of the last attempt, unless that has completed. A handover is valid for one ballot,
@@ -194,7 +192,7 @@ impl Recovery {
         self.witnesses.advance_time(context);
 
         let statuses = self.collect_statuses();
-        let view = VoterView::new(&statuses, genesis);
+        let view = VoterView::new(&statuses, &self.witnesses, genesis);
         let first_candidate = view.candidates.first().copied();
         let takeover =
             list_replaceable_processes(context.node, &statuses, &view).map(|boot_nonces| {
@@ -226,7 +224,7 @@ impl Recovery {
         match plan {
             Ok(plan) => self.execute_plan(context, &plan),
             Err(explanation) => {
-                (self.plan_time, self.attempt) = (None, None);
+                (self.plan_time, self.voting_quorum_time, self.attempt) = (None, None, None);
                 self.waiting_for = Some(explanation);
                 None
             }
@@ -249,8 +247,15 @@ impl Recovery {
     ) -> Option<RecoveredState> {
         self.waiting_for = Some("the sequencer's voters to elect a leader".into());
         let plan_time = *self.plan_time.get_or_insert(context.now);
-        if self.attempt.is_none()
-            && !context.poll_deadline(plan_time + self.compute_attempt_delay(context, plan))
+        let is_voting = |node: &NodeId| plan.voting_nodes.contains(node);
+        self.voting_quorum_time = has_majorities(&plan.voter_sets, is_voting)
+            .then(|| self.voting_quorum_time.unwrap_or(context.now));
+        let election_duration = context.limits.recovery_timeout * 2;
+        if self
+            .voting_quorum_time
+            .is_some_and(|time| !context.poll_deadline(time + election_duration))
+            || (self.attempt.is_none()
+                && !context.poll_deadline(plan_time + self.compute_attempt_delay(context, plan)))
         {
             return None;
         }
@@ -269,15 +274,24 @@ impl Recovery {
                 self.block_times.values().copied().min_by_key(|it| it.extrapolate_time(context));
             return Some(RecoveredState { ballot, state, boot_nonces, stalled_voters, block_time });
         }
+        // A fence ends a membership and the use of its handovers, so an attempt that lacks working
+        // disks would turn the loss of one more voter into a halt.
+        let can_fence_members = has_majorities(&plan.voter_sets, |node| {
+            is_voting(node) || attempt.has_durable_promise(node)
+        });
+        if can_fence_members && std::mem::take(&mut attempt.has_deferred_fence) {
+            self.fence_timer = context.now;
+        }
         if context.poll_timer(&mut self.fence_timer, context.limits.retry_interval) {
-            for &node in plan.participants.iter().filter(|node| !attempt.has_durable_promise(node))
-            {
-                let (ballot, is_founding) = (attempt.ballot, plan.is_founding);
-                if let Some((_, RecoveryStatus { boot_nonce, .. })) = self.statuses.get(&node) {
-                    context.send_message(
-                        node,
-                        Message::Fence { ballot, boot_nonce: *boot_nonce, is_founding },
-                    );
+            let (ballot, is_founding) = (attempt.ballot, plan.is_founding);
+            for node in &plan.participants {
+                let status = self.statuses.get(node).filter(|_| !attempt.has_durable_promise(node));
+                let Some((_, status)) = status else { continue };
+                if status.has_unfenced_member() && !can_fence_members {
+                    attempt.has_deferred_fence = true;
+                } else {
+                    let boot_nonce = status.boot_nonce;
+                    context.send_message(*node, Message::Fence { ballot, boot_nonce, is_founding });
                 }
             }
         }
@@ -294,7 +308,7 @@ impl Recovery {
         };
         let has_rival =
             !plan.omitted_voters.is_empty() && self.statuses.values().any(is_fenced_by_rival);
-        context.limits.recovery_timeout * 2 * u32::from(plan.has_voting_quorum || has_rival)
+        context.limits.recovery_timeout * 2 * u32::from(has_rival)
             + context.limits.keepalive_interval * 2 * u32::from(may_have_rival)
     }
 
@@ -314,8 +328,14 @@ impl Recovery {
             self.last_round = self.last_round.max(floor.round).max(promised.round) + 1;
             Ballot { round: self.last_round, boot_nonce: context.boot_nonce }
         });
-        self.attempt = Some(Attempt { ballot, promises: BTreeMap::new() });
+        self.attempt =
+            Some(Attempt { ballot, promises: BTreeMap::new(), has_deferred_fence: false });
     }
+}
+
+fn has_majorities(voter_sets: &[Vec<NodeId>], is_counted: impl Fn(&NodeId) -> bool) -> bool {
+    let count_voters = |voters: &[NodeId]| voters.iter().filter(|node| is_counted(node)).count();
+    voter_sets.iter().all(|voters| is_majority(count_voters(voters), voters.len()))
 }
 
 /// Returns the boot nonces of the candidates before `node`, if they all lack voters' answers and

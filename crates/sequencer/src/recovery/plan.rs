@@ -40,8 +40,8 @@ pub(super) struct RecoveryPlan {
     pub voter_sets: Vec<Vec<NodeId>>,
     /// No node has ever followed the sequencer.
     pub is_founding: bool,
-    /// The processes that are still voters might elect a leader without a recovery.
-    pub has_voting_quorum: bool,
+    /// The nodes whose processes are still voters, and have working logs.
+    pub voting_nodes: BTreeSet<NodeId>,
 }
 
 /// The newest known voters.
@@ -54,7 +54,7 @@ pub(super) struct VoterView<'a> {
 }
 
 impl<'a> VoterView<'a> {
-    pub fn new(statuses: &Statuses<'a>, genesis: &ClusterConfig) -> Self {
+    pub fn new(statuses: &Statuses<'a>, witnesses: &Witnesses, genesis: &ClusterConfig) -> Self {
         let logs = statuses.iter().filter_map(|(&node, status)| Some((node, status.log.as_ref()?)));
         // Of equal logs, the one with the fewest voter sets knows of the most commits.
         let newest_log =
@@ -71,7 +71,10 @@ impl<'a> VoterView<'a> {
         let floor = newest_log.map(|(_, log)| log.ballot_floor).unwrap_or_default();
         let promised = statuses.values().map(|status| status.promised_ballot).max();
         if let Some(ballot) = promised.filter(|&ballot| ballot > floor) {
-            candidates.sort_by_key(|node| statuses[node].boot_nonce != ballot.boot_nonce);
+            // A peer of protocol 3 always defers to the first voter.
+            candidates.sort_by_key(|&node| {
+                statuses[&node].boot_nonce != ballot.boot_nonce || !witnesses.has_log_origin(node)
+            });
         }
         Self { newest_log, voter_sets, candidates }
     }
@@ -136,10 +139,6 @@ pub(super) fn plan_recovery(
     }
 
     let source = view.newest_log.map(|(node, _)| node);
-    let has_voting_majority = |voter_set: &Vec<NodeId>| {
-        let is_voting = |node: &&NodeId| statuses.get(node).is_some_and(|status| status.is_voting);
-        is_majority(voter_set.iter().filter(is_voting).count(), voter_set.len())
-    };
     Ok(RecoveryPlan {
         source,
         participants: view
@@ -151,7 +150,7 @@ pub(super) fn plan_recovery(
         omitted_voters: filter_awaited_nodes(statuses, view.collect_voters()).collect(),
         voter_sets: view.voter_sets.clone(),
         is_founding,
-        has_voting_quorum: view.voter_sets.iter().all(has_voting_majority),
+        voting_nodes: statuses.keys().copied().filter(|node| statuses[node].is_voting).collect(),
     })
 }
 
@@ -346,5 +345,40 @@ fn format_nodes(nodes: impl Iterator<Item = NodeId>) -> Option<String> {
             names[..MAX_LISTED_COUNT].join(", "),
             count - MAX_LISTED_COUNT
         )),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{create_final_state, create_recovery_status};
+    use crate::state::Ballot;
+
+    #[test]
+    fn only_a_peer_of_protocol_4_coordinates_because_of_its_unfinished_attempt() {
+        let state = create_final_state();
+        let voters = [1, 2, 3].map(NodeId);
+        let statuses = voters.map(|node| {
+            let mut status = create_recovery_status();
+            status.boot_nonce = node.0.into();
+            status.promised_ballot = Ballot { round: 1000, boot_nonce: 2 };
+            status.log.as_mut().unwrap().final_voters = voters.to_vec();
+            status
+        });
+        let origin = LogOrigin {
+            start: state.get_generation_start(),
+            ancestry: state.ancestry.clone(),
+            promised_ballots: Default::default(),
+            block_time_micros: None,
+        };
+        for (origin, expected) in [(None, NodeId(1)), (Some(origin), NodeId(2))] {
+            let mut witnesses = Witnesses::default();
+            witnesses.record_status(NodeId(2), &statuses[1], origin);
+            let statuses = voters.into_iter().zip(&statuses).collect();
+            assert_eq!(
+                VoterView::new(&statuses, &witnesses, &state.config).candidates[0],
+                expected
+            );
+        }
     }
 }

@@ -74,6 +74,10 @@ impl Witnesses {
         origin.filter(|origin| origin.start.generation == generation)
     }
 
+    pub fn has_log_origin(&self, node: NodeId) -> bool {
+        self.by_node.get(&node).is_some_and(|witness| witness.log_origin.is_some())
+    }
+
     /// Returns the known nodes that may still answer, or `None` while unknown nodes may.
     pub fn list_awaited_nodes(
         &self,

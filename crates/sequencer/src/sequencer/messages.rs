@@ -77,11 +77,9 @@ impl Sequencer {
                     };
                 self.context.send_message(from, response);
             }
-            Message::ProbeResponse(id, status) => {
-                self.recovery.handle_status(context, from, id, *status, None)
-            }
+            Message::ProbeResponse(id, status) => self.handle_status(from, id, *status, None),
             Message::ProbeResponseWithOrigin(id, status, origin) => {
-                self.recovery.handle_status(context, from, id, *status, Some(origin))
+                self.handle_status(from, id, *status, Some(origin))
             }
             Message::Fence { ballot, boot_nonce, is_founding } => {
                 if boot_nonce == context.boot_nonce && !is_active {

@@ -18,6 +18,7 @@ use crate::consensus::RaftMember;
 use crate::context::{Context, NEVER};
 use crate::directory::Directory;
 use crate::follower::Follower;
+use crate::handover::Handover;
 use crate::leader::Leader;
 use crate::marker::Marker;
 use crate::message::{CommandRequest, Leadership, Message};
@@ -48,6 +49,7 @@ pub struct Sequencer {
     voter: Voter,
     leader: Option<Leader>,
     recovery: Recovery,
+    handover: Option<Handover>,
     stored_block: BlockNumber,
     founding_permit: Option<FoundingPermit>,
     /// The leader to which requests were last sent, and the proxy for it.
@@ -78,6 +80,7 @@ impl Sequencer {
             voter: Voter::new(writes, stored.log),
             leader: None,
             recovery: Recovery::default(),
+            handover: None,
             stored_block,
             founding_permit: None,
             request_route: (None, None),
@@ -168,19 +171,20 @@ impl Sequencer {
     /// Leaves the Raft group before a clean stop, and hands its attestation to one other voter.
     pub fn hand_over_vote(&mut self, now: MonotonicTime) {
         self.context.now = now;
-        let recipient = match (&self.leader, self.voter.get_member()) {
-            (Some(_), Some(member)) => (member.get_applied_state().into_iter())
-                .flat_map(|state| &state.membership.voters)
-                .find(|voter| {
-                    voter.node != self.context.node && member.is_caught_up(&self.context, voter.id)
-                })
-                .map(|voter| voter.node),
-            _ => self.router.get_leadership().map(|leadership| leadership.node),
-        };
-        if let (Some(attestation), Some(recipient)) = (self.voter.leave_group(), recipient) {
-            self.context.send_message(recipient, Message::HandOver(attestation));
+        let state = self.voter.get_member().and_then(RaftMember::get_applied_state);
+        let mut candidates = state.map_or(Vec::new(), |state| state.membership.list_voter_nodes());
+        candidates.retain(|&node| node != self.context.node);
+        let leader = self.router.get_leadership().map(|leadership| leadership.node);
+        candidates.sort_by_key(|&node| Some(node) != leader);
+        if let Some(attestation) = self.voter.leave_group() {
+            self.handover = Some(Handover::start(&mut self.context, attestation, candidates));
         }
         self.schedule_poll();
+    }
+
+    /// Returns whether the process must go on running, to finish [`Self::hand_over_vote`].
+    pub fn is_handover_pending(&self) -> bool {
+        self.handover.is_some()
     }
 
     pub fn get_lineage(&self) -> Option<Lineage> {
@@ -228,10 +232,13 @@ impl Sequencer {
             Some(self.recovery.get_waiting_for().map_or("the sequencer's leader", |text| text))
         } else if self.is_voter_behind_proxy() {
             Some("a direct link between the sequencer's leader and each voter")
+        } else if self.voter.writes.has_log_failed(&self.context)
+            || (!self.follower.has_delivered_update()
+                && self.voter.writes.is_stalled(&self.context))
+        {
+            Some("free space on this node's disk")
         } else if self.follower.has_delivered_update() {
             self.is_rejoining().then_some("the sequencer to restore this node's vote")
-        } else if self.voter.writes.is_stalled(&self.context) {
-            Some("free space on this node's disk")
         } else {
             Some("the sequencer to commit this node's registration")
         };
@@ -311,6 +318,7 @@ impl Sequencer {
     }
 
     fn poll_roles(&mut self) {
+        self.handover = self.handover.take().and_then(|handover| handover.poll(&mut self.context));
         if self.context.stop_reason.is_some() {
             return;
         }

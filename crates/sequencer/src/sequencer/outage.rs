@@ -1,11 +1,11 @@
 //! What a node does while it knows no leader: it joins the recovery, and learns revocations from logs.
 
-use mergeledger_types::{BlockNumber, Principal};
+use mergeledger_types::{BlockNumber, NodeId, Principal};
 
 use super::Sequencer;
 use crate::commands::describe_unknown_node;
 use crate::consensus::RaftMember;
-use crate::message::{Message, Promise, RecoveryStatus};
+use crate::message::{LogOrigin, Message, ProbeId, Promise, RecoveryStatus};
 use crate::recovery::{RecoveredState, has_all_revocations};
 use crate::{FoundingPermit, SequencerOutput};
 
@@ -47,6 +47,19 @@ impl Sequencer {
             lost_nodes: self.recovery.list_lost_nodes(),
             waiting_for: self.recovery.get_waiting_for().cloned(),
         }
+    }
+
+    pub(super) fn handle_status(
+        &mut self,
+        from: NodeId,
+        id: ProbeId,
+        status: RecoveryStatus,
+        log_origin: Option<LogOrigin>,
+    ) {
+        if let Some(handover) = &mut self.handover {
+            handover.handle_status(from, id, &status);
+        }
+        self.recovery.handle_status(&self.context, from, id, status, log_origin);
     }
 
     pub(super) fn poll_recovery(&mut self) {

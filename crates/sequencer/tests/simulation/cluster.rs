@@ -273,6 +273,10 @@ impl Cluster {
         if let (Some(process), None) = (&mut machine.process, &machine.paused_inputs) {
             process.sequencer.hand_over_vote(now);
             self.poll_process(node);
+            self.wait_until("the handover", from_secs(60), |cluster| {
+                let process = cluster.machines[&node].process.as_ref();
+                process.is_none_or(|process| !process.sequencer.is_handover_pending())
+            });
         }
         self.crash_machine(node);
     }

@@ -34,6 +34,69 @@ fn voter_restarts_beside_a_voter_whose_disk_is_full_or_hung() {
     }
 }
 
+fn set_disk_full(cluster: &mut Cluster, node: NodeId, is_full: bool) {
+    cluster.get_machine(node).disk.set_capacity_bytes(if is_full { 0 } else { u64::MAX });
+}
+
+#[test]
+fn two_full_disks_leave_the_running_voters_their_majority() {
+    for is_restarted in [false, true] {
+        for [lost, full, intact] in VOTER_PERMUTATIONS.map(|ids| ids.map(NodeId)) {
+            let mut cluster = Cluster::launch(&create_genesis(3, 3, 12));
+            [lost, full].into_iter().for_each(|node| set_disk_full(&mut cluster, node, true));
+            if is_restarted {
+                cluster.restart_process(lost);
+            }
+            cluster.run_for(from_secs(10));
+            cluster.crash_machine(lost);
+            set_disk_full(&mut cluster, full, false);
+            cluster.wait_for_progress(from_secs(5));
+            wait_for_vote(&mut cluster, intact);
+        }
+    }
+}
+
+#[test]
+fn voter_with_a_full_disk_restarts_while_another_is_down() {
+    for [down, full, _] in VOTER_PERMUTATIONS.map(|ids| ids.map(NodeId)) {
+        for is_full_first in [false, true] {
+            let mut cluster = Cluster::launch(&create_genesis(3, 3, 12));
+            set_disk_full(&mut cluster, full, is_full_first);
+            cluster.run_for(from_secs(3));
+            cluster.crash_machine(down);
+            cluster.run_for(from_secs(3));
+            set_disk_full(&mut cluster, full, true);
+            cluster.run_for(from_secs(5));
+            cluster.stop_machine(full);
+            set_disk_full(&mut cluster, full, false);
+            cluster.start_process(full);
+            cluster.wait_for_progress(from_secs(5));
+        }
+    }
+}
+
+#[test]
+fn voter_with_a_failed_log_says_so() {
+    let (mut cluster, node) = (Cluster::launch(&create_genesis(3, 3, 12)), NodeId(2));
+    set_disk_full(&mut cluster, node, true);
+    cluster.run_for(from_secs(3));
+    assert_eq!(cluster.get_status(node).waiting_for.unwrap(), "free space on this node's disk");
+    set_disk_full(&mut cluster, node, false);
+    wait_for_vote(&mut cluster, node);
+}
+
+#[test]
+fn voter_restarts_before_a_failed_leader_is_replaced() {
+    for offset in [1, 2] {
+        let mut cluster = Cluster::launch(&create_genesis(3, 3, 12));
+        let leader = cluster.get_leader();
+        cluster.crash_machine(leader);
+        cluster.run_for(from_millis(50));
+        cluster.restart_process(NodeId((leader.0 + offset) % 3));
+        cluster.wait_for_progress(from_secs(5));
+    }
+}
+
 #[test]
 fn voter_restarts_beside_a_failed_link() {
     for [leader, restarted, other] in VOTER_PERMUTATIONS.map(|ids| ids.map(NodeId)) {

@@ -52,7 +52,7 @@ fn describe_blocker(health: &ClusterHealth) -> Option<String> {
     let nodes = &health.unreachable_destinations;
     (!nodes.is_empty()).then(|| {
         format!(
-            "replicas cannot move to unreachable node(s) {}; start or remove them",
+            "replicas cannot move to unreachable node(s) {}; start them, free their disks, or remove them",
             join_items(nodes)
         )
     })
