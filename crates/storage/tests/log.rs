@@ -208,6 +208,20 @@ fn recycled_file_never_yields_its_old_records() {
 }
 
 #[test]
+fn deleted_spare_and_obsolete_files_cause_no_error() {
+    let disk = MemoryDisk::new(0);
+    let (mut log, ..) = open_log(Arc::new(disk.clone()));
+    let last_segment = fill_log(&mut log, 6)[5].0.segment;
+    disk.remove_file(&disk.list_files("").unwrap()[0]).unwrap();
+    log.remove_segments_before(last_segment).unwrap();
+    let spare_names = disk.list_files("log-spare-").unwrap();
+    assert_eq!(spare_names.len(), 1);
+    disk.remove_file(&spare_names[0]).unwrap();
+    let expected = fill_log(&mut log, 2);
+    assert_eq!(open_log(Arc::new(disk)).2[2..], expected);
+}
+
+#[test]
 fn reader_rejects_corrupt_records_and_invalid_locations() {
     let disk = MemoryDisk::new(1);
     let (mut log, ..) = open_log(Arc::new(disk.clone()));

@@ -137,8 +137,9 @@ impl Log {
                 disk.get_free_bytes()? / MAX_SPARE_FILE_COUNT as u64 >= options.segment_bytes;
             if has_free_space && self.spare_file_names.len() < MAX_SPARE_FILE_COUNT {
                 let spare_name = format!("{}-spare-{}", options.name_prefix, id.number);
-                disk.rename_file(&name, &spare_name)?;
-                self.spare_file_names.push(spare_name);
+                if rename_existing_file(&**disk, &name, &spare_name)? {
+                    self.spare_file_names.push(spare_name);
+                }
             } else {
                 disk.remove_file(&name)?;
             }
@@ -187,8 +188,9 @@ impl Log {
         let segment = Segment { id: SegmentId::new(number, disk.generate_salt()), used_bytes: 0 };
         let name = segment.id.format_file_name(options.name_prefix);
         let mut mode = WriteMode::Create;
-        if let Some(spare_name) = self.spare_file_names.pop() {
-            disk.rename_file(&spare_name, &name)?;
+        if let Some(spare_name) = self.spare_file_names.pop()
+            && rename_existing_file(&**disk, &spare_name, &name)?
+        {
             mode = WriteMode::Overwrite;
         }
         let writer = disk.open_writer(&name, mode)?;
@@ -240,5 +242,13 @@ impl LogReader {
             header: record.header.to_vec(),
             payload: bytes.slice_ref(record.payload),
         }))
+    }
+}
+
+/// Returns false if `old_name` is missing, as after an operator has deleted it to free space.
+fn rename_existing_file(disk: &dyn Disk, old_name: &str, new_name: &str) -> std::io::Result<bool> {
+    match disk.rename_file(old_name, new_name) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(false),
+        result => result.map(|()| true),
     }
 }
