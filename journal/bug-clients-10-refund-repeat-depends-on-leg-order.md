@@ -12,8 +12,8 @@ The stored hash covers the portions in the caller's order.
 
 ## Fix
 
-A repeat tries every order of up to 7 portions, so the hashes that any release has stored match. More portions are hashed in sorted order, and their
-repeat also tries its own order. Sorting always was rejected: during an upgrade, an earlier gateway would refuse an identical repeat.
+A repeat tries every order of up to 7 portions, so the hashes that any release has stored match. More portions are
+[compared by their effect](bug-record-1-old-gateway-refuses-identical-refund-retry.md). Sorting always was rejected: during an upgrade, an earlier gateway would refuse an identical repeat.
 
 ## Tests and scripts
 
@@ -21,5 +21,4 @@ repeat also tries its own order. Sorting always was rejected: during an upgrade,
 
 ## Cost
 
-Up to 5,040 hashes, only if the legs match and the first hash does not. A refund of more than 7 unsorted portions that an earlier release stored still needs its
-original order, and an earlier release recognizes a new one only in sorted order.
+Up to 5,040 hashes, only if the legs match and the first hash does not.

@@ -12,9 +12,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{LegPortion, SettlementRequest};
 
 const FEISTEL_ROUNDS: [u32; 4] = [0, 1, 2, 3];
-/// A refund with more portions is hashed in sorted order. One with fewer keeps the caller's order,
-/// which earlier releases hash, and a repeat tries every order.
-const MAX_UNSORTED_PORTION_COUNT: usize = 7;
+/// The hash covers the portions in the caller's order. A repeat tries every order of this many.
+const MAX_PERMUTED_PORTION_COUNT: usize = 7;
 
 /// The result is pseudorandom, so its duplicate check needs no archive however old the payment is.
 pub fn derive_settlement_id(payment: PaymentId, index: u32) -> PaymentId {
@@ -43,27 +42,27 @@ pub struct Fingerprint {
 
 impl Fingerprint {
     pub fn new(key: PaymentId, request: &SettlementRequest) -> Self {
-        let request_hash = match request {
-            SettlementRequest::Refund(portions) if portions.len() > MAX_UNSORTED_PORTION_COUNT => {
-                let mut portions = portions.clone();
-                portions.sort_by_key(|portion| portion.leg_index);
-                hash_request(&SettlementRequest::Refund(portions))
-            }
-            _ => hash_request(request),
-        };
-        Self { key_hash: xxh3_64(&key.0.to_le_bytes()), request_hash }
+        Self { key_hash: xxh3_64(&key.0.to_le_bytes()), request_hash: hash_request(request) }
     }
 
     /// Returns whether the request's hash is that of `request`, with its portions in any order.
-    pub fn matches_request(self, request: &SettlementRequest) -> bool {
+    /// `has_same_effect` decides instead where there are too many orders.
+    pub fn matches_request(
+        self,
+        request: &SettlementRequest,
+        has_same_effect: impl FnOnce() -> bool,
+    ) -> bool {
         self.request_hash == hash_request(request)
             || match request {
                 SettlementRequest::Refund(portions)
-                    if portions.len() <= MAX_UNSORTED_PORTION_COUNT =>
+                    if portions.len() > MAX_PERMUTED_PORTION_COUNT =>
                 {
+                    has_same_effect()
+                }
+                SettlementRequest::Refund(portions) => {
                     self.matches_permutation(&mut portions.clone(), 0)
                 }
-                _ => self.request_hash == Self::new(PaymentId(0), request).request_hash,
+                _ => false,
             }
     }
 

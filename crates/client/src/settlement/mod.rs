@@ -134,8 +134,11 @@ fn find_key_outcome<'a>(
             && record.fingerprint.key_hash == key_hash
         {
             // The request's hash has only 32 bits.
-            let is_repeat =
-                request.matches_legs(&record.legs) && record.fingerprint.matches_request(request);
+            let is_repeat = request.matches_legs(&record.legs)
+                && record.fingerprint.matches_request(request, || {
+                    let legs = state.compute_legs_before(record.payment, record.index);
+                    request.plan_legs(&legs).is_ok_and(|legs| legs == record.legs)
+                });
             return if is_repeat { Ok(Some(stored)) } else { Err(SettlementError::KeyConflict) };
         }
     }

@@ -33,6 +33,11 @@ pub struct PaymentLeg {
 }
 
 impl PaymentLeg {
+    fn new(leg: Leg, payer: AccountId) -> Self {
+        let unsettled = Self { leg, payer, remainder: leg.amount };
+        Self { remainder: if unsettled.is_refund() { 0 } else { leg.amount }, ..unsettled }
+    }
+
     pub(super) fn is_refund(&self) -> bool {
         self.leg.to == self.payer
     }
@@ -58,6 +63,15 @@ impl SettlementState {
         let settlements = find_new_settlements(ledger, payment, &self.settlements).await?;
         self.add_settlements(payment, settlements);
         Ok(())
+    }
+
+    /// Returns the legs as they were when the settlement with `index` was planned.
+    pub(super) fn compute_legs_before(&self, payment: PaymentId, index: u32) -> Vec<PaymentLeg> {
+        let legs = self.legs.iter().map(|leg| PaymentLeg::new(leg.leg, leg.payer)).collect();
+        let mut state = Self { legs, settlements: BTreeMap::new(), block: self.block };
+        let earlier = self.settlements.range(..index).map(|(&index, it)| (index, it.clone()));
+        state.add_settlements(payment, earlier.collect());
+        state.legs
     }
 
     fn add_settlements(&mut self, payment: PaymentId, settlements: BTreeMap<u32, StoredOperation>) {
@@ -97,13 +111,7 @@ async fn read_payment(
     let stored = ledger.find_operations(&[payment]).await?.pop().flatten();
     let stored = stored.ok_or(SettlementError::PaymentNotFound)?;
     let payers = find_payers(ledger, stored.clone()).await?;
-    let create_leg = |(&leg, payer): (&Leg, AccountId)| {
-        let payment_leg = PaymentLeg { leg, payer, remainder: 0 };
-        PaymentLeg {
-            remainder: if payment_leg.is_refund() { 0 } else { leg.amount },
-            ..payment_leg
-        }
-    };
+    let create_leg = |(&leg, payer)| PaymentLeg::new(leg, payer);
     Ok(SettlementState {
         legs: get_committed_legs(&stored)?.iter().zip(payers).map(create_leg).collect(),
         settlements: BTreeMap::new(),

@@ -341,6 +341,27 @@ async fn repeat_may_list_its_legs_in_another_order() {
 }
 
 #[tokio::test]
+async fn refund_of_many_legs_stores_the_hash_of_the_callers_order() {
+    let ledger = FakeLedger::new(&[(1, HOLDS, 100); 8]);
+    let create_request = |amount| {
+        let create_portion = |index| LegPortion { leg_index: Some(index), amount };
+        SettlementRequest::Refund((0..8).rev().map(create_portion).collect())
+    };
+    let request = create_request(Some(5));
+    let stored = settle_payment(&ledger, PAYMENT, PaymentId(7), &request).await.unwrap().stored;
+    let Body::Transfer { reference, .. } = stored.operation.body else { unreachable!() };
+    let expected = xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(&request).unwrap()) as u32;
+    assert_eq!((reference >> 32) as u32, expected);
+
+    // The remainders are not what this key has refunded, also once they are 0.
+    for key in [8, 9] {
+        let result = settle_payment(&ledger, PAYMENT, PaymentId(7), &create_request(None)).await;
+        assert_eq!(result.err(), Some(SettlementError::KeyConflict));
+        _ = settle_payment(&ledger, PAYMENT, PaymentId(key), &create_request(None)).await;
+    }
+}
+
+#[tokio::test]
 async fn encoding_is_stable() {
     let ledger = FakeLedger::new(&[(1, HOLDS, 100), (2, HOLDS, 100)]);
     let requests = [
