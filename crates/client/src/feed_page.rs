@@ -74,9 +74,11 @@ impl Client {
         mut position: FeedPosition,
         limit: usize,
     ) -> Result<(), ClientError> {
+        // The client's newest block rises with each range, so it cannot end this loop.
+        let newest_block = self.get_newest_block();
         let (mut operation_count, mut current_block) = (0, None);
         loop {
-            if current_block.is_none() && self.get_newest_block() < Some(position.block) {
+            if current_block.is_none() && newest_block < Some(position.block) {
                 current_block = Some(self.get_current_block().await?);
             }
             if current_block.is_some_and(|block| block < position.block) {

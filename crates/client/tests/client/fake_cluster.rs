@@ -68,6 +68,8 @@ pub struct FakeCluster {
     /// How many blocks old a client's current block is when it arrives.
     pub barrier_age_block_count: u64,
     pub export_count: usize,
+    /// An export of shard 0 waits until its first block is this old.
+    pub export_delay_block_count: u64,
     /// Queries of later shards wait.
     pub readable_shard_count: u16,
     /// The response to each lookup of `ARCHIVED_ID`, and each export up to `LAST_ARCHIVED_BLOCK`.
@@ -108,6 +110,7 @@ impl FakeCluster {
             finished_block: BlockNumber(0),
             barrier_age_block_count: 0,
             export_count: 0,
+            export_delay_block_count: 0,
             readable_shard_count: SHARD_COUNT.0,
             archive_response: None,
             archive_query_count: 0,
@@ -333,6 +336,11 @@ impl FakeCluster {
         let is_readable = block + READABLE_BLOCK_COUNT >= newest_block
             || self.pins.contains(&(node, shard, block));
         match query {
+            Query::ExportPayments { first_block, .. }
+                if shard.0 == 0 && *first_block + self.export_delay_block_count > block =>
+            {
+                return None;
+            }
             Query::ExportPayments { .. } => self.export_count += 1,
             Query::HashHistory { .. } => {}
             _ if !is_readable => {

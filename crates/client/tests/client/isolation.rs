@@ -86,3 +86,13 @@ async fn feed_pages_of_archived_blocks_do_not_block_local_ones() {
     assert_eq!(page.operations[0].0.operation, create_transfer(1, 1));
     assert!(!archived_reads.iter().any(|task| task.is_finished()));
 }
+
+#[tokio::test]
+async fn prefetch_of_a_feed_page_ends_although_one_shard_answers_late() {
+    let server = FakeServer::start().await;
+    server.lock_cluster().export_delay_block_count = 3;
+    let client = server.connect_client().await;
+    let block = client.submit(create_transfer(1, 1)).await.get_outcome().unwrap().get_block();
+    let prefetch = client.prefetch_feed_page(FeedPosition::from_block(block), 2);
+    timeout(Duration::from_secs(30), prefetch).await.expect("the prefetch does not end").unwrap();
+}
