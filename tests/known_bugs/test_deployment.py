@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import select
 import socket
 import struct
 import time
@@ -68,6 +69,32 @@ def test_rust_client_connects_while_one_of_two_name_servers_is_silent():
     check_promise(all(commits), "a node's gateway commits nothing within 60 s")
 
 
+@pytest.mark.resources(seconds=50, core_share=0.125)
+def test_export_finishes_while_the_name_of_a_stopped_node_gets_no_answer():
+    name_server = NameServer("127.0.0.61")
+    bind_file("/etc/resolv.conf", "nameserver 127.0.0.61\noptions timeout:7 attempts:2\n")
+    cluster = Deployment([{}, {}, {"host": "ledger-3.test"}])
+    path = cluster.get_node_file(3)
+    path.write_text(path.read_text().replace('"0.0.0.0:', '"127.0.0.1:'))
+    cluster.bootstrap_ledger()
+    cluster.create_accounts(7)
+    cluster.stop_nodes(3)
+    name_server.is_responsive = False
+    check_success(cluster.run_command("export", "balances", check=False), "no longer readable")
+
+
+@pytest.mark.resources(seconds=40, core_share=0.125)
+def test_s3_client_connects_while_one_of_two_name_servers_is_silent():
+    primary_server, _ = NameServer("127.0.0.61"), NameServer("127.0.0.62")
+    primary_server.is_responsive = False
+    bind_file("/etc/resolv.conf", "nameserver 127.0.0.61\nnameserver 127.0.0.62\n")
+    os.environ.update(AWS_ACCESS_KEY_ID="test", AWS_SECRET_ACCESS_KEY="test", NO_PROXY="*")
+    url = "s3://bucket/ledger?endpoint=https://s3.test:8443"
+    with socket.create_server(("127.0.0.1", 8443)) as listener:
+        start_thread(lambda: run_command("backup", "list", "--archive", url, check=False))
+        check_promise(select.select([listener], [], [], 30)[0], "no connection within 30 s")
+
+
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=55, core_share=0.125)
 def test_blocked_stderr_on_the_leader_does_not_halt_the_ledger():
@@ -98,6 +125,14 @@ def test_node_whose_name_has_only_an_ipv6_address_is_reachable():
     check_success(
         cluster.run_command("bootstrap", "--timeout", "10s", check=False), "Connection refused"
     )
+
+
+def test_node_whose_own_name_is_a_loopback_address_listens_like_its_peers():
+    bind_file("/etc/hosts", "127.0.0.1 localhost\n127.0.1.1 ledger-1.test\nfd00::2 ledger-2.test\n")
+    cluster = Deployment([{"host": f"ledger-{min(node, 2)}.test"} for node in (1, 2, 3)])
+    cluster.start_nodes(1)
+    wait_until(lambda: "listening" in cluster.read_log(1), 60, "node 1 to listen")
+    check_promise("[::]" in cluster.read_log(1), "node 1 listens only on IPv4")
 
 
 @pytest.mark.timing_dependent

@@ -221,3 +221,19 @@ def test_fork_waits_for_the_tls_handshake_of_another_thread():
             assert time.monotonic() - start_time >= 2
         process.join()
         caller.join()
+
+
+def test_lookup_that_outlasts_an_attempt_serves_the_next_one():
+    transfer, resolve_address = Transfer([Leg(1, 2, 1, 1)]), socket.getaddrinfo
+
+    def resolve_slowly(host, *arguments):
+        if host == "localhost":
+            time.sleep(1.5)
+        return resolve_address(host, *arguments)
+
+    with (
+        run_server([create_commit_reply(transfer.id)] * 20) as address,
+        mock.patch("socket.getaddrinfo", resolve_slowly),
+    ):
+        url = f"http://{address.replace('127.0.0.1', 'localhost')}"
+        assert Client([url], "token", attempt_timeout=1).submit(transfer).status == "committed"

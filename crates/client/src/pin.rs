@@ -63,8 +63,15 @@ impl PinnedBlock {
         let config = client.get_config().await?;
         let mut holders: Vec<_> =
             config.shards.iter().map(|shard| shard.replicas.clone()).collect();
+        let mut replicas = list_replicas(&holders);
+        replicas.sort_by_key(|replica| replica.1);
+        // One node's slow answer must not let the pins of the others expire.
+        let mut renewal = JoinSet::new();
+        for node_replicas in replicas.chunk_by(|left, right| left.1 == right.1) {
+            renewal.spawn(renew_pins(client.clone(), block, node_replicas.to_vec()));
+        }
         let mut missing_nodes = BTreeSet::new();
-        for (shard, node, error) in pin_replicas(client, block, &holders).await {
+        for (shard, node, error) in pin_replicas(client, block, &replicas).await {
             if matches!(error, ClientError::Closed | ClientError::Rejected(Rejection::Revoked))
                 || can_lead && matches!(error, ClientError::Rejected(Rejection::BlockTooOld { .. }))
             {
@@ -76,18 +83,15 @@ impl PinnedBlock {
                 return Err(ClientError::ShardUnavailable(shard));
             }
         }
-        let holders = Arc::new(holders);
-        let mut renewal = JoinSet::new();
-        renewal.spawn(renew_pins(client.clone(), block, holders.clone()));
-        Ok(Self { block, holders, missing_nodes, _renewal: renewal })
+        Ok(Self { block, holders: Arc::new(holders), missing_nodes, _renewal: renewal })
     }
 }
 
-async fn renew_pins(client: Client, block: BlockNumber, holders: Arc<Vec<Vec<NodeId>>>) {
+async fn renew_pins(client: Client, block: BlockNumber, replicas: Vec<(ShardId, NodeId)>) {
     loop {
         sleep(PIN_TIMEOUT / 5).await;
         // A lost pin fails the query that needs it, which then moves to another replica.
-        pin_replicas(&client, block, &holders).await;
+        pin_replicas(&client, block, &replicas).await;
     }
 }
 
@@ -95,7 +99,7 @@ async fn renew_pins(client: Client, block: BlockNumber, holders: Arc<Vec<Vec<Nod
 async fn pin_replicas(
     client: &Client,
     block: BlockNumber,
-    holders: &[Vec<NodeId>],
+    replicas: &[(ShardId, NodeId)],
 ) -> Vec<(ShardId, NodeId, ClientError)> {
     let pin_replica = |(shard, node)| async move {
         let target = Some((node, NODE_TIMEOUT));
@@ -103,11 +107,7 @@ async fn pin_replicas(
             client.send_query(target, shard, BlockSelector::Exactly(block), Query::PinBlock).await;
         result.err().map(|error| (shard, node, error))
     };
-    join_all(list_replicas(holders).into_iter().map(pin_replica))
-        .await
-        .into_iter()
-        .flatten()
-        .collect()
+    join_all(replicas.iter().copied().map(pin_replica)).await.into_iter().flatten().collect()
 }
 
 /// Flattens `holders`, which is indexed by shard.

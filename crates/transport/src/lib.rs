@@ -22,7 +22,7 @@ pub use certificate::Credentials;
 pub use endpoint::{Connection, Endpoint, Purpose};
 pub use error::TransportError;
 pub use frame::{FrameReader, FrameWriter};
-pub use resolver::resolve_address;
+pub use resolver::{resolve_address, wait_for_first_lookup};
 pub use secret_toml::parse_secret_toml;
 pub use tls::{create_https_acceptor, create_https_connector, load_https_acceptor};
 pub use tokio_rustls::{TlsAcceptor, TlsConnector};

@@ -24,6 +24,13 @@ pub async fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>> {
     }
 }
 
+/// Waits until this process has one result for `address`, which may be a failure.
+pub async fn wait_for_first_lookup(address: &str) {
+    if address.parse::<SocketAddr>().is_err() {
+        RESOLVER.wait_for_first_lookup(address).await;
+    }
+}
+
 type LookupFunction = fn(&str) -> io::Result<Vec<SocketAddr>>;
 type Lookup = Arc<SetOnce<Result<Vec<SocketAddr>, Arc<io::Error>>>>;
 
@@ -36,6 +43,7 @@ struct Resolver {
 struct Entry {
     lookup: Lookup,
     previous_result: Option<Vec<SocketAddr>>,
+    is_first: bool,
 }
 
 impl Resolver {
@@ -44,13 +52,22 @@ impl Resolver {
     }
 
     async fn resolve_name(&self, address: &str) -> io::Result<Vec<SocketAddr>> {
-        let Entry { lookup, previous_result } = self.start_lookup(address)?;
+        let Entry { lookup, previous_result, .. } = self.start_lookup(address)?;
         let Some(previous_result) = previous_result else {
             return lookup.wait().await.clone().map_err(io::Error::other);
         };
         match tokio::time::timeout(STALE_RESULT_DELAY, lookup.wait()).await {
             Ok(Ok(result)) => Ok(result.clone()),
             _ => Ok(previous_result),
+        }
+    }
+
+    async fn wait_for_first_lookup(&self, address: &str) {
+        let entry = self.entries.lock().expect("no holder panics").get(address).cloned();
+        if let Some(entry) = entry.or_else(|| self.start_lookup(address).ok())
+            && entry.is_first
+        {
+            entry.lookup.wait().await;
         }
     }
 
@@ -63,7 +80,8 @@ impl Resolver {
             Some((entry, Some(Err(_)))) => entry.previous_result.clone(),
             None => None,
         };
-        let entry = Entry { lookup: Lookup::default(), previous_result };
+        let is_first = !entries.contains_key(address);
+        let entry = Entry { lookup: Lookup::default(), previous_result, is_first };
         let (lookup, lookup_function) = (Arc::clone(&entry.lookup), self.lookup_function);
         let name = address.to_owned();
         // A task would end with its runtime, and leave the lookup unfinished for other runtimes.

@@ -13,6 +13,9 @@ from typing import Any
 
 import urllib3
 from urllib3.connection import HTTPConnection, HTTPSConnection
+from urllib3.util.connection import create_connection
+
+from mergeledger._resolver import resolve_host
 
 _POOL_SIZE = 64
 _TLS_RECORD_BYTES = 16384
@@ -104,6 +107,19 @@ class _Response(http.client.HTTPResponse):
 
 class _HttpConnection(HTTPConnection):
     response_class = _Response
+
+    def _new_conn(self) -> socket.socket:
+        assert isinstance(self.timeout, int | float)
+        deadline = time.monotonic() + self.timeout
+        error: OSError = TimeoutError("timed out")
+        for address in resolve_host(self._dns_host, self.timeout):
+            try:
+                if (remaining := deadline - time.monotonic()) > 0:
+                    options = self.socket_options
+                    return create_connection((address, self.port), remaining, None, options)
+            except OSError as address_error:
+                error = address_error
+        raise error
 
     def send(self, data: Any) -> None:
         if self.sock is None:

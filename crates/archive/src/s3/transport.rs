@@ -15,6 +15,7 @@ use object_store::client::{
     ClientConfigKey, HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest,
     HttpResponse, HttpResponseBody, HttpService,
 };
+use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use tokio::{sync::Notify, time};
 
 use super::listing::remove_foreign_keys;
@@ -39,12 +40,27 @@ impl HttpConnector for Connector {
         let allows_http = options.get_config_value(&ClientConfigKey::AllowHttp);
         let client = reqwest::Client::builder()
             .connect_timeout(CONNECT_TIMEOUT)
+            .dns_resolver(SharedResolver)
             .http1_only()
             .https_only(allows_http.as_deref() != Some("true"))
             .user_agent("mergeledger")
             .build()
             .map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() })?;
         Ok(HttpClient::new(Transport { client, monitor: self.monitor.clone() }))
+    }
+}
+
+/// A lookup can take longer than `CONNECT_TIMEOUT`, so its result must serve the next attempt.
+struct SharedResolver;
+
+impl Resolve for SharedResolver {
+    fn resolve(&self, name: Name) -> Resolving {
+        Box::pin(async move {
+            // reqwest replaces port 0 with that of the URL.
+            let address = format!("{}:0", name.as_str());
+            Ok(Box::new(mergeledger_transport::resolve_address(&address).await?.into_iter())
+                as Addrs)
+        })
     }
 }
 

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use mergeledger_client::{ClientOptions, Profile};
 use mergeledger_gateway::LazyGateway;
+use mergeledger_protocol::config::NodeRecord;
 use mergeledger_server::{HttpApi, NodeFile, count_available_cores, find_memory_bytes, run_node};
 
 use crate::allocator::start_heap_population;
@@ -51,10 +52,19 @@ pub fn run_command(arguments: Arguments) -> CommandResult {
 fn select_address_family(file: &mut NodeFile) {
     let mut addresses = vec![&mut file.listen_address, &mut file.http_address];
     addresses.retain(|address| address.ip() == Ipv4Addr::UNSPECIFIED);
-    if !addresses.is_empty()
-        && let Some(record) = file.genesis.find_node(file.id)
-        && !record.address.to_socket_addrs().into_iter().flatten().any(|address| address.is_ipv4())
-    {
+    let resolve_record = |record: &NodeRecord| {
+        Vec::from_iter(record.address.to_socket_addrs().into_iter().flatten())
+    };
+    let Some(record) = file.genesis.find_node(file.id).filter(|_| !addresses.is_empty()) else {
+        return;
+    };
+    let mut resolved = resolve_record(record);
+    // `/etc/hosts` often maps a machine's own name to 127.0.1.1, so another node's name decides.
+    if resolved.iter().any(|address| address.ip().is_loopback()) {
+        let other = file.genesis.nodes.iter().find(|other| other.id != file.id);
+        resolved = other.map(resolve_record).filter(|it| !it.is_empty()).unwrap_or(resolved);
+    }
+    if !resolved.iter().any(|address| address.is_ipv4()) {
         addresses.into_iter().for_each(|address| address.set_ip(Ipv6Addr::UNSPECIFIED.into()));
     }
 }

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use mergeledger_protocol::client::{Answer, BlockSelector, Query, Request, Response};
 use mergeledger_protocol::{MAX_FRAME_BYTES, PROTOCOL_VERSIONS};
-use mergeledger_transport::{Endpoint, TransportError, resolve_address};
+use mergeledger_transport::{Endpoint, TransportError, wait_for_first_lookup};
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, Principal, Role, ShardId};
 use tokio::sync::oneshot;
 
@@ -195,7 +195,8 @@ impl Client {
     ) -> Result<Response, ClientError> {
         // `timeout` is for the node, not for a slow name server.
         if let Some(record) = self.get_cached_config().find_node(node) {
-            _ = tokio::time::timeout(self.handle.timeout, resolve_address(&record.address)).await;
+            _ = tokio::time::timeout(self.handle.timeout, wait_for_first_lookup(&record.address))
+                .await;
         }
         let timeout = timeout.min(self.handle.timeout);
         self.await_response(|core, now| core.send_request_to_node(now, node, request, timeout))
