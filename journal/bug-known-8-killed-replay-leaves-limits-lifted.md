@@ -1,6 +1,6 @@
 # known-8: A killed `backup replay` leaves floors and ceilings lifted
 
-Status: partly fixed
+Status: fixed
 
 ## Who found it, and how it showed
 
@@ -20,8 +20,11 @@ The configuration can hold a *replay lock*. A replay takes it before its first s
 - A later run takes the lock over, which excludes the earlier one.
 - While limits may be suspended, the lock has a hash of the rows. Other files, or `--skip`, cannot release it, because they would not find the suspensions.
 
-The same lock covers the debit cap of 0. A restore point records that hash, and a ledger that is restored from it starts with it, so neither `--skip` nor `local start` opens it
-(`backup_during_a_replay_stays_locked_until_the_replay_is_repeated`).
+The same lock covers the debit cap of 0.
+
+The configuration also keeps the blocks during which the lock had a hash, as *suspension periods*. Restore points copy them, and a restored ledger inherits those up to its block.
+If that block is within a period, the new lock gets the period's hash, so neither `--skip` nor `local start` opens it. A first version stored only the hash at the time of the
+newest restore point. It missed a block within a finished replay, and it kept `--skip` from unlocking a block before an unfinished one.
 
 | Rejected option | Reason |
 | --- | --- |
@@ -32,16 +35,16 @@ The same lock covers the debit cap of 0. A restore point records that hash, and 
 
 ## Tests and scripts
 
-`interrupted_suspension_is_ended_by_the_next_run`, and the simulator's scenarios in `replay_lock.rs`. The script exits with 1 on be566a7, and with 0 now.
+`interrupted_suspension_is_ended_by_the_next_run`, and the simulator's scenarios in `replay_lock.rs`. `block_within_a_finished_replay_is_restored_with_its_lock` and
+`block_before_an_unfinished_replay_is_restored_without_its_lock` both fail with the first version. The script exits with 1 on be566a7, and with 0 now.
 
 ## Cost
 
 Callers get `unknown` for new IDs during a replay, and after a killed one until it is repeated. A replay of an unlocked ledger, or a resumed one, plans
 twice and waits five blocks. The client protocol has one more request and one more command. A replay needs rules version 4.
+Each replay that suspends limits adds about 60 bytes to the configuration for good, and at most 10,000 may.
 
 ## What remains
 
 Refusals that depended on the other payments of their block still need `--cancel-refusals`, and memory still grows with the rows. Both are stated
-limits, and neither gives a wrong result. A restore whose `--to-block` is within a finished replay can have lifted limits and no lock:
-`known_bug_block_within_a_finished_replay_is_restored_with_suspended_limits`. So can one whose newest restore point was written just after the replay, for a block within it.
-The sequencer's state does not record the blocks of past locks, and a suspension's IDs can be recognized only with the replayed rows.
+limits, and neither gives a wrong result. A replay that 0.3.0 ran has no period, and a suspension's IDs can be recognized only with the replayed rows.

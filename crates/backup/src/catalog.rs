@@ -155,7 +155,7 @@ mod tests {
             positions: vec![ArchivePosition { block: BlockNumber(block), ..Default::default() }],
             inherited: Vec::new(),
             replay_start_block: None,
-            replay_input_hash: None,
+            suspension_periods: Vec::new(),
             block_interval: Default::default(),
             last_cut_block: BlockNumber(block),
             last_cut_micros: block,

@@ -11,6 +11,7 @@ use mergeledger_protocol::archive::{ArchivePosition, InheritedHistory};
 use mergeledger_protocol::backup::Origin;
 use mergeledger_protocol::config::{Asset, ClusterConfig};
 use mergeledger_protocol::extensible;
+use mergeledger_protocol::replay_lock::SuspensionPeriod;
 use mergeledger_storage::{
     FORMAT_VERSION, check_archive_marker, check_format_version, record_verification,
 };
@@ -52,9 +53,8 @@ pub struct RestorePoint {
     pub inherited: Vec<InheritedHistory>,
     /// See [`ClusterConfig::find_replay_start_block`].
     pub replay_start_block: Option<BlockNumber>,
-    /// Present if a replay may have suspended limits. The restored ledger's lock gets it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub replay_input_hash: Option<u64>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub suspension_periods: Vec<SuspensionPeriod>,
     pub block_interval: Duration,
     /// The newest block that was cut when the point was written.
     pub last_cut_block: BlockNumber,
@@ -85,7 +85,7 @@ impl RestorePoint {
             positions,
             inherited: Vec::new(),
             replay_start_block: config.find_replay_start_block(),
-            replay_input_hash: config.find_replay_lock().and_then(|lock| lock.input_hash),
+            suspension_periods: config.list_suspension_periods(),
             block_interval: config.block_interval,
             last_cut_block,
             last_cut_micros,

@@ -119,9 +119,9 @@ pub fn plan_restore(
         // The other half of the margin is for the clocks.
         min_skipped_block_count: convert_to_block_count(point, CLOCK_MARGIN / 2),
         losses: plan.losses.clone(),
-        replay_input_hash: point
-            .replay_input_hash
-            .filter(|_| point.origin.is_some_and(|it| it.base_block < restored_block)),
+        suspension_periods: (point.suspension_periods.iter())
+            .filter_map(|period| period.truncate_to_block(restored_block))
+            .collect(),
         supply_differences: Vec::new(),
     };
     let plan = extensible::encode(&plan);

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::archive::{ArchiveState, ShardBlocks};
 use crate::config::Asset;
+use crate::replay_lock::SuspensionPeriod;
 
 /// The backup from which a ledger was founded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,9 +58,9 @@ pub struct OriginDetails {
     /// The declared losses through the restored block. A lookup of their IDs gets no answer.
     #[serde(default)]
     pub losses: Vec<ShardBlocks>,
-    /// The [`crate::replay_lock::ReplayLock::input_hash`] of a replay that the backup has interrupted.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub replay_input_hash: Option<u64>,
+    /// Those of the origin, as they were at the restored block.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub suspension_periods: Vec<SuspensionPeriod>,
     /// Only in a node's status: the balances of the shards that it has restored, minus their supply.
     #[serde(default)]
     pub supply_differences: Vec<(AssetId, i64)>,

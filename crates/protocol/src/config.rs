@@ -41,8 +41,8 @@ pub struct ClusterConfig {
     pub tokens: Vec<TokenRecord>,
     /// Names of client certificates that nodes reject.
     pub revoked_certificates: Vec<String>,
-    /// The [replay lock](crate::replay_lock), if any, and the issued client certificates. 0.1.0 did
-    /// not record them.
+    /// The records of the [replay lock](crate::replay_lock), and the issued client certificates.
+    /// 0.1.0 did not record them.
     #[serde(default)]
     pub certificates: Vec<CertificateRecord>,
     /// Append-only, so that any later configuration can replay a block.

@@ -6,7 +6,7 @@ use mergeledger_protocol::archive::ArchiveState;
 use mergeledger_protocol::backup::Origin;
 use mergeledger_protocol::config::{Asset, ClusterConfig};
 use mergeledger_protocol::cut::Cut;
-use mergeledger_protocol::replay_lock::ReplayLock;
+use mergeledger_protocol::replay_lock::SuspensionPeriod;
 use mergeledger_storage::{Disk, StorageError};
 use mergeledger_types::{BlockNumber, Lineage, NodeId};
 
@@ -22,8 +22,7 @@ pub struct FoundingPermit {
     pub origin: Option<Origin>,
     pub assets: Vec<Asset>,
     pub archive: ArchiveState,
-    /// See [`ReplayLock::input_hash`].
-    pub replay_input_hash: Option<u64>,
+    pub suspension_periods: Vec<SuspensionPeriod>,
 }
 
 impl FoundingPermit {
@@ -41,8 +40,7 @@ impl FoundingPermit {
         (config.origin, config.assets) = (self.origin, self.assets.clone());
         // A retry that precedes the replay can get another outcome than it had, and that is final.
         // The genesis may have the rules version of an earlier release's `init`, which rises later.
-        config
-            .set_replay_lock(Some(ReplayLock { holder: None, input_hash: self.replay_input_hash }));
+        config.set_initial_replay_lock(&self.suspension_periods);
     }
 }
 

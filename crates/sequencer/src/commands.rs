@@ -119,7 +119,7 @@ pub(crate) fn execute_command(state: &mut State, command: &AdminCommand) -> Resu
 fn list_limited_certificates(state: &State) -> Vec<&CertificateRecord> {
     let revoked_names = BTreeSet::from_iter(&state.config.revoked_certificates);
     let is_freed = |name| state.has_protocol_4() && revoked_names.contains(name);
-    state.config.certificates.iter().filter(|record| !is_freed(&record.name)).collect()
+    state.config.get_issued_certificates().iter().filter(|record| !is_freed(&record.name)).collect()
 }
 
 /// From rules version 4 on, only names without a record are limited, so any issued one can be revoked.
@@ -178,7 +178,13 @@ fn set_replay_lock(
     if current != expected {
         return Err("another `backup replay` has changed the lock of the ledger".to_owned());
     }
-    state.edit_config().set_replay_lock(lock);
+    let has_hash = |lock: Option<ReplayLock>| lock.is_some_and(|lock| lock.input_hash.is_some());
+    if has_hash(lock) && !has_hash(current) {
+        let periods = state.config.list_suspension_periods();
+        check_capacity("replays that have suspended limits", &periods)?;
+    }
+    let last_block = state.last_block;
+    state.edit_config().set_replay_lock(lock, last_block);
     // No later cut has an entry that was appended before its writer knew of this holder.
     if lock.is_some_and(|lock| current.is_none_or(|current| current.holder != lock.holder)) {
         state.config.get_shard_count().iter_shards().for_each(|shard| state.raise_epoch(shard));

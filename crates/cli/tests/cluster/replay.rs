@@ -264,8 +264,7 @@ fn backup_during_a_replay_stays_locked_until_the_replay_is_repeated() {
 }
 
 #[test]
-#[should_panic(expected = "the restored account has no floor")]
-fn known_bug_block_within_a_finished_replay_is_restored_with_suspended_limits() {
+fn block_within_a_finished_replay_is_restored_with_its_lock() {
     let arguments = "--nodes 1 --shards 1 --block-interval 1s --archive archive";
     let (_origin, copy) = create_origin_and_copy(SMALL_CLUSTER, arguments);
     copy.write_file("rows.csv", CSV_HEADER.to_owned() + &create_deadlocking_rows().concat());
@@ -275,10 +274,35 @@ fn known_bug_block_within_a_finished_replay_is_restored_with_suspended_limits() 
         copy.run_command("backup replay rows.csv --to-block 9000").status.success()
     });
     create_backup(&copy);
+    let (successor, _) =
+        restore_cluster(&get_archive_path(&copy), &format!("{SMALL_CLUSTER} --archive archive"));
+    assert_eq!(successor.get_health()["is_locked_for_replay"], false);
+    create_backup(&successor);
+
+    for source in [&copy, &successor] {
+        let (restored, _) = restore_cluster(&get_archive_path(source), &arguments);
+        let get_floor = || LedgerContent::read(&restored).accounts[&AccountId(2)].limits.floor;
+        let is_locked = restored.get_health()["is_locked_for_replay"] == true;
+        assert!(get_floor() == 0 || is_locked, "the restored account has no floor");
+        assert!(restored.run_text("backup replay --skip", 1).contains("may have suspended limits"));
+        restored.write_file("rows.csv", copy.read_file("rows.csv"));
+        restored.run_json("backup replay rows.csv --to-block 9000 --include-discarded");
+        assert_eq!(get_floor(), 0);
+    }
+}
+
+#[test]
+fn block_before_an_unfinished_replay_is_restored_without_its_lock() {
+    let arguments = "--nodes 1 --shards 1 --block-interval 1s --archive archive";
+    let (_origin, copy) = create_origin_and_copy(SMALL_CLUSTER, arguments);
+    let block = copy.run_json("account create 4 --asset 1")["block"].take();
+    copy.write_file("rows.csv", CSV_HEADER.to_owned() + &create_deadlocking_rows().concat());
+    kill_replay_during_suspension(&copy);
+    create_backup(&copy);
+    let arguments = format!("{SMALL_CLUSTER} --to-block {block}");
     let (restored, _) = restore_cluster(&get_archive_path(&copy), &arguments);
-    let floor = LedgerContent::read(&restored).accounts[&AccountId(2)].limits.floor;
-    let is_locked = restored.get_health()["is_locked_for_replay"] == true;
-    assert!(floor == 0 || is_locked, "the restored account has no floor");
+    restored.run_json("backup replay --skip");
+    restored.run_text("pay --from 2 --to 1 --amount 11 --asset 1", 3);
 }
 
 #[test]

@@ -137,8 +137,9 @@ impl Restore {
             Stage::Complete(request) => {
                 let RestoreRequest { origin, origin_details, assets, archive, .. } =
                     *request.clone();
-                let replay_input_hash = origin_details.and_then(|it| it.replay_input_hash);
-                Ok(FoundingPermit { origin: Some(origin), assets, archive, replay_input_hash })
+                let suspension_periods =
+                    origin_details.map_or(Vec::new(), |it| it.suspension_periods);
+                Ok(FoundingPermit { origin: Some(origin), assets, archive, suspension_periods })
             }
             _ => Err(Rejection::Invalid(
                 "a restore is incomplete; repeat it, or empty the data directories".to_owned(),
