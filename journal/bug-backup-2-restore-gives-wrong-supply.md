@@ -24,5 +24,5 @@ The script exits with 1 on be566a7 and with 0 now, also with `--corrupt-checkpoi
 
 ## Cost
 
-If a shard lacks a checkpoint, every node reads the whole history. The backup of a ledger whose supply is already wrong is refused. The error names the remedy:
-without one shard's checkpoints, the supply is computed again.
+If a shard lacks a checkpoint, every node reads the whole history. For a ledger whose supply is already wrong, see
+[disks-1](bug-disks-1-wrong-supply-backup-unrestorable.md).

@@ -15,6 +15,7 @@ mod repairs;
 mod replay;
 mod restore;
 mod source;
+mod supply;
 mod uploader;
 mod verification;
 
@@ -26,7 +27,8 @@ pub use replay::{
     LedgerModel, ReplayPlan, ReplayPlanner, ReplayScope, ReplayStep, RowHistory, Suspension,
     SuspensionPhase, UpdateOrder, list_named_accounts,
 };
-pub use restore::{check_supply, restore_shards};
+pub use restore::restore_shards;
 pub use source::{RestoreSource, find_restore_point};
+pub use supply::{SupplyPlan, WrongSupply, check_supply};
 pub use uploader::Uploader;
 pub use verification::{Verification, verify_backup};

@@ -19,6 +19,7 @@ use crate::objects::{BackupObjects, RestorePoint};
 use crate::parallel::{REQUEST_THREAD_COUNT, map_in_parallel};
 use crate::repairs::{describe_needed_loss, find_needed_loss};
 use crate::source::RestoreSource;
+use crate::supply::SupplyPlan;
 
 /// How far this machine's clock may be behind that of the old cluster.
 const CLOCK_MARGIN: Duration = Duration::from_secs(3600);
@@ -32,7 +33,7 @@ pub struct RestoreTarget {
     pub lineage: Option<Lineage>,
     /// The default is the last restorable block.
     pub block: Option<BlockNumber>,
-    /// A restore of release 0.3.0 can have left the ledger with a supply that differs from its balances.
+    /// Sets a supply that history cannot correct to the sum of the balances.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub accepts_wrong_supply: bool,
 }
@@ -48,6 +49,8 @@ pub(crate) struct Plan {
     /// The declared losses through the restored block.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub losses: Vec<ShardBlocks>,
+    #[serde(default)]
+    pub supply: SupplyPlan,
 }
 
 impl Plan {
@@ -65,7 +68,14 @@ impl Plan {
         })?;
         losses.retain(|loss| loss.first_block <= block);
         let (url, point) = (archive.get_url().clone(), point.clone());
-        Ok(Self { url, point, checkpoint_blocks, forks: Vec::new(), losses })
+        Ok(Self {
+            url,
+            point,
+            checkpoint_blocks,
+            forks: Vec::new(),
+            losses,
+            supply: SupplyPlan::default(),
+        })
     }
 
     pub fn find_oldest_checkpoint(&self) -> BlockNumber {
@@ -85,10 +95,11 @@ impl Plan {
 pub fn plan_restore(
     source: &RestoreSource,
     inherits_history: bool,
+    supply: SupplyPlan,
 ) -> anyhow::Result<RestoreRequest> {
     let (RestoreSource { archive, point, points, losses, .. }, restored_block) =
         (source, source.block);
-    let mut plan = Plan::new(archive, point, losses.clone(), restored_block)?;
+    let mut plan = Plan { supply, ..Plan::new(archive, point, losses.clone(), restored_block)? };
     if let Some(loss) =
         find_needed_loss(&plan.losses, plan.find_oldest_checkpoint(), restored_block)
     {

@@ -3,11 +3,10 @@
 //! Outcomes are stored by payment ID and accounts by account ID, so the node reads every shard's
 //! outcomes since its checkpoints. It only reads the archive, and needs no other node.
 
-use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc;
 
-use anyhow::{Context, bail};
+use anyhow::Context;
 use mergeledger_archive::Archive;
 use mergeledger_executor::{HashSeed, Replay, find_overlapping_shards};
 use mergeledger_node::{RestoreJob, write_ledger_checkpoint};
@@ -35,7 +34,7 @@ struct NodeRestore<'a> {
     replay_permille: AtomicU64,
 }
 
-/// Returns the node's part of the argument of [`check_supply`].
+/// Returns the node's part of the argument of [`crate::check_supply`].
 pub fn restore_shards(job: &RestoreJob, core_count: usize) -> anyhow::Result<Vec<(AssetId, i64)>> {
     let plan: Plan = extensible::decode(&job.plan).context("the restore plan is malformed")?;
     let archive = &Archive::open(&plan.url)?;
@@ -60,23 +59,6 @@ pub fn restore_shards(job: &RestoreJob, core_count: usize) -> anyhow::Result<Vec
     Ok(supply_differences)
 }
 
-/// `differences` are the results of [`Replay::compute_supply_differences`] that cover each shard once.
-pub fn check_supply(differences: impl IntoIterator<Item = (AssetId, i64)>) -> anyhow::Result<()> {
-    let mut sums = BTreeMap::<_, i64>::new();
-    for (asset, difference) in differences {
-        let sum = sums.entry(asset).or_default();
-        *sum = sum.wrapping_add(difference);
-    }
-    if let Some((asset, sum)) = sums.into_iter().find(|&(_, sum)| sum != 0) {
-        bail!(
-            "the backup is inconsistent: the balances of asset {asset} differ from its supply by \
-             {sum}; in a copy of the archive without one shard's checkpoints, a restore computes \
-             the supply from history"
-        );
-    }
-    Ok(())
-}
-
 /// Computes the accounts of the shards `targets` at `last_block`. `report_progress` gets permilles.
 pub(crate) fn replay_outcomes(
     archive: &Archive,
@@ -87,6 +69,12 @@ pub(crate) fn replay_outcomes(
     report_progress: impl Fn(u64) + Send,
 ) -> anyhow::Result<Replay> {
     let mut replay = Replay::new(plan.checkpoint_blocks.clone(), targets, hash_seed);
+    if plan.supply.uses_history {
+        replay = replay.with_supply_from_history();
+    }
+    for (&asset, &difference) in &plan.supply.corrections {
+        replay.correct_supply(asset, difference);
+    }
     let (checkpoints, objects) =
         (replay.list_needed_checkpoints(), BackupObjects { archive, id: plan.point.id });
     for &(source, block) in checkpoints.iter().filter(|(_, block)| block.0 > 0) {
@@ -224,17 +212,4 @@ fn complete_maintenance(store: &ShardStore) -> anyhow::Result<()> {
         store.run_maintenance(store.get_last_block())?;
     }
     Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn supply_must_equal_the_balances_of_each_asset_over_all_nodes() {
-        let [first, second] = [1, 2].map(AssetId);
-        check_supply([(first, i64::MAX), (first, 1), (first, i64::MIN)]).unwrap();
-        let error = check_supply([(first, 5), (second, -5)]).unwrap_err();
-        assert!(error.to_string().contains("asset 1 differ from its supply by 5"), "{error}");
-    }
 }

@@ -14,8 +14,9 @@ use crate::objects::{BackupObjects, CorruptObject};
 use crate::parallel::map_in_parallel;
 use crate::plan::{Plan, RestoreTarget};
 use crate::repairs::{describe_needed_loss, find_needed_loss, request_object_audit};
-use crate::restore::{check_supply, replay_outcomes};
+use crate::restore::replay_outcomes;
 use crate::source::{Failure, RestoreSource};
+use crate::supply::check_supply;
 
 /// Each thread holds one object in memory.
 const THREAD_COUNT: usize = 8;
@@ -83,7 +84,7 @@ impl RestoreSource {
             let plan = Plan::new(archive, point, losses.clone(), block)?;
             let mut failures = find_checkpoint_failures(archive, &plan, block)?;
             if failures.is_empty() {
-                failures.extend(find_replay_failure(archive, &plan, block)?);
+                failures.extend(find_replay_failure(archive, plan, block)?);
             }
             Ok(failures)
         })?;
@@ -103,20 +104,24 @@ impl RestoreSource {
 /// Computes all accounts at `block`, as the nodes of a restore do.
 fn find_replay_failure(
     archive: &Archive,
-    plan: &Plan,
+    mut plan: Plan,
     block: BlockNumber,
 ) -> anyhow::Result<Option<Failure>> {
     let (shard_count, seed) = (plan.point.get_shard_count(), HashSeed(rand::random()));
     let shards = Vec::from_iter(shard_count.iter_shards());
-    let replay = replay_outcomes(archive, plan, block, (&shards, shard_count), seed, |_| ())?;
-    let supply_differences = replay.compute_supply_differences();
-    match replay.finish_replay(plan.point.replay_start_block, block) {
-        Err(error @ ReplayError::UnorderedUpdates { block, .. }) => {
-            return Ok(Some((block, error.to_string())));
+    loop {
+        let targets = (&shards[..], shard_count);
+        let replay = replay_outcomes(archive, &plan, block, targets, seed, |_| ())?;
+        let supply_differences = replay.compute_supply_differences();
+        match replay.finish_replay(plan.point.replay_start_block, block) {
+            Err(error @ ReplayError::UnorderedUpdates { block, .. }) => {
+                return Ok(Some((block, error.to_string())));
+            }
+            result => result?.try_for_each(|result| result.map(drop))?,
         }
-        result => result?.try_for_each(|result| result.map(drop))?,
+        let Err(error) = check_supply(supply_differences) else { return Ok(None) };
+        plan.supply = plan.supply.choose_next_plan(error, &plan.losses, false)?;
     }
-    check_supply(supply_differences).map(|()| None)
 }
 
 fn find_unreadable_block(

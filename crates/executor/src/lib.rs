@@ -42,6 +42,7 @@ mod selection;
 mod settlement;
 mod sort;
 mod state;
+mod supply_sum;
 mod table;
 mod usage;
 mod version1;
@@ -65,6 +66,7 @@ pub use message::Outbox;
 pub use pipeline::{BlockStarter, StartedBlock};
 pub use priority::compute_first_shard;
 pub use replay::{Replay, ReplayError, find_overlapping_shards};
+pub use supply_sum::SupplySum;
 
 /// The passes that a block may take. What is undecided after them is deferred.
 pub const MAX_PASS_COUNT: u8 = 4;

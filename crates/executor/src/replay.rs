@@ -72,6 +72,15 @@ pub fn find_overlapping_shards(
     (shard * other_count / count) as u16..((shard + 1) * other_count).div_ceil(count) as u16
 }
 
+pub(crate) fn iter_commits(
+    decided: &DecidedBlock,
+) -> impl Iterator<Item = (PaymentId, BodyView<'_>)> {
+    let mut refusals = decided.refusals.iter().peekable();
+    let rows = (0..).zip(decided.operations.get_rows());
+    let rows = rows.filter(move |(index, _)| refusals.next_if(|it| it.0 == *index).is_none());
+    rows.map(|(_, row)| (row.id, decided.operations.get_body(row)))
+}
+
 impl Replay {
     pub fn new(
         checkpoint_blocks: Vec<BlockNumber>,
@@ -94,6 +103,21 @@ impl Replay {
             false => checkpoint_blocks.clone(),
         };
         Self { checkpoint_blocks, supply_blocks, seed, targets, updates: Vec::new() }
+    }
+
+    /// Takes no supply from the checkpoints, so all outcomes since block 1 must be applied.
+    pub fn with_supply_from_history(mut self) -> Self {
+        self.supply_blocks.fill(BlockNumber(0));
+        self
+    }
+
+    /// Counts `difference` as minted, or as burned if it is negative, in the first target shard.
+    pub fn correct_supply(&mut self, asset: AssetId, difference: i64) {
+        if let Some(target) = &mut self.targets[0] {
+            let [minted, burned] =
+                [difference.max(0), difference.min(0)].map(|it| it.unsigned_abs().into());
+            target.state.supply.entry(asset).or_default().add_supply(Supply { minted, burned });
+        }
     }
 
     /// Returns the source shards whose accounts the targets need, with their checkpoints' blocks.
@@ -169,13 +193,9 @@ impl Replay {
         source: ShardId,
         decided: &DecidedBlock,
     ) -> Result<(), ReplayError> {
-        let mut refusals = decided.refusals.iter().peekable();
-        for (index, row) in (0..).zip(decided.operations.get_rows()) {
-            if refusals.next_if(|refusal| refusal.0 == index).is_some() {
-                continue;
-            }
-            match decided.operations.get_body(row) {
-                BodyView::Other(body) => self.apply_body(source, decided.block, row.id, body)?,
+        for (id, body) in iter_commits(decided) {
+            match body {
+                BodyView::Other(body) => self.apply_body(source, decided.block, id, body)?,
                 transfer => transfer.get_legs().iter().for_each(|leg| {
                     self.change_balance(decided.block, leg.from, -leg.amount.cast_signed());
                     self.change_balance(decided.block, leg.to, leg.amount.cast_signed());

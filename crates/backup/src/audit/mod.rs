@@ -9,6 +9,7 @@ mod verifier;
 use std::collections::BTreeSet;
 use std::sync::{Mutex, MutexGuard};
 
+use anyhow::ensure;
 use mergeledger_archive::{Archive, ObjectEntry};
 use mergeledger_types::{BlockNumber, Lineage, ShardId};
 
@@ -19,8 +20,10 @@ use crate::catalog::list_backups;
 use crate::history::ShardHistory;
 use crate::objects::{BackupObjects, CorruptObject, RestorePoint};
 use crate::parallel::{REQUEST_THREAD_COUNT, map_in_parallel};
+use crate::plan::Plan;
 use crate::repairs::{describe_needed_loss, find_needed_loss, list_repairs, select_losses};
-use crate::source::RestoreSource;
+use crate::source::{Failure, RestoreSource};
+use crate::supply::{WrongSupply, find_wrong_supply};
 
 #[derive(Default)]
 struct AuditReport {
@@ -49,13 +52,23 @@ struct Auditor {
     saved_span_count: usize,
     verified_checkpoints: BTreeSet<ObjectEntry>,
     verifier: VersionVerifier,
+    /// The checkpoints' blocks of the last supply check, and its result.
+    supply_check: Option<(Vec<BlockNumber>, Option<WrongSupply>)>,
 }
 
 impl Auditor {
     fn new(archive: Archive, lineage: Lineage) -> Self {
         let (shards, saved_span_count, verified_checkpoints) = Default::default();
         let verifier = VersionVerifier::new(&archive);
-        Self { archive, lineage, shards, saved_span_count, verified_checkpoints, verifier }
+        Self {
+            archive,
+            lineage,
+            shards,
+            saved_span_count,
+            verified_checkpoints,
+            verifier,
+            supply_check: None,
+        }
     }
 
     fn get_objects(&self) -> BackupObjects<'_> {
@@ -125,6 +138,10 @@ impl Auditor {
                 None => find_needed_loss(losses, checkpoint_block, block)
                     .map(|loss| (loss.first_block, describe_needed_loss(loss))),
             };
+            let failure = match failure {
+                None => self.find_supply_failure(&source, block)?,
+                failure => failure,
+            };
             first_cause = first_cause.take().or(failure.clone().map(|failure| failure.1));
             Ok(Vec::from_iter(failure))
         })?;
@@ -134,6 +151,36 @@ impl Auditor {
             list_backups(&self.archive)?;
         }
         Ok(report)
+    }
+
+    /// Only a restored ledger can have a wrong supply, and only a declared loss keeps the next restore
+    /// from correcting it. Every shard must have a checkpoint after the losses through `block`.
+    fn find_supply_failure(
+        &mut self,
+        RestoreSource { point, losses, .. }: &RestoreSource,
+        block: BlockNumber,
+    ) -> anyhow::Result<Option<Failure>> {
+        let first_lost_block = losses.iter().map(|loss| loss.first_block).min();
+        let Some(first_lost_block) = first_lost_block.filter(|&it| it <= block) else {
+            return Ok(None);
+        };
+        // No block changes the difference between the balances and the supply.
+        if point.origin.is_none() || matches!(self.supply_check, Some((_, None))) {
+            return Ok(None);
+        }
+        let plan = Plan::new(&self.archive, point, losses.clone(), block)?;
+        let oldest_block = plan.find_oldest_checkpoint();
+        ensure!(
+            find_needed_loss(&plan.losses, oldest_block, block).is_none(),
+            "a checkpoint of block {block} was deleted during the audit"
+        );
+        let error = match self.supply_check.take_if(|check| check.0 == plan.checkpoint_blocks) {
+            Some((_, error)) => error,
+            None => find_wrong_supply(&self.archive, &plan)?,
+        };
+        let failure = error.as_ref().map(|error| (first_lost_block, error.to_string()));
+        self.supply_check = Some((plan.checkpoint_blocks, error));
+        Ok(failure)
     }
 
     /// Returns the block of the oldest checkpoint that a restore of `block` would use.

@@ -6,9 +6,11 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use futures_util::future::try_join_all;
 use mergeledger_archive::ArchiveUrl;
-use mergeledger_backup::{RestoreSource, RestoreTarget, check_supply, plan_restore};
+use mergeledger_backup::{
+    RestoreSource, RestoreTarget, SupplyPlan, WrongSupply, check_supply, plan_restore,
+};
 use mergeledger_client::{Client, ClientError};
-use mergeledger_protocol::backup::{Origin, RestoreProgress};
+use mergeledger_protocol::backup::{Origin, RestoreProgress, RestoreRequest};
 use mergeledger_types::{BlockNumber, Lineage, NodeId};
 use tokio::task::block_in_place;
 
@@ -30,7 +32,7 @@ pub struct RestoreOptions {
     /// The ledger to restore, if the archive has several; see `backup list`
     #[arg(long, value_name = "ID", requires = "restore_from")]
     lineage: Option<Lineage>,
-    /// Restore a ledger whose supply already differed from its balances; `audit` keeps reporting that
+    /// If the backup's supply differs from its balances and history cannot correct it, set it to their sum
     #[arg(long, requires = "restore_from")]
     accept_wrong_supply: bool,
 }
@@ -56,7 +58,28 @@ pub(super) async fn restore_nodes(client: &Client, target: &RestoreTarget) -> an
             source.point.id
         );
     }
-    let request = block_in_place(|| plan_restore(source, inherits_history))?;
+    let mut supply = SupplyPlan::default();
+    loop {
+        let request = block_in_place(|| plan_restore(source, inherits_history, supply.clone()))?;
+        execute_request(client, &request).await?;
+        let Some(error) = find_wrong_supply(client).await? else { return Ok(()) };
+        supply = supply.choose_next_plan(error, &source.losses, target.accepts_wrong_supply)?;
+        let remedy =
+            match supply.corrections.is_empty() {
+                true => "computed from all history".to_owned(),
+                false => Vec::from_iter(supply.corrections.iter().map(|(asset, difference)| {
+                    format!("changed by {difference} for asset {asset}")
+                }))
+                .join(", "),
+            };
+        print_diagnostic!(
+            "warning: the backup's supply differs from its balances, so the restore is repeated \
+             with the supply {remedy}"
+        );
+    }
+}
+
+async fn execute_request(client: &Client, request: &RestoreRequest) -> anyhow::Result<()> {
     let nodes: Vec<_> = client.get_cached_config().nodes.iter().map(|record| record.id).collect();
     let message = format!("restoring block {}", request.origin.restored_block);
     let bar = create_progress_bar(&message, Some(1000 * nodes.len() as u64));
@@ -87,21 +110,18 @@ pub(super) async fn restore_nodes(client: &Client, target: &RestoreTarget) -> an
     };
     let result = try_join_all(nodes.iter().map(|&node| restore_node(node))).await;
     bar.finish_and_clear();
-    result?;
+    result.map(drop)
+}
+
+/// Every node must have finished its restore.
+async fn find_wrong_supply(client: &Client) -> anyhow::Result<Option<WrongSupply>> {
     let mut row_differences = BTreeMap::<_, Vec<_>>::new();
     for (record, status) in client.get_node_statuses().await {
         let status = status.with_context(|| format!("node {} must be running", record.id))?;
         let differences = status.origin_details.into_iter().flat_map(|it| it.supply_differences);
         row_differences.entry(record.row).or_default().extend(differences);
     }
-    match row_differences.into_values().try_for_each(check_supply) {
-        Err(error) if target.accepts_wrong_supply => print_diagnostic!("warning: {error}"),
-        Err(error) => bail!(
-            "{error}. If `audit` of the old ledger reported this difference, pass --accept-wrong-supply"
-        ),
-        Ok(()) => {}
-    }
-    Ok(())
+    Ok(row_differences.into_values().try_for_each(check_supply).err())
 }
 
 /// Inherited history has no copy outside the archive, which only a cluster that deletes local

@@ -5,11 +5,11 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use mergeledger_backup::{RestoreSource, RestoreTarget, plan_restore};
+use mergeledger_backup::{RestoreSource, RestoreTarget, SupplyPlan, plan_restore};
 use mergeledger_checker::{HistoryEvent, SubmissionResult, read_history_file};
 use mergeledger_client::{ClientError, generate_payment_id};
 use mergeledger_fixtures::get_disk_directory;
-use mergeledger_protocol::backup::RestoreProgress;
+use mergeledger_protocol::backup::{RestoreProgress, RestoreRequest};
 use mergeledger_server::NodeFile;
 use mergeledger_types::{AccountId, BlockNumber, Body, LimitsPatch, NodeId, Operation};
 use rustix::process::Signal;
@@ -50,24 +50,35 @@ pub fn read_files(directory: impl AsRef<Path>) -> BTreeMap<PathBuf, Vec<u8>> {
     paths.flat_map(read_path).collect()
 }
 
+pub fn create_restore_request(
+    archive: &str,
+    block: Option<BlockNumber>,
+    inherits_history: bool,
+    supply: SupplyPlan,
+) -> RestoreRequest {
+    let url = archive.parse().unwrap();
+    let target = RestoreTarget { url, lineage: None, block, accepts_wrong_supply: false };
+    plan_restore(&RestoreSource::open(&target).unwrap(), inherits_history, supply).unwrap()
+}
+
 /// Restores one node as `bootstrap` does, without its checks and without founding.
-#[tokio::main]
-async fn restore_node(
+fn restore_node(
     cluster: &TestCluster,
     node: NodeId,
     archive: &str,
     block: Option<BlockNumber>,
 ) -> Result<(), ClientError> {
-    let target = RestoreTarget {
-        url: archive.parse().unwrap(),
-        lineage: None,
-        block,
-        accepts_wrong_supply: false,
-    };
-    let (request, client) = (
-        plan_restore(&RestoreSource::open(&target).unwrap(), false).unwrap(),
-        cluster.connect_client().await,
-    );
+    let request = create_restore_request(archive, block, false, SupplyPlan::default());
+    execute_restore_request(cluster, node, request)
+}
+
+#[tokio::main]
+pub async fn execute_restore_request(
+    cluster: &TestCluster,
+    node: NodeId,
+    request: RestoreRequest,
+) -> Result<(), ClientError> {
+    let client = cluster.connect_client().await;
     loop {
         match client.restore_backup(node, request.clone()).await {
             Ok(RestoreProgress::Complete) => return Ok(()),
@@ -82,16 +93,8 @@ async fn restore_node(
 /// Starts a restore of node 1, and returns without its result, as an interrupted `bootstrap` does.
 #[tokio::main]
 async fn start_node_restore(cluster: &TestCluster, archive: &str) {
-    let target = RestoreTarget {
-        url: archive.parse().unwrap(),
-        lineage: None,
-        block: None,
-        accepts_wrong_supply: false,
-    };
-    let (request, client) = (
-        plan_restore(&RestoreSource::open(&target).unwrap(), false).unwrap(),
-        cluster.connect_client().await,
-    );
+    let request = create_restore_request(archive, None, false, SupplyPlan::default());
+    let client = cluster.connect_client().await;
     let progress = client.restore_backup(NodeId(1), request).await.unwrap();
     assert_eq!(progress, RestoreProgress::Running { permille: 0 });
 }

@@ -6,6 +6,7 @@ mod archive_location;
 mod archive_loss;
 mod backup;
 mod backup_loss;
+mod backup_supply;
 mod bench;
 mod clickhouse;
 mod demo;

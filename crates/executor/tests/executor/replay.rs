@@ -79,6 +79,13 @@ proptest! {
         }
         let draw_block = |_| BlockNumber(rng.random_range(0..=row.get_block().0));
         let checkpoint_blocks: Vec<_> = row.ledgers.iter().map(draw_block).collect();
+        let summed_blocks = Vec::from_iter(checkpoint_blocks.iter().map(|&it| it.max(BlockNumber(1))));
+        let mut sum = SupplySum::new(summed_blocks.clone());
+        for (shard, block) in row.shard_count.iter_shards().zip(summed_blocks) {
+            sum.add_checkpoint(shard, &backup.checkpoints[shard.to_index()][block.0 as usize], SEED).unwrap();
+            backup.blocks[shard.to_index()].iter().for_each(|decided| sum.add_block(shard, decided));
+        }
+        prop_assert!(sum.into_differences().into_values().all(|difference| difference == 0));
         let shard_count = ShardCount(*[row.shard_count.0, 1, 3, 20].choose(&mut rng).unwrap());
         let replay_shard = |shard| backup.replay_shard(&checkpoint_blocks, (shard, shard_count));
         let ledgers = match shard_count.iter_shards().map(replay_shard).collect::<Result<Vec<_>, _>>() {
