@@ -15,13 +15,20 @@ The archive has no trace of the first restore, and the replay accepted only rows
 
 A row above the base block is lost too, unless the ledger has exactly that outcome. It must be below the block that an earlier restore could have reached.
 
+A replay also submits nothing if the rows show two ledgers with the same block numbers: one ID in two blocks, one block with two timestamps, or a later block with an
+earlier timestamp. It compares only blocks that no restore can separate, because an old ledger may run on beside its successor.
+
 ## Tests and scripts
 
-`feed_of_a_restored_ledger_without_a_restore_point_is_replayed`. The script exits with 1 on be566a7, and with 0 now.
+`rows_of_two_ledgers_with_overlapping_blocks_are_not_replayed` failed without the comparison of timestamps.
+Also `feed_of_a_restored_ledger_without_a_restore_point_is_replayed`. The script exits with 1 on be566a7, and with 0 now.
 
 ## What remains
 
-The two ledgers still use the same block numbers: `known_bug_second_restore_of_a_backup_reuses_block_numbers`. So a replay cannot separate their rows in one file.
+The two ledgers still use the same block numbers: `known_bug_second_restore_of_a_backup_reuses_block_numbers`. A replay misses that only if the
+ledgers share no ID, and every row of the first precedes every row of the second in blocks and in time. One ledger that paused between them gives the same file, so no reader can refuse it.
+The replay then reproduces that ledger, or names an outcome that it cannot reproduce.
+
 A restore only reads the archive, so only the clock could distinguish two restores. A base that rises by 1,000,000 per second would exceed the 12 digits of object
 names for a backup that is 12 days old, and a repeated restore would lose the nodes' finished work. It was not built.
 

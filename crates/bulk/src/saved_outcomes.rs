@@ -6,7 +6,9 @@ use std::io::{BufRead, BufReader};
 use std::{fs::File, path::Path};
 
 use mergeledger_schema::request::parse_account_patch;
-use mergeledger_schema::{Decimal, OperationId, OperationType, quote_text};
+use mergeledger_schema::{
+    Decimal, OperationId, OperationType, format_timestamp, parse_timestamp, quote_text,
+};
 use mergeledger_types::{
     Account, AccountId, AssetId, BlockNumber, Body, Leg, Limits, LimitsPatch, Operation, Outcome,
     PaymentId, Refusal, RefusalReason, StoredOperation, SupplyChange,
@@ -41,6 +43,8 @@ pub struct SavedOutcome {
     pub stored: StoredOperation,
     /// If present, the body of `stored` may not be the operation's.
     pub omission: Option<Omission>,
+    /// The time of its block. `None` if the row has none, or a consumer has changed its format.
+    pub timestamp_micros: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
@@ -110,7 +114,7 @@ pub fn read_saved_outcomes(
     // Errors count the skipped lines too.
     let input = std::io::Read::chain(std::io::Cursor::new(vec![b'\n'; line_count]), input);
     if is_json {
-        read_json(BufReader::new(input), &[ignored_columns, &["timestamp".to_owned()]].concat())
+        read_json(BufReader::new(input), ignored_columns)
     } else {
         read_csv(input, ignored_columns.to_vec())
     }
@@ -128,12 +132,15 @@ fn read_json(
             row => vec![row],
         };
         for mut row in rows {
+            let mut timestamp = None;
             if let Value::Object(fields) = &mut row {
                 fields.retain(|name, _| !ignored_names.contains(name));
+                timestamp = fields.remove("timestamp");
             }
             let number = outcomes.len() + 1;
             outcomes.push(
-                parse_row(row).map_err(|message| BulkError::MalformedRow { number, message })?,
+                parse_row(row, timestamp.as_ref().and_then(Value::as_str))
+                    .map_err(|message| BulkError::MalformedRow { number, message })?,
             );
         }
     }
@@ -156,11 +163,9 @@ fn read_csv(
     while let Some(row) = reader.read_row()? {
         let create_error = |message| BulkError::Malformed { line: row.line, message };
         row.error.as_ref().map_or(Ok(()), |error| Err(create_error(error.to_string())))?;
+        let timestamp = row.get_text(TIMESTAMP_COLUMN).filter(|_| is_timestamp_checked);
         // A resumed export repeats a partial row, which would then count as two legs.
-        if let Some(text) = row
-            .get_text(TIMESTAMP_COLUMN)
-            .filter(|text| is_timestamp_checked && !text.ends_with('Z'))
-        {
+        if let Some(text) = timestamp.filter(|text| !text.ends_with('Z')) {
             let text = quote_text(text);
             return Err(create_error(format!(
                 "timestamp {text} does not end in Z; delete the row if it is partial"
@@ -168,7 +173,7 @@ fn read_csv(
         }
         let fields = (CSV_COLUMNS[..TIMESTAMP_COLUMN].iter().enumerate())
             .filter_map(|(column, &name)| Some((name.to_owned(), row.get_text(column)?.into())));
-        let outcome = parse_row(Map::from_iter(fields).into()).map_err(create_error)?;
+        let outcome = parse_row(Map::from_iter(fields).into(), timestamp).map_err(create_error)?;
         if !outcomes.last_mut().is_some_and(|previous| previous.try_append_leg(&outcome.stored)) {
             outcomes.push(outcome);
         }
@@ -203,7 +208,7 @@ impl SavedOutcome {
     }
 }
 
-fn parse_row(row: Value) -> Result<SavedOutcome, String> {
+fn parse_row(row: Value, timestamp: Option<&str>) -> Result<SavedOutcome, String> {
     let row: SavedRow = serde_path_to_error::deserialize(row).map_err(|error| error.to_string())?;
     let id = parse_uuid(row.uuid.as_ref().unwrap_or(&row.id))?;
     let body = row.create_body(id)?;
@@ -225,7 +230,10 @@ fn parse_row(row: Value) -> Result<SavedOutcome, String> {
     };
     let operation = Operation { id, body };
     let outcome = Outcome::new(BlockNumber(row.block.0), refusal);
-    Ok(SavedOutcome { stored: StoredOperation { operation, outcome }, omission })
+    let timestamp_micros = timestamp.and_then(|text| {
+        parse_timestamp(text).ok().filter(|&micros| format_timestamp(micros) == text)
+    });
+    Ok(SavedOutcome { stored: StoredOperation { operation, outcome }, omission, timestamp_micros })
 }
 
 /// Any other text would map to a new ID, so a caller's retry would pay again.

@@ -12,6 +12,9 @@ use mergeledger_types::{BlockNumber, PaymentId, StoredOperation};
 use super::{Suspension, SuspensionPhase, UpdateOrder};
 use crate::plan::BASE_BLOCK_MULTIPLE;
 
+const SHARED_BLOCKS_ERROR: &str = "the files have two restored ledgers that used the same block \
+                                   numbers; pass the rows of at most one of these ledgers";
+
 pub struct ReplayScope {
     pub origin: Origin,
     /// `None` if no node that took part in the restore has answered.
@@ -25,6 +28,8 @@ pub struct RowHistory {
     pub blocks: BTreeSet<BlockNumber>,
     /// The ID and the block of each earlier row.
     pub earlier_rows: Vec<(PaymentId, BlockNumber)>,
+    /// The block and the time of each row of another ledger than this one, if it has a time.
+    pub block_times: BTreeSet<(BlockNumber, u64)>,
     /// A result of [`Suspension::list_saved`], which includes the rows before `--from-block`.
     pub suspensions: BTreeSet<Suspension>,
 }
@@ -47,6 +52,20 @@ impl RowHistory {
             Some(ReplayedRow { id, block: find_block(pending, id)?, earlier_block })
         };
         self.earlier_rows.iter().copied().chain(updates).filter_map(create_row).collect()
+    }
+
+    /// Within one ledger, a block has one time, and a later block has no earlier one.
+    fn check_block_times(&self) -> anyhow::Result<()> {
+        let pairs = self.block_times.iter().zip(self.block_times.iter().skip(1));
+        for (&(previous_block, previous_micros), &(block, micros)) in pairs {
+            let may_follow_restore = previous_block <= compute_previous_base(block);
+            ensure!(
+                may_follow_restore || (previous_block < block && previous_micros <= micros),
+                "the timestamps of the rows of blocks {previous_block} and {block} contradict each \
+                 other, so {SHARED_BLOCKS_ERROR}"
+            );
+        }
+        Ok(())
     }
 
     /// Returns the first block in which `pending` suspends limits that it does not set again.
@@ -107,13 +126,12 @@ impl ReplayScope {
                 operation.id
             );
         }
+        history.check_block_times()?;
         let replayed_rows = history.list_replayed_rows(pending);
         for &ReplayedRow { id, block, earlier_block } in &replayed_rows {
             ensure!(
                 earlier_block <= compute_previous_base(block),
-                "operation {id} of block {block} repeats a row of block {earlier_block}, so the files \
-                 have two restored ledgers that used the same block numbers; pass the rows of at \
-                 most one of these ledgers"
+                "operation {id} of block {block} repeats a row of block {earlier_block}, so {SHARED_BLOCKS_ERROR}"
             );
         }
         let details = self.details.as_ref();

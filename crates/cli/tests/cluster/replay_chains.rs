@@ -147,6 +147,30 @@ fn updates_are_not_ordered_by_the_shard_count_of_another_ledger() {
 }
 
 #[test]
+fn rows_of_two_ledgers_with_overlapping_blocks_are_not_replayed() {
+    let (first, second) = create_origin_and_copy(SMALL_CLUSTER, SMALL_CLUSTER);
+    let archive = format!("{}/copy", first.get_directory().display());
+    let block = second.run_json("pay --from 2 --to 1 --amount 4 --asset 1")["block"].take();
+    let (third, _) = restore_cluster(&archive, SMALL_CLUSTER);
+    third.run_json("mint --to 3 --amount 1000 --asset 1");
+    let mut row: serde_json::Value =
+        serde_json::from_str(export_feed(&third).lines().last().unwrap()).unwrap();
+
+    let (fourth, _) = restore_cluster(&archive, SMALL_CLUSTER);
+    for format in ["jsonl", "csv"] {
+        let rows = second.run_text(&format!("export payments --format {format}"), 0);
+        fourth.write_file("second", rows);
+        // The test cannot choose the block of the mint, but the third ledger could have had these.
+        for block in [0, 1].map(|count| block.as_u64().unwrap() - count) {
+            row["block"] = block.to_string().into();
+            fourth.write_file("feed.jsonl", row.to_string());
+            assert_replay_fails(&fourth, "second --to-block 1999999", "the same block numbers");
+        }
+    }
+    assert_eq!(fourth.run_json("backup replay second --to-block 1999999")["committed"], 1);
+}
+
+#[test]
 #[should_panic(expected = "a block number is used twice")]
 fn known_bug_second_restore_of_a_backup_reuses_block_numbers() {
     let (first, second) = create_origin_and_copy(SMALL_CLUSTER, SMALL_CLUSTER);

@@ -103,7 +103,12 @@ pub async fn compare_rows(
                 comparison.history.earlier_rows.push((id, earlier.stored.outcome.get_block()));
                 row
             };
-            if let Some(row) = id_rows.filter(|row| !is_own_row(row)).reduce(replace_row) {
+            let record_time = |row: &SavedOutcome| {
+                let block = row.stored.outcome.get_block();
+                comparison.history.block_times.extend(row.timestamp_micros.map(|it| (block, it)));
+            };
+            let id_rows = id_rows.filter(|row| !is_own_row(row)).inspect(record_time);
+            if let Some(row) = id_rows.reduce(replace_row) {
                 comparison.add_row(row, found, scope)?;
             }
         }
