@@ -104,8 +104,12 @@ impl Voter {
     }
 
     /// Retires the member for good, and returns its attestation, which only one node may receive.
-    pub fn leave_group(&mut self) -> Option<Attestation> {
+    pub fn leave_group(&mut self, feed_state: Option<&State>) -> Option<Attestation> {
         let attestation = self.attest_log();
+        // A backup of this node's row may execute only the cuts that its log shows as committed.
+        if let Some(log) = self.member.as_ref().and_then(RaftMember::export_log) {
+            self.writes.push_append(log.create_commit_append(feed_state));
+        }
         self.retire_member();
         self.has_left = true;
         attestation

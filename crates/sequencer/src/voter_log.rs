@@ -97,6 +97,20 @@ impl VoterLog {
         true
     }
 
+    /// Returns an append that only stores the commit index, which otherwise waits for the next entry.
+    /// The feed's `committed_state` is ahead of Raft's index, but a later leader may have replaced
+    /// the tail. So it counts only if the tail leads to exactly that state.
+    pub fn create_commit_append(&self, committed_state: Option<&State>) -> LogAppend {
+        let (mut state, mut commit_index) = (self.state.clone(), self.state.position.index);
+        for entry in &self.tail {
+            state.apply_entry(&entry.decode());
+            if Some(&state) == committed_state {
+                commit_index = state.position.index;
+            }
+        }
+        LogAppend { first_index: state.position.index + 1, entries: Vec::new(), commit_index }
+    }
+
     /// Returns the state after all entries, committed or not.
     pub fn compute_final_state(&self) -> State {
         let mut state = self.state.clone();
@@ -129,5 +143,24 @@ impl VoterLog {
             last_block: final_state.last_block,
             revocations: Revocations::new(&final_state),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::create_final_state;
+
+    #[test]
+    fn replaced_entry_is_not_stored_as_committed() {
+        let entries = [1, 2].map(|boot_nonce| Entry::Register { node: NodeId(1), boot_nonce });
+        let tail = vec![LogEntry { term: 1, bytes: entries[0].encode() }];
+        let log = VoterLog { tail, ..VoterLog::new(create_final_state()) };
+        let committed_counts = entries.map(|entry| {
+            let mut state = create_final_state();
+            state.apply_entry(&entry);
+            log.create_commit_append(Some(&state)).commit_index - log.state.position.index
+        });
+        assert_eq!(committed_counts, [1, 0]);
     }
 }

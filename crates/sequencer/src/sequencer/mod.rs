@@ -176,7 +176,7 @@ impl Sequencer {
         candidates.retain(|&node| node != self.context.node);
         let leader = self.router.get_leadership().map(|leadership| leadership.node);
         candidates.sort_by_key(|&node| Some(node) != leader);
-        if let Some(attestation) = self.voter.leave_group() {
+        if let Some(attestation) = self.voter.leave_group(self.follower.get_state()) {
             self.handover = Some(Handover::start(&mut self.context, attestation, candidates));
         }
         self.schedule_poll();

@@ -268,6 +268,11 @@ impl Cluster {
 
     /// A stop by SIGTERM.
     pub fn stop_machine(&mut self, node: NodeId) {
+        self.begin_shutdown(node);
+        self.crash_machine(node);
+    }
+
+    pub fn begin_shutdown(&mut self, node: NodeId) {
         let now = self.now;
         let machine = self.get_machine(node);
         if let (Some(process), None) = (&mut machine.process, &machine.paused_inputs) {
@@ -278,7 +283,6 @@ impl Cluster {
                 process.is_none_or(|process| !process.sequencer.is_handover_pending())
             });
         }
-        self.crash_machine(node);
     }
 
     pub fn restart_process(&mut self, node: NodeId) {

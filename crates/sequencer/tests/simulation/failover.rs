@@ -1,8 +1,9 @@
 //! Cuts in a healthy cluster, and while single nodes fail. All times are simulated.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use mergeledger_protocol::config::ClusterConfig;
+use mergeledger_sequencer::{StoredLogEnd, read_stored_ledger};
 use mergeledger_types::NodeId;
 
 use crate::cluster::{Cluster, create_genesis, from_millis, from_secs};
@@ -274,5 +275,24 @@ fn routes_apply_after_an_aborted_leadership_transfer() {
     for (node, process) in cluster.iter_processes() {
         let routes = &process.last_update.as_ref().unwrap().routes;
         assert!(routes.is_substituted(successor), "node {node} has {routes:?}");
+    }
+}
+
+#[test]
+fn clean_stop_stores_the_commit_of_the_last_cut() {
+    for index in 0..3 {
+        let mut cluster = Cluster::launch(&create_genesis(3, 3, 12));
+        let (node, block) = (cluster.list_voters()[index], cluster.checker.get_last_block() + 1);
+        cluster.wait_until("the cut is committed", from_secs(1), |cluster| {
+            cluster.checker.get_last_block() == block
+        });
+        cluster.run_for(from_millis(20));
+        cluster.begin_shutdown(node);
+        cluster.run_for(from_millis(100));
+        cluster.crash_machine(node);
+
+        let ledger = read_stored_ledger(Arc::new(cluster.get_machine(node).disk.clone())).unwrap();
+        let log_end = StoredLogEnd::from_ledgers([(Some(node), &ledger)].into_iter()).unwrap();
+        assert_eq!(log_end.cuts.last().map(|cut| cut.block), Some(block));
     }
 }
