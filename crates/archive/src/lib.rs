@@ -98,6 +98,11 @@ impl Archive {
         self.monitor.get_slow_transfer_count()
     }
 
+    /// Returns whether requests are pending, and none has made progress for a second.
+    pub fn is_stalled(&self) -> bool {
+        self.monitor.is_stalled()
+    }
+
     /// Must precede the first write below `name`, which is one path component. A write creates
     /// neither that directory nor the archive's, so it fails while the archive is not mounted.
     pub fn create_top_directory(&self, name: &str) -> Result<(), ArchiveError> {

@@ -99,7 +99,6 @@ impl Uploader {
         }
         self.status.error = error;
         self.status.min_checkpoint_block = self.find_min_checkpoint_block(source);
-        self.status.slow_transfer_count = Some(self.archive.get_slow_transfer_count());
         has_more_work
     }
 

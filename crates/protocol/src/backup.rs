@@ -108,6 +108,9 @@ pub struct BackupStatus {
     /// Rises while a slow archive request makes progress.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub slow_transfer_count: Option<u64>,
+    /// The node's archive requests are pending, and none has made progress for a second.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_stalled: bool,
 }
 
 /// The leader's check that the archive has every object that a restore needs.

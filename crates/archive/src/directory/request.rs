@@ -41,6 +41,14 @@ impl RequestRunner {
         payload_bytes: usize,
         request: impl FnOnce(ReportProgress) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
+        self.monitor.track_request(|| self.run_in_thread(payload_bytes, request))
+    }
+
+    fn run_in_thread<T: Send + 'static>(
+        &self,
+        payload_bytes: usize,
+        request: impl FnOnce(ReportProgress) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
         if self.abandoned_bytes.load(Ordering::Relaxed) >= MAX_ABANDONED_BYTES {
             let message = "earlier requests are still blocked in the file system";
             return Err(io::Error::new(io::ErrorKind::TimedOut, message));

@@ -29,6 +29,7 @@ const MAX_ERROR_CHARACTER_COUNT: usize = 500;
 pub struct S3Backend {
     bucket: String,
     store: Arc<dyn ObjectStore>,
+    monitor: ProgressMonitor,
     /// `None` only during the drop.
     runtime: Option<Runtime>,
 }
@@ -44,12 +45,12 @@ struct ErrorDocument {
 
 impl S3Backend {
     pub fn new(location: &S3Location, monitor: ProgressMonitor) -> Result<Self, String> {
-        let store = configuration::create_store(location, monitor)?;
+        let store = configuration::create_store(location, monitor.clone())?;
         let store = Arc::new(PrefixStore::new(store, location.prefix.clone()));
         let mut builder = Builder::new_multi_thread();
         let runtime = builder.thread_name("archive").worker_threads(1).enable_all().build();
         let runtime = Some(runtime.map_err(|error| error.to_string())?);
-        Ok(Self { bucket: location.bucket.clone(), store, runtime })
+        Ok(Self { bucket: location.bucket.clone(), store, monitor, runtime })
     }
 
     fn run_request<T: Send + 'static, F>(
@@ -65,10 +66,10 @@ impl S3Backend {
         let request = create_request(Arc::clone(&self.store), name.into());
         let (sender, receiver) = mpsc::sync_channel(1);
         runtime.spawn(async move { sender.send(request.await).ok() });
-        receiver
-            .recv()
-            .expect("a request does not panic")
-            .map_err(|error| self.convert_error(error))
+        self.monitor.track_request(|| {
+            let result = receiver.recv().expect("a request does not panic");
+            result.map_err(|error| self.convert_error(error))
+        })
     }
 
     fn convert_error(&self, error: object_store::Error) -> io::Error {

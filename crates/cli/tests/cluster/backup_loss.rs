@@ -2,6 +2,8 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{Duration, Instant};
 
 use mergeledger_types::{Body, NodeId, Operation, PaymentId};
 
@@ -89,6 +91,23 @@ fn failed_verification_causes_the_repair_of_silent_corruption() {
     fs::rename(corrupt_path, path).unwrap();
     cluster.run_text("backup verify", 1);
     wait_until("the object is repaired", || fs::read(path).unwrap() == bytes);
+}
+
+#[test]
+fn backup_times_out_while_the_archive_stalls_its_audit() {
+    let cluster = TestCluster::start(&format!("{SMALL_CLUSTER} --archive archive"));
+    extend_history(&cluster, 1, 20);
+    // Each audit of a new process first reads its saved state, and it blocks when it opens a FIFO.
+    let path = list_objects(&cluster, "points")[0].ancestors().nth(3).unwrap().join("backup/audit");
+    cluster.run_json("local stop --directory .");
+    assert!(Command::new("mkfifo").arg(path).status().unwrap().success());
+    cluster.restart_nodes();
+    // An archive request fails only after 30 s, and the command waited for at least one.
+    wait_until("the command fails before the request", || {
+        let start_time = Instant::now();
+        let text = cluster.run_text("backup create --timeout 3s", 1);
+        text.contains("does not answer the audit") && start_time.elapsed() < Duration::from_secs(20)
+    });
 }
 
 #[test]

@@ -133,16 +133,21 @@ async fn wait_until_restorable(
         }
         handle_statuses(&statuses)?;
         let progress = Progress::from_statuses(&statuses, block);
-        // An audit always ends, because each of its requests has a timeout. Its time does not count.
-        let is_auditing = backups.any(|it| it.audit.is_some_and(|audit| audit.is_serving_request));
+        let auditor = backups.find(|it| it.audit.is_some_and(|audit| audit.is_serving_request));
+        let is_stalled = auditor.is_some_and(|backup| backup.is_stalled);
         let poll_duration = std::mem::replace(&mut poll_time, Instant::now()).elapsed();
-        if is_auditing {
-            (progress_time, request_time) = (progress_time + poll_duration, Instant::now());
+        if auditor.is_some() {
+            request_time = Instant::now();
+            // An audit is progress for as long as the archive answers it.
+            if !is_stalled {
+                progress_time += poll_duration;
+            }
         }
-        if Some(progress) > last_progress || progress == Progress::Auditing {
+        if Some(progress) > last_progress || (progress == Progress::Auditing && !is_stalled) {
             (last_progress, progress_time) = (Some(progress), Instant::now());
         } else if progress_time.elapsed() >= timeout {
-            let cause = find_error(&statuses).unwrap_or("see `mergeledger status`");
+            let stall = is_stalled.then_some("the archive does not answer the audit");
+            let cause = find_error(&statuses).or(stall).unwrap_or("see `mergeledger status`");
             bail!(
                 "block {block} is not restorable, and no progress was made in {timeout:?}: {cause}"
             );
