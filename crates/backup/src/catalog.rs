@@ -159,6 +159,7 @@ mod tests {
             block_interval: Default::default(),
             last_cut_block: BlockNumber(block),
             last_cut_micros: block,
+            clock_micros: None,
         }
     }
 

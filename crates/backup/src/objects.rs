@@ -59,6 +59,9 @@ pub struct RestorePoint {
     /// The newest block that was cut when the point was written.
     pub last_cut_block: BlockNumber,
     pub last_cut_micros: u64,
+    /// The writer's clock, if block time stood still ahead of it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub clock_micros: Option<u64>,
 }
 
 /// What the name of a restore point says.
@@ -89,6 +92,7 @@ impl RestorePoint {
             block_interval: config.block_interval,
             last_cut_block,
             last_cut_micros,
+            clock_micros: None,
         }
     }
 
@@ -116,11 +120,16 @@ impl RestorePoint {
         owner.map_or(self.positions[index].object_block, |owner| owner.last_blocks[index])
     }
 
+    /// Returns the real time at which `last_cut_block` was cut.
+    pub(crate) fn get_cut_time_micros(&self) -> u64 {
+        self.clock_micros.unwrap_or(self.last_cut_micros)
+    }
+
     /// Returns the name that a point of `block` would have.
     pub(crate) fn get_block_name(&self, block: BlockNumber) -> PointName {
         let block_count = self.last_cut_block.0.saturating_sub(block.0);
         let age_micros = block_count.saturating_mul(self.block_interval.as_micros() as u64);
-        let time_seconds = self.last_cut_micros.saturating_sub(age_micros) / 1_000_000;
+        let time_seconds = self.get_cut_time_micros().saturating_sub(age_micros) / 1_000_000;
         PointName { block, time_seconds }
     }
 }

@@ -180,7 +180,8 @@ fn create_archive_state(point: &RestorePoint, forks: &[ArchivePosition]) -> Arch
 
 /// Returns a block that the ledger of `point` cannot have reached, even if it ran until `now`.
 fn compute_base_block(point: &RestorePoint, now: Duration) -> BlockNumber {
-    let duration = now.saturating_sub(Duration::from_micros(point.last_cut_micros)) + CLOCK_MARGIN;
+    let duration =
+        now.saturating_sub(Duration::from_micros(point.get_cut_time_micros())) + CLOCK_MARGIN;
     let block_count = convert_to_block_count(point, duration);
     BlockNumber((point.last_cut_block.0 + block_count).next_multiple_of(BASE_BLOCK_MULTIPLE))
 }

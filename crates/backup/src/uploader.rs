@@ -2,7 +2,7 @@
 //! every replica may upload the checkpoint that it has written for itself.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Context;
 use mergeledger_archive::Archive;
@@ -43,6 +43,8 @@ pub struct Uploader {
     last_listing: Option<(Instant, BlockNumber)>,
     /// The last block that is declared lost, in any shard.
     last_lost_block: BlockNumber,
+    /// Of the last cut at the previous step.
+    previous_cut_micros: Option<u64>,
 }
 
 #[derive(Default)]
@@ -68,6 +70,7 @@ impl Uploader {
             repair_requests: Vec::new(),
             last_listing: None,
             last_lost_block: BlockNumber(0),
+            previous_cut_micros: None,
         }
     }
 
@@ -87,6 +90,7 @@ impl Uploader {
             return false;
         }
         let point = self.upload_point(source);
+        self.previous_cut_micros = Some(source.last_cut.timestamp_micros);
         let checkpoint =
             self.find_lost_checkpoints(source).and_then(|()| self.upload_due_checkpoint(source));
         self.poll_audits(source);
@@ -155,6 +159,11 @@ impl Uploader {
         let positions = shards.map(|shard| archive.get_position(shard)).collect();
         let last_cut = (last_cut.block, last_cut.timestamp_micros);
         let mut point = RestorePoint::new((*lineage, *lineage), config, positions, last_cut);
+        // Block time never decreases, so it stands still after clocks that were ahead are corrected.
+        let has_advanced = self.previous_cut_micros.is_some_and(|it| it < point.last_cut_micros);
+        let clock_micros = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        point.clock_micros =
+            (!has_advanced && clock_micros < point.last_cut_micros).then_some(clock_micros);
         point.inherited.clone_from(&archive.inherited);
         point
             .earlier_gaps

@@ -3,13 +3,15 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use mergeledger_protocol::archive::ArchivePosition;
-use mergeledger_protocol::config::ClusterConfig;
+use mergeledger_node::BackupSource;
+use mergeledger_protocol::archive::{ArchivePosition, ArchiveState, ShardArchive};
+use mergeledger_protocol::{config::ClusterConfig, cut::Cut};
 use mergeledger_storage::{
     ArchiveTask, HistoryObjectId, HistoryOptions, MemoryDisk, Store, create_archive_marker,
+    create_progress_marker,
 };
 use mergeledger_types::{
-    AccountId, AssetId, Body, ClusterId, DecidedBlock, Operation, PaymentId, ShardCount,
+    AccountId, AssetId, Body, ClusterId, DecidedBlock, NodeId, Operation, PaymentId, ShardCount,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -273,4 +275,33 @@ fn requested_reread_stays_due_until_it_has_read_every_object() {
     assert_eq!(auditor.audit_point(&point, true).unwrap().limit.unwrap().0, BlockNumber(0));
     fs::rename(moved_path, path).unwrap();
     assert_eq!(find_periodic_limit(&mut auditor, &point), Some(2));
+}
+
+#[test]
+fn restore_point_has_the_real_time_while_block_time_is_ahead() {
+    let (_directory, archive) = create_archive();
+    let recorded = write_chain(&archive, 3).positions[0];
+    let get_unix_time = || SystemTime::UNIX_EPOCH.elapsed().unwrap();
+    let timestamp_micros = (get_unix_time() + Duration::from_secs(400 * 86_400)).as_micros() as u64;
+    let interval = Duration::from_millis(5);
+    let shards = vec![ShardArchive { recorded, proposed: None }];
+    let source = BackupSource {
+        node: NodeId(1),
+        lineage: LINEAGE,
+        is_leader: true,
+        config: ClusterConfig::new(ClusterId(1), Vec::new(), 0, ShardCount(1), interval).into(),
+        archive: ArchiveState { shards, ..ArchiveState::default() }.into(),
+        origin_details: None,
+        last_cut: Cut { block: recorded.block, timestamp_micros, ranges: Vec::new() }.into(),
+        written_log_bytes: 0,
+        store: Store::new(Arc::new(MemoryDisk::new(1)), HistoryOptions::default()),
+    };
+    create_progress_marker(&archive, LINEAGE, recorded.block).unwrap();
+    let (start_seconds, mut uploader) = (get_unix_time().as_secs(), crate::Uploader::new(archive));
+    while uploader.get_status().restorable_block < recorded.block {
+        uploader.run_step(&source);
+        assert_eq!(uploader.get_status().error, None);
+    }
+    let seconds = uploader.get_status().restorable_time_seconds;
+    assert!((start_seconds..=get_unix_time().as_secs()).contains(&seconds), "{seconds}");
 }
