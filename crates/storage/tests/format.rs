@@ -347,6 +347,7 @@ proptest! {
         prop_assert!(error.to_string().starts_with("file state is corrupt"));
         let names = FileDisk::open(directory.path()).unwrap().list_files("").unwrap();
         let index_name = format!("quarantine-{INDEX_NAME}.1");
-        prop_assert_eq!(names, [LOG_NAME, &index_name, SEGMENT_NAME, CHECKPOINT_NAME, "state"]);
+        let list_name = "shard-00003-corrupt-files";
+        prop_assert_eq!(names, [LOG_NAME, &index_name, SEGMENT_NAME, CHECKPOINT_NAME, list_name, "state"]);
     }
 }

@@ -44,6 +44,10 @@ impl ArchiveErrors {
         self.0.remove(&(source, shard));
     }
 
+    pub fn clear_all_errors(&mut self, source: ErrorSource) {
+        self.0.retain(|&(other, _), _| other != source);
+    }
+
     pub fn remove_obsolete_errors(
         &mut self,
         has_replica: impl Fn(ShardId) -> bool,

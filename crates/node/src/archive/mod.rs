@@ -352,7 +352,10 @@ impl Archiver {
             }
             ArchiveEvent::Scrubbed(block, result) => {
                 let check = self.errors.record_result(shard, ErrorSource::Scrub, result, context);
-                self.scrub.record_step(shard, check.as_ref(), context);
+                // A shard whose failure has another cause reports it again in its turn.
+                if self.scrub.record_step(shard, check.as_ref(), context) {
+                    self.errors.clear_all_errors(ErrorSource::Scrub);
+                }
                 if let Some(check) = check {
                     context.counters.archive_scrubbed_bytes += check.verified_bytes;
                     self.record_link_check(shard, block, check, context);

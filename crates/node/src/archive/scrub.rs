@@ -30,6 +30,9 @@ pub(super) struct ArchiveScrub {
     /// The earliest time of each shard's next step.
     shard_times: BTreeMap<ShardId, MonotonicTime>,
     next_step_time: MonotonicTime,
+    /// The first shard whose step has failed. Its retries wait for no other shard's pause, which
+    /// takes a minute after a large object, so the end of an outage is noticed.
+    failed_shard: Option<ShardId>,
     step_count: u64,
 }
 
@@ -42,18 +45,20 @@ impl ArchiveScrub {
         };
         let cursors = bytes.and_then(|bytes| decode(&bytes).ok()).unwrap_or_default();
         let (shard_times, next_step_time, step_count) = Default::default();
-        Ok(Self { disk, cursors, shard_times, next_step_time, step_count })
+        Ok(Self { disk, cursors, shard_times, next_step_time, failed_shard: None, step_count })
     }
 
     /// Returns the one of `shards` that has waited longest, if a step is due.
     pub fn choose_shard(
-        &self,
+        &mut self,
         now: MonotonicTime,
-        shards: impl Iterator<Item = ShardId>,
+        shards: impl Iterator<Item = ShardId> + Clone,
     ) -> Option<ShardId> {
+        self.failed_shard.take_if(|failed| !shards.clone().any(|shard| shard == *failed));
         let add_time = |shard| (self.shard_times.get(&shard).copied().unwrap_or_default(), shard);
         let (time, shard) = shards.map(add_time).min()?;
-        (now >= time.max(self.next_step_time)).then_some(shard)
+        let retried_shard = self.failed_shard.filter(|&shard| now >= add_time(shard).0);
+        (now >= time.max(self.next_step_time)).then_some(shard).or(retried_shard)
     }
 
     /// Ends the pause between two passes.
@@ -92,15 +97,25 @@ impl ArchiveScrub {
         })
     }
 
-    /// `check` is `None` if the step has failed.
-    pub fn record_step(&mut self, shard: ShardId, check: Option<&LinkCheck>, context: &Context) {
+    /// `check` is `None` if the step has failed. Returns whether it ends an outage.
+    pub fn record_step(
+        &mut self,
+        shard: ShardId,
+        check: Option<&LinkCheck>,
+        context: &Context,
+    ) -> bool {
         let ScrubLimits { step_bytes, step_interval, .. } = context.limits.scrub;
         let read_bytes = check.map_or(0, |check| check.verified_bytes);
         let share = (read_bytes as f64 / step_bytes as f64).max(MIN_STEP_SHARE);
-        self.next_step_time = context.now + step_interval.mul_f64(share * SLOWDOWN_FACTOR);
+        self.next_step_time =
+            self.next_step_time.max(context.now) + step_interval.mul_f64(share * SLOWDOWN_FACTOR);
         self.cursors.extend(check.map(|check| (shard, check.next_cursor)));
         let pause = check.map_or(context.limits.archive.takeover_timeout, |_| step_interval);
         self.shard_times.insert(shard, context.now + pause);
+        if check.is_none() {
+            self.failed_shard.get_or_insert(shard);
+        }
+        self.failed_shard.take_if(|failed| check.is_some() && *failed == shard).is_some()
     }
 
     /// Starts the pause of each shard whose cursor has passed all recorded objects.

@@ -195,6 +195,33 @@ fn assert_moved_log_repairs_archive(
 }
 
 #[test]
+fn scrub_error_ends_with_the_outage_although_objects_are_large() {
+    let create_parameters = |seed| {
+        let mut parameters = create_deletion_parameters(seed);
+        parameters.genesis = ClusterParameters::new(3, 3, 12, seed).genesis;
+        // The scrub pauses for 10 s after an object of 100 bytes.
+        parameters.limits.scrub.step_bytes = 10;
+        parameters.limits.scrub.step_interval = Duration::from_millis(250);
+        parameters.limits.archive.local_history_bytes = None;
+        parameters
+    };
+    run_custom_scenario(create_parameters, |ledger| {
+        let payments = create_payments(ledger, 200);
+        ledger.decide_operations(payments);
+        let cluster = &mut ledger.cluster;
+        cluster.wait_until_archived(cluster.get_last_cut_block());
+        cluster.apply_action(STOP_ARCHIVE);
+        // A new process does not continue the scrub's pause.
+        restart_with_limit(cluster, NODES[0], None);
+        assert_ne!(list_archive_errors(cluster), [""; 0]);
+        cluster.heal_faults();
+        cluster.wait_until("the errors end", Duration::from_secs(15), |cluster| {
+            list_archive_errors(cluster).is_empty()
+        });
+    });
+}
+
+#[test]
 fn outdated_copy_of_the_archive_is_neither_extended_nor_repaired() {
     run_unscrubbed_scenario(Some(1), |ledger| {
         let objects = get_objects(&ledger.cluster);

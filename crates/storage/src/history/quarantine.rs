@@ -5,10 +5,11 @@
 
 use std::{collections::BTreeMap, io, sync::atomic::Ordering};
 
+use mergeledger_protocol::{decode, encode};
 use mergeledger_types::BlockNumber;
 
 use super::files::{BlockRange, FileKind, ShardFiles};
-use crate::atomic_file::write_temporary_file;
+use crate::atomic_file::{read_atomic_file, write_atomic_file, write_temporary_file};
 use crate::{StorageError, disk::SequentialWriter};
 
 const QUARANTINE_PREFIX: &str = "quarantine-";
@@ -23,8 +24,36 @@ impl ShardFiles {
             let grown_segments = self.grown_segments.lock();
             if self.corrupt_files.lock().insert(get_current_kind(&grown_segments, kind)) {
                 tracing::warn!(file_name, reason, "a history file is corrupt");
+                // The lock of `grown_segments` orders these writes.
+                self.write_corruption_list();
             }
         }
+    }
+
+    /// Returns the files that were corrupt when an earlier process last found one, or `None` without
+    /// a list. They may have been replaced since.
+    pub fn read_corruption_list(&self) -> Result<Option<Vec<FileKind>>, StorageError> {
+        match read_atomic_file(&*self.disk, &self.format_corruption_list_name()) {
+            Err(StorageError::Corrupt { .. }) => Ok(Some(Vec::new())),
+            result => Ok(result?.map(|bytes| decode(&bytes).unwrap_or_default())),
+        }
+    }
+
+    pub fn remove_corruption_list(&self) -> Result<(), StorageError> {
+        Ok(self.disk.remove_file(&self.format_corruption_list_name())?)
+    }
+
+    /// After a failure, the next process finds the corruption only by a read or its scrub.
+    fn write_corruption_list(&self) {
+        let (name, bytes) =
+            (self.format_corruption_list_name(), encode(&self.list_corrupt_files()));
+        if let Err(error) = write_atomic_file(&*self.disk, &name, &bytes) {
+            tracing::debug!(%error, "cannot save the list of corrupt files");
+        }
+    }
+
+    fn format_corruption_list_name(&self) -> String {
+        self.format_prefix() + "corrupt-files"
     }
 
     /// Records and discards a [`StorageError::Corrupt`].

@@ -45,6 +45,21 @@ pub struct ScrubStep {
 }
 
 impl ShardStore {
+    /// Marks those of `listed_files` that are still corrupt, and removes their list if none is.
+    pub(super) fn verify_listed_files(
+        &self,
+        listed_files: Vec<FileKind>,
+    ) -> Result<(), StorageError> {
+        // The recovery has read the whole checkpoint.
+        for file in listed_files.into_iter().filter(|&file| file != FileKind::Checkpoint) {
+            self.run_scrub_step(ScrubPosition { file, offset: 0 }, u64::MAX)?;
+        }
+        if self.get_files().list_corrupt_files().is_empty() {
+            self.get_files().remove_corruption_list()?;
+        }
+        Ok(())
+    }
+
     /// Verifies the sections of one file that start within `byte_limit` of `position`, and the
     /// file's directory. It changes no file. If the file at `position` is gone, the next one is used.
     pub fn run_scrub_step(

@@ -42,10 +42,13 @@ struct Shard {
 
 impl ShardStore {
     pub(super) fn open(files: ShardFiles) -> Result<(Self, Option<Checkpoint>), StorageError> {
+        let listed_files = files.read_corruption_list()?.filter(|_| files.has_index);
         let RecoveredShard { state, checkpoint } = recover_shard(&files)?;
         let (maintenance, repair) = Default::default();
         let shard = Shard { files, state: Mutex::new(state), maintenance, repair };
-        Ok((Self(Arc::new(shard)), checkpoint))
+        let store = Self(Arc::new(shard));
+        listed_files.map_or(Ok(()), |files| store.verify_listed_files(files))?;
+        Ok((store, checkpoint))
     }
 
     /// Returns the last block that history has, which can be later than the checkpoint's block.

@@ -50,7 +50,7 @@ fn corrupt_or_unreadable_block_fails_only_the_calls_that_need_it() {
     let chain = generate_chain();
     for is_unreadable in [false, true] {
         let mut replica = Replica::create_at_block(&chain, 30, OPTIONS);
-        let names = replica.list_files("");
+        let mut names = replica.list_files("");
         match is_unreadable {
             true => replica.disk.set_unreadable_offset(&replica.list_files(".segment")[0], Some(0)),
             false => replica.disk.corrupt_byte(&replica.list_files(".segment")[0], 0),
@@ -62,6 +62,8 @@ fn corrupt_or_unreadable_block_fails_only_the_calls_that_need_it() {
         let result = replica.history.read_blocks(first_block, last_block, 1);
         assert!(matches!(result, Err(StorageError::Corrupt { .. })), "{result:?}");
 
+        names.push("shard-00007-corrupt-files".to_owned());
+        names.sort();
         assert_eq!(replica.list_files(""), names);
         let (blocks, _) = replica.history.read_blocks(BlockNumber(2), last_block, 9999).unwrap();
         assert_eq!(blocks.len(), 29);

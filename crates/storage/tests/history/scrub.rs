@@ -114,3 +114,21 @@ fn late_reads_of_a_removed_shard_report_no_corruption() {
     assert_eq!(replica.run_scrub_pass(), [""; 0]);
     assert!(!replica.history.has_corrupt_file());
 }
+
+#[test]
+fn corruption_is_reported_after_a_restart_until_the_file_is_intact() {
+    let (mut replica, _) = create_replica(TINY_OPTIONS);
+    let (names, name) = (replica.list_files(""), replica.list_files(".segment").remove(0));
+    replica.disk.corrupt_byte(&name, 0);
+    replica.restart().unwrap();
+    assert!(!replica.history.has_corrupt_file(), "a start does not read that byte");
+    assert_eq!(replica.run_scrub_pass(), [name.as_str()]);
+    for _ in 0..2 {
+        replica.restart().unwrap();
+        assert!(replica.history.has_corrupt_file(), "the restart has forgotten the corruption");
+    }
+    replica.disk.corrupt_byte(&name, 0);
+    replica.restart().unwrap();
+    assert!(!replica.history.has_corrupt_file());
+    assert_eq!(replica.list_files(""), names);
+}
