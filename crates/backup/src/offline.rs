@@ -101,20 +101,33 @@ fn execute_cuts(
 ) -> anyhow::Result<Vec<ExecutedBlock>> {
     let Some(first_cut) = cuts.first() else { return Ok(Vec::new()) };
     let (block, seed) = (first_cut.block.saturating_sub(1), HashSeed(rand::random()));
-    let shards = map_in_parallel(replicas, THREAD_COUNT, |(shard, replicas)| {
-        let id = (*shard, config.get_shard_count());
-        try_replicas(replicas, block, |node| Ok(node.open_shard(id, block, &[], seed)?))
-            .with_context(|| format!("cannot back up shard {shard}"))
-    })?;
-    let mut executed_blocks = Vec::new();
-    for cut in cuts {
-        match execute_stopped_block(nodes, &shards, config, cut) {
-            Err(NodeError::IncompleteShard { .. }) => break,
-            result => executed_blocks
-                .extend(result.with_context(|| format!("cannot execute block {}", cut.block))?),
+    let mut replicas = Vec::from_iter(replicas.iter().map(|(shard, it)| (*shard, it.as_slice())));
+    'attempts: loop {
+        let opened = map_in_parallel(&replicas, THREAD_COUNT, |&(shard, replicas)| {
+            let id = (shard, config.get_shard_count());
+            try_replicas(replicas, block, |node| Ok(node.open_shard(id, block, &[], seed)?))
+                .with_context(|| format!("cannot back up shard {shard}"))
+        })?;
+        let (shards, untried_replicas): (Vec<_>, Vec<_>) = opened.into_iter().unzip();
+        let mut executed_blocks = Vec::new();
+        for cut in cuts {
+            match execute_stopped_block(nodes, &shards, config, cut) {
+                Ok(parts) => executed_blocks.extend(parts),
+                Err((_, NodeError::IncompleteShard { .. })) => break,
+                Err((shard, error)) => {
+                    let others = untried_replicas[shard.to_index()];
+                    if matches!(error, NodeError::Diverged { .. })
+                        || others.iter().all(|replica| replica.last_block < block)
+                    {
+                        return Err(error).context(format!("cannot execute block {}", cut.block));
+                    }
+                    replicas[shard.to_index()].1 = others;
+                    continue 'attempts;
+                }
+            }
         }
+        return Ok(executed_blocks);
     }
-    Ok(executed_blocks)
 }
 
 fn open_node(path: &PathBuf, archive: &Archive) -> anyhow::Result<StoppedNode> {
@@ -141,14 +154,14 @@ fn list_replicas<'a>(
     Ok((shard, replicas))
 }
 
-/// Returns the first success of `read_replica` among the replicas that reach `block`.
-fn try_replicas<T>(
-    replicas: &[StoppedReplica],
+/// Returns the first success of `read_replica` among the replicas that reach `block`, and the later ones.
+fn try_replicas<'a, T>(
+    replicas: &'a [StoppedReplica<'a>],
     block: BlockNumber,
     mut read_replica: impl FnMut(&StoppedNode) -> anyhow::Result<T>,
-) -> anyhow::Result<T> {
+) -> anyhow::Result<(T, &'a [StoppedReplica<'a>])> {
     let mut errors = Vec::new();
-    for StoppedReplica { node, directory, last_block } in replicas {
+    for (index, StoppedReplica { node, directory, last_block }) in replicas.iter().enumerate() {
         let directory = directory.display();
         if *last_block < block {
             errors
@@ -156,7 +169,7 @@ fn try_replicas<T>(
             continue;
         }
         match read_replica(node) {
-            Ok(value) => return Ok(value),
+            Ok(value) => return Ok((value, &replicas[index + 1..])),
             Err(error) => errors.push(format!("{directory}: {error:#}")),
         }
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Arc;
 
 use mergeledger_backup::{RestoreSource, RestoreTarget, SupplyPlan, plan_restore};
 use mergeledger_checker::{HistoryEvent, SubmissionResult, read_history_file};
@@ -11,7 +12,10 @@ use mergeledger_client::{ClientError, generate_payment_id};
 use mergeledger_fixtures::get_disk_directory;
 use mergeledger_protocol::backup::{RestoreProgress, RestoreRequest};
 use mergeledger_server::NodeFile;
-use mergeledger_types::{AccountId, BlockNumber, Body, LimitsPatch, NodeId, Operation};
+use mergeledger_storage::{FileDisk, Store};
+use mergeledger_types::{
+    AccountId, BlockNumber, Body, DecidedBlock, LimitsPatch, NodeId, Operation, ShardId,
+};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -411,14 +415,19 @@ fn one_row_of_stopped_nodes_is_backed_up_without_changes() {
     cluster.assert_audit_passes();
 }
 
-/// Returns the directory of a killed cluster, and the block of its backup.
-fn back_up_first_release(nodes: &[NodeId]) -> (TestCluster, BlockNumber) {
+fn extract_first_release() -> TestCluster {
     let origin = TestCluster::create_directory();
     let fixture = get_disk_directory(1).with_file_name("killed-cluster-v1.tar.xz");
     let mut tar = Command::new("tar");
     assert!(
         tar.arg("-xf").arg(fixture).current_dir(origin.get_directory()).status().unwrap().success()
     );
+    origin
+}
+
+/// Returns the directory of a killed cluster, and the block of its backup.
+fn back_up_first_release(nodes: &[NodeId]) -> (TestCluster, BlockNumber) {
+    let origin = extract_first_release();
     let directories = String::from_iter(nodes.iter().map(|node| format!(" node-{node}/data")));
     let output = origin.run_command(&format!(
         "--json backup create --archive archive --data-directory{directories}"
@@ -450,6 +459,34 @@ fn directory_of_the_first_release_is_backed_up() {
 fn backup_of_a_majority_of_voters_has_the_answered_block_without_logged_effects() {
     for nodes in [&NODES[..], &NODES[..2], &NODES[1..]] {
         assert_first_release_is_restored(nodes, 0);
+    }
+}
+
+#[test]
+fn last_cut_is_executed_with_another_replica_if_one_has_corrupt_history() {
+    let (_, expected_block) = back_up_first_release(&NODES);
+    for node in NODES {
+        let (origin, block) = (extract_first_release(), BlockNumber(1));
+        let directory = origin.get_directory().join(format!("node-{node}/data"));
+        // The node gets a segment whose directory is intact, and whose only block is not.
+        let store = Store::new(Arc::new(FileDisk::open(&directory).unwrap()), Default::default());
+        let (shard, _) = store.open_shard(ShardId(0)).unwrap();
+        let operations = [Operation { id: generate_payment_id(), body: Body::Cancel }];
+        let operations = operations.into_iter().collect();
+        shard.append_block(DecidedBlock { block, operations, ..DecidedBlock::default() });
+        shard.request_flush(block);
+        shard.run_maintenance(block).unwrap();
+        drop((shard, store));
+        let mut files = read_files(&directory).into_iter();
+        let (path, mut bytes) =
+            files.find(|(path, _)| path.extension() == Some("segment".as_ref())).unwrap();
+        bytes[0] ^= 1;
+        fs::write(path, bytes).unwrap();
+
+        let directories = "node-1/data node-2/data node-3/data";
+        let backup =
+            origin.run_json(&format!("backup create --archive a --data-directory {directories}"));
+        assert_eq!(parse_block(&backup["block"]), expected_block);
     }
 }
 

@@ -34,16 +34,18 @@ impl ExecutedBlock {
     }
 }
 
-/// `shards` are all shards in order, at the block before `cut`. After an error they must not be used.
+/// `shards` are all shards in order, at the block before `cut`. After an error, which names the
+/// shard that caused it, they must not be used.
 pub fn execute_stopped_block(
     nodes: &[StoppedNode],
     shards: &[StoppedShard],
     config: &ClusterConfig,
     cut: &Arc<Cut>,
-) -> Result<Vec<ExecutedBlock>, NodeError> {
+) -> Result<Vec<ExecutedBlock>, (ShardId, NodeError)> {
     let (block, mut parts, mut outboxes) = (cut.block, Vec::new(), Vec::<Outbox>::new());
+    let convert_error = |shard| move |error| (shard, convert_shard_error(shard, block)(error));
     for StoppedShard(shard) in shards {
-        let incomplete = || NodeError::IncompleteShard { shard: shard.id, block };
+        let incomplete = || (shard.id, NodeError::IncompleteShard { shard: shard.id, block });
         if shard.lock_state().ledger.get_block() + 1 != block {
             return Err(incomplete());
         }
@@ -60,7 +62,7 @@ pub fn execute_stopped_block(
             rules_version: config.get_rules_version(block),
             id_window: config.get_id_window(),
         };
-        outboxes.push(shard.begin_block(source).map_err(convert_shard_error(shard.id, block))?);
+        outboxes.push(shard.begin_block(source).map_err(convert_error(shard.id))?);
         parts.push(ExecutedBlock {
             block,
             shard: shard.id,
@@ -75,7 +77,7 @@ pub fn execute_stopped_block(
         for (StoppedShard(shard), part) in shards.iter().zip(&mut parts) {
             let inbox = Inbox::from_iter(sent.iter().map(|outbox| outbox.get_message(shard.id)));
             let result = shard.advance_block(&inbox, MonotonicTime::default());
-            match result.map_err(convert_shard_error(shard.id, block))? {
+            match result.map_err(convert_error(shard.id))? {
                 StepResult::Sent(outbox, _) => outboxes.push(outbox),
                 StepResult::Completed(completed) => part.effects = completed.effects,
             }
@@ -83,7 +85,7 @@ pub fn execute_stopped_block(
     }
     for &ExecutedBlock { shard, ref effects, .. } in &parts {
         if nodes.iter().filter_map(|node| node.load_effects(shard, block)).any(|it| it != effects) {
-            return Err(NodeError::Diverged { shard, block });
+            return Err((shard, NodeError::Diverged { shard, block }));
         }
     }
     Ok(parts)
