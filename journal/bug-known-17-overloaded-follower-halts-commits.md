@@ -22,5 +22,4 @@ A failed row now counts too ([replication-1](bug-replication-1-failed-row-never-
 - `commits_continue_when_the_sibling_of_a_distant_node_fails` has its limit of 1 s again. It failed at 1,025 ms, because each lost entry waited for a new timeout after its predecessor.
   After two resends of an entry, the next one now keeps its timer. Doing so after one resend lowered the rate under a CPU overload from 3.17M/s to 2.53M/s in one seed.
 - The scenarios of the routes require a substitution within 3 s again.
-- Their exact check at a job delay of 60 ms fails, and is not restored. That delay is at the threshold from which a needed node goes on following, so either result is correct.
-  The routes are checked exactly on both sides, at 30 ms and now at 90 ms.
+- Their exact check at a job delay of 60 ms showed [review-4](bug-review-4-needed-node-follows-although-it-keeps-up.md).

@@ -81,7 +81,7 @@ A vote for a logged block is safe. The follower still applies it only below the 
 watermark already had a majority. `blocks_that_a_needed_follower_only_logged_survive_the_loss_of_their_executor` checks this.
 
 **The cost is that one replica executes those blocks, and no digest checks it.** The follower verifies only the effects' checksum. Two executors could not have outvoted each
-other either, but would have raised an alert. So a needed node follows only once its delay has exceeded a control period, and until it is no longer slow. Deciding anew for
+other either, but would have raised an alert. So a needed node follows only once its delay has [clearly exceeded](bug-review-4-needed-node-follows-although-it-keeps-up.md) a control period, and until it is no longer slow. Deciding anew for
 each cut made it return after 3 s, and saturate again.
 
 A restarted node still cannot vote until it has caught up, so the failure of its sibling halts the ledger until then.

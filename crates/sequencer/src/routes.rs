@@ -24,6 +24,11 @@ const SLOW_RATIO: u32 = 2;
 const MIN_DELAY_DIVISOR: u32 = 4;
 /// A follower has no clients and sends no rounds, so its delay counts this many times.
 const FOLLOWER_DELAY_FACTOR: f64 = 1.5;
+/// Single blocks of an executor that keeps up exceed a control period, so it limits the ledger only
+/// above this many. It then follows although a majority needs it, and checks no digest.
+const LIMITING_DELAY_FACTOR: f64 = 1.3;
+/// For this long, a new follower still reports the delay of its execution.
+const STALE_DELAY_PERIOD_COUNT: u32 = 5;
 /// A node that still reports is substituted only after it has been slow for this long.
 const MIN_SLOW_DURATION: Duration = Duration::from_secs(1);
 /// A node returns after this long at a normal speed. Each further substitution doubles the backoff.
@@ -33,8 +38,10 @@ const MAX_BACKOFF: Duration = Duration::from_secs(64);
 
 pub(crate) struct RoutePlanner {
     routes: Arc<Routes>,
+    /// When this leader last changed `routes`.
+    change_time: MonotonicTime,
     slow_nodes: BTreeSet<NodeId>,
-    /// Those of `slow_nodes` whose delay has exceeded a control period since they became slow.
+    /// Those of `slow_nodes` whose delay has limited the ledger since they became slow.
     limiting_nodes: BTreeSet<NodeId>,
     /// The time that each node was slow, less the time that it was not, up to `MIN_SLOW_DURATION`.
     slow_durations: BTreeMap<NodeId, Duration>,
@@ -65,6 +72,7 @@ impl RoutePlanner {
         let backoffs = routes.substituted_nodes.iter().map(|&node| (node, backoff)).collect();
         Self {
             routes,
+            change_time: MonotonicTime::default(),
             slow_nodes: BTreeSet::new(),
             limiting_nodes: BTreeSet::new(),
             slow_durations: BTreeMap::new(),
@@ -95,7 +103,7 @@ impl RoutePlanner {
             let nodes = routes.substituted_nodes.iter();
             let delays: Vec<_> = nodes.map(|node| (node.0, members[node].delay)).collect();
             tracing::info!(block = %state.last_block, ?delays, "changing the substituted nodes");
-            self.routes = Arc::new(routes);
+            (self.routes, self.change_time) = (Arc::new(routes), context.now);
         }
     }
 
@@ -123,11 +131,13 @@ impl RoutePlanner {
             .filter(|&node| is_slow(node, members, median_delay, &self.routes, config))
             .collect();
         let control_period = config.get_timing().control_period;
+        let is_change_recent = now < self.change_time + control_period * STALE_DELAY_PERIOD_COUNT;
         let is_limiting = |node: &NodeId| {
+            let is_estimate = self.routes.is_substituted(*node) && !is_change_recent;
+            let factor = if is_estimate { 1.0 } else { LIMITING_DELAY_FACTOR };
+            let max_delay = self.scale_delay(*node, control_period.mul_f64(factor));
             self.limiting_nodes.contains(node)
-                || members[node]
-                    .delay
-                    .is_none_or(|delay| delay > self.scale_delay(*node, control_period))
+                || members[node].delay.is_none_or(|delay| delay > max_delay)
         };
         self.limiting_nodes = self.slow_nodes.iter().copied().filter(is_limiting).collect();
     }

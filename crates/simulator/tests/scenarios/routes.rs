@@ -75,6 +75,14 @@ pub fn wait_for_substitution(
     }
 }
 
+/// Requires that exactly the `expected` nodes are substituted throughout 10 s of load.
+fn assert_substitution_lasts(ledger: &mut Ledger, expected: &[NodeId]) {
+    for _ in 0..100 {
+        wait_for_substitution(ledger, expected, Duration::ZERO);
+        ledger.run_load(Duration::from_millis(100));
+    }
+}
+
 /// Panics unless calls from `first_call` on survive the fault, and later ones need no subscription
 /// and have a normal latency.
 fn assert_fault_is_hidden(ledger: &mut Ledger, first_call: usize) {
@@ -183,15 +191,8 @@ fn slow_node_executes_again_when_its_sibling_fails() {
         wait_for_substitution(ledger, &replicas[..1], Duration::from_secs(3));
         let first_call = ledger.cluster.get_calls().len();
         ledger.cluster.apply_to_node(replicas[1], NodeAction::CutPower);
-        if delay < SLOW_JOB_DELAY {
-            wait_for_substitution(ledger, &replicas[1..2], Duration::from_secs(2));
-        } else {
-            ledger.run_load(Duration::from_secs(2));
-            let mut nodes = get_routes(&ledger.cluster).substituted_nodes;
-            nodes.retain(|&node| node != replicas[0]);
-            assert_eq!(nodes, [replicas[1]]);
-        }
-        ledger.run_load(Duration::from_secs(5));
+        wait_for_substitution(ledger, &replicas[1..2], Duration::from_secs(2));
+        assert_substitution_lasts(ledger, &replicas[1..2]);
         assert!(ledger.measure_max_latency(first_call) < MAX_OUTAGE_LATENCY);
     });
 }
@@ -221,17 +222,8 @@ fn one_of_two_slow_siblings_executes_and_both_survive_the_third() {
         let first_call = ledger.cluster.get_calls().len();
         ledger.cluster.apply_to_node(replicas[2], NodeAction::Pause);
         ledger.run_load(Duration::from_secs(2));
-        let mut nodes = get_routes(&ledger.cluster).substituted_nodes;
-        if delay < SLOW_JOB_DELAY {
-            assert_eq!(followers.len(), 1, "{followers:?}");
-        } else {
-            nodes.retain(|node| !replicas[..2].contains(node));
-        }
-        assert_eq!(nodes, [replicas[2]]);
-        assert!(
-            !followers.is_empty() && followers.iter().all(|node| replicas[..2].contains(node)),
-            "{followers:?}"
-        );
+        assert!(followers == replicas[..1] || followers == replicas[1..2], "{followers:?}");
+        assert_substitution_lasts(ledger, &replicas[2..]);
         assert!(ledger.measure_max_latency(first_call) < MAX_OUTAGE_LATENCY);
     });
 }
