@@ -1,13 +1,19 @@
 //! `mergeledger audit`.
 
+use std::time::{Duration, Instant};
+
 use anyhow::ensure;
-use mergeledger_client::{AuditReport, Client, DuplicateId, HistoryAuditReport, IdAuditReport};
-use mergeledger_types::BlockNumber;
+use mergeledger_client::{
+    AuditReport, Client, ClientError, DuplicateId, HistoryAuditReport, IdAuditReport, NodeRecord,
+};
+use mergeledger_types::{BlockNumber, NodeId};
 use serde_json::json;
 
 use crate::exit::{CommandResult, ExitStatus};
 use crate::options::GlobalOptions;
 use crate::output::{Table, join_items, print_result};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -21,31 +27,25 @@ pub struct Arguments {
 
 pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> CommandResult {
     let client = options.connect_client().await?;
-    let mut report = client.audit().await?;
-    let last_block = arguments.to_block.unwrap_or(report.block);
-    if let Some(first_block) = arguments.from_block {
-        ensure!(
-            first_block <= last_block && last_block <= report.block,
-            "blocks {first_block} to {last_block} must be an ascending range within the current block {}",
-            report.block
-        );
+    let (mut report, mut histories) = compare_replicas(&client, &arguments).await?;
+    let start_time = Instant::now();
+    while is_incomplete(&report)
+        && wait_for_running_nodes(&client, &report.unreachable_nodes, start_time).await
+    {
+        (report, histories) = compare_replicas(&client, &arguments).await?;
     }
-    add_disputes(&client, &mut report).await;
+    let last_block = arguments.to_block.unwrap_or(report.block);
     let mut details = serde_json::Map::new();
     let mut lines = Vec::new();
-    match client.audit_histories(arguments.from_block, last_block).await? {
-        Some(HistoryAuditReport { first_block, problems, mut unreachable_nodes }) => {
-            report.problems.extend(problems);
-            unreachable_nodes.extend(&report.unreachable_nodes);
-            report.unreachable_nodes = unreachable_nodes.into_iter().collect();
-            if first_block <= last_block {
-                let range = json!({"from_block": first_block, "to_block": last_block});
-                details.insert("histories".into(), range);
-                lines.push(format!(
-                    "Blocks {first_block} to {last_block}: the replicas' histories are equal."
-                ));
-            }
+    match histories {
+        Some(HistoryAuditReport { first_block, .. }) if first_block <= last_block => {
+            let range = json!({"from_block": first_block, "to_block": last_block});
+            details.insert("histories".into(), range);
+            lines.push(format!(
+                "Blocks {first_block} to {last_block}: the replicas' histories are equal."
+            ));
         }
+        Some(_) => {}
         None => lines.push("Histories are compared only once every node is upgraded.".into()),
     }
     if let Some(first_block) = arguments.from_block {
@@ -78,6 +78,54 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
     } else {
         ExitStatus::from_success(report.ok)
     })
+}
+
+/// The first report includes the problems and the unchecked nodes of the second.
+async fn compare_replicas(
+    client: &Client,
+    arguments: &Arguments,
+) -> anyhow::Result<(AuditReport, Option<HistoryAuditReport>)> {
+    let mut report = client.audit().await?;
+    let last_block = arguments.to_block.unwrap_or(report.block);
+    if let Some(first_block) = arguments.from_block {
+        ensure!(
+            first_block <= last_block && last_block <= report.block,
+            "blocks {first_block} to {last_block} must be an ascending range within the current block {}",
+            report.block
+        );
+    }
+    add_disputes(client, &mut report).await;
+    let histories = client.audit_histories(arguments.from_block, last_block).await?;
+    if let Some(HistoryAuditReport { problems, mut unreachable_nodes, .. }) = histories.clone() {
+        report.problems.extend(problems);
+        unreachable_nodes.extend(&report.unreachable_nodes);
+        report.unreachable_nodes = unreachable_nodes.into_iter().collect();
+    }
+    Ok((report, histories))
+}
+
+/// Returns true once all running `nodes` serve, and false if none runs or the client's timeout has
+/// passed since `start_time`.
+async fn wait_for_running_nodes(client: &Client, nodes: &[NodeId], start_time: Instant) -> bool {
+    let mut previously_disconnected_nodes = Vec::new();
+    while start_time.elapsed() < client.get_timeout() {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        let (mut disconnected_nodes, mut serving_flags) = (Vec::new(), Vec::new());
+        for (NodeRecord { id, .. }, status) in client.get_node_statuses().await {
+            // The client also closes a silent connection, but then its next request times out.
+            let is_disconnected = matches!(status, Err(ClientError::NodeUnreachable(_)));
+            let is_stopped = is_disconnected && previously_disconnected_nodes.contains(&id);
+            disconnected_nodes.extend(is_disconnected.then_some(id));
+            if nodes.contains(&id) && !is_stopped {
+                serving_flags.push(status.is_ok_and(|status| status.is_serving));
+            }
+        }
+        if !serving_flags.contains(&false) {
+            return !serving_flags.is_empty();
+        }
+        previously_disconnected_nodes = disconnected_nodes;
+    }
+    false
 }
 
 fn is_incomplete(report: &AuditReport) -> bool {

@@ -208,25 +208,26 @@ impl TestCluster {
         wait_until("all nodes serve", || self.get_health()["state"] == "healthy");
     }
 
-    /// An audit skips a slow node, so this repeats it until every replica took part. None may find
-    /// a problem.
     #[track_caller]
     pub fn assert_audit_passes(&self) {
         self.wait_until_healthy();
-        wait_until("an audit reaches every replica", || {
-            self.audit_reachable_nodes("")["ok"] == true
-        });
+        let report = self.audit_reachable_nodes("");
+        assert_eq!(report["ok"], true, "{report}");
     }
 
-    /// Requires that the audit finds no problem, and that it passes only if it has checked every node.
+    /// Requires that the audit finds no problem, checks every running node, and passes only if that is all.
     #[track_caller]
     pub fn audit_reachable_nodes(&self, arguments: &str) -> Value {
-        let output = self.run_command(&format!("--json audit {arguments}"));
+        let output = self.run_command(&format!("--json --timeout {TIMEOUT:?} audit {arguments}"));
         let report: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
         assert_eq!(report["problems"], Value::Array(Vec::new()), "{output:?}");
         let is_complete = report["unreachable_nodes"] == Value::Array(Vec::new());
         assert_eq!(report["ok"], is_complete);
         assert_eq!(output.status.code(), Some(if is_complete { 0 } else { 4 }));
+        for node in report["unreachable_nodes"].as_array().unwrap() {
+            let is_running = self.get_node_statuses().iter().any(|status| *node == status.node.0);
+            assert!(!is_running, "the audit skipped the running node {node}: {report}");
+        }
         report
     }
 

@@ -1,7 +1,8 @@
 //! What `status` says about the parts of a cluster that payments do not need.
 
-use std::fs;
+use std::{fs, time::Duration};
 
+use mergeledger_types::NodeId;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::backup::{SMALL_CLUSTER, create_backup, get_archive_path, restore_cluster};
@@ -47,4 +48,38 @@ fn missing_archive_and_failing_checkpoint_uploads_are_reported() {
     wait_until_degraded(&cluster, "backup/checkpoints");
     fs::remove_file(format!("{directory}/checkpoints")).unwrap();
     cluster.wait_until_healthy();
+}
+
+#[test]
+fn audit_waits_for_a_paused_node_until_its_timeout() {
+    let cluster = TestCluster::start("--shards 6");
+    cluster.signal_node(NodeId(3), Signal::STOP);
+    std::thread::scope(|scope| {
+        let long_audit = scope.spawn(|| cluster.audit_reachable_nodes(""));
+        let output = cluster.run_command("audit --timeout 12s");
+        cluster.signal_node(NodeId(3), Signal::CONT);
+        assert_eq!(output.status.code(), Some(4), "{output:?}");
+        assert_eq!(long_audit.join().unwrap()["ok"], true);
+    });
+}
+
+/// Some of the five voters share no shard, so they exchange only keepalive frames.
+#[test]
+fn metrics_of_the_alerts_show_the_serving_shards_and_a_silent_peer() {
+    let cluster = TestCluster::start("--nodes 6 --shards 2");
+    let wait_for_sample = |sample: &str| {
+        let line = format!("\nmergeledger_{sample}\n");
+        wait_until(sample, || cluster.send_http_get(NodeId(1), "/metrics").1.contains(&line));
+    };
+    // Longer than the silence after which a node reports a peer.
+    std::thread::sleep(Duration::from_secs(5));
+    wait_until("no node has a silent peer", || {
+        let statuses = cluster.get_node_statuses();
+        statuses.len() == 6 && statuses.iter().all(|status| status.silent_peers.is_empty())
+    });
+    for sample in ["shards 2", "serving_shard{shard=\"0\"} 1", "spare_peers 1"] {
+        wait_for_sample(sample);
+    }
+    cluster.kill_node(NodeId(2));
+    wait_for_sample("spare_peers 0");
 }

@@ -29,6 +29,7 @@ const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 const SEED_ADDRESS: &str = "127.0.0.1:9741";
 /// The data directories fix the nodes' ports, so concurrent test runs take turns by binding this.
 const LOCK_ADDRESS: &str = "127.0.0.1:9740";
+const PROFILE_NAME: &str = "audit-profile.toml";
 const BUYER: AccountId = AccountId(1);
 const MERCHANT: AccountId = AccountId(2);
 
@@ -74,7 +75,7 @@ async fn outcomes_of_a_killed_cluster_of_the_first_release_stand() {
     let report = check_history(events);
     assert_eq!((report.violation_count, report.unresolved_count), (0, 0), "{report}");
     assert_eq!((report.unchecked_account_count, report.scan_count), (0, 2), "{report}");
-    assert_audit_passes(&client).await;
+    assert_audit_passes(&cluster);
 }
 
 #[test]
@@ -178,6 +179,7 @@ impl KilledCluster {
         let credentials = authority.issue_credentials(&admin).unwrap();
         let profile =
             Profile { lineage: None, seed_addresses: vec![SEED_ADDRESS.into()], credentials };
+        profile.save(self.get_path(PROFILE_NAME)).unwrap();
         let options = ClientOptions { timeout: TIMEOUT, ..ClientOptions::default() };
         Client::connect(&profile, options).await.unwrap()
     }
@@ -262,15 +264,9 @@ async fn read_ledger(client: &Client) -> Vec<HistoryEvent> {
     events
 }
 
-/// An audit skips a slow node, so this repeats it until every replica took part.
-async fn assert_audit_passes(client: &Client) {
-    let deadline = Instant::now() + TIMEOUT;
-    loop {
-        let report = client.audit().await.unwrap();
-        assert!(report.problems.is_empty() && Instant::now() < deadline, "{report:?}");
-        if report.unreachable_nodes.is_empty() {
-            return;
-        }
-        tokio::time::sleep(POLL_INTERVAL).await;
-    }
+fn assert_audit_passes(cluster: &KilledCluster) {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_mergeledger"));
+    command.args(["audit", "--timeout", &format!("{TIMEOUT:?}"), "--profile"]);
+    let output = command.arg(cluster.get_path(PROFILE_NAME)).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
 }
