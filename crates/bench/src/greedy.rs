@@ -13,7 +13,6 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
-use tokio::time::timeout_at;
 
 use crate::BenchError;
 use crate::ids::IdGenerator;
@@ -30,11 +29,12 @@ const ACCOUNT_COUNT: u64 = 100_000;
 /// The largest batch that the HTTP API accepts.
 const BATCH_PAYMENT_COUNT: usize = 100_000;
 
-/// Of the results that arrived between the start of a step's warm-up and the step's end.
+/// Of the batches that began between the start of a step's warm-up and the step's end.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct GreedyReport {
     pub submitted: u64,
     pub committed: u64,
+    /// Omits the results that arrived after the step.
     pub committed_per_second: f64,
     pub sends_per_payment: f64,
 }
@@ -42,6 +42,7 @@ pub struct GreedyReport {
 pub struct GreedyCaller {
     runtime: BackgroundRuntime,
     profile: Profile,
+    timeout: Duration,
     batch_count: usize,
 }
 
@@ -61,7 +62,8 @@ impl GreedyCaller {
             reference: 0,
         };
         commit_bodies(control, (0..ACCOUNT_COUNT).map(create_body)).await?;
-        Ok(Self { runtime: BackgroundRuntime::new()?, profile, batch_count })
+        let timeout = control.client.get_timeout();
+        Ok(Self { runtime: BackgroundRuntime::new()?, profile, timeout, batch_count })
     }
 
     pub async fn run_step(
@@ -69,23 +71,25 @@ impl GreedyCaller {
         start_time: Instant,
         duration: Duration,
     ) -> Result<GreedyReport, BenchError> {
-        let (profile, batch_count) = (self.profile.clone(), self.batch_count);
+        let (profile, timeout, batch_count) =
+            (self.profile.clone(), self.timeout, self.batch_count);
         let task = async move {
             let max_pending_count = usize::MAX;
-            let options = ClientOptions { max_pending_count, ..ClientOptions::default() };
+            let options = ClientOptions { timeout, max_pending_count, ..ClientOptions::default() };
             let client = Client::connect(&profile, options).await?;
             tokio::time::sleep_until(start_time.into()).await;
             let send_all = |_| send_batches(client.clone(), start_time + duration);
-            let mut report = GreedyReport::default();
+            let (mut report, mut in_step_count) = (GreedyReport::default(), 0);
             for result in JoinSet::from_iter((0..batch_count).map(send_all)).join_all().await {
-                let (submitted_count, committed_count) = result?;
-                report.submitted += submitted_count;
-                report.committed += committed_count;
+                let counts = result?;
+                report.submitted += counts.submitted_count;
+                report.committed += counts.in_step_commit_count + counts.late_commit_count;
+                in_step_count += counts.in_step_commit_count;
             }
             let statistics = client.get_statistics();
             let first_count = statistics.sent_operation_count - statistics.resent_operation_count;
             Ok(GreedyReport {
-                committed_per_second: (report.committed as f64 / duration.as_secs_f64()).round(),
+                committed_per_second: (in_step_count as f64 / duration.as_secs_f64()).round(),
                 sends_per_payment: compute_ratio(statistics.sent_operation_count, first_count),
                 ..report
             })
@@ -94,20 +98,31 @@ impl GreedyCaller {
     }
 }
 
-/// Sends one batch after the other. Returns the numbers of submitted and of committed payments.
-async fn send_batches(client: Client, end_time: Instant) -> Result<(u64, u64), BenchError> {
-    let (mut submitted_count, mut committed_count) = (0, 0);
-    while Instant::now() < end_time {
+#[derive(Default)]
+struct PaymentCounts {
+    submitted_count: u64,
+    in_step_commit_count: u64,
+    late_commit_count: u64,
+}
+
+/// Sends one batch after the other, and at least one. The last is awaited after `end_time`.
+async fn send_batches(client: Client, end_time: Instant) -> Result<PaymentCounts, BenchError> {
+    let mut counts = PaymentCounts::default();
+    while counts.submitted_count == 0 || Instant::now() < end_time {
         let mut stream = client.submit_streaming(generate_batch());
-        submitted_count += BATCH_PAYMENT_COUNT as u64;
-        while let Ok(Some(results)) = timeout_at(end_time.into(), stream.next_results()).await {
+        counts.submitted_count += BATCH_PAYMENT_COUNT as u64;
+        while let Some(results) = stream.next_results().await {
+            let commit_count = match Instant::now() < end_time {
+                true => &mut counts.in_step_commit_count,
+                false => &mut counts.late_commit_count,
+            };
             for (_, result) in &results {
                 let outcome = convert_result(result)?;
-                committed_count += u64::from(matches!(outcome, Some(Outcome::Committed { .. })));
+                *commit_count += u64::from(matches!(outcome, Some(Outcome::Committed { .. })));
             }
         }
     }
-    Ok((submitted_count, committed_count))
+    Ok(counts)
 }
 
 fn generate_batch() -> OperationTable {

@@ -34,16 +34,17 @@ const PAYROLL_ATTEMPT_COUNT: usize = 5;
 /// Time for the followers to receive a step.
 const START_DELAY: Duration = Duration::from_secs(1);
 
-/// Creates the accounts if needed, runs each step, and verifies the ledger.
+/// Creates the accounts if needed, runs each step, and verifies the ledger. Every client has the
+/// timeout of `options`.
 pub async fn run_bench(
     profile: &Profile,
+    options: ClientOptions,
     arguments: &BenchArguments,
 ) -> Result<BenchReport, BenchError> {
     arguments.validate()?;
     let history =
         arguments.history.as_deref().map(HistoryWriter::create).transpose()?.map(Arc::new);
-    let control =
-        Session { client: Client::connect(profile, ClientOptions::default()).await?, history };
+    let control = Session { client: Client::connect(profile, options).await?, history };
     register_asset(&control, ASSET, ASSET_CODE).await?;
     let workers = WorkerPool::start_workers(profile, arguments, &control).await?;
     let seed = arguments.seed.unwrap_or_else(|| rand::random::<u32>().into());

@@ -1,6 +1,7 @@
 //! The state of one thread that lasts for all steps.
 
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use mergeledger_checker::HistoryWriter;
@@ -30,7 +31,7 @@ pub struct Worker {
 impl Worker {
     /// Consecutive clients, over all generators, use consecutive rows.
     pub async fn connect(
-        profile: Profile,
+        (profile, timeout): (Profile, Duration),
         http: HttpOptions,
         clients: ClientRange,
         row_count: u8,
@@ -39,7 +40,7 @@ impl Worker {
         let is_http = !http.http_url.is_empty();
         let indices = clients.indices.clone().take(if is_http { 1 } else { usize::MAX });
         let connections = stream::iter(indices)
-            .map(|index| connect_client(&profile, (index % u64::from(row_count)) as u8));
+            .map(|index| connect_client(&profile, timeout, (index % u64::from(row_count)) as u8));
         let native_clients: Vec<_> =
             connections.buffered(CONCURRENT_CONNECT_COUNT).try_collect().await?;
         let session = Session { client: native_clients[0].clone(), history };
@@ -65,8 +66,12 @@ impl Worker {
     }
 }
 
-async fn connect_client(profile: &Profile, row: u8) -> Result<Client, ClientError> {
-    let options = ClientOptions { preferred_row: Some(row), ..ClientOptions::default() };
+async fn connect_client(
+    profile: &Profile,
+    timeout: Duration,
+    row: u8,
+) -> Result<Client, ClientError> {
+    let options = ClientOptions { timeout, preferred_row: Some(row), ..ClientOptions::default() };
     let client = Client::connect(profile, options).await?;
     // A client connects to a node on first use, which would put the TLS handshakes into the step.
     client.get_node_statuses().await;

@@ -41,7 +41,8 @@ impl WorkerPool {
         let row_count = control.client.get_cached_config().row_count;
         let start_worker = |clients| async move {
             let (http, history) = (arguments.http.clone(), control.history.clone());
-            let connect = Worker::connect(profile.clone(), http, clients, row_count, history);
+            let access = (profile.clone(), control.client.get_timeout());
+            let connect = Worker::connect(access, http, clients, row_count, history);
             let runtime = BackgroundRuntime::new()?;
             let worker = runtime.run_task(connect).await?;
             Ok::<_, BenchError>((runtime, Arc::new(worker)))

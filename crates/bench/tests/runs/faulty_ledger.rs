@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::mem;
+use std::time::{Duration, Instant};
 
 use mergeledger_executor::{BlockInput, FinishedBlock, HashSeed, Progress, ShardLedger};
 use mergeledger_protocol::batch::decode_batch;
@@ -14,6 +15,7 @@ use mergeledger_protocol::status::NodeStatus;
 use mergeledger_types::*;
 
 const SHARD: ShardId = ShardId(0);
+const REPEAT_DELAY: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Bug {
@@ -25,6 +27,8 @@ pub enum Bug {
     IgnoreCaps,
     /// Lookups find no committed operation.
     ForgetCommits,
+    /// Answers a repeated ID only after `REPEAT_DELAY`, and with a wrong block.
+    MisreportRepeatsLate,
 }
 
 pub type Reply = Box<dyn Fn(&ClusterConfig, Response) + Send>;
@@ -39,14 +43,16 @@ pub struct FaultyLedger {
     batches: Vec<(usize, Reply)>,
     /// Executed batches with the index and ID of each operation that is still deferred.
     deferrals: Vec<(Vec<(u32, PaymentId)>, Reply)>,
+    /// When each unanswered repeat of `Bug::MisreportRepeatsLate` first arrived.
+    repeat_times: HashMap<PaymentId, Instant>,
 }
 
 impl FaultyLedger {
     pub fn new(config: ClusterConfig, bug: Option<Bug>) -> Self {
         let mut ledger = ShardLedger::new(SHARD, ShardCount(1), HashSeed(1));
         ledger.set_oldest_pinned_block(Some(BlockNumber(0)));
-        let (history, operations, batches, deferrals) = Default::default();
-        Self { config, bug, ledger, history, operations, batches, deferrals }
+        let (history, operations, batches, deferrals, repeat_times) = Default::default();
+        Self { config, bug, ledger, history, operations, batches, deferrals, repeat_times }
     }
 
     pub fn handle_request(&mut self, request: Request, reply: Reply) {
@@ -117,15 +123,33 @@ impl FaultyLedger {
     pub fn run_block(&mut self) {
         let submitted = mem::take(&mut self.operations);
         let operations = self.plant_bug(&submitted);
-        let FinishedBlock { decided, exceptions, .. } = self.execute_operations(operations);
+        let FinishedBlock { decided, mut exceptions, .. } = self.execute_operations(operations);
         let stored = (0..decided.operations.len()).map(|index| decided.get_stored_operation(index));
         self.history.extend(stored.map(|stored| (stored.operation.id, stored)));
+        let due_repeats: HashMap<_, _> =
+            self.repeat_times.extract_if(|_, time| time.elapsed() >= REPEAT_DELAY).collect();
         self.deferrals.retain_mut(|(deferred, reply)| {
-            let resolved = deferred.extract_if(.., |entry| self.history.contains_key(&entry.1));
-            let outcomes = resolved.map(|(index, id)| (index, self.history[&id].outcome)).collect();
+            let resolved = deferred.extract_if(.., |(_, id)| {
+                self.history.contains_key(id) && !self.repeat_times.contains_key(id)
+            });
+            let get_outcome = |id| match due_repeats.contains_key(&id) {
+                true => Outcome::Committed { block: decided.block },
+                false => self.history[&id].outcome,
+            };
+            let outcomes = resolved.map(|(index, id)| (index, get_outcome(id))).collect();
             reply(&self.config, Response::Resolved { outcomes });
             !deferred.is_empty()
         });
+        for (index, result) in &mut exceptions {
+            if self.bug == Some(Bug::MisreportRepeatsLate)
+                && matches!(result, OperationResult::Replayed(_))
+                && let Operation { id, body: Body::Transfer { .. } } =
+                    submitted.get_operation(*index as usize)
+            {
+                self.repeat_times.entry(id).or_insert_with(Instant::now);
+                *result = OperationResult::Deferred;
+            }
+        }
         let mut start = 0;
         for (end, reply) in mem::take(&mut self.batches) {
             let in_batch =

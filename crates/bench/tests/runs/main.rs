@@ -7,18 +7,21 @@ use clap::Parser;
 use faulty_ledger::Bug;
 use mergeledger_bench::{BenchArguments, BenchError, BenchReport, run_bench};
 use mergeledger_checker::{ViolationKind, check_files};
-use mergeledger_client::Profile;
+use mergeledger_client::{ClientOptions, Profile};
 use server::start_server;
 
 #[derive(Parser)]
 struct CommandLine {
+    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+    timeout: std::time::Duration,
     #[command(flatten)]
     arguments: BenchArguments,
 }
 
 async fn run_command(profile: &Profile, arguments: &str) -> Result<BenchReport, BenchError> {
     let words = "bench --accounts 2k --duration 500ms".split(' ').chain(arguments.split(' '));
-    run_bench(profile, &CommandLine::parse_from(words).arguments).await
+    let CommandLine { timeout, arguments } = CommandLine::parse_from(words);
+    run_bench(profile, ClientOptions { timeout, ..ClientOptions::default() }, &arguments).await
 }
 
 /// Returns the report, and the kinds of the first violations that the checker finds in the history.
@@ -105,6 +108,17 @@ async fn bursts_repeats_the_ids_of_earlier_steps_and_compares_their_outcomes() {
         assert_eq!(messages.iter().any(|text| text.contains("a duplicate of")), bug.is_some());
         assert_eq!(messages.is_empty(), bug.is_none());
     }
+}
+
+#[tokio::test]
+async fn repeats_that_time_out_are_resolved_and_compared() {
+    let profile = start_server(Some(Bug::MisreportRepeatsLate)).await;
+    let arguments = "--workload bursts --rate 17k,17k --timeout 5s";
+    let (report, kinds) = run_with_history(&profile, arguments).await;
+    let step = &report.steps[1];
+    assert!(step.unknown_duplicates > 0, "{report}");
+    assert!(report.violation_messages.iter().any(|text| text.contains("a duplicate of")));
+    assert!(kinds.contains(&ViolationKind::ConflictingOutcomes), "{kinds:?}");
 }
 
 #[tokio::test]

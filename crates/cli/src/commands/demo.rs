@@ -141,7 +141,7 @@ async fn run_workload(profile: &Profile, arguments: &str) -> anyhow::Result<Benc
     }
     let command_line = format!("bench --quiet --accounts {ACCOUNT_COUNT} {arguments}");
     let parsed = BenchCommandLine::try_parse_from(command_line.split(' '))?;
-    Ok(run_bench(profile, &parsed.arguments).await?)
+    Ok(run_bench(profile, Default::default(), &parsed.arguments).await?)
 }
 
 impl DemoReport {

@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 
-use crate::harness::{TestCluster, get_stderr, wait_until};
+use crate::harness::{TestCluster, get_stderr};
 
 fn get_http_arguments(cluster: &TestCluster) -> String {
     let nodes = cluster.read_manifest()["nodes"].take();
@@ -37,12 +37,9 @@ fn http_runs_pass_their_verification_and_the_checker() {
 #[test]
 fn greedy_caller_commits_on_its_own_accounts_beside_a_verified_run() {
     let cluster = TestCluster::start("--nodes 1 --shards 6 --workers 2");
-    let arguments =
-        "bench --accounts 1k --rate 1k --duration 2s --greedy-profile pay.toml --greedy-batches 1";
-    // On a loaded machine, a step can end before the first outcome of such a batch.
-    wait_until("the greedy caller has a commit", || {
-        let report = cluster.run_json(arguments);
-        assert_eq!(report["violations"], 0, "{report}");
-        report["greedy"]["committed"].as_u64().unwrap() > 0
-    });
+    let arguments = "bench --accounts 1k --rate 1k --duration 2s --timeout 120s \
+                     --greedy-profile pay.toml --greedy-batches 1";
+    let report = cluster.run_json(arguments);
+    assert_eq!(report["violations"], 0, "{report}");
+    assert!(report["greedy"]["committed"].as_u64() > Some(0), "{report}");
 }
