@@ -14,3 +14,5 @@ was published before the request arrived. A new leader no longer reports old req
 **Tests.** `request_has_its_audit_although_a_later_one_has_replaced_it`. The script exits with 1 on be566a7, and with 0 now; one run each.
 
 **Cost.** Overlapping commands can cause an audit each.
+
+**Without the fix.** The test fails if a later request replaces the pending one. The command's own check of `served_block` was not disabled.

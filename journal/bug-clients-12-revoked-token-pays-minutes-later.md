@@ -28,3 +28,7 @@ The result is unknown and not 401, because an earlier attempt may commit.
 **Not built.** Ending all pending operations when the lease expires is simpler, but every slow election would have made them unknown.
 
 **Outside the fix.** A node does not know tokens, so an operation that was sent before the revocation may commit after it.
+
+**Without the fix.** Two tests of `callers.rs` fail without the client's lease, and the cluster test fails if the gateway closes no caller. All three of `callers.rs` passed if
+`close_caller` left pending operations queued; the new `closing_a_caller_drops_its_queued_operation` fails then. No test is known to fail if the gateway sets no lease:
+in a cluster test with a paused gateway, the payment did not commit either, in two runs, so it was not kept.

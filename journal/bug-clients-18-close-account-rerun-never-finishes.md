@@ -14,3 +14,5 @@ sweeps a later credit.
 **Tests.** `test_closing_finishes_after_an_unfreeze_and_a_later_credit`. The script fails on be566a7 and passes now.
 
 **Cost.** Three more reads per closing.
+
+**Without the fix.** The test fails with the recipe of be566a7.

@@ -19,3 +19,5 @@ would then no longer be current. Those calls record nothing. Neither do node sta
 **Tests.** `session_reads.rs` in the cluster tests, and `test_block_of_an_error_counts_as_seen` in Python. The script fails on be566a7 and passes now.
 
 **Cost.** A default read after `get_current_block` waits until that block is finished. A Rust index read with an old `min_block` can now wait, or fail with `Behind`.
+
+**Without the fix.** Each test of `session_reads.rs` fails without its part, the recorded block or the index's wait. The Python test fails too.

@@ -15,3 +15,6 @@ every long block takes over 150 ms. The receiver gave up after five requests of 
 
 **Tests.** `test_emptied_node_installs_a_snapshot_with_long_blocks` was an expected failure, and passed in one run. It was not run again without the fix.
 `throttle_reopens_within_a_request_timeout_without_any_block` is a unit test of the new refill.
+
+**Without the fix.** With one refill per 10 s, the unit test fails, and so does the new scenario `snapshot_transfer_does_not_wait_for_a_long_block`: its transfer takes 10.2 s
+instead of 5.1 s, against a limit of 8 s. It passes with the old threshold of a slow block. That part and the 15 requests have only the Python test, which cannot fail CI.

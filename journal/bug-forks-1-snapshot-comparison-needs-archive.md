@@ -23,3 +23,5 @@ the deletions end just there.
 the archive. 0.3.0 did that only for a receiver that lacked those blocks. The script therefore still fails, with one shard of two `recovering`.
 `known_bug_replica_whose_last_blocks_the_source_has_deleted_needs_the_archive` shows it. Keeping the unchecked blocks instead would bring back a case of operator-5, which is worse.
 A fix that is left to try: copy the source's index with its catalog, which known-15 needs too.
+
+**Without the fix.** The storage test fails if the receiver always requests the blocks.

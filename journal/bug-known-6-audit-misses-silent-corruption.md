@@ -18,3 +18,5 @@ so the requests that the command repeats during a repair do not each read the ar
 
 **What remains.** `status` learns of such corruption only from a requested audit, `backup verify` or the scrub. Only a read shows it, and it can occur right after any read,
 so no status can exclude it. Replacements are still outside the hash chain. Their own checksums, which are seeded with their names, detect corruption, but not another writer of the same lineage.
+
+**Without the fix.** The unit test fails if a reread is due only in the requested audit. The limit of 5 s was not put back; only the Python test covers it.

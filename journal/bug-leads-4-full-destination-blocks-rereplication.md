@@ -18,4 +18,6 @@ is cancelled after 10 s, and its row copies its shards after `rereplication_time
 **Test.** `move_to_a_full_disk_does_not_block_rereplication` in the simulator's [full_disks.rs](../crates/simulator/tests/scenarios/full_disks.rs).
 
 **Script.** It showed the bug on be566a7, and passed with the fix, in one run each. Its variants were not run.
-The simulator test was not run without the fix.
+
+**Without the fix.** The simulator test passed: its disk had no free byte. With 16 KiB free, it fails unless the node reports its full disk.
+The new `move_whose_destination_runs_out_of_space_is_cancelled` fails then too, and also if `is_down` ignores the stall.

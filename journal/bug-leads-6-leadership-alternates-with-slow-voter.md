@@ -17,3 +17,5 @@ Status: fixed
 **Test.** `transfers_end_until_a_successor_passes_on_its_fastest_commit`, a unit test. A simulated cluster with one slow disk did not show the bug, so the cause is from reading the code.
 
 **Script.** It did not show the bug on be566a7 in one run, so the fix is not confirmed on real nodes.
+
+**Without the fix.** The unit test fails in its third term.

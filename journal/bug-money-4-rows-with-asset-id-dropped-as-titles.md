@@ -13,3 +13,5 @@ Status: fixed
 **Tests.** New cases in `line_above_the_header_is_a_title_unless_it_may_be_a_row` and `year_above_a_header_with_an_integer_id_is_a_title`. The tester's script fails before the fix and passes now.
 
 **Cost.** A title that reads like a row under another delimiter is an error.
+
+**Without the fix.** Both tests fail.

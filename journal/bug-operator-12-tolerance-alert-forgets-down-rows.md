@@ -15,3 +15,5 @@ No metric gives the configured row count or the configured nodes.
 **Tests.** A case in `prometheus-alerts.test.yml`. The script fails on be566a7 and passes now.
 
 **Cost.** Operators must install the new rules.
+
+**Without the fix.** The alert's case fails. The new `metrics_of_the_alerts_show_the_serving_shards_and_a_silent_peer` does not finish if a node omits `spare_peers`.

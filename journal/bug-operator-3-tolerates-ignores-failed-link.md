@@ -16,3 +16,6 @@ which peers a node cannot reach.
 **Tests.** `failed_link_counts_against_the_tolerance`, and a case in `prometheus-alerts.test.yml`. The script fails on be566a7 and passes now.
 
 **Cost.** `status` takes a second sample after 1.5 s before it reports a link. Nodes of 0.3.0 report none.
+
+**Without the fix.** The unit test fails if `status` ignores the links, and the alert's case without `spare_peers` in the rule. Only tests that cannot fail CI covered the nodes' part.
+The new cluster test `metrics_of_the_alerts_show_the_serving_shards_and_a_silent_peer` does not finish without the keepalive frames, or without the list of silent peers.

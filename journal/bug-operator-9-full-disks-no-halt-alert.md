@@ -20,3 +20,6 @@ Status: fixed
 **Tests.** `full_disk_is_named_beside_a_quorum`, and a case in `prometheus-alerts.test.yml`. The script's first half passes. Its second half takes a rising watermark for a silent alert without running the rules, so it still exits with 1. `test_halt_alert_fires_when_all_disks_are_full` replaces it: with the same trigger, Prometheus runs the shipped rules, and the alert must fire. It passes.
 
 **Cost.** One series per replica. Operators must install the new rules.
+
+**Without the fix.** The unit test and the alert's case fail. Only tests that cannot fail CI covered the nodes' part. The new scenario `status_shows_the_full_disk_and_no_serving_shard`
+fails without `has_full_disk`, and `metrics_of_the_alerts_show_the_serving_shards_and_a_silent_peer` does not finish without `serving_shard`.

@@ -16,3 +16,6 @@ ends with the segment that reaches 131,072. The fix of storage-6 bounds the inde
 In one run each, the script had 3 stalls of 0.54 to 0.72 s on be566a7, and none with the fix.
 
 **Cost.** Small records make more and smaller segment files. The format is unchanged.
+
+**Without the fix.** `empty_blocks_keep_the_log_within_its_record_limit` fails if segments have no record limit. The property test does not: it checks the result of recycling, which
+a full scan gives too. So no test that can fail CI covers the time of a pass.

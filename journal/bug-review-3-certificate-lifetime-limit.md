@@ -15,3 +15,5 @@ Status: fixed
 **Scripts.** `reproduce` passes now. It was not run again on 0.3.0.
 
 **Cost.** A revocation is permanent, so the configuration keeps growing by twice the name of each revoked certificate, and a node compares each request's name with that list.
+
+**Without the fix.** The test fails with the old limit on certificates, and with the old limit on revocations.

@@ -11,8 +11,10 @@ Status: fixed
 **Fix.** `retained_log_record_count` (2^20) bounds the retained log, and four times that bounds a lease. Every shard is checkpointed within half that many records,
 or within one record per KiB of checkpoints if that is more.
 
-**Tests.** `empty_blocks_keep_the_log_within_its_record_limit` (simulator), which was not run without the fix. In one run each, the script measured 1,078 MiB and rising
+**Tests.** `empty_blocks_keep_the_log_within_its_record_limit` (simulator). In one run each, the script measured 1,078 MiB and rising
 after 420 s on be566a7, and a level 292 MiB after 540 s with the fix.
 
 **Cost,** calculated and not measured. With 60 idle replicas and 5 ms blocks, the log covers 87 s instead of 11 minutes, and less under load. A sibling that is down for longer
 copies a snapshot. Checkpoints are more frequent.
+
+**Without the fix.** The scenario fails with 1,289 records instead of at most 320, both without the limit on the retained log and without the earlier checkpoints.

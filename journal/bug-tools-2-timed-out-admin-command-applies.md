@@ -16,3 +16,5 @@ Status: fixed
 **Scripts.** The tester's script fails on 0.3.0, and passes now.
 
 **Cost.** Scripts see 4 instead of 1.
+
+**Without the fix.** The test fails, with exit code 1.

@@ -1,6 +1,6 @@
 //! A proxy's callers: their roles, their cancellation, and the lease under which operations are sent.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use mergeledger_client::core::CallerId;
 use mergeledger_client::{Rejection, SubmitResult};
@@ -64,5 +64,22 @@ async fn caller_submits_nothing_above_its_role_or_after_it_is_closed() {
     let mut stream = caller.submit_streaming(create_transfers(2..3));
     assert_eq!(stream.next_results().await, Some(vec![(0, SubmitResult::Unknown)]));
     assert!(client.submit(create_transfer(3, 1)).await.get_outcome().is_some());
+    assert_eq!(server.lock_cluster().ledger.operations.len(), 1);
+}
+
+#[tokio::test]
+async fn closing_a_caller_drops_its_queued_operation() {
+    let server = FakeServer::start().await;
+    let client = server.connect_client().await;
+    let caller = client.create_caller();
+    client.set_submission_lease(Instant::now());
+    let close_caller = async {
+        server.wait_for_blocks(3).await;
+        caller.close_caller();
+        client.set_submission_lease(Instant::now() + Duration::from_secs(600));
+    };
+    let (result, ()) = tokio::join!(caller.submit(create_transfer(1, 1)), close_caller);
+    assert_eq!(result, SubmitResult::Unknown);
+    assert!(client.submit(create_transfer(2, 1)).await.get_outcome().is_some());
     assert_eq!(server.lock_cluster().ledger.operations.len(), 1);
 }

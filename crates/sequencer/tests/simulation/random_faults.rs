@@ -130,7 +130,6 @@ impl Scenario {
         let [faulty, peer, restarted, ref others @ ..] = voters[..] else { return };
         // Of five voters, the restarted one is then needed for a quorum.
         others.iter().take(1).for_each(|&node| cluster.crash_machine(node));
-        println!("DBG {voters:?}");
         match cluster.random.random_range(0..4) {
             0 => cluster.get_machine(faulty).disk.set_capacity_bytes(0),
             1 => cluster.block_link(faulty, peer),

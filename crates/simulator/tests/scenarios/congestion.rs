@@ -28,7 +28,7 @@ fn check_base_rate(simulation: &mut LoadSimulation) {
     simulation.set_rate(BASE_RATE);
     simulation.run_step(Duration::from_secs(1));
     let report = simulation.run_step(Duration::from_secs(2)).callers[0];
-    assert!(report.committed_rate >= 0.9 * BASE_RATE, "at the base rate: {report}");
+    assert!(report.committed_rate >= 0.97 * BASE_RATE, "at the base rate: {report}");
     assert!(report.p99_latency <= 2 * NORMAL_LATENCY, "at the base rate: {report}");
 }
 
@@ -38,7 +38,9 @@ fn check_burst(mut simulation: LoadSimulation) {
     assert!(report.committed_rate >= 1.5 * BASE_RATE, "during the burst: {report}");
     assert!(report.max_commit_gap <= Duration::from_secs(2), "during the burst: {report}");
     simulation.set_rate(BASE_RATE);
-    simulation.run_step(Duration::from_secs(15));
+    let report = simulation.run_step(Duration::from_secs(15)).callers[0];
+    assert!(report.committed_rate >= 0.97 * BASE_RATE, "after the burst: {report}");
+    assert!(report.max_commit_gap <= Duration::from_secs(2), "after the burst: {report}");
     check_base_rate(&mut simulation);
 }
 

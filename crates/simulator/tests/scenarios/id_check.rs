@@ -1,5 +1,6 @@
 //! The ID check before the cut: slow reads, skipped entries, and the cross-check.
 
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use mergeledger_client::SubmitResult;
@@ -102,8 +103,9 @@ fn create_separate_voter_parameters(seed: u64) -> ClusterParameters {
     parameters
 }
 
-/// The writer's entry is certified only after its check has left the ID window.
-fn delay_entry_past_the_id_window(ledger: &mut Ledger) {
+/// The writer's entry is certified only after its check has left the ID window. Returns whether a
+/// block has skipped it.
+fn delay_entry_past_the_id_window(ledger: &mut Ledger) -> bool {
     let client = ledger.add_client(0, Duration::from_secs(30));
     let siblings = [NodeId(2), NodeId(3)];
     for node in siblings {
@@ -121,14 +123,26 @@ fn delay_entry_past_the_id_window(ledger: &mut Ledger) {
     ledger.cluster.apply_action(Action::UnblockLinks(siblings.map(|node| (WRITER, node)).into()));
     let outcome = ledger.cluster.wait_for_call(call).results[&0].get_outcome();
     assert!(matches!(outcome, Some(Outcome::Committed { .. })), "{outcome:?}");
-    assert!(ledger.cluster.get_status(WRITER).unwrap().counters.skipped_entry_count > 0);
+    let is_skipped = ledger.cluster.get_status(WRITER).unwrap().counters.skipped_entry_count > 0;
     ledger.cluster.heal_faults();
+    is_skipped
+}
+
+/// In some seeds, the payment commits without a skipped entry.
+#[test]
+fn delayed_entry_of_a_writer_without_separate_voters_commits_once() {
+    let skip_count = AtomicU32::new(0);
+    run_custom_scenario(create_parameters, |ledger| {
+        skip_count.fetch_add(delay_entry_past_the_id_window(ledger).into(), Ordering::Relaxed);
+        assert_eq!(ledger.read_balance(0), OPENING_BALANCE - 2);
+    });
+    assert!(skip_count.into_inner() > 0, "no seed has skipped the entry");
 }
 
 #[test]
 fn skipped_entry_is_checked_and_appended_again() {
     run_custom_scenario(create_separate_voter_parameters, |ledger| {
-        delay_entry_past_the_id_window(ledger);
+        assert!(delay_entry_past_the_id_window(ledger));
         assert_eq!(ledger.read_balance(0), OPENING_BALANCE - 2);
     });
 }
@@ -158,7 +172,7 @@ fn stream_whose_backlog_exceeds_the_id_window_drains() {
 fn reply_that_omits_skipped_operations_is_a_lost_outcome() {
     assert_scenario_fails("LostOutcome", create_separate_voter_parameters, |ledger| {
         plant_bug(PlantedBug::ReplyOmitsSkippedOperations);
-        delay_entry_past_the_id_window(ledger);
+        assert!(delay_entry_past_the_id_window(ledger));
     });
 }
 

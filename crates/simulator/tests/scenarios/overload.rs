@@ -54,7 +54,8 @@ fn slow_history_flushes_of_all_nodes_lower_the_commit_rate() {
     let mut simulation = create_simulation_with_slow_flushes(&[1, 2, 3]);
     simulation.run_step(Duration::from_secs(30));
     let report = simulation.run_step(Duration::from_secs(30)).callers[0];
-    assert!(report.committed_rate < HISTORY_RATE / 4.0, "{report}");
+    let expected_rates = HISTORY_RATE / 20.0..HISTORY_RATE / 4.0;
+    assert!(expected_rates.contains(&report.committed_rate), "{report}");
 }
 
 #[test]
@@ -92,7 +93,7 @@ pub fn check_latency_of_many_callers(slowdown: f64) {
     simulation.run_step(Duration::from_secs(8));
     let report = simulation.run_step(Duration::from_secs(8)).callers[0];
     assert!(report.p99_latency <= Duration::from_secs(3), "many callers wait: {report}");
-    assert!(report.committed_rate >= 54_000.0, "{report}");
+    assert!(report.committed_rate >= 0.97 * options.rate, "{report}");
 }
 
 /// Node 6 lacks 75% of its CPU time, at 86% of the cluster's capacity.

@@ -169,10 +169,10 @@ fn nodes_within_their_disk_reserve_free_their_logs_by_early_checkpoints() {
     });
 }
 
-#[test]
-fn snapshot_transfer_keeps_its_minimum_rate_while_blocks_are_slow() {
-    const NODE: NodeId = NodeId(3);
+/// Each chunk of 20,000 accounts adds 1.2 MiB to the snapshot of the only shard.
+fn create_ledger_with_accounts(block_interval: Duration, chunk_count: u64) -> Ledger {
     let mut parameters = ClusterParameters::new(3, 3, 1, 0);
+    parameters.genesis.block_interval = block_interval;
     parameters.limits = NodeLimits {
         log_segment_bytes: 1 << 20,
         retained_log_bytes: 0,
@@ -180,7 +180,7 @@ fn snapshot_transfer_keeps_its_minimum_rate_while_blocks_are_slow() {
         ..NodeLimits::default()
     };
     let mut ledger = Ledger::new(parameters, 0);
-    for chunk in 1..=20 {
+    for chunk in 1..=chunk_count {
         let create_account = |index: u64| {
             let account = AccountId((chunk << 32 | index).wrapping_mul(0x9e37_79b9_7f4a_7c15));
             Body::CreateAccount {
@@ -192,6 +192,26 @@ fn snapshot_transfer_keeps_its_minimum_rate_while_blocks_are_slow() {
         };
         ledger.commit_bodies((0..20_000).map(create_account));
     }
+    ledger
+}
+
+/// The snapshot exceeds what the minimum rate allows in one block interval.
+#[test]
+fn snapshot_transfer_does_not_wait_for_a_long_block() {
+    const NODE: NodeId = NodeId(3);
+    let mut ledger = create_ledger_with_accounts(Duration::from_secs(10), 40);
+    ledger.cluster.run_for(Duration::from_secs(30));
+    ledger.cluster.apply_to_node(NODE, NodeAction::EmptyDisk);
+    ledger.cluster.apply_to_node(NODE, NodeAction::Start);
+    ledger.cluster.wait_until("the snapshot is installed", Duration::from_secs(8), |cluster| {
+        cluster.get_status(NODE).is_some_and(|it| it.counters.installed_snapshot_count == 1)
+    });
+}
+
+#[test]
+fn snapshot_transfer_keeps_its_minimum_rate_while_blocks_are_slow() {
+    const NODE: NodeId = NodeId(3);
+    let mut ledger = create_ledger_with_accounts(Duration::from_millis(200), 20);
     ledger.run_load(Duration::from_secs(6));
     ledger.apply_to_all_nodes(NodeAction::SetLaneDelay(Lane::Compute, Duration::from_millis(55)));
     ledger.cluster.apply_to_node(NODE, NodeAction::EmptyDisk);
