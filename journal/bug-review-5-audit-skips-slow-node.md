@@ -11,6 +11,8 @@ Status: fixed
 **Fix.** After an incomplete audit without a problem, the command waits up to `--timeout` until the unchecked nodes serve, and audits again. It does not wait for a node
 that refuses connections. `Client::audit` is unchanged.
 
+**Runs.** With a node paused for 12 s, the old command exited with 4 after 6 s, and the new one with 0 after 12 s. Beside a killed node it took 0.3 s.
+
 **Tests.** `audit_waits_for_a_paused_node_until_its_timeout`. Both helpers named `assert_audit_passes` now run the command once.
 
 **Cost.** Beside a paused or partitioned node, `audit` takes its whole timeout before it exits with 4.
