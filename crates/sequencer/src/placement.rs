@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_protocol::status::PendingMoves;
-use mergeledger_types::{MonotonicTime, NodeId, ShardId};
+use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
 
 use crate::context::Context;
 use crate::rebalancing::{MovePlanner, PlannedMove, find_joining_node, is_replaced};
@@ -22,6 +22,8 @@ const MIN_SWITCH_LAG_BLOCK_COUNT: u64 = 3;
 pub(crate) struct Placement {
     /// No move starts before this time.
     rebalancing_time: MonotonicTime,
+    /// The watermark at the last switch, and the time until which further switches wait for its rise.
+    last_switch: Option<(BlockNumber, MonotonicTime)>,
 }
 
 impl Placement {
@@ -30,12 +32,24 @@ impl Placement {
     }
 
     pub fn plan_entries(
-        &self,
+        &mut self,
         context: &Context,
         state: &State,
         reports: &ReportTable,
     ) -> Vec<Entry> {
         let mut entries = advance_moves(context, state, reports);
+        // Without a spare replica, a switch holds the watermark until the destination has caught
+        // up. The wait is bounded, because a shard may need its switch to regain a majority.
+        let is_switch = |entry: &Entry| matches!(entry, Entry::Move(_, MoveStep::Switch));
+        if self
+            .last_switch
+            .is_some_and(|(block, time)| block == state.watermark && context.now < time)
+        {
+            entries.retain(|entry| !is_switch(entry));
+        } else if entries.iter().any(is_switch) {
+            self.last_switch =
+                Some((state.watermark, context.now + context.limits.rebalancing_delay));
+        }
         if context.now >= self.rebalancing_time {
             entries.extend(start_moves(context, state, reports));
         }

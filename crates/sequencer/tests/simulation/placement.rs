@@ -51,6 +51,23 @@ fn count_siblings(config: &ClusterConfig) -> usize {
 }
 
 #[test]
+fn switches_wait_for_a_stalled_watermark_but_not_for_good() {
+    let mut cluster = Cluster::launch(&create_genesis(3, 3, 60));
+    add_node(&mut cluster, create_record(3, 0));
+    cluster.wait_until("a switch", from_secs(10), |cluster| count_moves(cluster) > 0);
+    [1, 2].into_iter().for_each(|id| cluster.get_machine(NodeId(id)).is_reporting = false);
+    cluster.run_for(from_secs(1));
+    let first_count = count_moves(&cluster);
+    // The model's nodes report only after cuts, which have stopped.
+    for _ in 0..60 {
+        cluster.send_report(NodeId(3));
+        cluster.run_for(from_secs(1) / 20);
+    }
+    let switch_count = count_moves(&cluster) - first_count;
+    assert!((1..=4).contains(&switch_count), "switch_count is {switch_count}");
+}
+
+#[test]
 fn grows_from_12_to_24_nodes_and_back_with_aligned_ranges() {
     let mut cluster = Cluster::launch(&create_genesis(12, 3, 120));
     for id in 12..24 {
