@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The connect timeout of 5 s included the lookup, and no result was kept.
 
-**Fix.** The S3 client uses the transport's resolver. The ClickHouse client's timeout is 120 s, so it only slows down.
+**Fix.** The S3 client uses the transport's resolver. I first took the ClickHouse client for unaffected, which was [wrong](bug-edges-7-clickhouse-lookup-per-statement.md).
 
 **Tests.** `test_s3_client_connects_while_one_of_two_name_servers_is_silent`.
 

@@ -13,6 +13,7 @@ import pytest
 from harness.checks import check_promise, check_success, require_condition, wait_until
 from harness.deployment import Deployment
 from harness.disks import format_fsync_delay_prefix
+from harness.indexers import ClickHouse, Indexer, is_index_current, wait_for_index
 from harness.network import bind_file
 from harness.programs import run_command, run_program, start_thread
 
@@ -26,6 +27,18 @@ def test_repeated_init_keeps_the_lineage_file():
     run_command("init", cluster.topology_file, "--output-directory", cluster.directory, check=False)
     actual = lineage_file.read_text()
     check_promise(actual == expected, f"lineage.json: expected {expected}, got {actual}")
+
+
+def test_file_of_an_added_node_does_not_grow_with_the_tokens():
+    cluster = Deployment([{}] * 3, shard_count=6)
+    cluster.bootstrap_ledger()
+    token = cluster.create_token("checkout", "read")
+    node = cluster.add_node()
+    check_promise("secret_hash" not in cluster.get_node_file(node).read_text(), "it has tokens")
+    cluster.start_nodes(node)
+    wait_until(lambda: cluster.is_ok("/readyz", node), 60, "the added node to be ready")
+    status, _ = cluster.measure_request("/v1/assets", node=node, token=token)
+    check_promise(status == 200, f"the token got status {status}")
 
 
 class NameServer:
@@ -93,6 +106,21 @@ def test_s3_client_connects_while_one_of_two_name_servers_is_silent():
     with socket.create_server(("127.0.0.1", 8443)) as listener:
         start_thread(lambda: run_command("backup", "list", "--archive", url, check=False))
         check_promise(select.select([listener], [], [], 30)[0], "no connection within 30 s")
+
+
+@pytest.mark.timing_dependent
+def test_clickhouse_index_answers_while_one_of_two_name_servers_is_silent():
+    primary_server, _ = NameServer("127.0.0.61"), NameServer("127.0.0.62")
+    bind_file("/etc/resolv.conf", "nameserver 127.0.0.61\nnameserver 127.0.0.62\n")
+    clickhouse, cluster = ClickHouse(), Deployment([{}])
+    cluster.bootstrap_ledger()
+    # Only this name may use plain HTTP.
+    bind_file("/etc/hosts", "")
+    Indexer(cluster, clickhouse.port, clickhouse_host="localhost")
+    wait_for_index(cluster)
+    primary_server.is_responsive = False
+    cluster.create_accounts(7)
+    check_promise(is_index_current(cluster), "a current read of the index fails")
 
 
 @pytest.mark.timing_dependent

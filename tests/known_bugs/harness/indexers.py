@@ -44,12 +44,16 @@ class Indexer:
     """Uses the ClickHouse server at `clickhouse_port`, or else the SQLite file index.sqlite."""
 
     def __init__(
-        self, cluster: Cluster, clickhouse_port: int | None = None, group: int | None = None
+        self,
+        cluster: Cluster,
+        clickhouse_port: int | None = None,
+        group: int | None = None,
+        clickhouse_host: str = "127.0.0.1",
     ) -> None:
         self.cluster, self.port, self.group = cluster, allocate_port(), group
         self.address = f"127.0.0.1:{self.port}"
         self.store_options = (
-            ["--clickhouse", f"http://default:secret@127.0.0.1:{clickhouse_port}"]
+            ["--clickhouse", f"http://default:secret@{clickhouse_host}:{clickhouse_port}"]
             if clickhouse_port
             else ["--sqlite", str(resolve_path("index.sqlite"))]
         )

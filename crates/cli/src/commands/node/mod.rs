@@ -106,7 +106,7 @@ async fn add_node(
     ensure!(!path.exists(), "node {id} already has the node file {}", path.display());
     run_admin_command(client, AdminCommand::AddNode(record)).await?;
 
-    let genesis = client.get_config().await?;
+    let genesis = create_genesis(&*client.get_config().await?);
     ensure!(genesis.find_node(id).is_some(), "node {id} is not visible yet; repeat this command");
     deployment.write_node_file(&authority, &genesis, id, &arguments.node, archive)?;
     let text = format!(
@@ -116,6 +116,18 @@ async fn add_node(
         arguments.node.host,
     );
     print_result(options, &json!({"id": id, "row": row, "node_file": path}), text)
+}
+
+/// systemd loads a credential of at most 1 MiB, which the hashes of 6,200 tokens exceed. A node
+/// needs none before it registers. The lower version makes its clients fetch the complete one.
+fn create_genesis(config: &ClusterConfig) -> ClusterConfig {
+    let mut genesis = config.clone();
+    // Version 0 would permit the node to found a ledger.
+    if genesis.version > 1 {
+        genesis.version -= 1;
+        genesis.tokens.clear();
+    }
+    genesis
 }
 
 /// Returns the archive that most nodes use without an error. The deployment directory may lack

@@ -6,10 +6,12 @@ use mergeledger_types::is_loopback_host;
 use parking_lot::Mutex;
 use ureq::http::Uri;
 use ureq::tls::{RootCerts, TlsConfig};
+use ureq::unversioned::transport::DefaultConnector;
 use ureq::{Agent, AsSendBody, SendBody};
 
 use super::columns::format_columns;
 use super::native::encode_insert;
+use super::resolver::SharedResolver;
 use super::row::Row;
 use crate::store::{StoreError, TABLE_NAMES};
 
@@ -53,7 +55,7 @@ impl Database {
         // The server closes an idle connection after 3 s.
         let config = config.max_idle_age(Duration::from_secs(1));
         Ok(Self {
-            agent: config.build().into(),
+            agent: Agent::with_parts(config.build(), DefaultConnector::default(), SharedResolver),
             url: url.to_owned(),
             name: name.to_owned(),
             timeout,

@@ -12,6 +12,7 @@ mod columns;
 mod database;
 mod metadata;
 mod native;
+mod resolver;
 mod row;
 mod schema;
 
