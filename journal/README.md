@@ -77,6 +77,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [history-checker](history-checker.md) | How are the guarantees checked from what clients saw? |
 | | [library-assumptions](library-assumptions.md) | Do raft-rs, rustls and Linux behave as the code assumes? |
 | | [fuzzing](fuzzing.md) | What did coverage-guided fuzzing of the decoders find? |
+| | [stated-limits](stated-limits.md) | Which stated limits break a promise? |
 | | [cost-of-fixes](cost-of-fixes.md) | What did the fixes of 0.4.0 cost? |
 
 ## Bugs

@@ -13,7 +13,7 @@ The stored hash covers the portions in the caller's order.
 ## Fix
 
 A repeat tries every order of up to 7 portions, so the hashes that any release has stored match. More portions are
-[compared by their effect](bug-record-1-old-gateway-refuses-identical-refund-retry.md). Sorting always was rejected: during an upgrade, an earlier gateway would refuse an identical repeat.
+[compared by their effect](bug-upgrade-1-old-gateway-refuses-identical-refund-retry.md). Sorting always was rejected: during an upgrade, an earlier gateway would refuse an identical repeat.
 
 ## Tests and scripts
 

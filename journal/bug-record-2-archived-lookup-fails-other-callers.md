@@ -1,15 +1,21 @@
-# record-2: During an upgrade, an old and a new voter each leave the recovery to the other
+# record-2: In an archive outage, one caller's lookup of an archived ID fails other callers' refunds and lookups
 
 Status: fixed
 
-**Found by** the tester `record`, a model acting as a tester. **Promise:** F1, F2, U1.
+**Found by** the tester `record`, a model acting as a tester. **Promise:** A6.
 
-**How it showed.** Node 1 was upgraded and node 2 was not. After about one in six restarts of nodes 1 and 3, the ledger halted with all nodes running. No release has it.
+**How it shows.** One caller looks up an archived ID during an archive outage: other callers' refunds and lookups fail.
 
-**Cause.** Node 2 started an attempt, and dropped it when node 1 answered, because 0.3.0 always defers to the first voter. Node 1 deferred to the voter with the unfinished attempt.
+**Cause.** `Call::stage_key` (`crates/client/src/core/reads.rs`) puts the keys of all calls with the same shard and block selector into one `FindPayments` query,
+whatever their caller. The node answers a query only when every key is resolved (`answer_query` in `crates/node/src/replica/queries.rs`), and its
+`ArchiveRead` response has no indices. On `ArchiveReadState::Failed`, `Session::handle_archive_state` (`core/session.rs`) postpones and repeats the whole query.
+So every call that shares a query with one archived ID times out. Batches have per-index archive states and `retain_pending_operations`; reads have neither.
 
-**Fix.** An unfinished attempt gives its coordinator precedence only if that has answered in protocol 4.
+**Fix.** When a node reports that a shared lookup needs the archive, or rejects it as `Unavailable` (as for a corrupt section), the client
+replaces it with one query per call (`Dispatcher::split_lookup`). The protocol is unchanged, so this works with old nodes too.
 
-**Tests.** `only_a_peer_of_protocol_4_coordinates_because_of_its_unfinished_attempt`. The script passes, also with `--two-rows`.
+**Tests.** `lookup_of_an_unreadable_id_fails_alone`, for a failed read, a hanging read and a rejection, and `test_lookup_of_an_archived_id_does_not_fail_other_callers`.
 
-**Cost.** None.
+**Runs.** `reproduce`, once each: 32 of 400 refunds got 503 on 0.3.0, and none now, with at most 0.31 s.
+
+**Cost.** Concurrent lookups of archived IDs no longer share a query, and the node also runs the replaced one. Not measured.

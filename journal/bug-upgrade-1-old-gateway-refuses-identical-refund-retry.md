@@ -1,4 +1,4 @@
-# record-1: During an upgrade, an identical retry of a committed refund gets `id_conflict`
+# upgrade-1: During an upgrade, an identical retry of a committed refund gets `id_conflict`
 
 Status: fixed
 
