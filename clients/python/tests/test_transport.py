@@ -237,3 +237,18 @@ def test_lookup_that_outlasts_an_attempt_serves_the_next_one():
     ):
         url = f"http://{address.replace('127.0.0.1', 'localhost')}"
         assert Client([url], "token", attempt_timeout=1).submit(transfer).status == "committed"
+
+
+def test_silent_first_address_leaves_time_for_the_second():
+    transfer = Transfer([Leg(1, 2, 1, 1)])
+    with run_server([create_commit_reply(transfer.id)]) as address:
+        silent_address = ("127.0.0.2", int(address.split(":")[1]))
+        # Linux drops connection requests while the queue of a listener is full.
+        with (
+            socket.create_server(silent_address, backlog=0),
+            socket.create_connection(silent_address),
+            mock.patch("mergeledger._connections.resolve_host") as resolve_host,
+        ):
+            resolve_host.return_value = ["127.0.0.2", "127.0.0.1"]
+            client = Client([f"http://{address}"], "token", attempt_timeout=2)
+            assert client.submit(transfer).status == "committed"

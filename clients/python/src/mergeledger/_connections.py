@@ -112,11 +112,17 @@ class _HttpConnection(HTTPConnection):
         assert isinstance(self.timeout, int | float)
         deadline = time.monotonic() + self.timeout
         error: OSError = TimeoutError("timed out")
-        for address in resolve_host(self._dns_host, self.timeout):
+        addresses = resolve_host(self._dns_host, self.timeout)
+        for index, address in enumerate(addresses):
+            # A silent address must leave time for the others.
+            timeout = (deadline - time.monotonic()) / (len(addresses) - index)
             try:
-                if (remaining := deadline - time.monotonic()) > 0:
-                    options = self.socket_options
-                    return create_connection((address, self.port), remaining, None, options)
+                if timeout > 0:
+                    sock = create_connection(
+                        (address, self.port), timeout, None, self.socket_options
+                    )
+                    sock.settimeout(max(timeout, deadline - time.monotonic()))
+                    return sock
             except OSError as address_error:
                 error = address_error
         raise error
