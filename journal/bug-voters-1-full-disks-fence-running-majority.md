@@ -14,7 +14,7 @@ Status: fixed
 
 **Rejected.** Letting fenced voters vouch for their logs in later ballots would also end this halt, but the proof of the handover relies on one ballot per voter.
 
-**Failed attempt.** The first version repeated every fence once. That shifted the simulator's random numbers, and two scenarios of relays in `proxies.rs` then missed one block.
+**Failed attempt.** The first version repeated every fence once. That shifted the simulator's random numbers, and two scenarios of relays in `proxies.rs` then missed one block, which was [a bug of its own](bug-relays-1-second-relay-misses-the-cut.md).
 
 **Tests.** `two_full_disks_leave_the_running_voters_their_majority`. The script passes, also with `--hung`.
 

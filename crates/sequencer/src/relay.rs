@@ -63,7 +63,9 @@ impl Relay {
             let min_time = block_interval / MIN_TIME_TO_CUT_DIVISOR;
             let time_to_cut = min_time
                 + compute_time_to_cut(context.now + min_time, self.next_cut_time, block_interval);
-            let delay = time_to_cut - time_to_cut / if self.is_primary { 3 } else { 20 };
+            let margin =
+                if self.is_primary { time_to_cut / 3 } else { min_time.max(time_to_cut / 20) };
+            let delay = time_to_cut - margin;
             context.now + delay.min(context.limits.keepalive_interval)
         });
         if self.awaited_members.is_empty() {

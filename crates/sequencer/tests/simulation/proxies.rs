@@ -122,8 +122,10 @@ fn node_behind_a_relay_gets_answers_through_a_proxy() {
 }
 
 /// With one row, the watermark needs the reports of every node.
-fn launch_row_with_relays() -> (Cluster, NodeId, Vec<NodeId>) {
-    let mut cluster = Cluster::launch(&create_genesis(48, 1, 48));
+fn launch_row_with_relays(seed: u64) -> (Cluster, NodeId, Vec<NodeId>) {
+    let mut cluster = Cluster::new(seed, &create_genesis(48, 1, 48), SequencerLimits::default());
+    cluster.start_all_processes();
+    cluster.wait_for_progress(from_secs(5));
     cluster.run_for(from_secs(6));
     cluster.reset_counters();
     cluster.run_for(from_secs(1));
@@ -146,8 +148,8 @@ fn check_steady_progress(cluster: &mut Cluster) {
 
 #[test]
 fn watermark_never_waits_for_a_node_that_cannot_send_to_one_relay() {
-    for relay_index in 0..2 {
-        let (mut cluster, node, relays) = launch_row_with_relays();
+    for (seed, relay_index) in (0..8).flat_map(|seed| [(seed, 0), (seed, 1)]) {
+        let (mut cluster, node, relays) = launch_row_with_relays(seed);
         cluster.conditions.blocked_links.insert((node, relays[relay_index]));
         check_steady_progress(&mut cluster);
     }
@@ -155,7 +157,7 @@ fn watermark_never_waits_for_a_node_that_cannot_send_to_one_relay() {
 
 #[test]
 fn watermark_waits_only_once_for_a_node_that_cannot_send_to_either_relay() {
-    let (mut cluster, node, relays) = launch_row_with_relays();
+    let (mut cluster, node, relays) = launch_row_with_relays(0);
     cluster.conditions.blocked_links.extend(relays.iter().map(|&relay| (node, relay)));
     cluster.wait_for_progress(from_millis(1400));
     check_steady_progress(&mut cluster);
@@ -163,7 +165,7 @@ fn watermark_waits_only_once_for_a_node_that_cannot_send_to_either_relay() {
 
 #[test]
 fn relays_that_cannot_send_to_the_leader_are_replaced_without_a_stall() {
-    let (mut cluster, _, relays) = launch_row_with_relays();
+    let (mut cluster, _, relays) = launch_row_with_relays(0);
     for relay in relays {
         cluster.conditions.blocked_links.insert((relay, cluster.get_leader()));
         check_steady_progress(&mut cluster);
