@@ -1,25 +1,33 @@
-# admission-2: Saturated links or disks still pause commits for seconds
+# admission-2: Saturated links or disks pause commits for seconds
 
-Status: tried and failed
+Status: fixed
 
-**Found by** the developer `admission`, a model. **Promise:** F17.
+**Found by** the developer `admission`, and traced by the developer `overload`, both models. **Promise:** F17.
 
-**How it shows.** Twice what the links or the disks can take is offered for 60 s: some runs have a commit gap of over 2 s. Every cluster was `healthy` within seconds of the load's end.
+**How it showed.** Twice what the links or the disks can take is offered for 60 s: some runs had a commit gap of 2 to 7 s. Under a saturated CPU, memory had not levelled off.
 
-These are dev builds on a busy machine. The runs differ by small changes to the slow growth of the [window](bug-stress-4-disk-overload-raises-admission-limit.md), whose file has the attempts.
-Only the third run of a row has the final code. Memory is summed over the nodes, less their cached history.
+**Cause of the gaps,** from the nodes' trace logs. The sequencer shares the links and the disks with the entries, and the gaps were its elections: one run reached term 39 in 50 s.
 
-| Resource | Nodes | Longest gap of each run, s | Last run: committed of offered per second | Last run: memory at 40 and 60 s, MiB |
-| --- | --- | --- | --- | --- |
-| CPU | 3 | 0.7 | 737,484 of 1,275,114 | 1,382 and 1,808 |
-| CPU | 12 | 1.0 | 1,126,485 of 2,987,118 | 2,758 and 3,421 |
-| Links | 3 | 1.5, 7.3, 1.7 | 73,225 of 200,000 | 440 and 640 |
-| Links | 12 | 1.6, 2.7, 1.8 | 41,881 of 200,000 | 995 and 1,068 |
-| Disks | 3 | 2.2, 1.5, 1.4 | 113,268 of 200,000 | 642 and 710 |
-| Disks | 12 | 1.6, 2.0, 1.4 | 102,227 of 200,000 | 1,154 and 1,214 |
+- The [window](bug-stress-4-disk-overload-raises-admission-limit.md) reacts to cost that is 1 s old. Every 4 s it grew to twice the capacity, and a queue of a few hundred milliseconds ends a leader's term.
+- Without a leader nothing finishes, which the window takes for a stall. One node of 12 kept its full share, and admitted 25 MB of cost against a capacity of 0.1 MB per period.
+- History is written in pieces of 1 MiB. On a disk of 1.4 MB/s, each write of the log and of the sequencer waited 750 ms for one, however little the node admitted.
 
-Under a saturated CPU, memory had not levelled off after 60 s. No longer run was made.
+**Fix.** `node/src/congestion.rs` times the certification of a node's entries, which needs no leader. When that delay rises in consecutive periods, well above its latency and jitter,
+the node appends and admits three quarters of the certified rate. The limit grows by a 32nd per period for 5 s, then by an eighth, and ends after 15 s without a queue. Files are written in pieces of 256 KiB.
 
-**Suspected cause,** not traced. The window reacts only to cost that is over 1 s old. By then, one log write or block may hold seconds of work.
+| Failed attempt | Result |
+| --- | --- |
+| The first limit needs three rising delays | Packet loss leaves periods without a certification, so some nodes set none: a gap of 1.8 s. |
+| The median delay is the latency | It followed a slowly growing queue to 500 ms. |
+| A queue begins 50 ms above the latency | A slow follower's acknowledgements throttled a load that the cluster could take. |
+| Congestion control alone | One of two runs on 12 disks had a gap of 2.0 s, behind history writes. |
 
-**Test.** [test_saturation.py](../tests/known_bugs/test_saturation.py), expected failures that depend on timing.
+**Cause of the memory.** It is no queue, and not the index: a node's bounded caches fill with its first 2 GB of history. One overloaded node had 1,244 MiB at 0.9 GiB of history, and 1,546 MiB from 2.1 to 3.3 GiB.
+Three nodes had about 990 MiB each at 600 MiB of history when overloaded, and 1,060 MiB at 400,000 payments/s, which they sustained. So memory does not level off within 60 s on a slow machine, at any load.
+
+The CPU tests subtracted too little for those caches, and an unsaturated cluster exceeded their bound too. With the same tolerance, they now also accept the memory of an unsaturated cluster with as much history.
+
+**Tests.** `queue_in_the_network_does_not_stop_the_sequencer` in [congestion.rs](../crates/simulator/tests/scenarios/congestion.rs) has gaps of 4.7 and 9.7 s without the congestion control.
+Its unit tests cover an overload, a stall and a slow link. Only [test_saturation.py](../tests/known_bugs/test_saturation.py) covers the size of the writes.
+
+**Cost.** A sudden rise of the latency can limit a node to a quarter of its rate for several seconds. History takes four times as many writes. Peak throughput was not measured again.

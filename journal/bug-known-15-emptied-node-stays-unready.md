@@ -1,14 +1,16 @@
 # known-15: Near capacity, an emptied node recovers slowly
 
-Status: partly fixed
+Status: fixed
 
 **Found in** [archive.md](archive.md). **Promise:** F2, F12.
 
-**How it shows.** A node's disk is emptied near capacity: it stays unready for minutes; one was never seen ready in four.
+**How it showed.** A node's disk is emptied near capacity: it stays unready for minutes; one was never seen ready in four.
 
 **Cause.** On a saturated core, the sources read chunks at the lowest priority, and the receiver had only four chunks in flight. The throttle's floor, the rate of the log, was a second limit.
+Admission did not yield, so the node had only the spare capacity for the blocks after its snapshots.
 
 **Fix.** The `Transfer` lane has the niceness of execution, a node receives 16 snapshots at once, and the floor is four times the rate of the log.
+Once a node that reports has had a replica without a vote for 5 s, the leader's budget is half of the capacity. A node with a full or stalled disk does not count.
 
 **Failed attempt.** The report blamed the floor. Raising it alone changed nothing.
 
@@ -17,11 +19,11 @@ Status: partly fixed
 | be566a7 | 39 |
 | The higher floor | 29 |
 | With niceness 5 and 8 transfers | 46 |
-| With 16 transfers | 60 |
+| With 16 transfers | 60, and 30 replicas served |
 
-**What remains.** In that last run the node served 30 of 60 replicas after 60 s, and the slowest was 289 blocks behind. So the script still fails, and the time until the node is ready was not measured.
-Admission does not yield to a recovering node, which has only the spare capacity for the blocks after its snapshots. Moves were not measured.
+**Tests.** [`test_emptied_node_becomes_ready_near_capacity`](../tests/known_bugs/test_overload.py) passed in two runs of two with the lower budget, and failed in one of one without it.
+Unit tests of `throttle.rs` and `admission.rs` cover the floor and the budget. The load model does not show the bug: its node recovers in 20 s either way.
 
-**Cost.** During a recovery, payments share the sources' CPU with the transfer.
+**Cost.** During a recovery, a load above half of the capacity queues in the clients. That lasts for as long as a running node cannot catch up, such as one that reaches no sibling; stopping it ends the limit.
 
-**Test.** [`test_emptied_node_becomes_ready_near_capacity`](../tests/known_bugs/test_overload.py) remains an expected failure. A unit test of `throttle.rs` covers the floor.
+**Not changed.** Admission does not yield to a move, which reduces no redundancy. A move has the faster transfers, and its duration near capacity was not measured.

@@ -24,6 +24,6 @@ So the share doubles after a brief overload, and grows slowly in a sustained one
 **Tests.** The unit tests of the window. The first fails without the bound.
 
 **Runs.** The script on 0.3.0 gave 0.8 blocks/s and a gap of 14.1 s. With the fix, before two small changes to the slow growth, it gave 4.8 blocks/s and 0.5 s.
-[Gaps of a few seconds remain](bug-admission-2-saturation-exceeds-the-gap-bound.md) in other runs.
+[Gaps of a few seconds](bug-admission-2-saturation-exceeds-the-gap-bound.md) in other runs had a further cause.
 
 **Cost.** Those two runs committed 293,000/s and 141,000/s. The first had over 2,600 MiB of resident memory.

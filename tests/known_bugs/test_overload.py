@@ -10,6 +10,7 @@ import time
 import pytest
 
 from harness.checks import check_promise, poll_until, require_condition, wait_until
+from harness.disks import format_fsync_delay_prefix
 from harness.load import (
     CORES,
     Bench,
@@ -153,7 +154,6 @@ def test_admission_limit_with_short_blocks_stays_near_the_capacity():
     )
 
 
-@pytest.mark.known_bug("known-15")
 @pytest.mark.resources(seconds=210, core_count=2, core_share=1, memory_gib=16)
 def test_emptied_node_becomes_ready_near_capacity():
     workload = ["--workload", "random-ids"]
@@ -220,7 +220,6 @@ def test_500_clients_keep_the_latency_of_few():
     check_promise(p99_millis <= 3000, f"p99 is {p99_millis:.0f} ms at 35% of the capacity")
 
 
-@pytest.mark.known_bug("admission-1")
 @pytest.mark.resources(seconds=60, core_count=4, core_share=1, memory_gib=12)
 def test_stretched_blocks_do_not_multiply_the_unflushed_history():
     """An overload stretches the 640 blocks of the ID window. The documented bound is 640 MiB."""
@@ -230,3 +229,16 @@ def test_stretched_blocks_do_not_multiply_the_unflushed_history():
     unflushed_mib = compute_unflushed_mib(cluster, 1)
     print(f"{unflushed_mib} of {cluster.get_metric(1, 'history_bytes') >> 20} MiB are unflushed")
     check_promise(not is_exceeded, f"node 1 has {unflushed_mib} MiB of unflushed history")
+
+
+@pytest.mark.resources(seconds=80, core_count=4, core_share=0.25)
+def test_needed_node_with_slow_fsyncs_keeps_the_commit_rate():
+    rate, cluster = 30_000, LoadCluster(SEPARATE_CORES, shard_count=6)
+    cluster.node_prefixes[1] = format_fsync_delay_prefix(500)
+    cluster.bootstrap_empty_ledger()
+    Bench(cluster, "--rate", rate, "--duration", "200s", "--clients", 2, account_count="10k")
+    time.sleep(5)
+    cluster.kill_nodes(3)
+    time.sleep(30)
+    commit_rate = cluster.measure_commit_rate(30)
+    check_promise(commit_rate >= 0.8 * rate, f"{commit_rate} of {rate} payments/s without node 3")

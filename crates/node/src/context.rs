@@ -8,6 +8,7 @@ use mergeledger_protocol::status::NodeCounters;
 use mergeledger_storage::Store;
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
 
+use crate::congestion::CongestionControl;
 use crate::disputes::Disputes;
 use crate::history_backlog::HistoryBacklog;
 use crate::log::LogWriter;
@@ -25,6 +26,7 @@ pub(crate) struct Context {
     pub log: LogWriter,
     pub store: Store,
     pub history_backlog: HistoryBacklog,
+    pub congestion: CongestionControl,
     pub disputes: Disputes,
     pub outgoing: Outgoing,
     pub snapshot_throttle: SnapshotThrottle,

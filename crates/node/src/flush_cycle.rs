@@ -26,11 +26,13 @@ pub(crate) fn flush_due_batches(
         trace.record_flush(context.now);
         requests.has_unreported_batches = false;
     }
-    if flush == Some(Flush::Deadline) {
+    if flush == Some(Flush::Deadline) && requests.credits.is_period_due(context.now) {
+        context.congestion.start_period(replicas.iter().map(Replica::get_uncertified_bytes).sum());
         let cost =
             replicas.get_uncut_cost() + requests.load_meter.sum_costs_after(context.feed.watermark);
         let limit = admission_limit as f64 * context.history_backlog.get_admission_ratio();
-        requests.credits.handle_interval(context.now, limit as u64, cost);
+        let local_limit = limit.min(context.congestion.get_admission_limit()) as u64;
+        requests.credits.start_period(context.now, [admission_limit, local_limit], cost);
     }
     if flush.is_some() || requests.unflushed_bytes >= context.limits.early_flush_bytes {
         requests.unflushed_bytes = 0;

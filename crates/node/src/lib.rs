@@ -6,6 +6,7 @@
 mod archive;
 mod backup;
 mod completed_block;
+mod congestion;
 mod context;
 mod control;
 mod counters;

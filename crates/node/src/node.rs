@@ -17,6 +17,7 @@ use mergeledger_types::{BlockNumber, Lineage, MonotonicTime, NodeId, Principal, 
 
 use crate::archive::{Archiver, request_checks};
 use crate::backup::{BackupSource, Restore, Restorer};
+use crate::congestion::CongestionControl;
 use crate::context::Context;
 use crate::data_directory::{DataDirectory, check_compatibility};
 use crate::divergence::DivergenceExit;
@@ -129,6 +130,7 @@ impl Node {
                 now,
                 hash_seed,
                 limits,
+                congestion: CongestionControl::new(genesis.get_timing().control_period),
                 feed: SequencerView::new(genesis),
                 log,
                 store,
@@ -517,9 +519,16 @@ impl Node {
             .store
             .set_index_memory_bytes(context.limits.compute_index_memory_bytes(table_bytes));
         let stores = self.replicas.iter().filter_map(|replica| replica.get_store());
-        let backlog_bytes =
-            stores.map(|store| store.get_flush_backlog_bytes(context.feed.watermark)).sum();
-        context.history_backlog.set_byte_count(backlog_bytes, &context.limits);
+        let Context { history_backlog, feed, limits, now, .. } = context;
+        let id_window = (feed.config.get_id_window(), feed.config.block_interval);
+        let stretched_block =
+            history_backlog.track_stretched_blocks(*now, feed.last_block, id_window);
+        let (mut backlog_bytes, mut retained_bytes) = (0, 0);
+        for store in stores {
+            backlog_bytes += store.get_flush_backlog_bytes(feed.watermark);
+            retained_bytes += stretched_block.map_or(0, |it| store.get_backlog_bytes_through(it));
+        }
+        history_backlog.set_byte_count(backlog_bytes, retained_bytes, limits);
         self.archiver.handle_tick(&mut self.replicas, context);
         let waiters: Vec<_> =
             self.replicas.iter().filter_map(|replica| replica.get_waiter(context)).collect();

@@ -11,10 +11,13 @@ pub const MAX_OUTSTANDING_SHARE_COUNT: u64 = 5;
 /// A period gets this fraction of the free window. Credits take effect a period late, so granting all
 /// of it would make large and small blocks alternate.
 const FREE_WINDOW_DIVISOR: u64 = 2;
-/// Cost is overdue after twice the lowest recent age, within these bounds, in periods. So a latency
-/// that does not depend on the load, such as that of a distant row, does not count as a queue.
+/// The *latency* is the lowest age at which cost has finished in this many periods. It does not depend
+/// on the load, like that of a distant row or of slow fsyncs, so it does not count as a queue.
+const LATENCY_PERIOD_COUNT: usize = 25;
+/// Cost is overdue above this age, in periods.
 const MIN_OVERDUE_AGE: usize = 5;
-const MAX_OVERDUE_AGE: usize = 12;
+/// It must also exceed the latency by this much, and by half. A full window does.
+const MIN_OVERDUE_QUEUE_AGE: usize = 3;
 const RETAINED_PERIOD_COUNT: usize = 50;
 const RATE_PERIOD_COUNT: usize = 12;
 /// The fewest consecutive periods without finished cost that count as a stall.
@@ -40,6 +43,8 @@ pub struct AdmissionWindow {
     outstanding_cost: u64,
     /// In the current period.
     admitted_cost: u64,
+    /// In periods.
+    latency: usize,
     is_overdue: bool,
     /// The periods until `max_share` ends.
     remaining_period_count: usize,
@@ -66,6 +71,7 @@ impl AdmissionWindow {
             min_share: min_share.max(1),
             outstanding_cost: 0,
             admitted_cost: 0,
+            latency: 0,
             is_overdue: false,
             remaining_period_count: 0,
             bounded_period_count: 0,
@@ -92,21 +98,27 @@ impl AdmissionWindow {
         limit_share.min(self.max_share)
     }
 
+    /// The window covers the latency at the bounded share. Otherwise the window itself would lower the
+    /// finish rate, and with it the share, again and again.
+    pub fn get_max_outstanding_cost(&self, limit_share: u64) -> u64 {
+        let share_count = MAX_OUTSTANDING_SHARE_COUNT.max(self.latency as u64 + 1);
+        (self.max_share.saturating_mul(share_count))
+            .min(limit_share.saturating_mul(MAX_OUTSTANDING_SHARE_COUNT))
+    }
+
     /// Returns the cost that the current period may admit.
     pub fn get_available_cost(&self, limit_share: u64) -> u64 {
-        let share = self.get_share(limit_share);
         let free_cost =
-            share.saturating_mul(MAX_OUTSTANDING_SHARE_COUNT).saturating_sub(self.outstanding_cost);
-        (free_cost / FREE_WINDOW_DIVISOR).min(share)
+            self.get_max_outstanding_cost(limit_share).saturating_sub(self.outstanding_cost);
+        (free_cost / FREE_WINDOW_DIVISOR).min(self.get_share(limit_share))
     }
 
     /// Call this once per control period.
     pub fn start_period(&mut self, outstanding_cost: u64) {
         self.record_period(outstanding_cost);
-        let finishing_periods = self.periods.iter().filter(|period| period.finished_cost > Some(0));
-        let min_age = finishing_periods.map(|period| period.age).min().unwrap_or(0);
-        self.is_overdue =
-            self.periods[0].age > (2 * min_age).clamp(MIN_OVERDUE_AGE, MAX_OVERDUE_AGE);
+        self.latency = self.measure_latency();
+        let max_age = self.latency + MIN_OVERDUE_QUEUE_AGE.max(self.latency / 2);
+        self.is_overdue = self.periods[0].age > MIN_OVERDUE_AGE.max(max_age);
         let (admission_rate, finish_rate) = self.measure_rates();
         // A stall lowers nothing, and neither does its queue while that shrinks.
         let is_queue_growing =
@@ -160,6 +172,13 @@ impl AdmissionWindow {
             is_outstanding
         };
         self.periods[0].age = self.periods.iter().take_while(is_outstanding).count();
+    }
+
+    /// The age after a period would omit the wait of the cost that one log write finishes together.
+    fn measure_latency(&self) -> usize {
+        let pairs = self.periods.iter().zip(self.periods.iter().skip(1)).take(LATENCY_PERIOD_COUNT);
+        let finishing_pairs = pairs.filter(|(period, _)| period.finished_cost > Some(0));
+        finishing_pairs.map(|(_, previous)| previous.age).min().unwrap_or(0)
     }
 
     /// Includes the wait for that cost, because one log write may finish the cost of many periods.
@@ -232,6 +251,30 @@ mod tests {
             assert!(periods.iter().all(is_short), "latency {latency}: {periods:?}");
             let rate = periods.iter().map(|period| period.0).sum::<u64>() / periods.len() as u64;
             assert!(rate >= CAPACITY * 9 / 10, "latency {latency}: rate {rate}");
+        }
+    }
+
+    /// From period 50 on, each step of a pipeline takes what has arrived, and `write_period_count` periods.
+    #[test]
+    fn long_latency_does_not_limit_a_light_load() {
+        for (step_count, write_period_count) in [(7, 1), (12, 1), (4, 2), (4, 3), (3, 5)] {
+            let mut window = AdmissionWindow::new(CAPACITY / 100);
+            let (mut backlog_cost, mut step_costs) = (0, VecDeque::from(vec![0; step_count]));
+            for period in 0..250 {
+                window.start_period(step_costs.iter().sum());
+                backlog_cost += CAPACITY;
+                let admitted_cost = window.get_available_cost(LIMIT_SHARE).min(backlog_cost);
+                window.record_admission(admitted_cost);
+                backlog_cost -= admitted_cost;
+                if period < 50 {
+                    step_costs[0] = 0;
+                } else if period % write_period_count == 0 {
+                    step_costs.pop_back();
+                    step_costs.push_front(0);
+                }
+                step_costs[0] += admitted_cost;
+            }
+            assert_eq!(backlog_cost, 0, "{step_count} steps of {write_period_count} periods");
         }
     }
 

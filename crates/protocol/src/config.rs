@@ -15,6 +15,7 @@ use crate::timing::Timing;
 
 /// Also the interval for which the timeouts are tuned. Shorter intervals scale some of them.
 pub const DEFAULT_BLOCK_INTERVAL: Duration = Duration::from_millis(200);
+pub const MIN_ID_WINDOW_BLOCK_COUNT: u64 = 16;
 
 /// Unregisters the indexer. Unlike a new command, every version applies it to the same state.
 pub const NO_INDEXER_ADDRESS: &str = "none";
@@ -209,10 +210,9 @@ impl ClusterConfig {
     /// Returns how many blocks before its own an entry's IDs may last have been checked. A block
     /// skips an entry with an older check. The default is twice the sequencer's cut window.
     pub fn get_id_window(&self) -> u64 {
-        const MIN_BLOCK_COUNT: u64 = 16;
         const DURATION: Duration = Duration::from_millis(3200);
         (self.id_window_block_count)
-            .unwrap_or_else(|| self.convert_to_block_count(DURATION).max(MIN_BLOCK_COUNT))
+            .unwrap_or_else(|| self.convert_to_block_count(DURATION).max(MIN_ID_WINDOW_BLOCK_COUNT))
     }
 
     pub fn find_indexer_address(&self) -> Option<&str> {

@@ -12,7 +12,7 @@ use mergeledger_protocol::flow::{
     BlockLoad, CredentialFilter, LagState, LoadReport, compute_fair_share,
 };
 use mergeledger_protocol::timing::Timing;
-use mergeledger_types::BlockNumber;
+use mergeledger_types::{BlockNumber, MonotonicTime};
 
 /// The capacity is measured over the newest blocks whose service takes this many control periods.
 /// Counting blocks instead would let the small ones after a backlog hide the large ones.
@@ -34,6 +34,10 @@ const MIN_LATENCY_DIVISOR: u32 = 32;
 /// A node may take this many even shares of the budget. That covers half the callers of a failed
 /// sibling; accepting more would slow the node's whole row.
 const MAX_NODE_SHARE_COUNT: f64 = 1.6;
+/// A recovery that takes longer than this gets a part of the capacity. A restart alone takes less.
+const MAX_UNASSISTED_RECOVERY_DURATION: Duration = Duration::from_secs(5);
+/// Replaces `BUDGET_RATIO` then. The rest is for the sources' transfers and the node's catch-up.
+const RECOVERY_BUDGET_RATIO: f64 = 0.5;
 
 pub(crate) struct AdmissionController {
     limit: u64,
@@ -42,6 +46,9 @@ pub(crate) struct AdmissionController {
     capacity: Option<f64>,
     /// The newest is first.
     samples: VecDeque<Sample>,
+    /// Since then, some node has had a replica that does not vote yet.
+    recovery_start_time: Option<MonotonicTime>,
+    is_recovery_slow: bool,
 }
 
 /// One block of the whole cluster.
@@ -55,15 +62,33 @@ struct Sample {
 impl AdmissionController {
     pub fn new(limit: u64, initial_limit: u64) -> Self {
         let min_limit = initial_limit.div_ceil(MIN_LIMIT_DIVISOR);
-        Self { limit, min_limit, capacity: None, samples: VecDeque::new() }
+        Self {
+            limit,
+            min_limit,
+            capacity: None,
+            samples: VecDeque::new(),
+            recovery_start_time: None,
+            is_recovery_slow: false,
+        }
     }
 
     pub fn get_limit(&self) -> u64 {
         self.limit
     }
 
+    pub fn record_recovery_state(&mut self, now: MonotonicTime, has_recovering_node: bool) {
+        self.recovery_start_time =
+            has_recovering_node.then(|| self.recovery_start_time.unwrap_or(now));
+        self.is_recovery_slow = (self.recovery_start_time)
+            .is_some_and(|time| now - time > MAX_UNASSISTED_RECOVERY_DURATION);
+    }
+
     pub fn update_limit(&mut self, mut reports: Vec<LoadReport>, timing: &Timing) {
-        let budget_ratio = select_budget_ratio(&reports, timing);
+        let budget_ratio = if self.is_recovery_slow {
+            RECOVERY_BUDGET_RATIO
+        } else {
+            select_budget_ratio(&reports, timing)
+        };
         let node_count = reports.len() as f64;
         reports.retain(|report| report.lag != LagState::Lagging && report.last_block.block.0 > 0);
         let last_block = self.samples.front().map_or(BlockNumber(0), |sample| sample.load.block);
@@ -81,7 +106,9 @@ impl AdmissionController {
         if self.samples.len() < MIN_SAMPLE_COUNT {
             return;
         }
-        let previous = self.capacity.unwrap_or(self.limit as f64 * node_count / budget_ratio);
+        let previous = self.capacity.unwrap_or_else(|| {
+            infer_budget(self.limit, &reports, timing.control_period) / budget_ratio
+        });
         let target_latency = timing.control_period.mul_f64(budget_ratio.min(1.0));
         // The nodes that remain say nothing about the pace of a majority.
         let has_lagging_majority = reports.len() as f64 <= node_count / 2.0;
@@ -150,6 +177,15 @@ fn divide_budget(budget: f64, reports: &[LoadReport], control_period: Duration) 
         highest as f64 + (budget - total as f64) / reports.len() as f64
     };
     limit.max(1.0).ceil() as u64
+}
+
+/// Returns a new leader's first budget. A `limit` that binds may be the largest share of the previous
+/// one, and counting it for every node would raise the budget with each election.
+fn infer_budget(limit: u64, reports: &[LoadReport], control_period: Duration) -> f64 {
+    let (limit, node_count) = (limit as f64, reports.len() as f64);
+    let is_binding =
+        reports.iter().any(|report| report.demand as f64 > limit * control_period.as_secs_f64());
+    limit * if is_binding { (node_count / MAX_NODE_SHARE_COUNT).max(1.0) } else { node_count }
 }
 
 fn select_budget_ratio(reports: &[LoadReport], timing: &Timing) -> f64 {
@@ -292,6 +328,28 @@ mod tests {
     }
 
     #[test]
+    fn elections_do_not_raise_the_limit_while_a_node_lags_and_demands_differ() {
+        let mut limit = CAPACITY;
+        for _ in 0..5 {
+            let mut controller = AdmissionController::new(limit, CAPACITY);
+            for block in 1..5 {
+                let last_block = create_load(block, CAPACITY / 100, INTERVAL / 2);
+                let states =
+                    [(LagState::Current, u64::MAX), (LagState::Current, 0), (LagState::Lagging, 0)];
+                let reports = states.map(|(lag, demand)| LoadReport {
+                    lag,
+                    demand,
+                    last_block,
+                    ..LoadReport::default()
+                });
+                controller.update_limit(reports.into(), &Timing::new(INTERVAL));
+            }
+            limit = controller.get_limit();
+        }
+        assert!(limit.abs_diff(CAPACITY) <= 5, "limit {limit}");
+    }
+
+    #[test]
     fn node_with_a_backlog_gets_what_the_others_leave() {
         let divide = |demands: [u64; 4]| {
             let reports = demands.map(|demand| LoadReport { demand, ..LoadReport::default() });
@@ -309,6 +367,21 @@ mod tests {
         let loads = run_blocks(&mut controller, LoadReport::default(), CAPACITY / 4, get_stall);
         assert!(loads.iter().all(|load| load.admitted_cost == CAPACITY / 20));
         assert_eq!(controller.get_limit(), CAPACITY);
+    }
+
+    #[test]
+    fn slow_recovery_gets_a_part_of_the_capacity_until_it_ends() {
+        let mut controller = AdmissionController::new(CAPACITY, CAPACITY);
+        let update_limit = |block| {
+            let now = MonotonicTime(INTERVAL * block);
+            controller.record_recovery_state(now, (20..80).contains(&block));
+            let last_block = create_load(block.into(), CAPACITY / 5, INTERVAL);
+            let report = LoadReport { last_block, demand: u64::MAX, ..LoadReport::default() };
+            controller.update_limit(vec![report], &Timing::new(INTERVAL));
+            (controller.get_limit() as f64 / CAPACITY as f64 * 100.0).round() as u64
+        };
+        let percentages = Vec::from_iter((1..100).map(update_limit));
+        assert_eq!([40, 60, 90].map(|index| percentages[index]), [110, 50, 110]);
     }
 
     #[test]

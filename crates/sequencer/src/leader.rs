@@ -242,6 +242,8 @@ impl Leader {
             }
             self.propose_entry(entry);
             let loads = self.reports.list_recent_loads(context);
+            let has_recovering_node = self.reports.has_recovering_node(context, &self.state);
+            self.admission.record_recovery_state(context.now, has_recovering_node);
             self.admission.update_limit(loads, &self.state.config.get_timing());
             self.distributor.admission_limit = self.admission.get_limit();
             self.routes.update_routes(context, &self.state, &self.reports);

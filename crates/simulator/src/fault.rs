@@ -15,6 +15,9 @@ pub enum Action {
     UnblockLinks(Vec<(NodeId, NodeId)>),
     /// In bytes per second, for each direction of each link between nodes. `None` is unlimited.
     SetBandwidth(Option<u64>),
+    /// Like `SetBandwidth`, for all links of a sender together. The first part of their queue is in the
+    /// network, where the sender does not see it, and no message overtakes it.
+    SetEgressBandwidth(u64),
     Node(NodeId, NodeAction),
     /// Does nothing without an archive.
     Archive(ArchiveAction),

@@ -16,7 +16,7 @@ use crate::outgoing::ConnectionId;
 /// The window's share does not fall below this fraction of the initial one.
 const MIN_SHARE_DIVISOR: u64 = 64;
 /// Batches are rejected once a credential has exceeded its credits by this many shares, or the node
-/// has exceeded `MAX_OUTSTANDING_SHARE_COUNT` by twice as many.
+/// has exceeded its window by twice as many.
 const MAX_EXCESS_SHARE_COUNT: u64 = 3;
 /// The frames with operations that a node aims to receive per block interval and network thread.
 const TARGET_FRAME_COUNT: usize = 48;
@@ -36,6 +36,9 @@ pub(crate) struct Credits {
     network_thread_count: usize,
     /// The admission limit, per control period.
     share: u64,
+    /// The part of `share` that the node's own backlogs allow. It can fall at once, so a debt from
+    /// older credits is compared with `share`.
+    local_share: u64,
     window: AdmissionWindow,
     period_start_time: MonotonicTime,
     congestion_end_time: MonotonicTime,
@@ -81,6 +84,7 @@ impl Credits {
             timing,
             network_thread_count,
             share,
+            local_share: share,
             window: AdmissionWindow::new(share / MIN_SHARE_DIVISOR),
             period_start_time: MonotonicTime::default(),
             congestion_end_time: MonotonicTime::default(),
@@ -123,8 +127,10 @@ impl Credits {
     /// The backstop for callers that ignore their credits. It never rejects a credential's first batch.
     pub fn can_admit_batch(&self, principal: &Principal) -> bool {
         let Credential { debt, credit, .. } = self.credentials[principal];
-        let max_share_count = MAX_OUTSTANDING_SHARE_COUNT + 2 * MAX_EXCESS_SHARE_COUNT;
-        let max_outstanding_cost = max_share_count * self.window.get_share(self.share).max(credit);
+        let share = self.window.get_share(self.local_share).max(credit);
+        let window_cost = self.window.get_max_outstanding_cost(self.local_share);
+        let max_outstanding_cost = window_cost.max(MAX_OUTSTANDING_SHARE_COUNT * share)
+            + 2 * MAX_EXCESS_SHARE_COUNT * share;
         debt == 0
             || debt < MAX_EXCESS_SHARE_COUNT * self.share.max(credit)
                 && self.window.get_outstanding_cost() < max_outstanding_cost
@@ -142,25 +148,32 @@ impl Credits {
         }
     }
 
-    /// Call this once per block interval.
-    pub fn handle_interval(&mut self, now: MonotonicTime, limit: u64, outstanding_cost: u64) {
-        let Timing { block_interval, control_period, credit_lifetime, .. } = self.timing;
-        if now - self.period_start_time + block_interval / 2 < control_period {
-            return;
-        }
+    /// Ask this once per block interval.
+    pub fn is_period_due(&self, now: MonotonicTime) -> bool {
+        now - self.period_start_time + self.timing.block_interval / 2 >= self.timing.control_period
+    }
+
+    /// `local_limit` is the part of the admission limit that the node may use.
+    pub fn start_period(
+        &mut self,
+        now: MonotonicTime,
+        [limit, local_limit]: [u64; 2],
+        outstanding_cost: u64,
+    ) {
         self.period_start_time = now;
         self.share = compute_share(limit, &self.timing);
+        self.local_share = compute_share(local_limit, &self.timing);
         self.window.start_period(outstanding_cost);
         self.update_skipped_period_count(now);
         tracing::trace!(
             outstanding_cost,
             self.share,
-            window_share = self.window.get_share(self.share),
+            window_share = self.window.get_share(self.local_share),
             "started a control period"
         );
         self.callers.retain(|_, caller| {
             caller.previous_admitted_cost = mem::take(&mut caller.admitted_cost);
-            now - caller.request_time < credit_lifetime
+            now - caller.request_time < self.timing.credit_lifetime
         });
         self.credentials.retain(|_, credential| {
             credential.debt = credential.debt.saturating_sub(credential.credit);
@@ -192,7 +205,7 @@ impl Credits {
         };
         let demands: Vec<_> = self.credentials.values().map(list_demands).collect();
         let sum_demands = |demands: &Vec<u64>| demands.iter().copied().fold(0, u64::saturating_add);
-        let available_cost = self.window.get_available_cost(self.share);
+        let available_cost = self.window.get_available_cost(self.local_share);
         let credit = compute_fair_share(available_cost, demands.iter().map(sum_demands).collect());
         let min_credit = (MIN_CREDIT * MIN_CREDIT_CALLER_COUNT)
             .div_ceil(MIN_CREDIT_CALLER_COUNT.max(self.callers.len() as u64));
@@ -351,7 +364,7 @@ mod tests {
         credits.record_frame(NOW, 0, &principal, 0);
         credits.record_admission(0, &principal, SHARE);
         let demands = [1, 2].map(|seconds| {
-            credits.handle_interval(NOW + Duration::from_secs(seconds), SHARE, 0);
+            credits.start_period(NOW + Duration::from_secs(seconds), [SHARE; 2], 0);
             credits.sum_demands()
         });
         assert_eq!(demands, [SHARE, 0]);
@@ -366,7 +379,7 @@ mod tests {
             [NOW, NOW + timing.credit_lifetime].map(|now| {
                 (0..caller_count)
                     .for_each(|id| credits.record_frame(now, id, &create_principal("a"), 0));
-                credits.handle_interval(now, SHARE, 0);
+                credits.start_period(now, [SHARE; 2], 0);
                 credits.get_flush_period()
             })
         };
@@ -381,7 +394,7 @@ mod tests {
             let now = NOW + timing.control_period * index;
             (0..192).for_each(|id| credits.record_frame(now, id, &principal, u64::MAX));
             credits.record_admission(0, &principal, admitted_cost);
-            credits.handle_interval(now, SHARE, outstanding_cost);
+            credits.start_period(now, [SHARE; 2], outstanding_cost);
             credits.divide_credits();
             (credits.get_flush_period(), credits.announce_credit(1).unwrap())
         };
@@ -414,10 +427,10 @@ mod tests {
     fn stall_suspends_credits_and_its_end_restores_them_at_once() {
         let mut credits = create_credits();
         credits.record_frame(NOW, 0, &create_principal("a"), u64::MAX);
-        credits.handle_interval(NOW, SHARE, MAX_OUTSTANDING_SHARE_COUNT * SHARE);
+        credits.start_period(NOW, [SHARE; 2], MAX_OUTSTANDING_SHARE_COUNT * SHARE);
         credits.divide_credits();
         assert_eq!(credits.announce_credit(0), Some(MIN_CREDIT));
-        credits.handle_interval(NOW + Duration::from_secs(1), SHARE, 0);
+        credits.start_period(NOW + Duration::from_secs(1), [SHARE; 2], 0);
         assert_eq!(credits.divide_credits(), [0]);
         assert_eq!(credits.announce_credit(0), Some(SHARE));
     }

@@ -35,6 +35,7 @@ struct UncertifiedEntry {
     omitted_siblings: Vec<NodeId>,
     /// The last cut when the entry was appended.
     append_block: BlockNumber,
+    append_time: MonotonicTime,
     /// The start of the retransmit timeout.
     send_time: MonotonicTime,
     /// When the newest copy was sent.
@@ -82,6 +83,10 @@ impl StreamWriter {
         self.uncertified.is_empty()
     }
 
+    pub fn get_uncertified_bytes(&self) -> u64 {
+        self.uncertified.iter().map(|it| it.entry.batches.len() as u64).sum()
+    }
+
     /// Returns the last cut at the time when the oldest uncertified entry was appended.
     pub fn find_uncertified_block(&self) -> Option<BlockNumber> {
         self.uncertified.front().map(|first| first.append_block)
@@ -107,6 +112,7 @@ impl StreamWriter {
             acknowledgers: Vec::new(),
             omitted_siblings: Vec::new(),
             append_block: context.feed.last_block,
+            append_time: context.now,
             send_time: context.now,
             send_count: 1,
             queue_time: context.now,
@@ -122,7 +128,7 @@ impl StreamWriter {
         acknowledger: NodeId,
         epoch: ShardEpoch,
         position: u64,
-        context: &Context,
+        context: &mut Context,
     ) {
         let config = &context.feed.config;
         if epoch != self.stream.epoch
@@ -142,6 +148,7 @@ impl StreamWriter {
         {
             let (position, byte_count) = (first.entry.id.position, first.entry.batches.len());
             self.certified_position = position;
+            context.congestion.record_certification(byte_count, context.now - first.append_time);
             self.uncut.push_back(UncutEntry { position, hash: first.hash, byte_count });
             // The link delivers, so the next entry is only queued. A copy would lengthen that queue.
             // But repeated resends show a loss, which may include the next entry.
@@ -175,7 +182,7 @@ impl StreamWriter {
         }
     }
 
-    /// Returns how many bytes of new entries the links to a majority can take.
+    /// Returns how many bytes of new entries the links to a majority and the congestion control allow.
     pub fn get_free_bytes(&self, context: &Context) -> usize {
         let config = &context.feed.config;
         let get_free_bytes = |&replica: &NodeId| match replica == context.node {
@@ -184,7 +191,9 @@ impl StreamWriter {
         };
         let replicas = &config.get_placement(self.stream.shard).replicas;
         let mut byte_counts = Vec::from_iter(replicas.iter().map(get_free_bytes));
-        *byte_counts.select_nth_unstable(replicas.len() - config.get_quorum_size()).1
+        let link_bytes =
+            *byte_counts.select_nth_unstable(replicas.len() - config.get_quorum_size()).1;
+        link_bytes.min(context.congestion.get_free_bytes())
     }
 }
 

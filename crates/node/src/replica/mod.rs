@@ -373,6 +373,10 @@ impl Replica {
         self.streams.intake.get_outstanding_cost() + self.streams.replies.get_uncut_cost()
     }
 
+    pub fn get_uncertified_bytes(&self) -> u64 {
+        self.streams.writer.get_uncertified_bytes()
+    }
+
     pub fn awaits_decisions(&self) -> bool {
         self.streams.replies.awaits_decisions()
     }

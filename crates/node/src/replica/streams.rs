@@ -49,7 +49,7 @@ impl Streams {
     }
 
     /// Appends the parts whose check is recent enough to last until their cut. Returns whether some
-    /// of them wait for the links.
+    /// of them wait for the links, or for the congestion control.
     pub fn append_batches(
         &mut self,
         finished_block: BlockNumber,
@@ -72,6 +72,9 @@ impl Streams {
             return true;
         }
         let parts = self.intake.take_checked_parts(oldest_block, byte_limit);
+        parts.iter().for_each(|it| {
+            context.congestion.record_append(it.bytes.len(), it.get_outstanding_cost())
+        });
         #[cfg(feature = "planted-bugs")]
         let parts = Vec::from_iter(parts.into_iter().map(|mut part| {
             if is_planted(PlantedBug::SiblingDecisionsExtendCheck) {

@@ -24,6 +24,10 @@ impl Cluster {
                 self.environment.archive.iter().for_each(|archive| archive.apply_action(*action))
             }
             Action::SetFrameFaults(faults) => network.faults = *faults,
+            Action::SetEgressBandwidth(rate) => {
+                network.queues.bytes_per_second = Some(*rate);
+                network.queues.is_egress_shared = true;
+            }
             Action::SetBandwidth(rate) => network.queues.bytes_per_second = *rate,
             Action::BlockLinks(links) => {
                 links.iter().for_each(|&(from, to)| network.block_link(from, to))

@@ -66,3 +66,19 @@ fn restarted_node_catches_up_with_the_spare_bandwidth() {
     assert!(report.max_commit_gap <= NORMAL_LATENCY, "{report}");
     assert!(simulation.cluster.has_recovered(NODE), "{}", simulation.cluster.describe_nodes());
 }
+
+/// The sequencer's messages wait behind the entries, before any node sees a backlog of its own.
+#[test]
+fn queue_in_the_network_does_not_stop_the_sequencer() {
+    for (row_size, bytes_per_second) in [(1, 4_000_000), (2, 3_000_000)] {
+        let mut parameters = create_parameters(row_size, PAYMENT_SCALE as f64, DEFAULT_INTERVAL);
+        parameters.hardware.slowdowns.fill(0.5);
+        let mut simulation = LoadSimulation::new(&parameters, 0);
+        simulation.add_caller(&CallerOptions::new(PaymentMix::Peak, 2.5 * BASE_RATE));
+        simulation.run_step(Duration::from_secs(2));
+        let action = Action::SetEgressBandwidth(bytes_per_second / PAYMENT_SCALE);
+        simulation.cluster.apply_action(action);
+        let report = simulation.run_step(Duration::from_secs(20)).callers[0];
+        assert!(report.max_commit_gap <= Duration::from_secs(2), "rows of {row_size}: {report}");
+    }
+}

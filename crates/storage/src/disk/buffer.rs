@@ -57,7 +57,8 @@ pub(crate) struct SequentialWriter {
 }
 
 impl SequentialWriter {
-    const WRITE_BYTES: usize = 1 << 20;
+    /// On a saturated disk, each write of the log and of the sequencer waits for one such write.
+    const WRITE_BYTES: usize = 256 << 10;
 
     pub fn create(disk: &dyn Disk, name: &str) -> Result<Self, StorageError> {
         let writer = disk.open_writer(name, WriteMode::Create)?;

@@ -74,7 +74,14 @@ pub(super) fn compute_flush_backlog_bytes(
     state: &HistoryState,
     watermark: BlockNumber,
 ) -> usize {
-    let last_block = get_last_flushable_block(files, state, watermark);
+    compute_backlog_bytes_through(files, state, get_last_flushable_block(files, state, watermark))
+}
+
+pub(super) fn compute_backlog_bytes_through(
+    files: &ShardFiles,
+    state: &HistoryState,
+    last_block: BlockNumber,
+) -> usize {
     let flushable_count = state.view.get_memory_blocks_through(last_block).len();
     let recent_blocks = &state.view.memory_blocks[flushable_count..];
     let recent_bytes: usize = recent_blocks.iter().map(|block| block.get_memory_bytes()).sum();

@@ -14,7 +14,9 @@ use super::export::{
 use super::files::{BlockRange, FileKind, ShardFiles};
 use super::index_rebuild::find_rebuildable_run;
 use super::lookup::{self, MemoryLookup};
-use super::maintenance::{Maintenance, compute_flush_backlog_bytes, plan_flush};
+use super::maintenance::{
+    Maintenance, compute_backlog_bytes_through, compute_flush_backlog_bytes, plan_flush,
+};
 use super::recovery::{RecoveredShard, recover_shard};
 use super::repair::RepairState;
 use super::segment::Segment;
@@ -231,6 +233,11 @@ impl ShardStore {
     /// So [`Self::run_maintenance`] reduces it to 0 without any later block.
     pub fn get_flush_backlog_bytes(&self, watermark: BlockNumber) -> usize {
         compute_flush_backlog_bytes(&self.0.files, &self.lock_state(), watermark)
+    }
+
+    /// Like `get_flush_backlog_bytes`, as if every block through `last_block` could be flushed.
+    pub fn get_backlog_bytes_through(&self, last_block: BlockNumber) -> usize {
+        compute_backlog_bytes_through(&self.0.files, &self.lock_state(), last_block)
     }
 
     pub fn is_maintenance_due(&self, watermark: BlockNumber) -> bool {
