@@ -1,0 +1,46 @@
+# Restored tests
+
+Some checks were weakened before `be566a7`, mostly after they had failed. A model that had written none of those changes compared each with the tests of 0.4.0,
+and reviewed the later changes to existing tests. Results are of single runs. Each bug's file says whether its tests fail without the fix.
+
+## Weakened before `be566a7`
+
+| Commits | Check | State |
+| --- | --- | --- |
+| `ff78805`, `981ab1c` | `overload_settles_at_capacity_from_any_limit` | Has its 3 intervals again ([known-14](bug-known-14-overload-stops-commits.md)). |
+| `e97302c` | The wait in `run_divergence` | See [known-5](bug-known-5-diverged-after-catch-up-never-stops.md). |
+| `f2d35c0`, `b58892d` | The sibling of a distant node fails | See [simulator-1](bug-simulator-1-gap-beside-distant-node.md). |
+| `5225754`, `b58892d` | The substituted nodes at 60 ms | Exact again, and throughout 10 s. The check was right: [review-4](bug-review-4-needed-node-follows-although-it-keeps-up.md). Before the failure, one of two slow siblings follows, as `2f44a1b` intends. |
+| `69bdbcd` | Recovery with unscaled snapshot chunks | Back with its one seed. Of 24 seeds, all recover within 60 s, which 3 did not. **Six install one or two snapshots too many**, and would fail the last assertion. That is not traced. |
+| `219b20f` | Repeats of `bench` that time out | Resolved and compared again. `repeats_that_time_out_are_resolved_and_compared` is new: its ledger answers repeats late and wrongly. |
+| `9ae8ef9`, `a9809b0`, `4e007bc` | The archive's repair and its checker | Not part of this review. |
+| `ba692a2` | A sample with the product's filter size | `index_with_the_default_filter_size_has_fixed_bytes` is one. |
+| `9462bf0` | Two tests of lookups in memory | Both are back. |
+| `cfd91b1` | Substitution within 3 s | Back. |
+| `5041d0e` | The congestion's workload | Back, as `pauses_that_all_rows_show_cause_no_further_resends`. |
+| `5c136c2` | Two saved seeds | Back. |
+
+| Gap | State |
+| --- | --- |
+| A fenced voter's refusal | `fenced_voter_joins_only_a_group_whose_floor_has_reached_its_promise` fails without the rule. |
+| `avoid_slow_sibling` | `replica_that_catches_up_avoids_a_slow_sibling` fails without the call. |
+| `assert_audit_passes` repeated | One audit must pass. The cause was [review-5](bug-review-5-audit-skips-slow-node.md). |
+| The greedy caller's test repeated | One run must pass. The caller had dropped the outcomes that arrived after the step, and now awaits them. |
+| The rolled-back disk on a saturated machine | Unchanged. On one core beside 4 and 8 busy loops, it passed in 160 and 300 s. **Beside 16 and 32 it fails**, because the sequencer loses its quorum every few seconds, and `bench` times out before its load. |
+| Four limits in the README, and a withdrawn promise | They are known-4, known-14 to known-16, known-18 and known-19, each with its own file. |
+| Understated runs | [Archive](../docs/archive.md#measured-performance) now has the p99 of 137 s, the unknown outcomes, and the node that was not seen ready. The halt of 27 s is in known-18. |
+
+## Changed after `be566a7`
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| The skipped entry in `id_check.rs` | Three more nodes, without replicas | Needed by the planted bug, which no seed shows on three nodes. The plain scenario skips its entry in 7 of 8 seeds there, so it runs on three nodes again, beside the new one. |
+| The drain in `congestion.rs` | From 1,000/s for 25 s to the base rate for 15 s | Stricter. But nothing checked the drain itself: it now needs 97% of the base rate, and no gap over 2 s. |
+| The base rate in `congestion.rs` | 90% | Now 97%. The runs give over 99%. No commit had that check. |
+| `frames_of_many_callers_do_not_collapse_slow_nodes` | 90% of the offered rate | Now 97%. Its p99 is 0.9 s, against a limit of 3 s. The slower case is an expected failure of known-19. |
+| The scenarios with `slow_history_flushes` | No checkpoint by log size | Justified: the model delays jobs, so one checkpoint flushes the whole backlog, and the fault is gone. Both fail with checkpoints. The second passed without any commit, and now needs 5% of the offered rate. **Its longest gap is 12.5 s**, which nothing checks. |
+| Two tests in `indexer.rs` | `forge_rows` recomputes the checksums | Justified: the index now repairs a plain change before the comparison with the ledger sees it. `lost_rows_are_indexed_again` gained that case. |
+| `random_faults.rs` | One more draw shifts every seed | Harmless: both older tests also pass their 150 seeds without that draw. |
+| `audit_reachable_nodes` | Accepts exit code 4 | As strict as before, when such an audit exited with 0. It now also requires that every running node was checked. |
+| `walk_reads_the_intact_objects_of_a_declared_range` | Writes the ID list of its loss | Justified: a walk now requires that list. The test still fails if the walk skips the declared range. |
+| `no_object_is_recorded_if_the_nodes_do_not_share_the_archive` | Accepts a missing marker too | Justified: it still requires that no block is archived. |
