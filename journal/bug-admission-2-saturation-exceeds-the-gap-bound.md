@@ -30,4 +30,19 @@ The CPU tests subtracted too little for those caches, and an unsaturated cluster
 **Tests.** `queue_in_the_network_does_not_stop_the_sequencer` in [congestion.rs](../crates/simulator/tests/scenarios/congestion.rs) has gaps of 4.7 and 9.7 s without the congestion control.
 Its unit tests cover an overload, a stall and a slow link. Only [test_saturation.py](../tests/known_bugs/test_saturation.py) covers the size of the writes.
 
+**Runs** on the final code: a dev build, one run each, at a load average of 60 to 95 on 32 cores. All passed, and each cluster was `healthy` within about 1 s of the load's end.
+Memory is summed over the nodes, less their cached history.
+
+| Resource | Nodes | Longest gap, s | Committed of offered per second | Memory at 40 and 60 s, MiB |
+| --- | --- | --- | --- | --- |
+| CPU | 3 | 0.7 | 513,208 of 1,207,714 | 1,277 and 1,576 |
+| CPU | 12 | 0.5 | 587,041 of 1,763,188 | 2,210 and 2,673 |
+| Links | 3 | 0.8 | 88,775 of 200,000 | 440 and 559 |
+| Links | 12 | 1.4 | 57,331 of 200,000 | 824 and 949 |
+| Disks | 3 | 0.7 | 108,454 of 200,000 | 489 and 584 |
+| Disks | 12 | 0.5 | 103,430 of 200,000 | 1,061 and 1,167 |
+
+Memory still rose in all six, as the caches filled. The links of 12 nodes have the least margin: five earlier runs, on builds with some of the fix, had gaps of 0.7 to 1.8 s, in the overload's first seconds.
+Before the fix, one run had 5.7 s.
+
 **Cost.** A sudden rise of the latency can limit a node to a quarter of its rate for several seconds. History takes four times as many writes. Peak throughput was not measured again.

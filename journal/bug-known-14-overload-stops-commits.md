@@ -17,4 +17,7 @@ and the loop of [known-18](bug-known-18-collapse-outlasts-stalls.md) followed.
 Three runs had gaps of 0.5, 0.9 and 1.0 s, at 1.97M, 1.68M and 1.19M/s. One run of 0.3.0 had a gap of 1.4 s at 2.82M/s, so it did not show the bug there.
 The fix was a dev build and 0.3.0 a release build, so the difference overstates the cost.
 
+With the [congestion control](bug-admission-2-saturation-exceeds-the-gap-bound.md), a dev build on six busy cores had gaps of 1.2 and 1.1 s, at 1.43M and 1.60M/s.
+The third run was stopped without a result, because each took 10 GB of tmpfs, which exceeded the developer's quota. A run of 6 s had a gap of 0.9 s.
+
 [The saturation runs](bug-admission-2-saturation-exceeds-the-gap-bound.md) cover links and disks too.

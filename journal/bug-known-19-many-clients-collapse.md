@@ -19,3 +19,17 @@ Every connection also had a minimum credit, whatever the limit. Then the resends
 
 **What remains.** If one frame per caller and block takes nearly the whole core, clients scatter and resend before a node can slow them. The load model then commits 30% of the load, with 5 sends per payment.
 [`known_bug_frames_of_many_callers_do_not_collapse_saturated_event_loops`](../crates/simulator/tests/scenarios/known_bugs.rs) is an expected failure. A new connection's first credit is unchanged.
+
+**Failed attempt on the remainder,** by the developer `overload`, a model. In the trace, the clients' first frames queue seconds of work in the event loops, and the sequencer loses its leader.
+Probes, failovers and the retries after `Unavailable` then keep the loops saturated. These changes were tried in the load model, each on top of those above it. The bound on p99 is 3 s.
+
+| Change | Committed per second, of 60,000 offered | p99, s |
+| --- | --- | --- |
+| A client sends no batches while a probe to a new or crowded node is unanswered | 64,679 | 13.9 |
+| It resends only a batch that a finished block has skipped | 90,586 | 12.9 |
+| It pauses all links for 800 ms after `Unavailable` | 63,006 | 10.3 |
+| It probes at most once per second | 74,846 | 6.9 |
+| The node asks for skipped intervals at three periods of outstanding cost | 60,016 | 1.0 |
+
+The last result was not robust. Seven close variants on two seeds had a p99 of 2.5 to 13.6 s, and one of 14 runs passed. The changes also slow the failover of many callers, so none was kept.
+Not tried: letting peer frames overtake client frames in the event loop, which should keep the leader.
