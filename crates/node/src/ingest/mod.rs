@@ -20,6 +20,6 @@ pub(crate) use intake::{ColdJobUsage, Intake};
 pub(crate) use load_meter::LoadMeter;
 pub(crate) use replies::Replies;
 pub(crate) use schedule::{Flush, FlushSchedule};
-pub(crate) use sibling_decisions::SiblingDecisions;
+pub(crate) use sibling_decisions::{SiblingDecisions, send_decisions};
 pub(crate) use stream_writer::StreamWriter;
 pub(crate) use validation::BatchValidator;

@@ -180,6 +180,10 @@ impl Replies {
         self.appended.contains_key(&id)
     }
 
+    pub fn is_deferred(&self, id: PaymentId) -> bool {
+        self.deferred.contains_key(&id)
+    }
+
     /// Sends the new results, and returns the parts that the block skipped. Operations that it deferred
     /// then wait by ID. Decisions may repeat, and those of siblings come in any order.
     pub fn apply_decisions(

@@ -1,8 +1,9 @@
-//! The exchange of decisions between siblings, so that each writer replies at the pace of the
-//! fastest row. See `journal/fastest-row.md`.
+//! The exchange of decisions between siblings, so that each writer replies as soon as any two replicas
+//! agree. See `journal/fastest-row.md`.
 //!
-//! They only save time: the writer's own replica yields the same decisions later, in order and
-//! without loss. They omit other writers' IDs, so they never extend the writer's ID check.
+//! They only save time: the writer's own replica yields the same decisions once digests have verified
+//! their block, in order and without loss. They omit other writers' IDs, so they never extend the
+//! writer's ID check.
 
 use std::collections::BTreeMap;
 
@@ -14,66 +15,78 @@ use mergeledger_types::{BlockNumber, NodeId, ShardId};
 
 use crate::context::Context;
 
+/// Sends each sibling what `select_decisions` returns for it, unless that tells it nothing.
+pub(crate) fn send_decisions(
+    shard: ShardId,
+    (block, stage): (BlockNumber, DecisionStage),
+    select_decisions: impl Fn(NodeId) -> Decisions,
+    context: &mut Context,
+) {
+    let config = &context.feed.config;
+    if config.get_rules_version(block) < RulesVersion::PROTOCOL_3 {
+        return;
+    }
+    for &sibling in config.get_placement(shard).replicas.iter().filter(|&&it| it != context.node) {
+        let mut decisions = select_decisions(sibling);
+        if stage == DecisionStage::Finished {
+            // The last grant round has sent all outcomes.
+            decisions.resolved.clear();
+            decisions.entries.retain(|entry| {
+                entry.exceptions.iter().any(|(_, result)| *result == OperationResult::Deferred)
+            });
+        }
+        if !decisions.entries.is_empty() || !decisions.resolved.is_empty() {
+            context.outgoing.send_to_sibling(sibling, shard, ReplicaMessage::Decisions(decisions));
+        }
+    }
+}
+
+/// Each replica's decisions on this writer's operations, this one's too, until their block is verified.
 #[derive(Default)]
 pub(crate) struct SiblingDecisions {
-    /// The newest that each sibling has sent, and so does not need.
-    newest_stages: BTreeMap<NodeId, (BlockNumber, DecisionStage)>,
-    /// Those that this replica has yet to compare with its own.
-    unverified: BTreeMap<BlockNumber, Vec<(NodeId, EntryDecisions)>>,
+    blocks: BTreeMap<BlockNumber, Vec<(NodeId, Decisions)>>,
 }
 
 impl SiblingDecisions {
-    /// Sends each sibling what `select_decisions` returns for it, unless that tells it nothing.
-    pub fn send_decisions(
-        &self,
-        shard: ShardId,
-        (block, stage): (BlockNumber, DecisionStage),
-        select_decisions: impl Fn(NodeId) -> Decisions,
-        context: &mut Context,
-    ) {
-        let config = &context.feed.config;
-        if config.get_rules_version(block) < RulesVersion::PROTOCOL_3 {
-            return;
-        }
-        for &sibling in &config.get_placement(shard).replicas {
-            if sibling == context.node || self.newest_stages.get(&sibling) >= Some(&(block, stage))
-            {
-                continue;
+    /// Returns what `decisions` of `replica` have in common with each earlier copy of another replica.
+    pub fn list_common_decisions(&self, replica: NodeId, decisions: &Decisions) -> Vec<Decisions> {
+        let select_common = |(_, other): &(NodeId, Decisions)| {
+            let outcomes = BTreeMap::from_iter(other.resolved.iter().copied());
+            let entries = decisions.entries.iter().filter(|entry| other.entries.contains(entry));
+            let resolved = (decisions.resolved.iter())
+                .filter(|(id, outcome)| outcomes.get(id) == Some(outcome));
+            Decisions {
+                block: decisions.block,
+                stage: decisions.stage.min(other.stage),
+                entries: entries.cloned().collect(),
+                resolved: resolved.copied().collect(),
             }
-            let mut decisions = select_decisions(sibling);
-            if stage == DecisionStage::Finished {
-                // The last grant round has sent all outcomes.
-                decisions.resolved.clear();
-                decisions.entries.retain(|entry| {
-                    entry.exceptions.iter().any(|(_, result)| *result == OperationResult::Deferred)
-                });
-            }
-            if !decisions.entries.is_empty() || !decisions.resolved.is_empty() {
-                context.outgoing.send_to_sibling(
-                    sibling,
-                    shard,
-                    ReplicaMessage::Decisions(decisions),
-                );
-            }
+        };
+        let copies = self.blocks.get(&decisions.block).into_iter().flatten();
+        copies.filter(|(other, _)| *other != replica).map(select_common).collect()
+    }
+
+    pub fn record_decisions(&mut self, replica: NodeId, decisions: Decisions) {
+        if !decisions.entries.is_empty() || !decisions.resolved.is_empty() {
+            self.blocks.entry(decisions.block).or_default().push((replica, decisions));
         }
     }
 
-    pub fn record_decisions(&mut self, sibling: NodeId, decisions: Decisions) {
-        self.newest_stages.insert(sibling, (decisions.block, decisions.stage));
-        for entry in decisions.entries {
-            self.unverified.entry(decisions.block).or_default().push((sibling, entry));
-        }
+    pub fn discard_blocks_through(&mut self, block: BlockNumber) {
+        self.blocks.extract_if(..=block, |_, _| true).for_each(drop);
     }
 
     /// Counts the siblings' decisions that contradict this replica's `own`, of a finished block.
     ///
     /// Either replica may be the one that has diverged, so neither stops here. Digests are chained,
     /// and their next comparison stops the one in the minority.
-    pub fn verify_decisions(&mut self, own: &Decisions, context: &mut Context) {
-        self.unverified = self.unverified.split_off(&own.block);
-        for (sibling, entry) in self.unverified.remove(&own.block).unwrap_or_default() {
+    pub fn verify_decisions(&self, own: &Decisions, context: &mut Context) {
+        let (node, copies) = (context.node, self.blocks.get(&own.block).into_iter().flatten());
+        let entries = (copies.filter(|(replica, _)| *replica != node))
+            .flat_map(|(sibling, copy)| copy.entries.iter().map(move |entry| (sibling, entry)));
+        for (sibling, entry) in entries {
             let own_entry = own.entries.iter().find(|own_entry| own_entry.id == entry.id);
-            if !own_entry.is_some_and(|own_entry| is_consistent(&entry, own_entry)) {
+            if !own_entry.is_some_and(|own_entry| is_consistent(entry, own_entry)) {
                 tracing::error!(%sibling, block = %own.block, id = ?entry.id, "a sibling decided an entry differently");
                 context.counters.decision_mismatch_count += 1;
                 #[cfg(feature = "planted-bugs")]
@@ -88,7 +101,7 @@ impl SiblingDecisions {
 
     #[cfg(feature = "planted-bugs")]
     pub fn find_newest_block(&self) -> Option<BlockNumber> {
-        self.newest_stages.values().map(|&(block, _)| block).max()
+        self.blocks.keys().next_back().copied()
     }
 }
 

@@ -1,5 +1,8 @@
 //! Compares a replica's chained digest with its siblings', to find a replica that has diverged.
 //!
+//! A block is *verified* once a sibling has the same digest. Only then may clients and the watermark
+//! depend on it, so a block on which two replicas differ stays executable for the third.
+//!
 //! Copied effects repeat their source's faults. So a digest votes against a sibling only if this
 //! replica has itself executed every block since one on which the two agreed.
 //!
@@ -18,7 +21,7 @@ use crate::context::Context;
 #[cfg(feature = "planted-bugs")]
 use crate::planted_bugs::{PlantedBug, is_planted};
 
-/// Digests are chained, so comparing every few blocks finds every difference.
+/// Idle blocks decide nothing, and digests are chained, so only every few of them are compared.
 const COMPARISON_INTERVAL_BLOCK_COUNT: u64 = 4;
 /// A sibling's copy that is older than this many blocks was confirmed by a comparison.
 const OWN_DIGEST_COUNT: usize = 1024;
@@ -34,6 +37,10 @@ pub(super) struct Digests {
     /// This node's own digests are among them.
     digests: BTreeMap<BlockNumber, BTreeMap<NodeId, Digest>>,
     unsent: Option<(BlockNumber, u128)>,
+    /// The block of the last digest that was sent, and when that was.
+    last_sent: (BlockNumber, MonotonicTime),
+    /// At most the last finished block.
+    verified_block: BlockNumber,
     /// Of the last finished block.
     newest: Option<(BlockNumber, u128)>,
     /// Of the last finished blocks, compared or not.
@@ -67,6 +74,8 @@ impl Digests {
             shard,
             digests,
             unsent,
+            last_sent: Default::default(),
+            verified_block: BlockNumber(0),
             newest: None,
             own_digests: BTreeMap::from([(checkpoint_block, checkpoint_digest)]),
             copied_block: checkpoint_block,
@@ -87,6 +96,17 @@ impl Digests {
         self.confirmed_block
     }
 
+    pub fn get_verified_block(&self) -> BlockNumber {
+        self.verified_block
+    }
+
+    /// If no sibling can verify a block, this replica's result stands unless it is disputed.
+    pub fn accept_unverifiable_block(&mut self, finished_block: BlockNumber, context: &Context) {
+        if !context.feed.needs_verification(self.shard) && !self.is_suspended(context) {
+            self.verified_block = finished_block;
+        }
+    }
+
     /// Returns whether `sibling` has this replica's digest of the last block that it copied. Each may then
     /// vote against the other, as after a comparison of that block.
     pub fn compare_copied_digest(
@@ -103,8 +123,8 @@ impl Digests {
         is_equal
     }
 
-    /// A block with a follower is always compared, and at once, so that a tie is known before the
-    /// watermark lets the follower apply it.
+    /// Replies and the watermark wait for the digest, so it is sent at once. A block with a follower is
+    /// always compared, so that a tie is known before the watermark lets the follower apply it.
     pub fn record_own_digest(
         &mut self,
         (block, value): (BlockNumber, u128),
@@ -116,11 +136,15 @@ impl Digests {
         if self.own_digests.len() > OWN_DIGEST_COUNT {
             self.own_digests.pop_first();
         }
-        let is_urgent = has_follower || self.is_suspended(context);
+        let is_unchanged = context.feed.is_block_idle(block) && self.verified_block + 1 == block;
+        if is_unchanged {
+            self.verified_block = block;
+        }
+        let is_awaited =
+            block > context.feed.watermark && (!is_unchanged || self.digests.contains_key(&block));
+        let is_urgent = is_awaited || has_follower || self.is_suspended(context);
         if is_urgent || block.0.is_multiple_of(COMPARISON_INTERVAL_BLOCK_COUNT) {
             self.unsent = Some((block, value));
-        } else if !self.digests.contains_key(&block) {
-            return;
         }
         self.record_digest(context.node, block, Digest { value, is_vote: true }, context);
         if is_urgent {
@@ -128,8 +152,39 @@ impl Digests {
         }
     }
 
+    /// The sibling may wait for this replica's digest, which was lost or not sent.
+    pub fn handle_sibling_digest(
+        &mut self,
+        sibling: NodeId,
+        block: BlockNumber,
+        digest: Digest,
+        context: &mut Context,
+    ) {
+        self.record_digest(sibling, block, digest, context);
+        if block > context.feed.watermark
+            && self.newest.is_some_and(|(newest_block, _)| newest_block >= block)
+            && (self.last_sent.0 < block || self.is_resend_due(context))
+        {
+            self.unsent = self.newest;
+            self.send_digest(context);
+        }
+    }
+
+    /// Repeats the newest digest until it is verified, which makes the siblings repeat theirs.
+    pub fn resend_unverified_digest(&mut self, context: &mut Context) {
+        let is_awaited = |block| block > self.verified_block && block > context.feed.watermark;
+        if self.newest.is_some_and(|(block, _)| is_awaited(block)) && self.is_resend_due(context) {
+            self.unsent = self.newest;
+            self.send_digest(context);
+        }
+    }
+
+    fn is_resend_due(&self, context: &Context) -> bool {
+        context.has_elapsed(self.last_sent.1, context.limits.retransmit_timeout)
+    }
+
     /// Stops the node if a majority of the shard's active replicas votes for a digest that is not its own.
-    pub fn record_digest(
+    fn record_digest(
         &mut self,
         node: NodeId,
         block: BlockNumber,
@@ -139,9 +194,13 @@ impl Digests {
         let digests = self.digests.entry(block).or_default();
         digests.insert(node, digest);
         let own_value = digests.get(&context.node).map(|own| own.value);
+        let replicas = &context.feed.config.get_placement(self.shard).replicas;
         for (&sibling, _) in digests.iter().filter(|(_, other)| Some(other.value) == own_value) {
             let agreed_block = self.agreed_blocks.entry(sibling).or_default();
             *agreed_block = block.max(*agreed_block);
+            if sibling != context.node && replicas.contains(&sibling) {
+                self.verified_block = block.max(self.verified_block);
+            }
         }
         let has_difference = digests.values().any(|other| other.value != digest.value);
         match own_value.zip(self.find_majority(block, context)) {
@@ -264,6 +323,7 @@ impl Digests {
             self.unsent = self.newest;
         }
         let Some((block, digest)) = self.unsent.take() else { return };
+        self.last_sent = (block, context.now);
         for sibling in list_siblings(self.shard, context) {
             let agreed_block = self.agreed_blocks.get(&sibling).copied().unwrap_or_default();
             let is_vote = agreed_block >= self.copied_block || !context.feed.can_follow();

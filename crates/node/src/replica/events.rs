@@ -65,9 +65,11 @@ impl Replica {
     ) -> Option<ReplicaOutput> {
         self.task_count -= 1;
         self.reject_batches_if_suspended(context);
-        self.apply_event(event, context).unwrap_or_else(|error| {
+        let output = self.apply_event(event, context).unwrap_or_else(|error| {
             self.handle_error(error, context).map(ReplicaOutput::ReadFailed)
-        })
+        });
+        self.release_verified_results(context);
+        output
     }
 
     fn apply_event(
@@ -154,7 +156,7 @@ impl Replica {
                 archive_queries
                     .into_iter()
                     .for_each(|query| self.queue_archive_query(query, context));
-                send_answers(answers, context)?
+                self.queue_answers(answers, context)?
             }
             (ReplicaEvent::Served(messages, result), _) => {
                 self.sibling_requests.record_answers(&messages, context.now);
@@ -204,6 +206,38 @@ impl Replica {
             _ => {}
         }
         Ok(None)
+    }
+
+    /// Holds each answer for its block's verification, and then returns the first error.
+    fn queue_answers(
+        &mut self,
+        answers: Vec<(ReplyAddress, Result<Response, StorageError>)>,
+        context: &mut Context,
+    ) -> Result<(), StorageError> {
+        let mut first_error = None;
+        for (address, result) in answers {
+            let response = result.unwrap_or_else(|error| {
+                let response = match error {
+                    StorageError::Archive { .. } => Response::ArchiveRead {
+                        state: ArchiveReadState::Failed,
+                        indices: Vec::new(),
+                    },
+                    _ => Response::Rejected(Rejection::Unavailable),
+                };
+                first_error.get_or_insert(error);
+                response
+            });
+            match (&response, &mut self.phase) {
+                (&Response::Answer { block, .. }, Phase::Open(open)) => {
+                    open.held_answers.hold_answer(address, block, response, context)
+                }
+                (Response::Answer { .. }, _) => {
+                    context.outgoing.send_rejection(address, Rejection::Unavailable)
+                }
+                _ => context.outgoing.send_response(address, response),
+            }
+        }
+        first_error.map_or(Ok(()), Err)
     }
 
     fn queue_archive_query(&mut self, query: PendingQuery, context: &mut Context) {
@@ -259,26 +293,4 @@ fn send_to_siblings(
         }
         context.outgoing.send_to_sibling(sibling, shard, message);
     }
-}
-
-/// Answers every query, and then returns the first error.
-fn send_answers(
-    answers: Vec<(ReplyAddress, Result<Response, StorageError>)>,
-    context: &mut Context,
-) -> Result<(), StorageError> {
-    let mut first_error = None;
-    for (address, result) in answers {
-        let response = result.unwrap_or_else(|error| {
-            let response = match error {
-                StorageError::Archive { .. } => {
-                    Response::ArchiveRead { state: ArchiveReadState::Failed, indices: Vec::new() }
-                }
-                _ => Response::Rejected(Rejection::Unavailable),
-            };
-            first_error.get_or_insert(error);
-            response
-        });
-        context.outgoing.send_response(address, response);
-    }
-    first_error.map_or(Ok(()), Err)
 }

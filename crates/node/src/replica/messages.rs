@@ -74,14 +74,18 @@ impl Replica {
                 Phase::Open(open),
             ) => {
                 let is_vote = matches!(message, ReplicaMessage::Digest { .. });
-                open.digests.record_digest(from, block, Digest { value: digest, is_vote }, context);
+                let digest = Digest { value: digest, is_vote };
+                open.digests.handle_sibling_digest(from, block, digest, context);
+                self.release_verified_results(context);
             }
             (
                 ReplicaMessage::DigestAfterCopy { block, digest, copied_block, copied_digest },
                 Phase::Open(open),
             ) => {
                 let is_vote = open.digests.compare_copied_digest(from, copied_block, copied_digest);
-                open.digests.record_digest(from, block, Digest { value: digest, is_vote }, context);
+                let digest = Digest { value: digest, is_vote };
+                open.digests.handle_sibling_digest(from, block, digest, context);
+                self.release_verified_results(context);
             }
             (ReplicaMessage::Disagreement { block }, Phase::Open(open)) => {
                 open.digests.handle_disagreement(from, block, context);

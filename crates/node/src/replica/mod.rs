@@ -12,6 +12,7 @@ mod events;
 mod execution;
 mod following;
 mod handover;
+mod held_answers;
 mod log_leases;
 mod maintenance;
 mod membership;
@@ -124,6 +125,7 @@ impl Replica {
         self.streams.update_epoch(context);
         self.streams.writer.mark_cut(update.cut_positions.get(&self.id).copied().unwrap_or(0));
         self.membership.update_placement(self.id, context);
+        self.release_verified_results(context);
         // Siblings' decisions hide a late row, but not a slow machine, and not during an upgrade.
         let is_lag_visible =
             std::mem::take(&mut self.pings.has_slow_write) || !context.feed.can_follow();
@@ -191,7 +193,7 @@ impl Replica {
     }
 
     pub fn request_id_check(&mut self) {
-        self.streams.intake.request_check(self.get_finished_block());
+        self.streams.intake.request_check(self.get_verified_block());
     }
 
     /// Returns whether batches wait for the links.
@@ -203,7 +205,7 @@ impl Replica {
         {
             self.streams.reject_all(context);
         }
-        self.streams.append_batches(self.get_finished_block(), &mut self.log, context)
+        self.streams.append_batches(self.get_verified_block(), &mut self.log, context)
     }
 
     pub fn send_ping_and_digest(&mut self, context: &mut Context) {
@@ -230,6 +232,8 @@ impl Replica {
         if let Phase::Open(open) = &mut self.phase {
             open.has_complete_index = open.shard.store.is_index_complete();
             open.archive_queries.expire_queries(context);
+            open.held_answers.expire_answers(context);
+            open.digests.resend_unverified_digest(context);
             let (now, timeout) = (context.now, context.limits.query_timeout);
             let is_suspended = open.digests.is_suspended(context);
             open.reject_queries(
@@ -331,7 +335,7 @@ impl Replica {
         }
         let feed = &context.feed;
         let oldest_block = feed.last_block.saturating_sub(feed.config.get_id_window() / 2);
-        self.get_finished_block() >= oldest_block.min(feed.watermark)
+        self.get_verified_block() >= oldest_block.min(feed.watermark)
     }
 
     fn is_suspended(&self, context: &Context) -> bool {
@@ -343,6 +347,24 @@ impl Replica {
         if self.is_suspended(context) {
             self.streams.reject_all(context);
         }
+    }
+
+    /// Sends the results and answers of the blocks that are now verified.
+    fn release_verified_results(&mut self, context: &mut Context) {
+        self.reject_batches_if_suspended(context);
+        let Phase::Open(open) = &mut self.phase else { return };
+        if open.digests.is_suspended(context) {
+            return open.held_answers.reject_answers(context);
+        }
+        open.digests.accept_unverifiable_block(open.execution.get_finished_block(), context);
+        let block = open.digests.get_verified_block();
+        open.held_answers.send_answers(block, context);
+        self.streams.answer_verified_blocks(block, context);
+    }
+
+    /// The ID check ends at this block, so that a stored outcome is verified too.
+    fn get_verified_block(&self) -> BlockNumber {
+        self.get_open_shard().map_or(BlockNumber(0), |open| open.digests.get_verified_block())
     }
 
     fn is_live(&self, context: &Context) -> bool {
@@ -464,6 +486,7 @@ impl Replica {
         if let Phase::Open(mut open) = std::mem::replace(&mut self.phase, phase) {
             open.reject_queries(&|_| true, context);
             open.archive_queries.fail_queries(|_| true, context);
+            open.held_answers.reject_answers(context);
         }
         self.streams.reject_all(context);
         self.sibling_requests = SiblingRequests::default();

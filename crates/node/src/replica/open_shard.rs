@@ -11,6 +11,7 @@ use super::cross_check::CrossCheck;
 use super::digests::Digests;
 use super::execution::Execution;
 use super::following::Followers;
+use super::held_answers::HeldAnswers;
 use super::maintenance::Maintenance;
 use super::queries::{PendingQuery, QueryQueue};
 use super::repair::Repair;
@@ -33,6 +34,7 @@ pub(super) struct OpenShard {
     pub history_queries: QueryQueue,
     /// Those of `history_queries` that need locally deleted blocks.
     pub archive_queries: ArchiveQueries,
+    pub held_answers: HeldAnswers,
     pub cross_check: CrossCheck,
     pub repair: Repair,
     /// Every block up to this one is finished, and is in the checkpoint or fsynced in the log.
@@ -61,6 +63,7 @@ impl OpenShard {
             queries: QueryQueue::default(),
             history_queries: QueryQueue::default(),
             archive_queries: ArchiveQueries::default(),
+            held_answers: HeldAnswers::default(),
             cross_check: CrossCheck::default(),
             repair: Repair::default(),
             durable_block: checkpoint_block,
@@ -85,7 +88,7 @@ impl OpenShard {
     /// A needed follower also reports the blocks that it has only logged. It skips those at or below the
     /// watermark, which a majority of the same placement has, except while a replica is leaving: the new
     /// placement may lack them, and its reports let that replica delete the shard.
-    /// A tie holds the watermark, so that the nodes retain the messages of the tied block.
+    /// A tied or unverified block holds the watermark, so that the nodes retain its messages.
     pub fn get_reported_block(&self, log: &ShardLog, context: &Context) -> BlockNumber {
         let is_needed = context.is_needed_follower(self.shard.id);
         let may_skip_gap = context.feed.config.get_placement(self.shard.id).leaving.is_none();
@@ -96,9 +99,15 @@ impl OpenShard {
         let logged_blocks = later_blocks
             .take_while(|&block| is_needed && log.has_block(block) && log.is_block_durable(block));
         let last_block = logged_blocks.last().unwrap_or(self.durable_block);
-        let tied_block = self.digests.find_tied_block();
         #[cfg(feature = "planted-bugs")]
-        let tied_block = tied_block.filter(|_| !is_planted(PlantedBug::TieRetainsNoMessages));
+        if is_planted(PlantedBug::TieRetainsNoMessages) {
+            return last_block;
+        }
+        let last_block = match context.feed.needs_verification(self.shard.id) {
+            true => last_block.min(self.digests.get_verified_block().max(context.feed.watermark)),
+            false => last_block,
+        };
+        let tied_block = self.digests.find_tied_block();
         tied_block.map_or(last_block, |block| block.saturating_sub(1).min(last_block))
     }
 

@@ -1,6 +1,6 @@
 //! One replica's part in its shard's streams: it writes its own, and acknowledges its siblings'.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use mergeledger_protocol::client::Rejection;
 use mergeledger_protocol::config::ShardEpoch;
@@ -11,7 +11,7 @@ use mergeledger_types::{BlockNumber, NodeId, ShardId};
 
 use crate::completed_block::{CompletedBlock, EarlyResults};
 use crate::context::Context;
-use crate::ingest::{Intake, Replies, SiblingDecisions, StreamWriter};
+use crate::ingest::{Intake, Replies, SiblingDecisions, StreamWriter, send_decisions};
 use crate::log::ShardLog;
 #[cfg(feature = "planted-bugs")]
 use crate::planted_bugs::{PlantedBug, is_planted};
@@ -22,6 +22,8 @@ pub(super) struct Streams {
     pub writer: StreamWriter,
     pub replies: Replies,
     sibling_decisions: SiblingDecisions,
+    /// This replica's, of the finished blocks that are not verified, in order.
+    held_decisions: VecDeque<Decisions>,
     /// Entries, own ones included, whose writer waits for this replica's vote.
     unacknowledged: BTreeSet<EntryId>,
 }
@@ -29,8 +31,9 @@ pub(super) struct Streams {
 impl Streams {
     pub fn new(shard: ShardId, context: &Context) -> Self {
         let writer = create_writer(shard, context);
-        let (intake, replies, sibling_decisions, unacknowledged) = Default::default();
-        Self { shard, intake, writer, replies, sibling_decisions, unacknowledged }
+        let (intake, replies, sibling_decisions, held_decisions, unacknowledged) =
+            Default::default();
+        Self { shard, intake, writer, replies, sibling_decisions, held_decisions, unacknowledged }
     }
 
     /// Opens a new stream if the shard's epoch has changed. The cuts up to that change must have
@@ -52,7 +55,7 @@ impl Streams {
     /// of them wait for the links, or for the congestion control.
     pub fn append_batches(
         &mut self,
-        finished_block: BlockNumber,
+        verified_block: BlockNumber,
         log: &mut ShardLog,
         context: &mut Context,
     ) -> bool {
@@ -62,7 +65,7 @@ impl Streams {
         if self.writer.count_pending_cuts(context.limits.max_cut_bytes) > margin_block_count {
             return false;
         }
-        let oldest_block = finished_block.saturating_sub(margin_block_count);
+        let oldest_block = verified_block.saturating_sub(margin_block_count);
         if !self.intake.has_checked_parts(oldest_block) {
             return false;
         }
@@ -112,6 +115,17 @@ impl Streams {
         };
         let own = self.publish_decisions(select_decisions, context);
         self.sibling_decisions.verify_decisions(&own, context);
+        if !own.entries.is_empty() || !own.resolved.is_empty() {
+            self.held_decisions.push_back(own);
+        }
+    }
+
+    /// Gives every result through `verified_block`, also those whose second copy was lost.
+    pub fn answer_verified_blocks(&mut self, verified_block: BlockNumber, context: &mut Context) {
+        while let Some(own) = self.held_decisions.pop_front_if(|own| own.block <= verified_block) {
+            self.intake.queue_parts(self.replies.apply_decisions(&own, false, context));
+        }
+        self.sibling_decisions.discard_blocks_through(verified_block);
     }
 
     /// Gives each writer its decisions, and returns this node's.
@@ -121,24 +135,21 @@ impl Streams {
         context: &mut Context,
     ) -> Decisions {
         let own = select_decisions(context.node);
-        self.intake.queue_parts(self.replies.apply_decisions(&own, false, context));
-        self.sibling_decisions.send_decisions(
-            self.shard,
-            (own.block, own.stage),
-            select_decisions,
-            context,
-        );
+        self.handle_decisions(context.node, own.clone(), context);
+        send_decisions(self.shard, (own.block, own.stage), select_decisions, context);
         own
     }
 
+    /// `from` may be this node. A result reaches its client once two active replicas have given it.
     pub fn handle_decisions(
         &mut self,
         from: NodeId,
         mut decisions: Decisions,
         context: &mut Context,
     ) {
+        let is_from_sibling = from != context.node;
         #[cfg(feature = "planted-bugs")]
-        if is_planted(PlantedBug::SiblingDecisionsOmitUndecided) {
+        if is_from_sibling && is_planted(PlantedBug::SiblingDecisionsOmitUndecided) {
             for entry in &mut decisions.entries {
                 entry.exceptions.retain(|exception| {
                     exception.1 != mergeledger_protocol::client::OperationResult::Deferred
@@ -146,7 +157,21 @@ impl Streams {
             }
         }
         decisions.entries.retain(|entry| self.replies.is_waiting_for(entry.id));
-        self.intake.queue_parts(self.replies.apply_decisions(&decisions, true, context));
+        decisions.resolved.retain(|(id, _)| self.replies.is_deferred(*id));
+        let needs_verification = context.feed.needs_verification(self.shard);
+        if !needs_verification {
+            let parts = self.replies.apply_decisions(&decisions, is_from_sibling, context);
+            self.intake.queue_parts(parts);
+        }
+        if !context.feed.config.get_placement(self.shard).replicas.contains(&from) {
+            return;
+        }
+        if needs_verification {
+            for common in self.sibling_decisions.list_common_decisions(from, &decisions) {
+                let parts = self.replies.apply_decisions(&common, is_from_sibling, context);
+                self.intake.queue_parts(parts);
+            }
+        }
         self.sibling_decisions.record_decisions(from, decisions);
     }
 
@@ -155,6 +180,8 @@ impl Streams {
         let addresses = self.intake.take_all_parts().map(|part| part.address);
         let addresses = addresses.chain(self.replies.take_all_addresses());
         context.outgoing.send_rejections(addresses, &Rejection::Unavailable);
+        self.held_decisions.clear();
+        self.sibling_decisions = SiblingDecisions::default();
     }
 
     pub fn expect_acknowledgement(&mut self, id: EntryId) {

@@ -39,6 +39,9 @@ impl Replica {
         context: &Context,
     ) -> Option<ReplicaTask> {
         let Phase::Open(open) = &mut self.phase else { return None };
+        if open.held_answers.is_stalled(context) {
+            return None;
+        }
         let (queue, scope) = match lane {
             Lane::HistoryQuery => (&mut open.history_queries, LookupScope::Disk),
             _ => (&mut open.queries, LookupScope::Memory),
@@ -81,7 +84,7 @@ impl Replica {
         take_parts: impl FnOnce(&mut Intake, BlockNumber) -> Option<Vec<BatchPart>>,
     ) -> Option<ReplicaTask> {
         let Phase::Open(open) = &self.phase else { return None };
-        let block = open.execution.get_finished_block();
+        let block = open.digests.get_verified_block();
         let (parts, store) =
             (take_parts(&mut self.streams.intake, block)?, open.shard.store.clone());
         Some(self.create_task(Box::new(move || {
