@@ -67,6 +67,22 @@ impl Context {
         self.is_following() && self.feed.routes.needs_follower_votes(&self.feed.config, shard)
     }
 
+    /// Returns whether a result of `shard` needs a second replica's. None exists in a single row, or
+    /// beside a follower while only one replica executes. Older nodes do not send theirs in time.
+    pub fn needs_verification(&self, shard: ShardId) -> bool {
+        let (feed, timeout) = (&self.feed, self.feed.timing.certification_timeout);
+        let replicas = &feed.config.get_placement(shard).replicas;
+        let is_executor = |node: &&NodeId| !feed.routes.is_substituted(**node);
+        let is_follower = |&node: &NodeId| {
+            feed.routes.is_substituted(node)
+                && (node == self.node || !self.is_peer_silent(node, timeout))
+        };
+        feed.has_protocol_4()
+            && replicas.len() > 1
+            && (replicas.iter().filter(is_executor).count() > 1
+                || !replicas.iter().any(is_follower))
+    }
+
     /// The reserve is kept for checkpoints and for the entries of siblings.
     pub fn is_within_disk_reserve(&self) -> bool {
         self.log.get_disk_free_bytes() < self.limits.disk_reserve_bytes

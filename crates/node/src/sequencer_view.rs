@@ -92,14 +92,6 @@ impl SequencerView {
         self.config.get_rules_version(self.last_block + 1) >= RulesVersion::PROTOCOL_4
     }
 
-    /// Returns whether a result of `shard` needs a second replica's. With one executor there is none,
-    /// and nodes of older protocols do not send theirs in time.
-    pub fn needs_verification(&self, shard: ShardId) -> bool {
-        let replicas = self.config.get_placement(shard).replicas.iter();
-        self.has_protocol_4()
-            && replicas.filter(|&&node| !self.routes.is_substituted(node)).count() >= 2
-    }
-
     /// Returns whether `node` applies its siblings' effects instead of executing.
     pub fn is_following(&self, node: NodeId) -> bool {
         self.routes.is_substituted(node) && self.can_follow()

@@ -177,6 +177,12 @@ pub enum ReplicaMessage {
     Disagreement {
         block: BlockNumber,
     },
+    /// An active replica other than the sender and the receiver has this digest. It answers a repeated
+    /// digest, from rules version 4 on.
+    ForwardedDigest {
+        block: BlockNumber,
+        digest: u128,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -19,9 +19,9 @@ pub(crate) fn alter_digests(frame: &mut PeerFrame, fork_block: Option<BlockNumbe
     for message in &mut frame.messages {
         let PeerMessage::Replica { message, .. } = message else { continue };
         match message {
-            ReplicaMessage::Digest { digest, .. } | ReplicaMessage::CopiedDigest { digest, .. } => {
-                *digest = !*digest
-            }
+            ReplicaMessage::Digest { digest, .. }
+            | ReplicaMessage::CopiedDigest { digest, .. }
+            | ReplicaMessage::ForwardedDigest { digest, .. } => *digest = !*digest,
             ReplicaMessage::DigestAfterCopy { digest, copied_block, copied_digest, .. } => {
                 *digest = !*digest;
                 if Some(*copied_block) > fork_block {

@@ -111,8 +111,8 @@ pub fn run_modified_seed(seed: u64, modify: impl FnOnce(&mut ClusterParameters))
         );
     }
     if random.draw_bool(0.05) {
-        for has_comparison in [false, true] {
-            run_divergence(&mut cluster, &mut traffic, &mut nemesis, has_comparison, &mut random);
+        for has_fork_block in [false, true] {
+            run_divergence(&mut cluster, &mut traffic, &mut nemesis, has_fork_block, &mut random);
         }
     }
     RunReport { limit_usage_percent, ..cluster.verify_run() }
@@ -123,15 +123,11 @@ fn run_divergence(
     cluster: &mut Cluster,
     traffic: &mut Traffic,
     nemesis: &mut Nemesis,
-    has_comparison: bool,
+    has_fork_block: bool,
     random: &mut Random,
 ) {
     cluster.heal_faults();
     cluster.wait_until_healthy();
-    if has_comparison {
-        // Every sibling then votes, whichever blocks it has copied, so the node must stop.
-        cluster.run_for(cluster.get_config().block_interval * 8 + Duration::from_secs(1));
-    }
     let placement = random.choose_item(&cluster.get_config().shards);
     let node = random.choose_item(&placement.replicas);
     // A move could take the node's last replica before the next comparison.
@@ -140,15 +136,13 @@ fn run_divergence(
             .data_loss_budget
             .admit_action(&Action::Node(node, NodeAction::EmptyDisk), cluster)
     {
-        let fork_block = cluster.get_status(node).expect("the cluster is healthy").finished_block;
-        let fault =
-            if has_comparison { NodeAction::Diverge } else { NodeAction::DivergeAfter(fork_block) };
-        cluster.apply_to_node(node, fault);
-        run_traffic(cluster, traffic, random.draw_millis(100..=600));
-        match has_comparison {
-            true => check_divergence_detection(cluster, node),
-            false => check_detection_after_block(cluster, node, fork_block),
+        if !has_fork_block {
+            return check_divergence_detection(cluster, node);
         }
+        let fork_block = cluster.get_status(node).expect("the cluster is healthy").finished_block;
+        cluster.apply_to_node(node, NodeAction::DivergeAfter(fork_block));
+        run_traffic(cluster, traffic, random.draw_millis(100..=600));
+        check_detection_after_block(cluster, node, fork_block);
     }
 }
 

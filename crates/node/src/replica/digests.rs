@@ -102,7 +102,7 @@ impl Digests {
 
     /// If no sibling can verify a block, this replica's result stands unless it is disputed.
     pub fn accept_unverifiable_block(&mut self, finished_block: BlockNumber, context: &Context) {
-        if !context.feed.needs_verification(self.shard) && !self.is_suspended(context) {
+        if !context.needs_verification(self.shard) && !self.is_suspended(context) {
             self.verified_block = finished_block;
         }
     }
@@ -160,13 +160,39 @@ impl Digests {
         digest: Digest,
         context: &mut Context,
     ) {
+        let is_repeated = self.digests.get(&block).is_some_and(|it| it.contains_key(&sibling));
         self.record_digest(sibling, block, digest, context);
+        if is_repeated && context.feed.has_protocol_4() {
+            self.forward_digest(sibling, context);
+        }
         if block > context.feed.watermark
             && self.newest.is_some_and(|(newest_block, _)| newest_block >= block)
             && (self.last_sent.0 < block || self.is_resend_due(context))
         {
             self.unsent = self.newest;
             self.send_digest(context);
+        }
+    }
+
+    /// The link between two executors may have failed, while this replica only follows.
+    fn forward_digest(&self, sibling: NodeId, context: &mut Context) {
+        let replicas = &context.feed.config.get_placement(self.shard).replicas;
+        let others = replicas.iter().filter(|&&it| it != sibling && it != context.node);
+        let mut blocks = self.digests.range(context.feed.watermark + 1..).rev();
+        let message = blocks.find_map(|(&block, digests)| {
+            let digest = digests.get(&sibling)?.value;
+            let mut other_digests = others.clone().filter_map(|other| digests.get(other));
+            let has_match = other_digests.any(|other| other.value == digest);
+            has_match.then_some(ReplicaMessage::ForwardedDigest { block, digest })
+        });
+        if let Some(message) = message {
+            context.outgoing.send_to_sibling(sibling, self.shard, message);
+        }
+    }
+
+    pub fn handle_forwarded_digest(&mut self, block: BlockNumber, digest: u128) {
+        if self.own_digests.get(&block) == Some(&digest) {
+            self.verified_block = block.max(self.verified_block);
         }
     }
 

@@ -87,6 +87,10 @@ impl Replica {
                 open.digests.handle_sibling_digest(from, block, digest, context);
                 self.release_verified_results(context);
             }
+            (ReplicaMessage::ForwardedDigest { block, digest }, Phase::Open(open)) => {
+                open.digests.handle_forwarded_digest(block, digest);
+                self.release_verified_results(context);
+            }
             (ReplicaMessage::Disagreement { block }, Phase::Open(open)) => {
                 open.digests.handle_disagreement(from, block, context);
             }

@@ -228,6 +228,7 @@ impl Replica {
         self.streams.writer.retransmit_entries(context);
         self.streams.intake.expire_archive_parts(context);
         self.repair_checkpoint(context);
+        self.release_verified_results(context);
         let (is_current, finished_block) = (self.is_current(context), self.get_finished_block());
         if let Phase::Open(open) = &mut self.phase {
             open.has_complete_index = open.shard.store.is_index_complete();

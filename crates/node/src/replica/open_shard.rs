@@ -103,7 +103,7 @@ impl OpenShard {
         if is_planted(PlantedBug::TieRetainsNoMessages) {
             return last_block;
         }
-        let last_block = match context.feed.needs_verification(self.shard.id) {
+        let last_block = match context.needs_verification(self.shard.id) {
             true => last_block.min(self.digests.get_verified_block().max(context.feed.watermark)),
             false => last_block,
         };

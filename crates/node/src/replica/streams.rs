@@ -158,7 +158,7 @@ impl Streams {
         }
         decisions.entries.retain(|entry| self.replies.is_waiting_for(entry.id));
         decisions.resolved.retain(|(id, _)| self.replies.is_deferred(*id));
-        let needs_verification = context.feed.needs_verification(self.shard);
+        let needs_verification = context.needs_verification(self.shard);
         if !needs_verification {
             let parts = self.replies.apply_decisions(&decisions, is_from_sibling, context);
             self.intake.queue_parts(parts);

@@ -5,12 +5,13 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use mergeledger_node::{Lane, NodeLimits};
+use mergeledger_protocol::client::{BlockSelector, Query, Request, Response};
 use mergeledger_protocol::peer::{PeerFrame, PeerMessage, ReplicaMessage};
 use mergeledger_simulator::{
-    Action, ClusterParameters, NodeAction, check_divergence_detection, list_partition_links,
+    Action, Call, ClusterParameters, NodeAction, check_divergence_detection, list_partition_links,
 };
 use mergeledger_storage::Store;
-use mergeledger_types::{BlockNumber, DecidedBlock, NodeId, ShardId};
+use mergeledger_types::{BlockNumber, DecidedBlock, NodeId, Operation, ShardId};
 
 use crate::ledger::{Ledger, run_custom_scenario, run_scenario};
 use crate::routes::set_job_delay;
@@ -218,6 +219,8 @@ fn replica_that_diverges_right_after_a_catch_up_stops() {
 fn executor_whose_effects_a_sibling_rejects_serves_only_after_a_confirmation() {
     run_scenario(3, |ledger| {
         let (cluster, executor, shard) = (&mut ledger.cluster, NodeId(1), ShardId(0));
+        // Only idle blocks have no comparison.
+        cluster.run_for(Duration::from_secs(2));
         cluster.wait_until(
             "a block without a comparison ends",
             Duration::from_secs(5),
@@ -237,24 +240,106 @@ fn executor_whose_effects_a_sibling_rejects_serves_only_after_a_confirmation() {
     });
 }
 
+/// Submits a payment of `shard` to `node`, and returns it with the index of its call.
+fn start_payment(ledger: &mut Ledger, node: NodeId, shard: ShardId) -> (Operation, usize) {
+    let shard_count = ledger.cluster.get_config().get_shard_count();
+    let mut payments = std::iter::repeat_with(|| ledger.create_payment());
+    let payment = payments.find(|it| shard_count.get_payment_shard(it.id) == shard).unwrap();
+    let client = ledger.add_client(ledger.cluster.get_record(node).row, Duration::from_secs(30));
+    let call_index = ledger.cluster.get_calls().len();
+    ledger.cluster.start_call(client, Call::Submit(vec![payment.clone()]));
+    (payment, call_index)
+}
+
+fn has_result(ledger: &Ledger, call_index: usize) -> bool {
+    !ledger.cluster.get_calls()[call_index].results.is_empty()
+}
+
+/// The fault starts in each phase of the comparisons that older rules make.
 #[test]
-#[should_panic(expected = "known-3: a diverged replica has answered")]
-fn known_bug_diverged_replica_answers_until_the_next_comparison() {
+fn diverged_replica_gives_no_outcome_while_the_third_is_down() {
     run_scenario(3, |ledger| {
         ledger.cluster.apply_to_node(NodeId(3), NodeAction::Kill);
         ledger.run_load(Duration::from_secs(2));
-        ledger.cluster.wait_until("a comparison is over", Duration::from_secs(5), |cluster| {
-            cluster.get_last_cut_block().0 % 4 == 1
+        let phase = ledger.seed % 4;
+        ledger.cluster.wait_until("the phase begins", Duration::from_secs(5), |cluster| {
+            cluster.get_last_cut_block().0 % 4 == phase
         });
+        ledger.cluster.wait_for_all_calls();
         ledger.cluster.apply_to_node(NodeId(2), NodeAction::Diverge);
-        let count_commits = |ledger: &Ledger| {
-            ledger.cluster.get_status(NodeId(2)).unwrap().counters.committed_count
-        };
-        let (commit_count, payment) = (count_commits(ledger), ledger.create_payment());
-        let request = ledger.create_submit_request(payment);
-        ledger.cluster.send_requests(vec![(NodeId(2), request)]);
-        ledger.cluster.run_for(Duration::from_secs(1));
-        assert_eq!(count_commits(ledger), commit_count, "known-3: a diverged replica has answered");
+        let calls = [1, 2].map(|node| start_payment(ledger, NodeId(node), ShardId(0)).1);
+        ledger.cluster.run_for(Duration::from_secs(5));
+        assert!(!calls.iter().any(|&call| has_result(ledger, call)), "a tied replica has answered");
+        replace_diverged_disk(ledger);
+        ledger.cluster.heal_faults();
+    });
+}
+
+/// The watermark has not passed the block that differs, so the third replica executes it.
+#[test]
+fn third_replica_outvotes_the_diverged_one_when_it_returns() {
+    run_scenario(3, |ledger| {
+        ledger.cluster.apply_to_node(NodeId(3), NodeAction::Kill);
+        ledger.run_load(Duration::from_secs(2) + Duration::from_millis(200) * ledger.seed as u32);
+        ledger.cluster.wait_for_all_calls();
+        ledger.cluster.run_for(Duration::from_millis(50));
+        let fork_block = ledger.cluster.get_status(NodeId(2)).unwrap().finished_block;
+        ledger.cluster.apply_to_node(NodeId(2), NodeAction::DivergeAfter(fork_block));
+        ledger.run_load(Duration::from_secs(8));
+        let watermark = ledger.cluster.get_status(NodeId(1)).unwrap().watermark;
+        assert!(watermark <= fork_block, "watermark {watermark} is after block {fork_block}");
+        ledger.cluster.apply_to_node(NodeId(3), NodeAction::Start);
+        check_divergence_detection(&mut ledger.cluster, NodeId(2));
+    });
+}
+
+/// Returns whether `node` gives the outcome of a payment whose block only it has executed: to the
+/// caller, to a lookup, or to a repeat.
+fn is_unverified_outcome_visible(ledger: &mut Ledger, node: NodeId) -> bool {
+    let shard = ShardId(0);
+    let (payment, call) = start_payment(ledger, node, shard);
+    ledger.cluster.run_for(Duration::from_millis(500));
+    let block = BlockSelector::AtLeast(BlockNumber(0));
+    let lookup = Request::Query { shard, block, query: Query::FindPayments(vec![payment.id]) };
+    let requests = [lookup, ledger.create_submit_request(payment)];
+    let responses = ledger.cluster.send_requests(requests.map(|request| (node, request)).into());
+    let is_answer = |response| !matches!(response, None | Some(Response::Rejected(_)));
+    responses.into_iter().any(is_answer) || has_result(ledger, call)
+}
+
+#[test]
+fn outcome_is_invisible_until_a_second_replica_has_computed_it() {
+    run_scenario(3, |ledger| {
+        ledger.cluster.apply_to_node(NodeId(3), NodeAction::Kill);
+        ledger.run_load(Duration::from_secs(2));
+        ledger.cluster.wait_for_all_calls();
+        let stall = NodeAction::SetLaneDelay(Lane::Compute, Duration::from_secs(1 << 20));
+        ledger.cluster.apply_to_node(NodeId(1), stall);
+        assert!(!is_unverified_outcome_visible(ledger, NodeId(2)));
+        // A restart ends the stalled job.
+        ledger.cluster.apply_to_node(NodeId(1), NodeAction::Kill);
+        ledger.cluster.heal_faults();
+    });
+}
+
+/// Node 2 supplies rounds to its own row and, as a substitute, to that of node 6.
+#[test]
+#[should_panic(expected = "known-3: both replicas have used the diverged substitute")]
+fn known_bug_rows_with_a_common_substitute_verify_each_other() {
+    run_scenario(6, |ledger| {
+        ledger.cluster.apply_to_node(NodeId(3), NodeAction::Kill);
+        ledger.run_load(Duration::from_secs(2));
+        ledger.cluster.wait_for_all_calls();
+        let stall = NodeAction::SetLaneDelay(Lane::Compute, Duration::from_secs(1 << 20));
+        ledger.cluster.apply_to_node(NodeId(4), stall);
+        ledger.cluster.apply_to_node(NodeId(2), NodeAction::Diverge);
+        let (_, call) = start_payment(ledger, NodeId(5), ShardId(5));
+        ledger.cluster.run_for(Duration::from_secs(2));
+        assert!(
+            !has_result(ledger, call),
+            "known-3: both replicas have used the diverged substitute"
+        );
+        ledger.cluster.apply_to_node(NodeId(4), NodeAction::Kill);
         replace_diverged_disk(ledger);
         ledger.cluster.heal_faults();
     });

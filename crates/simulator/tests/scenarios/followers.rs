@@ -83,6 +83,20 @@ fn follower_without_a_timeout_fails_the_watermark_check() {
     assert_bug_is_caught(PlantedBug::FollowerHasNoTimeout, "the watermark stalled", stall_executor);
 }
 
+#[test]
+fn executors_without_a_link_verify_each_other_through_their_follower() {
+    run_custom_scenario(create_parameters, |ledger| {
+        let [follower, first, second] = create_follower(ledger);
+        set_job_delay(ledger, follower, Duration::from_millis(400));
+        ledger.cluster.apply_action(Action::BlockLinks(list_partition_links(&[first], &[second])));
+        ledger.run_load(Duration::from_secs(3));
+        let first_call = ledger.cluster.get_calls().len();
+        assert_watermark_advances(ledger, first);
+        let latency = ledger.measure_max_latency(first_call);
+        assert!(latency < NORMAL_LATENCY, "latency {latency:?}");
+    });
+}
+
 fn catch_up_from_one_sibling(ledger: &mut Ledger) {
     let [follower, executor, survivor] = create_follower(ledger);
     ledger.cluster.apply_to_node(follower, NodeAction::Pause);
@@ -208,6 +222,12 @@ fn copy_from_diverged_executor(ledger: &mut Ledger) {
     ledger.run_load(Duration::from_secs(3));
     set_job_delay(ledger, follower, Duration::ZERO);
     wait_for_substitution(ledger, &[], Duration::from_secs(20));
+    // A digest that is sent before the fault and compared after it would be a vote against the copy.
+    ledger.cluster.wait_until("all three are between blocks", Duration::from_secs(5), |cluster| {
+        let is_finished =
+            |node| cluster.get_status(node).unwrap().finished_block == cluster.get_last_cut_block();
+        [follower, executor, correct_node].into_iter().all(is_finished)
+    });
     for node in [executor, follower] {
         ledger.cluster.apply_to_node(node, NodeAction::Diverge);
     }
