@@ -71,21 +71,17 @@ impl Replica {
             (
                 message @ (ReplicaMessage::Digest { block, digest }
                 | ReplicaMessage::CopiedDigest { block, digest }),
-                Phase::Open(open),
+                _,
             ) => {
                 let is_vote = matches!(message, ReplicaMessage::Digest { .. });
-                let digest = Digest { value: digest, is_vote };
-                open.digests.handle_sibling_digest(from, block, digest, context);
-                self.release_verified_results(context);
+                self.handle_digest(from, block, Digest { value: digest, is_vote }, context);
             }
             (
                 ReplicaMessage::DigestAfterCopy { block, digest, copied_block, copied_digest },
                 Phase::Open(open),
             ) => {
                 let is_vote = open.digests.compare_copied_digest(from, copied_block, copied_digest);
-                let digest = Digest { value: digest, is_vote };
-                open.digests.handle_sibling_digest(from, block, digest, context);
-                self.release_verified_results(context);
+                self.handle_digest(from, block, Digest { value: digest, is_vote }, context);
             }
             (ReplicaMessage::ForwardedDigest { block, digest }, Phase::Open(open)) => {
                 open.digests.handle_forwarded_digest(block, digest);
@@ -111,6 +107,19 @@ impl Replica {
         !context.is_distant(self.id, self.get_finished_block())
             && !context.log.is_blocked()
             && (can_report(context) || !context.log.has_long_queue())
+    }
+
+    fn handle_digest(
+        &mut self,
+        from: NodeId,
+        block: BlockNumber,
+        digest: Digest,
+        context: &mut Context,
+    ) {
+        let Phase::Open(open) = &mut self.phase else { return };
+        open.digests.handle_sibling_digest(from, block, digest, context);
+        self.log_leases.record_digest(context.now, from, block);
+        self.release_verified_results(context);
     }
 
     fn handle_entries(&mut self, from: NodeId, entries: Vec<StreamEntry>, context: &mut Context) {

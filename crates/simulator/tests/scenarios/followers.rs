@@ -223,11 +223,12 @@ fn copy_from_diverged_executor(ledger: &mut Ledger) {
     set_job_delay(ledger, follower, Duration::ZERO);
     wait_for_substitution(ledger, &[], Duration::from_secs(20));
     // A digest that is sent before the fault and compared after it would be a vote against the copy.
-    ledger.cluster.wait_until("all three are between blocks", Duration::from_secs(5), |cluster| {
-        let is_finished =
-            |node| cluster.get_status(node).unwrap().finished_block == cluster.get_last_cut_block();
+    let block = ledger.cluster.get_last_cut_block() + 1;
+    ledger.cluster.wait_until("all three finish a block", Duration::from_secs(5), |cluster| {
+        let is_finished = |node| cluster.get_status(node).unwrap().finished_block >= block;
         [follower, executor, correct_node].into_iter().all(is_finished)
     });
+    ledger.cluster.run_for(Duration::from_millis(20));
     for node in [executor, follower] {
         ledger.cluster.apply_to_node(node, NodeAction::Diverge);
     }
