@@ -181,7 +181,16 @@ impl Node {
             return self.context.outgoing.send_header(connection);
         }
         let (requests, mut roles, context) = self.split_request_roles();
+        let is_new_caller = !requests.credits.has_caller(connection);
         requests.handle_frame(connection, principal, frame, &mut roles, context);
+        // A caller that has left a failed node sends its overdue batches at once. They must not
+        // depend on the deadline's report, which that burst delays.
+        if is_new_caller
+            && requests.credits.has_caller(connection)
+            && requests.unflushed_bytes >= context.limits.early_flush_bytes
+        {
+            self.schedule.repeat_advance_flush(now);
+        }
     }
 
     pub fn handle_job_result(&mut self, now: MonotonicTime, result: JobResult) {

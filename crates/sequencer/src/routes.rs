@@ -18,6 +18,9 @@ use crate::message::NodeReport;
 use crate::reports::ReportTable;
 use crate::state::State;
 
+/// Replaces `MIN_DELAY_DIVISOR` for an executor that is already slow, so that a delay which varies
+/// around that limit does not postpone the substitution again and again.
+const SLOW_MIN_DELAY_DIVISOR: u32 = 5;
 /// A node is slow above this multiple of its siblings' delay.
 const SLOW_RATIO: u32 = 2;
 /// A node keeps up while its delay is below this fraction of the control period.
@@ -128,7 +131,10 @@ impl RoutePlanner {
         self.slow_nodes = members
             .keys()
             .copied()
-            .filter(|&node| is_slow(node, members, median_delay, &self.routes, config))
+            .filter(|&node| {
+                let was_slow = self.slow_nodes.contains(&node) && !self.routes.is_substituted(node);
+                is_slow((node, was_slow), members, median_delay, &self.routes, config)
+            })
             .collect();
         let control_period = config.get_timing().control_period;
         let is_change_recent = now < self.change_time + control_period * STALE_DELAY_PERIOD_COUNT;
@@ -257,7 +263,7 @@ fn list_row_shards(row: u8, state: &State) -> BTreeMap<NodeId, Vec<ShardId>> {
 /// Returns whether `node` is silent, or much slower than both the median node and an executing
 /// replica of each of its shards. A follower's delay is only an estimate.
 fn is_slow(
-    node: NodeId,
+    (node, was_slow): (NodeId, bool),
     members: &Members,
     median_delay: Duration,
     routes: &Routes,
@@ -270,7 +276,8 @@ fn is_slow(
     };
     let has_faster_replica =
         |&shard: &ShardId| config.get_placement(shard).replicas.iter().any(is_faster);
-    delay > config.get_timing().control_period / MIN_DELAY_DIVISOR
+    let divisor = if was_slow { SLOW_MIN_DELAY_DIVISOR } else { MIN_DELAY_DIVISOR };
+    delay > config.get_timing().control_period / divisor
         && delay > median_delay * SLOW_RATIO
         && members[&node].shards.iter().all(has_faster_replica)
 }
@@ -320,7 +327,10 @@ mod tests {
         }));
         for (substituted_nodes, expected) in [(vec![], true), (vec![NodeId(0)], false)] {
             let routes = Routes { substituted_nodes, ..Routes::default() };
-            assert_eq!(is_slow(NodeId(1), &members, Duration::ZERO, &routes, &config), expected);
+            assert_eq!(
+                is_slow((NodeId(1), false), &members, Duration::ZERO, &routes, &config),
+                expected
+            );
         }
     }
 

@@ -113,6 +113,10 @@ impl Credits {
         caller.awaits_outcomes = true;
     }
 
+    pub fn has_caller(&self, connection: ConnectionId) -> bool {
+        self.callers.contains_key(&connection)
+    }
+
     /// Must precede a batch that has waited since its frame, because its caller may have expired.
     pub fn renew_caller(
         &mut self,

@@ -80,6 +80,13 @@ impl FlushSchedule {
         self.append_time.map_or(flush_time, |time| time.min(flush_time))
     }
 
+    /// Repeats this interval's advance flush at `now`, if it is over.
+    pub fn repeat_advance_flush(&mut self, now: MonotonicTime) {
+        if self.block_interval >= MIN_ADVANCE_FLUSH_BLOCK_INTERVAL {
+            self.advance_time.get_or_insert(now);
+        }
+    }
+
     /// Called when a flush has checked its IDs in memory.
     pub fn schedule_append(&mut self, now: MonotonicTime) {
         self.append_time.get_or_insert(now + MAX_COLD_CHECK_WAIT);
