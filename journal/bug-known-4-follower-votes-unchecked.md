@@ -20,5 +20,17 @@ A first test with a real follower passed without the fix too, because the simula
 **What remains.** A wrong decision whose effects are consistent with the follower's balances is not detected, and the follower continues that chain.
 `known_bug_needed_follower_votes_for_unchecked_decisions` shows it. It takes a failed node, a node that cannot keep up, and a third that computes wrongly.
 
-Only a second execution detects it, which the follower by definition cannot do in time. The options that keep one were [measured](followers.md#a-follower-whose-sibling-fails): commits paused
-for seconds, which promise F6 excludes. And two executors could still not decide which is right.
+**Failed attempt.** With [known-3](bug-known-3-tied-replicas-answer.md#results-need-two-replicas), replies and the watermark wait for a second execution. The attempt kept that rule beside a needed follower too.
+The expected failure then no longer occurred, but all seven scenarios that were run for a follower whose sibling fails did fail. In the load model, one run each:
+
+| The follower | Longest commit gap | p99 | Committed |
+| --- | --- | --- | --- |
+| Resumed 2 s earlier, after 10 s | 0.2 s | 1.5 s | 1.40 of 1.4M/s |
+| Resumed 1 s earlier, after 20 s | 2.7 s | 4.9 s | 1.33 of 1.4M/s |
+| Resumed 1 s earlier, after 45 s | 8.3 s | 10.1 s | 0.15 of 1.4M/s |
+| Is 12 times slower | 1.4 s | 6.3 s | 111k of 300k/s |
+
+**What cannot be decided.** Effects that fit the follower's balances differ from the correct ones only in decisions, which depend on the other shards' rounds. So only a second execution detects them.
+With one replica down, only the follower can give it, and only after it has applied every earlier block. That takes as long as its lag, which has no bound. F6 promises that commits do not wait for it.
+So in this state a ledger can keep F6 or check its executor, and not both. A later check is impossible too: the watermark has released the block's rounds, and the outcomes are final.
+The rule therefore applies in every state but this one, which ends when either sibling executes again.

@@ -15,8 +15,8 @@ That match also counts as a comparison in the other direction. Without it, 3 of 
 If the sibling has copied the very block that differs, the node must not stop. It then sees exactly what a correct node sees beside a faulty one and its copy, and F9 says
 that a copy cannot stop a correct node. That node is now [disputed](bug-known-3-tied-replicas-answer.md): it answers nothing, `status` names it, and the alert fires until it is emptied.
 
-**Tests.** `replica_that_diverges_right_after_a_catch_up_stops`, which fails without the fix. `run_divergence` now runs twice: without its wait, and then as before.
-Without the wait, the fault starts after the node's last finished block, instead of changing all earlier digests too. That run requires the exit, unless in every shard a sibling has
-copied a later block. Then it requires the dispute, also after a restart, and the alert. A tester, a model, found a first replacement weaker than both old forms, which led to this one.
+**Tests.** `replica_that_diverges_right_after_a_catch_up_stops`, which fails without the fix. `run_divergence` has its check from before `e97302c` again: it does not wait, changes all
+digests, and requires the exit. That passes since a replica [serves only after a comparison](bug-known-3-tied-replicas-answer.md#results-need-two-replicas). A second run starts the fault after the node's last
+finished block. It requires the exit, unless in every shard a sibling has copied a later block. Then it requires the dispute, also after a restart, and the alert.
 
 **Cost.** Peer protocol 4 has one more message, and a replica keeps about 40 KiB of digests.
