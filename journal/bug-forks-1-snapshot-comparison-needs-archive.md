@@ -22,6 +22,13 @@ the deletions end just there.
 **What remains.** Such a receiver votes, so commits continue when a second node is paused. But if the superseded blocks have IDs outside their time order, it accepts no batch until it has indexed them from
 the archive. 0.3.0 did that only for a receiver that lacked those blocks. The script therefore still fails, with one shard of two `recovering`.
 `known_bug_replica_whose_last_blocks_the_source_has_deleted_needs_the_archive` shows it. Keeping the unchecked blocks instead would bring back a case of operator-5, which is worse.
-A fix that is left to try: copy the source's index with its catalog, which known-15 needs too.
+It takes a `local_history_mib` so small that the source deletes blocks within about 13 s of the archive's end.
+
+Two smaller fixes were considered by reading, and not built.
+
+- The source could keep those 13 s. Then a receiver with every archived block would need no archive, as in 0.3.0. But that exceeds the limit in exactly these configurations (A4).
+- The receiver could trust its [verified](bug-known-3-tied-replicas-answer.md#results-need-two-replicas) blocks. But those of another copy of the cluster are verified too.
+
+A fix that is left to try: copy the source's index with its catalog, which known-15 needs too. It takes a new request, paged by key, and a run writer that resumes.
 
 **Without the fix.** The storage test fails if the receiver always requests the blocks.
