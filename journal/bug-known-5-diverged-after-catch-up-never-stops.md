@@ -15,8 +15,18 @@ That match also counts as a comparison in the other direction. Without it, 3 of 
 If the sibling has copied the very block that differs, the node must not stop. It then sees exactly what a correct node sees beside a faulty one and its copy, and F9 says
 that a copy cannot stop a correct node. That node is now [disputed](bug-known-3-tied-replicas-answer.md): it answers nothing, `status` names it, and the alert fires until it is emptied.
 
-**Tests.** `replica_that_diverges_right_after_a_catch_up_stops`, which fails without the fix. `run_divergence` has its check from before `e97302c` again: it does not wait, changes all
-digests, and requires the exit. That passes since a replica [serves only after a comparison](bug-known-3-tied-replicas-answer.md#results-need-two-replicas). A second run starts the fault after the node's last
-finished block. It requires the exit, unless in every shard a sibling has copied a later block. Then it requires the dispute, also after a restart, and the alert.
+**Tests.** `replica_that_diverges_right_after_a_catch_up_stops`, which fails without the fix. `run_divergence` injects three faults.
+
+| Fault | The node must exit, unless in every shard |
+| --- | --- |
+| All digests change at once, as before `e97302c` | A sibling has not agreed with it since that sibling's last copy |
+| The digests change after its last finished block | A sibling has copied a later block |
+| All digests change after a wait | No exception |
+
+In the exceptions it must be disputed, also after a restart, and the alert must fire.
+
+**Failed attempt.** The first check without its exception passed 4,999 of 5,000 seeds, since a replica [serves only after a comparison](bug-known-3-tied-replicas-answer.md#results-need-two-replicas).
+In seed 4317, a sibling had copied blocks while its link from the node was down, and the fault came 56 ms after the repair. That fault also changes the digests of those blocks. So the node sees
+what the correct node sees in `copy_of_a_diverged_executor_never_stops_the_correct_node`, where F9 forbids the exit.
 
 **Cost.** Peer protocol 4 has one more message, and a replica keeps about 40 KiB of digests.

@@ -76,19 +76,19 @@ pub fn check_divergence_detection(cluster: &mut Cluster, node: NodeId) {
     cluster.apply_to_node(node, NodeAction::Start);
 }
 
-/// Like [`check_divergence_detection`], for a fault after `fork_block`. A sibling that has copied a
-/// later block cannot vote against `node`, which may then stay disputed instead of stopping.
-pub(crate) fn check_detection_after_block(
+/// Like [`check_divergence_detection`], after a fault that may precede a sibling's copy. If
+/// `has_copying_sibling`, that sibling cannot vote, and `node` may stay disputed instead of stopping.
+pub(crate) fn check_detection_beside_copy(
     cluster: &mut Cluster,
     node: NodeId,
-    fork_block: BlockNumber,
+    has_copying_sibling: impl Fn(&Cluster) -> bool,
 ) {
     let timeout = cluster.scale_duration(DETECTION_TIMEOUT);
     let has_stopped = cluster.run_until(timeout, |cluster| cluster.get_status(node).is_none());
     if has_stopped {
         return check_divergence_detection(cluster, node);
     }
-    assert!(cluster.has_sibling_copied_after(node, fork_block), "node {node} has not stopped");
+    assert!(has_copying_sibling(cluster), "node {node} has not stopped");
     let status = cluster.get_status(node).expect("the node has not stopped");
     assert!(status.disputed_replica_count > 0 && status.serving_replica_count == 0, "{status:?}");
     assert_siblings_raise_alert(cluster, node);

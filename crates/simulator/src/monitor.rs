@@ -1,6 +1,6 @@
 //! Watches frames and statuses for forks that no client has seen yet, and for rare paths.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use mergeledger_protocol::encode;
 use mergeledger_protocol::peer::{PeerFrame, PeerMessage, ReplicaMessage};
@@ -35,6 +35,9 @@ pub(crate) struct Monitor {
     pub frame_counts: BTreeMap<NodeId, FrameCounts>,
     /// By receiver and shard, the newest block that a sibling's digest has named as copied.
     pub copied_blocks: BTreeMap<(NodeId, ShardId), BlockNumber>,
+    /// The receiver, shard and sender of each newest digest that was no vote: its sender had not
+    /// agreed with the receiver since its last copy.
+    pub uncompared_copies: BTreeSet<(NodeId, ShardId, NodeId)>,
 }
 
 impl Monitor {
@@ -96,6 +99,12 @@ impl Monitor {
                         let newest_block = self.copied_blocks.entry((to, shard)).or_default();
                         *newest_block = copied_block.max(*newest_block);
                     }
+                    match message {
+                        PeerMessage::Replica { message: ReplicaMessage::Digest { .. }, .. } => {
+                            self.uncompared_copies.remove(&(to, shard, from))
+                        }
+                        _ => self.uncompared_copies.insert((to, shard, from)),
+                    };
                     let (other, expected) =
                         *self.digests.entry((shard, block)).or_insert((from, digest));
                     assert!(

@@ -6,7 +6,7 @@ use std::time::Duration;
 use mergeledger_protocol::config::DEFAULT_BLOCK_INTERVAL;
 use mergeledger_types::NodeId;
 
-use crate::divergence::{check_detection_after_block, check_divergence_detection};
+use crate::divergence::{check_detection_beside_copy, check_divergence_detection};
 use crate::nemesis::Nemesis;
 use crate::operator::Operator;
 use crate::outage::{SETTLING_TIME, begin_outage, check_call_latencies, check_settled_latency};
@@ -111,11 +111,23 @@ pub fn run_modified_seed(seed: u64, modify: impl FnOnce(&mut ClusterParameters))
         );
     }
     if random.draw_bool(0.05) {
-        for has_fork_block in [false, true] {
-            run_divergence(&mut cluster, &mut traffic, &mut nemesis, has_fork_block, &mut random);
+        for fault in
+            [DivergenceFault::AtOnce, DivergenceFault::AfterBlock, DivergenceFault::AfterComparison]
+        {
+            run_divergence(&mut cluster, &mut traffic, &mut nemesis, fault, &mut random);
         }
     }
     RunReport { limit_usage_percent, ..cluster.verify_run() }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum DivergenceFault {
+    /// Changes all digests of the node as soon as the cluster is healthy.
+    AtOnce,
+    /// Changes the digests after its last finished block, under traffic.
+    AfterBlock,
+    /// Changes all digests once every sibling votes, so the node must always stop.
+    AfterComparison,
 }
 
 /// Does nothing if the cluster cannot afford to lose the chosen node's disk.
@@ -123,11 +135,14 @@ fn run_divergence(
     cluster: &mut Cluster,
     traffic: &mut Traffic,
     nemesis: &mut Nemesis,
-    has_fork_block: bool,
+    fault: DivergenceFault,
     random: &mut Random,
 ) {
     cluster.heal_faults();
     cluster.wait_until_healthy();
+    if fault == DivergenceFault::AfterComparison {
+        cluster.run_for(cluster.get_config().block_interval * 8 + Duration::from_secs(1));
+    }
     let placement = random.choose_item(&cluster.get_config().shards);
     let node = random.choose_item(&placement.replicas);
     // A move could take the node's last replica before the next comparison.
@@ -136,13 +151,24 @@ fn run_divergence(
             .data_loss_budget
             .admit_action(&Action::Node(node, NodeAction::EmptyDisk), cluster)
     {
-        if !has_fork_block {
-            return check_divergence_detection(cluster, node);
-        }
         let fork_block = cluster.get_status(node).expect("the cluster is healthy").finished_block;
-        cluster.apply_to_node(node, NodeAction::DivergeAfter(fork_block));
-        run_traffic(cluster, traffic, random.draw_millis(100..=600));
-        check_detection_after_block(cluster, node, fork_block);
+        match fault {
+            DivergenceFault::AtOnce => {
+                cluster.apply_to_node(node, NodeAction::Diverge);
+                check_detection_beside_copy(cluster, node, |it| it.has_uncompared_sibling(node));
+            }
+            DivergenceFault::AfterBlock => {
+                cluster.apply_to_node(node, NodeAction::DivergeAfter(fork_block));
+                run_traffic(cluster, traffic, random.draw_millis(100..=600));
+                let has_copy = |it: &Cluster| it.has_sibling_copied_after(node, fork_block);
+                check_detection_beside_copy(cluster, node, has_copy);
+            }
+            DivergenceFault::AfterComparison => {
+                cluster.apply_to_node(node, NodeAction::Diverge);
+                run_traffic(cluster, traffic, random.draw_millis(100..=600));
+                check_divergence_detection(cluster, node);
+            }
+        }
     }
 }
 
