@@ -56,6 +56,10 @@ other one delays replies at once. Peer protocol 4 has one more message.
 | `pause_of_one_node_in_sixteen_keeps_the_normal_latency` | Resends arrived just after the advance flush, and the deadline's report missed the cut. | A new caller's burst repeats that flush. The worst of 18 phases has 459 ms, against 594. |
 | `clients_leave_a_slow_node_that_is_alone_in_its_row` | The node's delay varied around the limit of 50 ms for 3 s. | An executor that is slow stays so down to 40 ms. |
 
+After a needed node was made to execute up to 1.3 control periods per block, the first scenario failed in 4 of 24 seeds: a node just below that limit went on executing. It now also follows
+once the watermark trails by seven periods. That scenario then passed 16 of 16 seeds. With five or six periods, or with a limit on the time above one period, a node that keeps up
+followed too. In seed 10, which the tests do not run, such a node follows with or without this rule.
+
 Two scenarios injected their fault wrongly for a digest after every block. One now waits for idle blocks, which alone have no comparison. The other starts its fault when no digest is in flight.
 
 ## What remains

@@ -30,6 +30,9 @@ const FOLLOWER_DELAY_FACTOR: f64 = 1.5;
 /// Single blocks of an executor that keeps up exceed a control period, so it limits the ledger only
 /// above this many. It then follows although a majority needs it, and checks no digest.
 const LIMITING_DELAY_FACTOR: f64 = 1.3;
+/// A delay above one control period limits the ledger once the watermark trails by this many.
+/// The cut window closes one period later.
+const MIN_BACKLOG_PERIOD_COUNT: u32 = 7;
 /// For this long, a new follower still reports the delay of its execution.
 const STALE_DELAY_PERIOD_COUNT: u32 = 5;
 /// A node that still reports is substituted only after it has been slow for this long.
@@ -100,6 +103,7 @@ impl RoutePlanner {
             .collect();
         tracing::debug!(delays = ?Vec::from_iter(members.values().map(|member| member.delay)));
         self.update_slow_durations(context.now, &members, &state.config);
+        self.add_backlogged_nodes(&members, state);
         let substituted_nodes = self.select_substituted_nodes(&members, context, &state.config);
         let routes = Routes { substituted_nodes, ..Routes::default() };
         if routes != *self.routes {
@@ -146,6 +150,20 @@ impl RoutePlanner {
                 || members[node].delay.is_none_or(|delay| delay > max_delay)
         };
         self.limiting_nodes = self.slow_nodes.iter().copied().filter(is_limiting).collect();
+    }
+
+    /// An executor's delay near one control period does not show whether it keeps up. The backlog does.
+    fn add_backlogged_nodes(&mut self, members: &Members, state: &State) {
+        let control_period = state.config.get_timing().control_period;
+        let block_count = state.last_block.saturating_sub(state.watermark.0).0;
+        if block_count
+            >= state.config.convert_to_block_count(control_period * MIN_BACKLOG_PERIOD_COUNT)
+        {
+            let is_overrunning = |node: &&NodeId| {
+                !self.routes.is_substituted(**node) && members[*node].delay > Some(control_period)
+            };
+            self.limiting_nodes.extend(self.slow_nodes.iter().filter(is_overrunning));
+        }
     }
 
     fn scale_delay(&self, node: NodeId, delay: Duration) -> Duration {
