@@ -60,6 +60,8 @@ After a needed node was made to execute up to 1.3 control periods per block, the
 once the watermark trails by seven periods. That scenario then passed 16 of 16 seeds. With five or six periods, or with a limit on the time above one period, a node that keeps up
 followed too. In seed 10, which the tests do not run, such a node follows with or without this rule.
 
+In seed 2829, a new follower requested its first block over a link that had failed one way, waited 1 s, and then needed a snapshot. It now asks the other sibling after 250 ms.
+
 Two scenarios injected their fault wrongly for a digest after every block. One now waits for idle blocks, which alone have no comparison. The other starts its fault when no digest is in flight.
 
 ## What remains

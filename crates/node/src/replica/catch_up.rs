@@ -364,7 +364,13 @@ impl CatchUp {
             let timeout = context.limits.fetch_timeout;
             let sibling = siblings[self.sibling_index.checked_rem(siblings.len())?];
             let is_silent = context.is_peer_silent(sibling, timeout / 2);
-            if !context.has_elapsed(request_time, if is_silent { timeout / 4 } else { timeout }) {
+            // A follower's few missing blocks arrive quickly, unless only the link to `sibling` has failed.
+            let is_answer_due = context.is_following()
+                && progress.failed_request_count == 0
+                && progress.block + context.get_execution_slack() >= context.feed.watermark
+                && !context.is_peer_transferring(sibling);
+            let timeout = if is_silent || is_answer_due { timeout / 4 } else { timeout };
+            if !context.has_elapsed(request_time, timeout) {
                 return None;
             }
             // A repeat replaces a request that waits there. Another sibling would send a second copy.
