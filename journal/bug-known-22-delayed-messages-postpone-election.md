@@ -1,6 +1,6 @@
 # known-22: Delayed Raft messages postpone an election
 
-Status: partly fixed
+Status: fixed
 
 **Found in** [simulator.md](simulator.md). **Promise:** F3, F4, A6.
 
@@ -18,4 +18,10 @@ Status: partly fixed
 
 **Test.** `overtaken_messages_do_not_postpone_an_election` in [failover.rs](../crates/sequencer/tests/simulation/failover.rs). Without the fix, the election took 856 ms.
 
-**What remains.** Two causes outside the sequencer were not reached. They have no test, because no seed is known to fail by them: a very slow node holds a batch that waits for the archive, and an archive read outlasts its fault and holds its lane.
+## The archive's parts
+
+**A read that outlasts its fault held its lane,** because the lane had one job of up to 16 reads, which ended with the slowest. Now each read is a job, and 16 can be in flight.
+So a request that hangs delays only its own operations, until its timeout of 30 s. `archive_read_that_outlasts_its_fault_delays_no_other` failed without that.
+
+**A very slow node held a batch that waits for the archive.** The client moved reads from a slow node, but not batches, which such a node answers from its siblings' decisions.
+A batch that waits for the archive is a read, and now moves like one. `batch_that_waits_for_the_archive_leaves_a_node_that_reports_a_lag` failed without that.

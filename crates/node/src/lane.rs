@@ -10,7 +10,11 @@ pub(crate) struct ShardWork<Event> {
     pub work: Work<Event>,
 }
 
-/// The node has at most one job per lane in flight. A lane must not wait for another.
+/// The jobs of [`Lane::ArchiveRead`] that may be in flight. The driver needs a thread for each.
+pub const MAX_ARCHIVE_READ_JOB_COUNT: usize = 16;
+
+/// The node has at most one job per lane in flight, except in [`Self::ArchiveRead`]. A lane must not
+/// wait for another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Lane {
     /// One later round of the current block, for each shard that is ready.
@@ -37,7 +41,8 @@ pub enum Lane {
     Background,
     /// Writes and verifies archive objects.
     Archive,
-    /// The ID checks and queries that need locally deleted blocks.
+    /// The ID checks and queries that need locally deleted blocks. Each is a job of its own, so that
+    /// a request that hangs until its timeout delays no other.
     ArchiveRead,
     /// Local deletion, the index of deleted blocks, and the archive's scrub.
     ArchiveMaintenance,

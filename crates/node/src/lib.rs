@@ -49,7 +49,7 @@ pub use backup::{
 };
 pub use error::NodeError;
 pub use job::{Job, JobResult, Task, TaskResult};
-pub use lane::Lane;
+pub use lane::{Lane, MAX_ARCHIVE_READ_JOB_COUNT};
 pub use limits::{ArchiveLimits, NodeLimits};
 pub use links::LinkBacklog;
 pub use mergeledger_executor::HashSeed;

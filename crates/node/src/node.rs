@@ -27,7 +27,7 @@ use crate::history_backlog::HistoryBacklog;
 use crate::identity::Identity;
 use crate::ingest::{Credits, FlushSchedule, Intake};
 use crate::job::{Completion, Job, JobResult, Task};
-use crate::lane::Lane;
+use crate::lane::{Lane, MAX_ARCHIVE_READ_JOB_COUNT};
 use crate::log::LogWriteResult;
 use crate::outgoing::{ConnectionId, Outgoing};
 use crate::peer_contact::list_keepalive_peers;
@@ -84,6 +84,8 @@ pub struct Node {
     trace: TraceRing,
     /// The start time of each lane's job in flight.
     busy_lanes: BTreeMap<Lane, MonotonicTime>,
+    /// The jobs in flight of [`Lane::ArchiveRead`], which is never in `busy_lanes`.
+    archive_read_job_count: usize,
     next_tick: MonotonicTime,
     divergence_exit: Option<DivergenceExit>,
 }
@@ -123,6 +125,7 @@ impl Node {
             backup_status: None,
             trace: TraceRing::default(),
             busy_lanes: BTreeMap::new(),
+            archive_read_job_count: 0,
             next_tick: now,
             divergence_exit: None,
             context: Context {
@@ -196,9 +199,11 @@ impl Node {
     pub fn handle_job_result(&mut self, now: MonotonicTime, result: JobResult) {
         self.context.now = now;
         let lane = result.lane;
-        let start_time = self.busy_lanes[&lane];
-        if result.is_last {
-            self.busy_lanes.remove(&lane);
+        let start_time = self.busy_lanes.get(&lane).copied().unwrap_or(now);
+        if lane == Lane::ArchiveRead {
+            self.archive_read_job_count -= usize::from(result.is_last);
+        } else if result.is_last {
+            self.busy_lanes.remove(&lane).expect("the lane has a job");
             tracing::trace!(?lane, duration = ?(now - start_time), "finished a job");
             if matches!(lane, Lane::Compute | Lane::Demand) {
                 self.record_compute_job(now - start_time);
@@ -558,15 +563,25 @@ impl Node {
     fn create_jobs(&mut self, jobs: &mut Vec<Job>) {
         let now = self.context.now;
         for lane in Lane::ALL {
-            if self.busy_lanes.contains_key(&lane) {
-                continue;
-            }
-            let tasks = self.create_tasks(lane);
-            if !tasks.is_empty() {
-                self.busy_lanes.insert(lane, now);
+            while self.has_room_for_job(lane) {
+                let tasks = self.create_tasks(lane);
+                if tasks.is_empty() {
+                    break;
+                }
+                match lane {
+                    Lane::ArchiveRead => self.archive_read_job_count += 1,
+                    _ => _ = self.busy_lanes.insert(lane, now),
+                }
                 let partial_result_bytes = self.exchange.get_min_partial_round_bytes(&self.context);
                 jobs.push(Job { lane, tasks, partial_result_bytes });
             }
+        }
+    }
+
+    fn has_room_for_job(&self, lane: Lane) -> bool {
+        match lane {
+            Lane::ArchiveRead => self.archive_read_job_count < MAX_ARCHIVE_READ_JOB_COUNT,
+            _ => !self.busy_lanes.contains_key(&lane),
         }
     }
 

@@ -19,8 +19,6 @@ use crate::scrub::Scrub;
 
 /// Keys that one query job reads, so that bulk queries leave the lane to others regularly.
 const QUERY_JOB_COST: usize = 1 << 15;
-/// One per thread of the lane.
-const ARCHIVE_READ_TASK_COUNT: usize = 16;
 
 pub(crate) struct ReplicaSet {
     replicas: BTreeMap<ShardId, Replica>,
@@ -31,6 +29,8 @@ pub(crate) struct ReplicaSet {
     /// The shards whose batches wait for the links, in the order of their turns.
     waiting_shards: Vec<ShardId>,
     next_background_search_time: MonotonicTime,
+    /// The shard of the last archive read, and whether that was a query.
+    last_archive_read_queue: (ShardId, bool),
     scrub: Scrub,
 }
 
@@ -42,6 +42,7 @@ impl ReplicaSet {
             next_shards: BTreeMap::new(),
             waiting_shards: Vec::new(),
             next_background_search_time: MonotonicTime::default(),
+            last_archive_read_queue: Default::default(),
             scrub,
         }
     }
@@ -167,7 +168,7 @@ impl ReplicaSet {
         }
     }
 
-    /// Returns the replicas' tasks for `lane`, which must be idle.
+    /// Returns the replicas' tasks for `lane`, which must have room for a job.
     pub fn create_tasks(
         &mut self,
         lane: Lane,
@@ -206,7 +207,7 @@ impl ReplicaSet {
                     replica.create_cross_check_task(),
                 ]
             }),
-            Lane::ArchiveRead => self.create_archive_read_tasks(context),
+            Lane::ArchiveRead => Vec::from_iter(self.create_archive_read_task(context)),
             Lane::Transfer => {
                 // The links may not take all answers, so the oldest requests come first.
                 let find_request_time = |it: &&mut Replica| it.find_transfer_request_time();
@@ -240,18 +241,25 @@ impl ReplicaSet {
         context.counters.scrub_corruption_count += u64::from(step.corrupt_file_name.is_some());
     }
 
-    /// Every replica gets the same number of tasks, as far as it has work.
-    fn create_archive_read_tasks(&mut self, context: &Context) -> Vec<ReplicaTask> {
-        let (mut tasks, mut previous_count) = (Vec::new(), None);
-        while tasks.len() < ARCHIVE_READ_TASK_COUNT
-            && previous_count.replace(tasks.len()) != Some(tasks.len())
-        {
-            for replica in self.iter_mut() {
-                tasks.extend(replica.create_archive_id_check_task());
-                tasks.extend(replica.create_archive_query_task(context));
+    /// The replicas' ID checks and queries take turns.
+    fn create_archive_read_task(&mut self, context: &Context) -> Option<ReplicaTask> {
+        let last_queue = self.last_archive_read_queue;
+        for is_later in [true, false] {
+            for (&shard, replica) in &mut self.replicas {
+                for is_query in [false, true] {
+                    let task = match is_query {
+                        _ if ((shard, is_query) > last_queue) != is_later => None,
+                        false => replica.create_archive_id_check_task(),
+                        true => replica.create_archive_query_task(context),
+                    };
+                    if task.is_some() {
+                        self.last_archive_read_queue = (shard, is_query);
+                        return task;
+                    }
+                }
             }
         }
-        tasks
+        None
     }
 
     /// A search locks every shard's store, so one that finds no task is repeated only after a tick.

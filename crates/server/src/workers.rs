@@ -6,7 +6,9 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 use std::{io, iter::Enumerate, thread, vec};
 
-use mergeledger_node::{Job, JobResult, Lane, Task, TaskResult, TaskWork};
+use mergeledger_node::{
+    Job, JobResult, Lane, MAX_ARCHIVE_READ_JOB_COUNT, Task, TaskResult, TaskWork,
+};
 
 use crate::input::{Input, InputSender};
 use crate::process::lower_thread_priority;
@@ -46,12 +48,16 @@ impl WorkerPool {
                 Lane::Recovery => (worker_count.max(4), 5),
                 // Their threads mostly wait for the network.
                 Lane::Archive | Lane::ArchiveMaintenance => (4, 10),
-                Lane::ArchiveRead => (16, 10),
+                Lane::ArchiveRead => (MAX_ARCHIVE_READ_JOB_COUNT, 10),
                 Lane::ColdIdCheck | Lane::HistoryQuery => (worker_count, 10),
                 Lane::Background => (worker_count.div_ceil(2), 10),
             };
-            let workers = (0..thread_count).map(|_| spawn_worker(lane, niceness, inputs.clone()));
-            lanes.insert(lane, workers.collect::<io::Result<_>>()?);
+            // Any idle thread takes the next of several concurrent jobs.
+            let (queue_count, queue_thread_count) =
+                if lane == Lane::ArchiveRead { (1, thread_count) } else { (thread_count, 1) };
+            let queues =
+                (0..queue_count).map(|_| spawn_workers(lane, queue_thread_count, niceness, inputs));
+            lanes.insert(lane, queues.collect::<io::Result<_>>()?);
         }
         Ok(Self { lanes })
     }
@@ -72,16 +78,23 @@ impl WorkerPool {
     }
 }
 
-fn spawn_worker(
+/// Returns the queue that the `thread_count` workers share.
+fn spawn_workers(
     lane: Lane,
+    thread_count: usize,
     niceness: i32,
-    inputs: InputSender,
+    inputs: &InputSender,
 ) -> io::Result<mpsc::Sender<Arc<SharedJob>>> {
     let (sender, receiver) = mpsc::channel::<Arc<SharedJob>>();
-    thread::Builder::new().name(format!("{lane:?}").to_lowercase()).spawn(move || {
-        lower_thread_priority(niceness);
-        receiver.iter().for_each(|job| job.run_tasks(&inputs));
-    })?;
+    let receiver = Arc::new(Mutex::new(receiver));
+    for _ in 0..thread_count {
+        let (receiver, inputs) = (Arc::clone(&receiver), inputs.clone());
+        thread::Builder::new().name(format!("{lane:?}").to_lowercase()).spawn(move || {
+            lower_thread_priority(niceness);
+            let receive_job = || receiver.lock().expect("no holder panics").recv().ok();
+            std::iter::from_fn(receive_job).for_each(|job| job.run_tasks(&inputs));
+        })?;
+    }
     Ok(sender)
 }
 

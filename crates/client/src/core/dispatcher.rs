@@ -471,7 +471,8 @@ impl Dispatcher {
         let alternative_state = alternative.map(|node| self.router.get_health_state(node));
         let has_better_replica = alternative_state.is_some_and(|other| other < health_state);
         // A slow node answers batches from its siblings' decisions, but must run each read itself.
-        let is_slow_read = (matches!(tracked.task.owner, Owner::Read(..) | Owner::BlockWait(..))
+        let is_slow_read = (attempt.is_waiting_for_archive
+            || matches!(tracked.task.owner, Owner::Read(..) | Owner::BlockWait(..))
             || matches!(
                 tracked.task.request,
                 Request::GetCurrentBlock | Request::GetConfig | Request::GetStatus

@@ -131,6 +131,17 @@ fn batch_that_waits_for_the_archive_leaves_a_node_that_stops_serving() {
 }
 
 #[test]
+fn batch_that_waits_for_the_archive_leaves_a_node_that_reports_a_lag() {
+    let mut harness = start_load(3, 1000);
+    harness.cluster.faults.insert(FIRST_NODE, Fault::ArchiveStuck);
+    harness.run_load(100, 1);
+    harness.cluster.faults.insert(FIRST_NODE, Fault::RecentLag);
+    harness.run_load(2000, 1);
+    let latency_millis = harness.get_max_latency_millis(0);
+    assert!(latency_millis < 1000, "latency_millis is {latency_millis}");
+}
+
+#[test]
 fn lookup_that_waits_for_the_archive_leaves_a_node_that_reports_a_lag() {
     let mut harness = start_load(3, 1000);
     harness.cluster.faults.insert(FIRST_NODE, Fault::ArchiveStuck);

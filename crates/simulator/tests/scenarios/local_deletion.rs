@@ -112,6 +112,23 @@ fn slow_archive_delays_only_old_ids() {
 }
 
 #[test]
+fn archive_read_that_outlasts_its_fault_delays_no_other() {
+    run_deletion_scenario(|ledger| {
+        let (payments, outcomes) = create_deleted_payments(ledger);
+        let set_delay =
+            |seconds| Action::Archive(ArchiveAction::SetDelay(Duration::from_secs(seconds)));
+        ledger.cluster.apply_action(set_delay(25));
+        ledger.cluster.start_call(ledger.client, Call::Submit(payments[..4].to_vec()));
+        ledger.cluster.run_for(Duration::from_secs(1));
+        ledger.cluster.apply_action(set_delay(0));
+        let start_time = ledger.cluster.get_time();
+        assert_eq!(ledger.decide_operations(payments[4..].to_vec()), outcomes[4..]);
+        let latency = ledger.cluster.get_time() - start_time;
+        assert!(latency <= NORMAL_LATENCY, "the repeats took {latency:?}");
+    });
+}
+
+#[test]
 fn new_ids_do_not_wait_for_the_old_ids_in_their_batches() {
     for fault in [STOP_ARCHIVE, Action::Archive(ArchiveAction::SetDelay(Duration::from_secs(8)))] {
         run_deletion_scenario(|ledger| {
