@@ -117,7 +117,7 @@ may still have the blocks.
 ## Pacing
 
 Uploads, verifications and the reads before a deletion transferred whole objects in bursts, on the core that also decides blocks.
-They are now paced at 24 MiB/s per core, and read ranges of 1 MiB. A node runs one deletion at a time, until its history is 1.5 times the limit.
+They are now paced at 24 MiB/s per core, and read ranges of 1 MiB. A node runs one deletion at a time, until its history was 1.5 times the limit; [known-20](bug-known-20-archive-falls-behind.md) lowered that.
 
 One running cluster at 2M/s alternated between the variants every 40 s. Later rounds include deletions.
 

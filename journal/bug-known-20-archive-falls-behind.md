@@ -1,12 +1,16 @@
 # known-20: Local history exceeds its limit, and the archive falls behind
 
-Status: tried and failed
+Status: partly fixed
 
 **Found in** [independent-check.md](independent-check.md). **Promise:** A1, A4, A6.
 
 **How it shows.** A cluster with an archive is under load: local history exceeds `local_history_mib` by half or more, and an overloaded archive does not catch up after an outage.
 
-**Cause of the local history.** A node deletes only blocks that are archived and recorded, which takes over 10 s. Its reads before a deletion are paced until the excess reaches half of the limit.
+**Cause of the local history.** A node deletes only blocks that are archived and recorded, which takes over 10 s. Its reads before a deletion were paced until the excess reached half of the limit.
+
+**Fix of the second cause.** If paced deletions are slower than the load, history settles at that threshold: the long runs had 3.1 GiB with a limit of 2 GiB. The threshold is now a sixteenth.
+The share of unpaced reads in that steady state does not depend on it, but a burst now reaches them sooner. Only a unit test covers this; those runs were not repeated.
+A limit below the history that is not yet recorded is still exceeded.
 
 **A rejected fix,** which was not built. Admitting less above the limit would hold payments back for 10 s at a time under a small limit, and until the archive has caught up after an outage.
 An archive's fault would then stop payments while the disk still has space.

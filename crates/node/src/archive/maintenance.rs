@@ -87,7 +87,7 @@ pub(super) fn choose_local_step(
     if store.is_deletion_due(&task) {
         // Reads at full speed would displace the uploads of an archive that is catching up.
         let is_paced = !is_disk_full
-            && (excess_bytes <= byte_limit / 2 || is_archive_behind(chain.end, context));
+            && (is_near_limit(excess_bytes, byte_limit) || is_archive_behind(chain.end, context));
         let task = DeletionTask { is_paced, ..task };
         return Some(MaintenanceStep::DeleteSegment { task, excess_bytes });
     }
@@ -104,8 +104,25 @@ pub(super) fn choose_local_step(
     None
 }
 
+/// If paced deletions are too slow, history settles at this bound, whatever its value.
+fn is_near_limit(excess_bytes: u64, byte_limit: u64) -> bool {
+    excess_bytes <= byte_limit / 16
+}
+
 /// With three rows, it is the replica that normally neither wrote nor verified the objects.
 pub(super) fn is_scrubbing_replica(shard: ShardId, context: &Context) -> bool {
     let replicas = &context.feed.config.get_placement(shard).replicas;
     replicas[(shard.to_index() + 2) % replicas.len()] == context.node
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn deletions_are_not_paced_a_tenth_above_the_limit() {
+        let byte_limit = 2048 << 20;
+        assert!(is_near_limit(64 << 20, byte_limit));
+        assert!(!is_near_limit(byte_limit / 10, byte_limit));
+    }
 }
