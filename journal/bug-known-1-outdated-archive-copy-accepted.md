@@ -44,4 +44,8 @@ No check of the archive can refuse every such copy. Take an archive, and delete 
 A copy that passed that shard's directory before the object appeared, and the markers' directories afterwards, has the same names and bytes, whatever markers nodes write.
 Only modification times or the mount differ, and the documented change of the archive's URL changes those too.
 
+A second attempt looked for a narrower rule, and found none that is safe. Deleting an object's blocks only after a later marker exists does not help, because a slow copy can have
+that marker too. Refusing to write until an audit has passed would stop the backup of all shards for one lost object. The accepted copy also ends as a complete one would:
+its missing object is repaired or reported, and the original, which lacks the newer markers, is refused when it returns.
+
 Before rules version 4, the check is that of 0.3.0, because its nodes write no exact markers.
