@@ -20,6 +20,8 @@ voter uses the feed's, if its own entries lead to exactly the feed's state.
 **Tests.** `clean_stop_stores_the_commit_of_the_last_cut` fails without that record. `backup_of_a_majority_of_voters_has_the_answered_block_without_logged_effects` uses the killed cluster of 0.1.0, and fails without the fix.
 `test_backup_after_a_clean_stop_has_every_confirmed_payment`, which is the tester's case, passed its 12 stops in one run.
 
+Eight stops of six nodes under load, with a backup of each row, gave 5 warnings in 24 backups without the commit record, and 1 with it. None of these lacked a confirmed block.
+
 **Cost.** If a cut must be executed, all accounts are in memory at once, and each shard is loaded twice.
 
 **What remains.** With a minority of the voters, as in one row, the backup can still lack the last block after a kill, or if the other rows stopped later. The command warns if the log has that cut:

@@ -11,7 +11,7 @@ use crate::archive::create_cluster_with_deleted_history;
 use crate::backup::{
     SMALL_CLUSTER, create_backup, get_archive_path, parse_block, read_files, restore_cluster,
 };
-use crate::harness::{TestCluster, wait_until};
+use crate::harness::{TestCluster, get_stderr, wait_until};
 use crate::ledger_content::LedgerContent;
 
 /// Returns the paths in ascending order.
@@ -105,7 +105,7 @@ fn backup_times_out_while_the_archive_stalls_its_audit() {
     // An archive request fails only after 30 s, and the command waited for at least one.
     wait_until("the command fails before the request", || {
         let start_time = Instant::now();
-        let text = cluster.run_text("backup create --timeout 3s", 1);
+        let text = get_stderr(&cluster.run_command("backup create --timeout 3s"));
         text.contains("does not answer the audit") && start_time.elapsed() < Duration::from_secs(20)
     });
 }

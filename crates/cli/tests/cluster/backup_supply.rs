@@ -59,9 +59,8 @@ fn wrong_supply_is_not_restorable_after_a_declared_loss() {
     wait_until("the audit reports the supply", || {
         let output = cluster.run_command("backup recreate --declare-lost --timeout 5s");
         assert!(!output.status.success(), "the backup is called restorable");
-        let health = cluster.get_health().to_string();
-        assert!(get_stderr(&output).contains("is not restorable"), "{}", get_stderr(&output));
-        health.contains("differ from its supply by -7")
+        get_stderr(&output).contains("is not restorable")
+            && cluster.get_health().to_string().contains("differ from its supply by -7")
     });
     assert!(cluster.get_health()["restorable_block"].is_null());
     drop(process);

@@ -146,10 +146,10 @@ async fn wait_until_restorable(
         if Some(progress) > last_progress || (progress == Progress::Auditing && !is_stalled) {
             (last_progress, progress_time) = (Some(progress), Instant::now());
         } else if progress_time.elapsed() >= timeout {
-            let stall = is_stalled.then_some("the archive does not answer the audit");
-            let cause = find_error(&statuses).or(stall).unwrap_or("see `mergeledger status`");
+            let stall = if is_stalled { "the archive does not answer the audit; " } else { "" };
+            let cause = find_error(&statuses).unwrap_or("see `mergeledger status`");
             bail!(
-                "block {block} is not restorable, and no progress was made in {timeout:?}: {cause}"
+                "block {block} is not restorable, and no progress was made in {timeout:?}: {stall}{cause}"
             );
         }
         // A new leader ignores an old request.
