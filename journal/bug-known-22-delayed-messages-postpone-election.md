@@ -25,3 +25,5 @@ So a request that hangs delays only its own operations, until its timeout of 30 
 
 **A very slow node held a batch that waits for the archive.** The client moved reads from a slow node, but not batches, which such a node answers from its siblings' decisions.
 A batch that waits for the archive is a read, and now moves like one. `batch_that_waits_for_the_archive_leaves_a_node_that_reports_a_lag` failed without that.
+
+**Changed test.** `check_archive_queue_expiry` relied on one request holding the lane. It now first occupies the other 15 jobs, and keeps its limits.

@@ -15,7 +15,7 @@ use crate::outgoing::Outgoing;
 /// The client holds a whole batch while any part of it is queued, and may have given up.
 const MAX_QUEUE_DURATION: Duration = Duration::from_secs(5);
 const TASK_ID_COUNT: usize = 1024;
-/// Each range needs its own requests, and a job lasts as long as its longest task.
+/// Each range needs its own requests, which a task makes in sequence.
 const TASK_RANGE_COUNT: usize = 8;
 /// 256 ms of UUIDv7 time, so the IDs of a range are in about one block.
 const RANGE_BITS: u32 = 88;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use mergeledger_client::Consistency;
-use mergeledger_node::Lane;
+use mergeledger_node::{Lane, MAX_ARCHIVE_READ_JOB_COUNT};
 use mergeledger_simulator::{Action, ArchiveAction, Call, ClusterParameters, NodeAction};
 use mergeledger_types::{NodeId, Operation};
 
@@ -29,7 +29,7 @@ fn replica_that_is_behind_the_majority_rejects_a_read_at_once() {
     });
 }
 
-/// Queues calls behind an archive request that takes a minute, and abandons them.
+/// Queues calls behind archive requests that take a minute, and abandons them.
 fn check_archive_queue_expiry(create_call: fn(&[Operation]) -> Call) {
     const STALL_DURATION: Duration = Duration::from_secs(60);
     run_custom_scenario(create_deletion_parameters, |ledger| {
@@ -42,6 +42,11 @@ fn check_archive_queue_expiry(create_call: fn(&[Operation]) -> Call) {
             cluster.apply_to_node(node, NodeAction::SetReachableByClients(false));
         }
         cluster.apply_action(Action::Archive(ArchiveAction::SetDelay(STALL_DURATION)));
+        // With the first chunk, these occupy every job. Calls within one block could share a job.
+        for chunk in other_payments[4..].chunks(1).take(MAX_ARCHIVE_READ_JOB_COUNT - 1) {
+            cluster.start_call(old_client, create_call(chunk));
+            cluster.run_for(Duration::from_millis(400));
+        }
         for chunk in payments.chunks(4) {
             cluster.start_call(old_client, create_call(chunk));
             cluster.run_for(Duration::from_millis(100));
