@@ -30,4 +30,4 @@ followed the advised `--to-block`, and got the lost accounts in both variants.
 
 ## Cost
 
-One more pass over the rows. A suspension is recognized by the row for which it was made, so the files must include the rows that the interrupted replay had.
+One more pass over the rows. A suspension of 0.3.0 is recognized only by the row for which it was made; see [replays-2](bug-replays-2-cut-feed-leaves-limits-lifted.md).

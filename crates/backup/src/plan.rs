@@ -121,6 +121,10 @@ pub fn plan_restore(
     let archive_state = create_archive_state(point, &plan.forks);
     let mut earlier_gaps = list_gaps(point, points);
     earlier_gaps.retain(|gap| gap.start <= restored_block);
+    let periods = point.suspension_periods.iter();
+    let suspension_periods =
+        Vec::from_iter(periods.filter_map(|it| it.truncate_to_block(restored_block)));
+    let open_period = suspension_periods.last().filter(|period| period.end_block.is_none());
     let origin_details = OriginDetails {
         shard_count: point.get_shard_count(),
         earlier_gaps,
@@ -130,9 +134,8 @@ pub fn plan_restore(
         // The other half of the margin is for the clocks.
         min_skipped_block_count: convert_to_block_count(point, CLOCK_MARGIN / 2),
         losses: plan.losses.clone(),
-        suspension_periods: (point.suspension_periods.iter())
-            .filter_map(|period| period.truncate_to_block(restored_block))
-            .collect(),
+        interrupted_replay: open_period.and_then(|period| point.find_period_origin(period)),
+        suspension_periods,
         supply_differences: Vec::new(),
     };
     let plan = extensible::encode(&plan);

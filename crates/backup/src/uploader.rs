@@ -165,6 +165,9 @@ impl Uploader {
         point.clock_micros =
             (!has_advanced && clock_micros < point.last_cut_micros).then_some(clock_micros);
         point.inherited.clone_from(&archive.inherited);
+        if !point.suspension_periods.is_empty() {
+            point.origin_details.clone_from(&source.origin_details);
+        }
         point
             .earlier_gaps
             .extend(source.origin_details.iter().flat_map(|details| details.earlier_gaps.clone()));

@@ -61,6 +61,9 @@ pub struct OriginDetails {
     /// Those of the origin, as they were at the restored block.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub suspension_periods: Vec<SuspensionPeriod>,
+    /// If the last of those is open: the restore of the ledger that ran that replay.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub interrupted_replay: Option<Box<(Origin, OriginDetails)>>,
     /// Only in a node's status: the balances of the shards that it has restored, minus their supply.
     #[serde(default)]
     pub supply_differences: Vec<(AssetId, i64)>,

@@ -127,7 +127,7 @@ impl ReplayPlanner {
                 panic!("settlement {} is not a transfer", operation.id)
             };
             let (block, account) = (outcome.get_block(), legs[0].from);
-            suspensions.insert(account, Suspension { block, account, kind });
+            suspensions.insert(account, Suspension::new(block, account, kind));
         }
         self.start_suspensions(suspensions.into_values());
         self.push_step(settlements.iter().map(|stored| stored.operation.clone()).collect());
@@ -215,7 +215,7 @@ impl ReplayPlanner {
                 .get(&account)
                 .is_some_and(|it| amounts.net > compute_headroom(it, side))
             {
-                suspensions.insert(Suspension { block, account, kind: SuspensionKind::Range });
+                suspensions.insert(Suspension::new(block, account, SuspensionKind::Range));
             }
         }
         self.start_suspensions(suspensions);

@@ -4,11 +4,15 @@
 //! multiple of [`BASE_BLOCK_MULTIPLE`], so the block numbers show where one ledger's rows end.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use anyhow::{bail, ensure};
+use mergeledger_protocol::archive::ShardBlocks;
 use mergeledger_protocol::backup::{Origin, OriginDetails};
-use mergeledger_types::{BlockNumber, PaymentId, StoredOperation};
+use mergeledger_protocol::replay_lock::SuspensionPeriod;
+use mergeledger_types::{BlockNumber, PaymentId, ShardCount, StoredOperation};
 
+use super::suspension::SUSPENSION_PHASES;
 use super::{Suspension, SuspensionPhase, UpdateOrder};
 use crate::plan::BASE_BLOCK_MULTIPLE;
 
@@ -16,9 +20,14 @@ const SHARED_BLOCKS_ERROR: &str = "the files have two restored ledgers that used
                                    numbers; pass the rows of at most one of these ledgers";
 
 pub struct ReplayScope {
+    /// Of the ledger in which the replay began.
     pub origin: Origin,
     /// `None` if no node that took part in the restore has answered.
-    pub details: Option<OriginDetails>,
+    details: Option<OriginDetails>,
+    /// The shard count and the declared losses of this ledger's own restore.
+    losses: Option<(ShardCount, Vec<ShardBlocks>)>,
+    /// Only if `origin` is not this ledger's own: the blocks that its own restore has discarded.
+    discarded_blocks: Option<RangeInclusive<BlockNumber>>,
 }
 
 /// What the files show of the ledgers before this one.
@@ -43,11 +52,10 @@ struct ReplayedRow {
 
 impl RowHistory {
     fn list_replayed_rows(&self, pending: &[StoredOperation]) -> Vec<ReplayedRow> {
-        let phases = [SuspensionPhase::Record, SuspensionPhase::Start, SuspensionPhase::End];
         let updates = self
             .suspensions
             .iter()
-            .flat_map(|it| phases.map(|phase| (it.derive_id(phase), it.block)));
+            .flat_map(|it| SUSPENSION_PHASES.map(|phase| (it.derive_id(phase), it.block)));
         let create_row = |(id, earlier_block)| {
             Some(ReplayedRow { id, block: find_block(pending, id)?, earlier_block })
         };
@@ -66,6 +74,12 @@ impl RowHistory {
             );
         }
         Ok(())
+    }
+
+    /// Returns whether `pending`, whose IDs ascend, repeats an earlier replay's suspension.
+    pub fn has_pending_suspension(&self, pending: &[StoredOperation]) -> bool {
+        let mut ids = self.suspensions.iter().map(|it| it.derive_id(SuspensionPhase::Start));
+        ids.any(|id| find_block(pending, id).is_some())
     }
 
     /// Returns the first block in which `pending` suspends limits that it does not set again.
@@ -88,6 +102,37 @@ fn compute_previous_base(block: BlockNumber) -> BlockNumber {
 }
 
 impl ReplayScope {
+    /// While a ledger has the open suspension period of an origin, it continues that origin's replay.
+    /// The rows then mean what they meant there, although this ledger has restored more blocks.
+    pub fn new(
+        origin: Origin,
+        details: Option<OriginDetails>,
+        periods: &[SuspensionPeriod],
+    ) -> Self {
+        let losses = details.as_ref().map(|details| (details.shard_count, details.losses.clone()));
+        let is_inherited = (periods.last())
+            .is_some_and(|it| it.end_block.is_none() && it.first_block <= origin.restored_block);
+        if let Some(own_details) = details.as_ref().filter(|_| is_inherited)
+            && let Some((replay_origin, details)) = own_details.interrupted_replay.as_deref()
+        {
+            let last_block = own_details.last_successor_block.unwrap_or_default();
+            let discarded_blocks =
+                Some(origin.restored_block + 1..=last_block.max(own_details.last_backup_block));
+            return Self {
+                origin: *replay_origin,
+                details: Some(details.clone()),
+                losses,
+                discarded_blocks,
+            };
+        }
+        Self { origin, details, losses, discarded_blocks: None }
+    }
+
+    /// Returns whether this ledger was restored within a replay, and continues it.
+    pub fn is_inherited(&self) -> bool {
+        self.discarded_blocks.is_some()
+    }
+
     /// Returns whether the restore has copied or inherited the outcomes of `block`.
     pub fn is_restored(&self, block: BlockNumber) -> bool {
         let mut gaps = self.details.iter().flat_map(|details| &details.earlier_gaps);
@@ -96,11 +141,11 @@ impl ReplayScope {
 
     /// Returns whether the ID of `saved` is in use, although no lookup can show its outcome.
     pub fn is_declared_lost(&self, saved: &StoredOperation) -> bool {
-        let (Some(details), block) = (&self.details, saved.outcome.get_block()) else {
+        let (Some((shard_count, losses)), block) = (&self.losses, saved.outcome.get_block()) else {
             return false;
         };
-        let shard = details.shard_count.get_payment_shard(saved.operation.id);
-        let mut losses = details.losses.iter().filter(|loss| loss.shard == shard);
+        let shard = shard_count.get_payment_shard(saved.operation.id);
+        let mut losses = losses.iter().filter(|loss| loss.shard == shard);
         self.is_restored(block)
             && losses.any(|it| (it.first_block..=it.last_block).contains(&block))
     }
@@ -125,10 +170,17 @@ impl ReplayScope {
                  {block}; it belongs to another ledger",
                 operation.id
             );
+            ensure!(
+                includes_discarded || self.discarded_blocks.iter().all(|it| !it.contains(&block)),
+                "the backup had operation {} of block {block}, and this restore discarded it; to \
+                 apply all rows, pass --include-discarded",
+                operation.id
+            );
         }
         history.check_block_times()?;
         let replayed_rows = history.list_replayed_rows(pending);
-        for &ReplayedRow { id, block, earlier_block } in &replayed_rows {
+        for &(id, earlier_block) in &history.earlier_rows {
+            let Some(block) = find_block(pending, id) else { continue };
             ensure!(
                 earlier_block <= compute_previous_base(block),
                 "operation {id} of block {block} repeats a row of block {earlier_block}, so {SHARED_BLOCKS_ERROR}"

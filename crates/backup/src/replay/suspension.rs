@@ -1,6 +1,7 @@
 //! Suspends limits of an account while some operations of one saved block are submitted.
 //!
-//! The three updates have derived IDs, so a later run can end an interrupted suspension.
+//! The three updates have derived IDs, so a later run can end an interrupted suspension. An ID also
+//! encodes its suspension, so a saved update can be recognized without any other row.
 
 use std::collections::{BTreeSet, HashSet};
 
@@ -8,7 +9,7 @@ use mergeledger_protocol::encode;
 use mergeledger_types::{
     AccountId, BlockNumber, Body, Limits, LimitsPatch, Operation, PaymentId, StoredOperation,
 };
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::model::{LedgerModel, list_named_accounts};
 
@@ -17,6 +18,8 @@ pub struct Suspension {
     pub(super) block: BlockNumber,
     pub(super) account: AccountId,
     pub(super) kind: SuspensionKind,
+    /// Release 0.3.0 made it, whose IDs are plain hashes.
+    is_legacy: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -59,26 +62,58 @@ pub enum SuspensionPhase {
     End,
 }
 
+pub(super) const SUSPENSION_PHASES: [SuspensionPhase; 3] =
+    [SuspensionPhase::Record, SuspensionPhase::Start, SuspensionPhase::End];
+
+/// Hides the block in the upper half of an ID, so that the whole ID is pseudorandom.
+fn compute_block_mask(id_hash: u64) -> u64 {
+    xxh3_64(&id_hash.to_le_bytes())
+}
+
 impl Suspension {
-    /// Returns those that an earlier run may have started and not ended.
-    pub fn list_candidates<'a>(
-        saved: impl Iterator<Item = &'a StoredOperation>,
-        model: &LedgerModel,
-    ) -> BTreeSet<Self> {
-        let mut candidates = BTreeSet::new();
-        for stored in saved {
-            let (block, ids) =
-                (stored.outcome.get_block(), list_named_accounts(&stored.operation.body));
-            for account in ids.iter().filter_map(|id| model.accounts.get(id)) {
-                let kinds = SUSPENSION_KINDS.into_iter();
-                let kinds = kinds.filter(|kind| kind.is_in_effect(account.limits));
-                candidates.extend(kinds.map(|kind| Self { block, account: account.id, kind }));
-            }
-        }
-        candidates
+    pub(super) fn new(block: BlockNumber, account: AccountId, kind: SuspensionKind) -> Self {
+        Self { block, account, kind, is_legacy: false }
     }
 
-    /// Returns those whose record is among `saved`, because a consumer has saved a replay's updates.
+    /// Returns the suspension of which `operation` is an update, unless it is a legacy one.
+    fn from_update(operation: &Operation) -> Option<Self> {
+        let (Body::UpdateAccount { account, .. }, id) = (&operation.body, operation.id) else {
+            return None;
+        };
+        let block = BlockNumber((id.0 >> 64) as u64 ^ compute_block_mask(id.0 as u64));
+        let mut candidates =
+            SUSPENSION_KINDS.into_iter().map(|kind| Self::new(block, *account, kind));
+        candidates.find(|it| SUSPENSION_PHASES.iter().any(|&phase| it.derive_id(phase) == id))
+    }
+
+    /// Yields the legacy suspensions that a replay can have made for `stored`.
+    fn iter_legacy(stored: &StoredOperation) -> impl Iterator<Item = Self> + use<> {
+        let block = stored.outcome.get_block();
+        list_named_accounts(&stored.operation.body).into_iter().flat_map(move |account| {
+            SUSPENSION_KINDS.map(|kind| Self { block, account, kind, is_legacy: true })
+        })
+    }
+
+    /// Returns those that an earlier run may have started and not ended.
+    /// `saved_suspensions` is a result of [`Self::list_saved`].
+    pub fn list_candidates<'a>(
+        saved: impl Iterator<Item = &'a StoredOperation>,
+        saved_suspensions: &BTreeSet<Self>,
+        model: &LedgerModel,
+    ) -> BTreeSet<Self> {
+        let candidates = saved.flat_map(Self::iter_legacy);
+        let candidates = candidates.flat_map(|it| [it, Self { is_legacy: false, ..it }]);
+        let is_in_effect = |it: &Self| {
+            model
+                .accounts
+                .get(&it.account)
+                .is_some_and(|account| it.kind.is_in_effect(account.limits))
+        };
+        candidates.chain(saved_suspensions.iter().copied()).filter(is_in_effect).collect()
+    }
+
+    /// Returns those with an update among `saved`, because a consumer has saved a replay's updates. A
+    /// legacy one needs its record, and the row for which it was made.
     pub fn list_saved<'a>(
         saved: impl Iterator<Item = &'a StoredOperation> + Clone,
     ) -> BTreeSet<Self> {
@@ -88,23 +123,20 @@ impl Suspension {
                 _ => None,
             })
             .unzip();
-        let mut suspensions = BTreeSet::new();
-        for StoredOperation { operation, outcome } in saved {
-            let block = outcome.get_block();
-            for account in list_named_accounts(&operation.body) {
-                let kinds = SUSPENSION_KINDS.into_iter().filter(|_| accounts.contains(&account));
-                let candidates = kinds.map(|kind| Self { block, account, kind });
-                suspensions.extend(
-                    candidates.filter(|it| ids.contains(&it.derive_id(SuspensionPhase::Record))),
-                );
-            }
-        }
-        suspensions
+        let legacy = saved.clone().flat_map(Self::iter_legacy).filter(|it| {
+            accounts.contains(&it.account) && ids.contains(&it.derive_id(SuspensionPhase::Record))
+        });
+        saved.filter_map(|stored| Self::from_update(&stored.operation)).chain(legacy).collect()
     }
 
     pub fn derive_id(self, phase: SuspensionPhase) -> PaymentId {
-        let Self { block, account, kind } = self;
-        PaymentId(xxh3_128(&encode(&("suspension", block, account, kind as u8, phase as u8))))
+        let Self { block, account, kind, is_legacy } = self;
+        let bytes = encode(&("suspension", block, account, kind as u8, phase as u8));
+        if is_legacy {
+            return PaymentId(xxh3_128(&bytes));
+        }
+        let hash = xxh3_64(&bytes);
+        PaymentId(u128::from(block.0 ^ compute_block_mask(hash)) << 64 | u128::from(hash))
     }
 
     /// Returns the record and the start, for an account that has `limits`.
@@ -120,5 +152,30 @@ impl Suspension {
                 patch: self.kind.create_patch(limits),
             },
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mergeledger_types::{AssetId, Outcome};
+
+    use super::*;
+
+    #[test]
+    fn only_a_legacy_suspension_needs_its_row_to_be_recognized() {
+        let (block, account) = (BlockNumber(9000), AccountId(2));
+        let store = |operation| StoredOperation { operation, outcome: Outcome::new(block, None) };
+        let mint =
+            store(Operation { id: PaymentId(1), body: Body::create_mint(account, 5, AssetId(1)) });
+        for (kind, is_legacy) in
+            SUSPENSION_KINDS.into_iter().flat_map(|it| [(it, false), (it, true)])
+        {
+            let suspension = Suspension { block, account, kind, is_legacy };
+            let [record, start] = suspension.create_updates(Limits::default()).map(store);
+            assert_eq!(Suspension::list_saved([&start].into_iter()).len(), usize::from(!is_legacy));
+            assert!(
+                Suspension::list_saved([&mint, &record, &start].into_iter()) == [suspension].into()
+            );
+        }
     }
 }

@@ -180,11 +180,13 @@ fn create_deadlocking_rows() -> [String; 3] {
     })
 }
 
-/// The replay is stopped during each check, so that a slow check cannot miss the suspension.
 fn kill_replay_during_suspension(copy: &TestCluster) {
-    let process = BackgroundProcess::spawn(
-        &mut copy.create_command("backup replay rows.csv --to-block 9000"),
-    );
+    kill_command_during_suspension(copy, "backup replay rows.csv --to-block 9000");
+}
+
+/// The replay is stopped during each check, so that a slow check cannot miss the suspension.
+fn kill_command_during_suspension(copy: &TestCluster, command: &str) {
+    let process = BackgroundProcess::spawn(&mut copy.create_command(command));
     wait_until("the floor is suspended", || {
         process.send_signal(Signal::CONT);
         std::thread::sleep(Duration::from_millis(100));
@@ -241,10 +243,92 @@ fn saved_suspension_without_its_end_is_not_replayed() {
             "{text}"
         );
     }
+    let text = third.run_text("backup replay feed.jsonl --include-discarded", 1);
+    assert!(text.contains("while limits are suspended"), "{text}");
     third.run_text("backup replay rows.csv feed.jsonl --to-block 1000000 --from-block 1000001", 1);
     third.run_json("backup replay rows.csv feed.jsonl --to-block 1000000");
     let accounts = LedgerContent::read(&third).accounts;
     assert!(accounts.values().all(|account| account.limits == Limits::default()));
+}
+
+#[test]
+fn replay_of_a_saved_suspension_keeps_the_lock_until_it_has_ended() {
+    let (origin, copy) = create_origin_and_copy(SMALL_CLUSTER, SMALL_CLUSTER);
+    copy.write_file("rows.csv", CSV_HEADER.to_owned() + &create_deadlocking_rows().concat());
+    copy.run_json("backup replay rows.csv --to-block 9000");
+    let archive = format!("{}/copy", origin.get_directory().display());
+    let (third, _) = restore_cluster(&archive, "--nodes 1 --shards 1 --block-interval 1s");
+    save_export(&copy, &third, "feed.jsonl", "--format jsonl");
+    kill_command_during_suspension(&third, "backup replay feed.jsonl");
+    assert!(third.run_text("backup replay --skip", 1).contains("may have suspended limits"));
+
+    // This file has all payments, but not the updates that end the suspension.
+    let feed = third.read_file("feed.jsonl");
+    let end_offset = feed.rfind("transfer").unwrap();
+    third.write_file("feed.jsonl", &feed[..=end_offset + feed[end_offset..].find('\n').unwrap()]);
+    third.run_command("backup replay feed.jsonl");
+    let get_floor = || LedgerContent::read(&third).accounts[&AccountId(2)].limits.floor;
+    assert!(get_floor() == 0 || third.get_health()["is_locked_for_replay"] == true);
+    third.write_file("feed.jsonl", feed);
+    wait_until("the replay ends", || {
+        third.run_command("backup replay feed.jsonl").status.success()
+    });
+    assert_eq!(LedgerContent::read(&third).accounts, LedgerContent::read(&copy).accounts);
+}
+
+#[test]
+fn ledger_that_is_restored_within_a_replay_accepts_the_same_rows() {
+    let create_update = |is_frozen| Body::UpdateAccount {
+        account: AccountId(MERCHANT),
+        patch: LimitsPatch { debits_frozen: Some(is_frozen), ..LimitsPatch::default() },
+    };
+    for is_first_restore in [true, false] {
+        let arguments = format!("{SMALL_CLUSTER} --archive archive");
+        let (origin, copy) = create_origin_and_copy(SMALL_CLUSTER, &arguments);
+        // A block of an earlier restore of the same backup.
+        let mut block = json!(1_000_001);
+        if is_first_restore {
+            // The conflicting updates follow the suspension's block.
+            block = origin.run_json("account create 4 --asset 1")["block"].take();
+            submit_bodies(&origin, [true, false].repeat(20).into_iter().map(create_update));
+        }
+        save_export(&origin, &copy, "feed.jsonl", "--format jsonl");
+        let rows = create_deadlocking_rows().concat().replace(",9000,", &format!(",{block},"));
+        copy.write_file("rows.csv", CSV_HEADER.to_owned() + &rows);
+        let replay = "backup replay feed.jsonl rows.csv --to-block 1999999";
+        copy.run_json(replay);
+        let feed = copy.run_text("export payments --format jsonl", 0);
+        let start = feed.lines().find(|row| row.contains(&i64::MIN.to_string())).unwrap();
+        let start: Value = serde_json::from_str(start).unwrap();
+        let accounts = LedgerContent::read(&copy).accounts;
+        copy.run_json("mint --to 3 --amount 4 --asset 1");
+        create_backup(&copy);
+
+        let start_block = start["block"].to_string().replace('"', "");
+        let arguments = format!("{SMALL_CLUSTER} --to-block {start_block}");
+        let restore_with_files = || {
+            let (restored, _) = restore_cluster(&get_archive_path(&copy), &arguments);
+            for name in ["feed.jsonl", "rows.csv"] {
+                restored.write_file(name, copy.read_file(name));
+            }
+            restored
+        };
+        let restored = restore_with_files();
+        restored.run_json(&format!("{replay} --include-discarded"));
+        assert_eq!(LedgerContent::read(&restored).accounts, accounts);
+
+        if is_first_restore {
+            let restored = restore_with_files();
+            save_export(&copy, &restored, "later.jsonl", "--format jsonl");
+            let replay = format!("{replay} later.jsonl");
+            assert!(restored.run_text(&replay, 1).contains("this restore discarded"));
+            restored.run_json(&format!("{replay} --include-discarded"));
+            assert_eq!(
+                LedgerContent::read(&restored).accounts,
+                LedgerContent::read(&copy).accounts
+            );
+        }
+    }
 }
 
 #[test]

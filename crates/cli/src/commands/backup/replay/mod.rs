@@ -161,10 +161,16 @@ async fn create_plan(
     let config = client.get_current_config().await?;
     let origin = config.origin.context("this ledger was not restored from a backup")?;
     let details = get_statuses(client).await.into_iter().find_map(|status| status.origin_details);
-    let scope = ReplayScope { origin, details };
-    let input_hash = compute_input_hash(&rows, &scope);
+    let scope = ReplayScope::new(origin, details, &config.list_suspension_periods());
+    let input_hash = compute_input_hash(&rows, &scope, BlockNumber(u64::MAX));
+    // The ledger in which the replay began may have finished it, and then taken new payments.
+    let has_more_rows = |expected| {
+        scope.is_inherited()
+            && expected == compute_input_hash(&rows, &scope, scope.origin.base_block)
+    };
     ensure!(
-        expected_input_hash.is_none_or(|expected| expected == input_hash),
+        expected_input_hash
+            .is_none_or(|expected| expected == input_hash || has_more_rows(expected)),
         "an interrupted replay of other rows may have suspended limits; repeat it with the same \
          files, --from-block and --to-block, or restore into a new cluster"
     );
@@ -182,7 +188,7 @@ async fn create_plan(
         let accounts = client.read_accounts(ids, Consistency::Current).await?.accounts;
         model.accounts.extend(accounts.into_iter().flatten().map(|account| (account.id, account)));
     }
-    let candidates = Suspension::list_candidates(iter_lost(), &model);
+    let candidates = Suspension::list_candidates(iter_lost(), &saved_suspensions, &model);
     let Comparison { pending, stored_count: already_stored, stored_updates, mut history } =
         compare_rows(client, rows, &scope).await?;
     history.suspensions = saved_suspensions;
@@ -201,7 +207,7 @@ async fn create_plan(
 
     let refused = pending.iter().filter(|stored| stored.outcome.get_refusal().is_some()).count();
     let committed = pending.len() - refused;
-    let has_open_suspensions = !suspensions.is_empty();
+    let has_other_suspensions = !suspensions.is_empty() || history.has_pending_suspension(&pending);
     let planner = ReplayPlanner::new(model, update_order, suspensions);
     let plan =
         block_in_place(|| planner.create_plan(pending, &settlements.ids, &settlements.gap_ids))?;
@@ -217,7 +223,7 @@ async fn create_plan(
     let (dry_run, suspensions) = (arguments.dry_run, plan.suspension_count);
     let report =
         Report { dry_run, already_stored, committed, refused, cancelled_refusals, suspensions };
-    let has_suspensions = has_open_suspensions || suspensions > 0;
+    let has_suspensions = has_other_suspensions || suspensions > 0;
     Ok(Replay { input_hash: has_suspensions.then_some(input_hash), plan, report })
 }
 

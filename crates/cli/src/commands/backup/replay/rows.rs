@@ -63,13 +63,18 @@ pub fn read_distinct_rows(
 }
 
 /// Identifies the lost payments, whose blocks and accounts locate every suspension. The rows that a
-/// consumer saves from the locked ledger do not change it.
-pub fn compute_input_hash(rows: &[SavedOutcome], scope: &ReplayScope) -> u64 {
+/// consumer saves from the locked ledger do not change it, nor do payments after `last_block`.
+pub fn compute_input_hash(
+    rows: &[SavedOutcome],
+    scope: &ReplayScope,
+    last_block: BlockNumber,
+) -> u64 {
     let mut hasher = Xxh3::new();
     for rows in rows.chunk_by(has_same_id) {
         let StoredOperation { operation, outcome } = &rows[0].stored;
         if matches!(operation.body, Body::Transfer { .. } | Body::Mint(_) | Body::Burn(_))
             && !scope.is_restored(outcome.get_block())
+            && outcome.get_block() <= last_block
         {
             hasher.update(&operation.id.0.to_le_bytes());
             hasher.update(&outcome.get_block().min(scope.origin.base_block).0.to_le_bytes());
