@@ -74,3 +74,9 @@ reading in every audit would only repeat the scrub, on the leader. So a requeste
 A finding marks its span, and every audit then reads that link until it is intact.
 
 `backup verify` may run without a cluster, so it reports a finding through the archive. Its `.audit` object below `repairs/` changes the span's digest, and a link with such an object is read whole.
+
+## Two failures that did not repeat
+
+`restore_chains` once read no restorable block from `status` on an overloaded machine, and `backup recreate --declare-lost` once failed in a random run.
+Six chains and three recreation tests passed on three cores that also ran the simulator.
+By the code, `status` has no block if the leader answers late, or has not finished its first audit. Neither is a wrong answer, so the chain test now waits for a block.

@@ -78,7 +78,12 @@ fn run_restore_chain(seed: u64) {
             snapshots.push(LedgerContent::read(&cluster));
             cluster.run_json("backup create")
         });
-        let (lineage, health) = (backup["lineage"].as_str().unwrap(), cluster.get_health());
+        let (lineage, mut health) = (backup["lineage"].as_str().unwrap(), serde_json::Value::Null);
+        // A node that answers late, or has just become the leader again, reports no block.
+        wait_until("a block is restorable", || {
+            health = cluster.get_health();
+            !health["restorable_block"].is_null()
+        });
         cluster.run_json("local stop --directory .");
         let (paths, shard) =
             (read_files(format!("{archive}/{lineage}")), random.random_range(0..shard_count));
