@@ -14,4 +14,5 @@ The files may also have that ledger's later payments, so one run suffices, and n
 **Tests.** `ledger_that_is_restored_within_a_replay_accepts_the_same_rows` has both cases. The tester's script passes now, in one run of each variant.
 
 **Cost.** Such restore points are a few hundred bytes larger. The details are missing from a backup of stopped nodes, from one of a successor that was restored after the period, and if the leader joined after the restore.
-With either kind of rows, the ledger then stays locked, and another block must be restored.
+With either kind of rows, the ledger then stays locked, and another block must be restored:
+`known_bug_backup_of_stopped_nodes_within_a_replay_can_refuse_the_same_rows`.

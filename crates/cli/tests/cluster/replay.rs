@@ -276,6 +276,29 @@ fn replay_of_a_saved_suspension_keeps_the_lock_until_it_has_ended() {
     assert_eq!(LedgerContent::read(&third).accounts, LedgerContent::read(&copy).accounts);
 }
 
+fn find_suspension_block(cluster: &TestCluster) -> String {
+    let feed = cluster.run_text("export payments --format jsonl", 0);
+    let row = feed.lines().find(|row| row.contains(&i64::MIN.to_string())).unwrap();
+    serde_json::from_str::<Value>(row).unwrap()["block"].to_string().replace('"', "")
+}
+
+/// See `journal/bug-replays-3-advised-repeat-cannot-unlock.md`.
+#[test]
+#[should_panic(expected = "an interrupted replay of other rows")]
+fn known_bug_backup_of_stopped_nodes_within_a_replay_can_refuse_the_same_rows() {
+    let (_origin, copy) = create_origin_and_copy(SMALL_CLUSTER, SMALL_CLUSTER);
+    let rows = create_deadlocking_rows().concat().replace(",9000,", ",1000001,");
+    copy.write_file("rows.csv", CSV_HEADER.to_owned() + &rows);
+    let replay = "backup replay rows.csv --to-block 1000001 --include-discarded";
+    copy.run_json(replay);
+    let arguments = format!("{SMALL_CLUSTER} --to-block {}", find_suspension_block(&copy));
+    copy.run_json("local stop --directory .");
+    copy.run_json("backup create --archive archive --data-directory node-1/data");
+    let (restored, _) = restore_cluster(&get_archive_path(&copy), &arguments);
+    restored.write_file("rows.csv", copy.read_file("rows.csv"));
+    restored.run_json(replay);
+}
+
 #[test]
 fn ledger_that_is_restored_within_a_replay_accepts_the_same_rows() {
     let create_update = |is_frozen| Body::UpdateAccount {
@@ -297,15 +320,11 @@ fn ledger_that_is_restored_within_a_replay_accepts_the_same_rows() {
         copy.write_file("rows.csv", CSV_HEADER.to_owned() + &rows);
         let replay = "backup replay feed.jsonl rows.csv --to-block 1999999";
         copy.run_json(replay);
-        let feed = copy.run_text("export payments --format jsonl", 0);
-        let start = feed.lines().find(|row| row.contains(&i64::MIN.to_string())).unwrap();
-        let start: Value = serde_json::from_str(start).unwrap();
         let accounts = LedgerContent::read(&copy).accounts;
         copy.run_json("mint --to 3 --amount 4 --asset 1");
         create_backup(&copy);
 
-        let start_block = start["block"].to_string().replace('"', "");
-        let arguments = format!("{SMALL_CLUSTER} --to-block {start_block}");
+        let arguments = format!("{SMALL_CLUSTER} --to-block {}", find_suspension_block(&copy));
         let restore_with_files = || {
             let (restored, _) = restore_cluster(&get_archive_path(&copy), &arguments);
             for name in ["feed.jsonl", "rows.csv"] {
