@@ -32,6 +32,8 @@ pub enum BulkError {
         "the amounts add up to {actual}, but the expected total is {expected}; nothing was applied"
     )]
     TotalMismatch { actual: i128, expected: i128 },
+    #[error("cannot use a temporary file in $TMPDIR or /var/tmp: {0}")]
+    TemporaryFile(#[from] rusqlite::Error),
     #[error("cannot write {}: {error}", path.display())]
     OutputFile { path: PathBuf, error: io::Error },
     #[error(

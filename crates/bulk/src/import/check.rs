@@ -61,13 +61,13 @@ async fn plan_file<R: Record>(
     let (mut report, mut plan, mut keys) = (ImportReport::default(), Plan::default(), Vec::new());
     while let Some(state) = states.next().await {
         let WindowState { entries, block, accounts, operations } = state?;
-        planner.start_window(block, accounts.into_iter().flatten(), operations.iter().flatten());
+        planner.start_window(block, accounts.into_iter().flatten(), operations.iter().flatten())?;
         let mut operations = operations.into_iter();
         for mut entry in entries {
             let prediction = entry.record.as_ref().map_or(Prediction::default(), |record| {
                 record.predict_outcome(operations.next().flatten(), &mut planner)
             });
-            plan.push_prediction(&entry, prediction);
+            plan.push_prediction(&entry, prediction)?;
             entry.set_prediction(prediction);
             report.count_entry(&entry, &entry.get_predicted_result());
             keys.extend(entry.key);
@@ -84,7 +84,10 @@ async fn read_accounts<R: Record>(
     entries: Vec<Entry<R>>,
 ) -> Result<WindowState<R>, BulkError> {
     let account_ids: HashSet<_> = iter_records(&entries).flat_map(R::iter_accounts).collect();
-    let answer = client.read_accounts(&Vec::from_iter(account_ids), Consistency::Current).await?;
+    // In this order, the planner reads its temporary file sequentially.
+    let mut account_ids = Vec::from_iter(account_ids);
+    account_ids.sort_unstable();
+    let answer = client.read_accounts(&account_ids, Consistency::Current).await?;
     let (block, accounts) = (answer.block, answer.accounts);
     Ok(WindowState { entries, block, accounts, operations: Vec::new() })
 }

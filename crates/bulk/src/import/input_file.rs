@@ -73,7 +73,7 @@ impl<R: Record> InputFile<R> {
     }
 
     fn send_windows(&self, sender: &mpsc::Sender<Vec<Entry<R>>>) -> Result<(), BulkError> {
-        let (mut window, mut result, mut index) = (Vec::new(), Ok(()), 0);
+        let (mut window, mut result, mut plan) = (Vec::new(), Ok(()), self.plan.create_reader());
         self.visit_entries(|mut entry| {
             if window.len() == R::WINDOW_SIZE {
                 let full_window = mem::replace(&mut window, Vec::with_capacity(R::WINDOW_SIZE));
@@ -82,8 +82,10 @@ impl<R: Record> InputFile<R> {
                     return ControlFlow::Break(());
                 }
             }
-            entry.set_prediction(self.plan.get_prediction(index, &entry));
-            index += 1;
+            result = plan.read_prediction(&entry).map(|it| entry.set_prediction(it));
+            if result.is_err() {
+                return ControlFlow::Break(());
+            }
             window.push(entry);
             ControlFlow::Continue(())
         })?;

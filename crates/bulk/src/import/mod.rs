@@ -14,6 +14,7 @@ mod planner;
 mod report;
 mod respelling;
 mod results;
+mod spill_map;
 mod stage;
 
 use std::path::PathBuf;

@@ -14,6 +14,12 @@ use mergeledger_types::{
 };
 use smallvec::SmallVec;
 
+use super::spill_map::SpillMap;
+use crate::BulkError;
+
+/// The most projections in memory. Their hash table then has 50 MiB.
+const MAX_PROJECTION_COUNT: usize = 1_500_000;
+
 const DEBIT: usize = 0;
 const CREDIT: usize = 1;
 
@@ -42,12 +48,11 @@ impl Prediction {
     }
 }
 
-#[derive(Default)]
 pub(super) struct Planner {
     /// Whether the ledger's rules net a payment's legs against floors and ceilings.
     is_netted: bool,
     /// The accounts that earlier windows change. A later read may include any of those changes.
-    projections: HashMap<AccountId, Projection>,
+    projections: SpillMap<[u8; 16]>,
     accounts: HashMap<AccountId, AccountPlan>,
 }
 
@@ -56,6 +61,17 @@ pub(super) struct Planner {
 struct Projection {
     balance: i64,
     block: BlockNumber,
+}
+
+impl Projection {
+    fn encode_bytes(self) -> [u8; 16] {
+        (u128::from(self.block.0) << 64 | u128::from(self.balance as u64)).to_le_bytes()
+    }
+
+    fn decode_bytes(bytes: [u8; 16]) -> Self {
+        let bits = u128::from_le_bytes(bytes);
+        Self { balance: bits as i64, block: BlockNumber((bits >> 64) as u64) }
+    }
 }
 
 struct AccountPlan {
@@ -100,7 +116,8 @@ struct Delta {
 
 impl Planner {
     pub fn new(is_netted: bool) -> Self {
-        Self { is_netted, ..Self::default() }
+        let projections = SpillMap::new(MAX_PROJECTION_COUNT);
+        Self { is_netted, projections, accounts: HashMap::default() }
     }
 
     /// Starts again at stage 0, because a window is submitted after all earlier ones.
@@ -111,18 +128,21 @@ impl Planner {
         &mut self,
         block: BlockNumber,
         accounts: impl Iterator<Item = Account>,
-        stored_operations: impl Iterator<Item = &'a StoredOperation>,
-    ) {
+        mut stored_operations: impl Iterator<Item = &'a StoredOperation>,
+    ) -> Result<(), BulkError> {
         for (id, AccountPlan { floor, block, sides, .. }) in self.accounts.drain() {
             if sides.iter().any(|side| side.commit_end > 0) {
                 let balance = floor.wrapping_add_unsigned(sides[DEBIT].margin);
-                self.projections.insert(id, Projection { balance, block });
+                self.projections
+                    .insert_value(id.0, Projection { balance, block }.encode_bytes())?;
             }
         }
-        stored_operations.for_each(|stored| self.project_stored_operation(stored));
+        stored_operations.try_for_each(|stored| self.project_stored_operation(stored))?;
         for Account { id, asset, balance, limits, .. } in accounts {
-            let Projection { balance, block } =
-                self.projections.get(&id).copied().unwrap_or(Projection { balance, block });
+            let Projection { balance, block } = self
+                .projections
+                .find_value(id.0)?
+                .map_or(Projection { balance, block }, Projection::decode_bytes);
             // Other callers may have changed the limits since an earlier window read them.
             let balance = balance.clamp(limits.floor, limits.ceiling);
             let create_side = |is_frozen, cap: Option<u64>, bound| {
@@ -144,19 +164,23 @@ impl Planner {
             self.accounts
                 .insert(id, AccountPlan { asset, floor, block, sides, refused_debit_end: 0 });
         }
+        Ok(())
     }
 
     /// Adds a row that another run has committed to the projections that were read before it.
-    fn project_stored_operation(&mut self, stored: &StoredOperation) {
-        let Outcome::Committed { block } = stored.outcome else { return };
+    fn project_stored_operation(&mut self, stored: &StoredOperation) -> Result<(), BulkError> {
+        let Outcome::Committed { block } = stored.outcome else { return Ok(()) };
         for Delta { account, gross, .. } in collect_deltas(&stored.operation.body) {
-            if let Some(projection) = self.projections.get_mut(&account)
+            if let Some(mut projection) =
+                self.projections.find_value(account.0)?.map(Projection::decode_bytes)
                 && projection.block < block
             {
                 let difference = gross[CREDIT].wrapping_sub(gross[DEBIT]) as i64;
                 projection.balance = projection.balance.wrapping_add(difference);
+                self.projections.insert_value(account.0, projection.encode_bytes())?;
             }
         }
+        Ok(())
     }
 
     pub fn contains_account(&self, account: AccountId) -> bool {

@@ -81,7 +81,10 @@ struct Simulation {
 
 impl Simulation {
     fn start_run(&self) -> Run {
-        let (planner, stages) = (Planner::new(self.ledger.is_netted), BTreeMap::new());
+        // Some projections are then in memory, and others in the file.
+        let planner =
+            Planner { projections: SpillMap::new(3), ..Planner::new(self.ledger.is_netted) };
+        let stages = BTreeMap::new();
         Run { planner, checked_row_count: 0, stages, submitted_indices: Vec::new() }
     }
 
@@ -95,7 +98,7 @@ impl Simulation {
             let is_named = |id| legs.iter().any(|leg| leg.from == id || leg.to == id);
             let accounts = self.ledger.accounts.iter().copied().filter(|it| is_named(it.id));
             let stored = self.stored[window.clone()].iter().flatten();
-            run.planner.start_window(self.block, accounts, stored);
+            run.planner.start_window(self.block, accounts, stored).unwrap();
             for index in window.filter(|&index| self.stored[index].is_none()) {
                 let prediction = run.planner.plan_payment(&create_body(&self.rows[index].0));
                 assert_eq!(prediction.refusal, self.rows[index].1, "prediction of row {index}");
@@ -133,7 +136,7 @@ fn create_body(legs: &[Leg]) -> Body {
 
 fn create_planner(is_netted: bool, accounts: impl IntoIterator<Item = Account>) -> Planner {
     let mut planner = Planner::new(is_netted);
-    planner.start_window(BlockNumber(0), accounts.into_iter(), std::iter::empty());
+    planner.start_window(BlockNumber(0), accounts.into_iter(), std::iter::empty()).unwrap();
     planner
 }
 
@@ -256,14 +259,19 @@ fn refused_rows_that_would_commit_together_get_separate_stages() {
 }
 
 #[test]
-#[should_panic(expected = "connectors-16: the planner keeps every changed account")]
-fn known_bug_memory_grows_with_the_changed_accounts() {
-    let mut planner = Planner::new(true);
-    for id in 1..=100 {
-        let accounts = [0, id].map(|id| create_account(id, 100, Limits::default()));
-        planner.start_window(BlockNumber(0), accounts.into_iter(), std::iter::empty());
-        planner.plan_payment(&create_leg(0, id, 1).into());
+fn memory_does_not_grow_with_the_changed_accounts() {
+    let mut planner = Planner { projections: SpillMap::new(49), ..Planner::new(true) };
+    let mut plan_window = |id, amount| {
+        let overdraft = Limits { floor: -100, ..Limits::default() };
+        let accounts = [create_account(0, 0, Limits::default()), create_account(id, 0, overdraft)];
+        planner.start_window(BlockNumber(0), accounts.into_iter(), std::iter::empty()).unwrap();
+        let resident_count = planner.projections.count_resident_entries();
+        assert!(resident_count < 50, "the planner keeps {resident_count} projections in memory");
+        planner.plan_payment(&create_leg(id, 0, amount).into()).refusal.is_none()
+    };
+    for (amount, is_committed) in [(60, true), (41, false), (40, true), (1, false)] {
+        for id in (1..=100).chain([u64::MAX]) {
+            assert_eq!(plan_window(id, amount), is_committed, "{amount} from account {id}");
+        }
     }
-    let account_count = planner.projections.len();
-    assert!(account_count < 50, "connectors-16: the planner keeps every changed account");
 }
