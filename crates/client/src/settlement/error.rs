@@ -2,7 +2,7 @@
 
 use mergeledger_types::{InvalidOperation, RefusalReason, Role};
 
-use super::MAX_SETTLEMENT_COUNT;
+use super::{MAX_CAPTURE_DEPTH, MAX_SETTLEMENT_COUNT};
 use crate::ClientError;
 
 /// Except after `Unknown`, the call has stored nothing.
@@ -23,6 +23,11 @@ pub enum SettlementError {
          whole remainder of its legs"
     )]
     TooManySettlements,
+    #[error(
+        "the payment ends a chain of at least {MAX_CAPTURE_DEPTH} captures, so it can only be refunded; \
+         move its money with a plain transfer"
+    )]
+    CaptureTooDeep,
     #[error("the key was used for another request on this payment, whose outcome stands")]
     KeyConflict,
     #[error("{0}")]
@@ -43,7 +48,7 @@ impl SettlementError {
             Self::PaymentNotFound => "payment_not_found",
             Self::PaymentRefused(_) | Self::NotTransfer => "payment_not_settleable",
             Self::ExceedsPayment { .. } | Self::NoRemainder => "exceeds_payment",
-            Self::TooManySettlements => "too_many_settlements",
+            Self::TooManySettlements | Self::CaptureTooDeep => "too_many_settlements",
             Self::KeyConflict => RefusalReason::IdConflict.as_str(),
             Self::InvalidLeg(_) | Self::Invalid(_) => "invalid_request",
             Self::Forbidden { .. } => "forbidden",

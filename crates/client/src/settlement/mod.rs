@@ -12,7 +12,7 @@ mod state;
 #[cfg(test)]
 mod tests;
 
-use mergeledger_types::{Operation, PaymentId, RefusalReason, StoredOperation};
+use mergeledger_types::{BlockNumber, Operation, PaymentId, RefusalReason, StoredOperation};
 
 use self::encoding::{Fingerprint, SettlementRecord};
 pub use self::error::SettlementError;
@@ -24,6 +24,10 @@ use crate::{BatchResult, Client, ClientError, Consistency, SubmitResult};
 /// The limit on a payment's committed settlements, all of which each call reads. A settlement that
 /// takes the whole remainder of its legs is exempt, so that a hold can always be released.
 pub const MAX_SETTLEMENT_COUNT: usize = 1000;
+
+/// The limit on a chain of captures, each of which settles the previous one. A call reads its
+/// payment's ancestors one by one. Refunds are exempt, so that money can always return to its payer.
+pub const MAX_CAPTURE_DEPTH: usize = 100;
 
 /// The final outcome of a key, which can be a refusal.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -70,7 +74,7 @@ impl Client {
         consistency: Consistency,
     ) -> Result<SettlementState, SettlementError> {
         let ledger = ClusterLedger { client: self, consistency };
-        self.apply_timeout(SettlementState::read(&ledger, payment)).await
+        Ok(self.apply_timeout(SettlementState::read(&ledger, payment)).await?.0)
     }
 
     async fn apply_timeout<T>(
@@ -88,12 +92,15 @@ async fn settle_payment(
     request: &SettlementRequest,
 ) -> Result<Settlement, SettlementError> {
     let fingerprint = Fingerprint::new(key, request);
-    let mut state = SettlementState::read(ledger, payment).await?;
+    let (mut state, depth) = SettlementState::read(ledger, payment).await?;
     loop {
         if let Some(stored) = find_key_outcome(&state, fingerprint.key_hash, request)? {
             return Ok(Settlement { stored: stored.clone(), is_replay: true });
         }
         let legs = request.plan_legs(&state.legs)?;
+        if depth >= MAX_CAPTURE_DEPTH && matches!(request, SettlementRequest::Capture { .. }) {
+            return Err(SettlementError::CaptureTooDeep);
+        }
         let index = (0..).take_while(|index| state.settlements.contains_key(index)).count() as u32;
         let record = SettlementRecord { payment, index, fingerprint, legs };
         check_settlement_count(&state, &record)?;
@@ -171,6 +178,13 @@ trait Ledger {
         ids: &[PaymentId],
     ) -> Result<Vec<Option<StoredOperation>>, ClientError>;
 
+    /// Needs no sequencer barrier, but may miss an outcome after `block`.
+    async fn find_operation_at(
+        &self,
+        id: PaymentId,
+        block: BlockNumber,
+    ) -> Result<Option<StoredOperation>, ClientError>;
+
     async fn submit_operation(&self, operation: Operation) -> BatchResult;
 }
 
@@ -185,6 +199,14 @@ impl Ledger for ClusterLedger<'_> {
         ids: &[PaymentId],
     ) -> Result<Vec<Option<StoredOperation>>, ClientError> {
         self.client.find_payments(ids, self.consistency).await
+    }
+
+    async fn find_operation_at(
+        &self,
+        id: PaymentId,
+        block: BlockNumber,
+    ) -> Result<Option<StoredOperation>, ClientError> {
+        Ok(self.client.find_payments(&[id], Consistency::AtLeast(block)).await?.pop().flatten())
     }
 
     async fn submit_operation(&self, operation: Operation) -> BatchResult {

@@ -44,15 +44,17 @@ impl PaymentLeg {
 }
 
 impl SettlementState {
+    /// Also returns the number of the payment's ancestors.
     pub(super) async fn read(
         ledger: &impl Ledger,
         payment: PaymentId,
-    ) -> Result<Self, SettlementError> {
+    ) -> Result<(Self, usize), SettlementError> {
         let known = BTreeMap::new();
         let lookup = find_new_settlements(ledger, payment, &known).err_into();
-        let (mut state, settlements) = try_join(read_payment(ledger, payment), lookup).await?;
+        let ((mut state, depth), settlements) =
+            try_join(read_payment(ledger, payment), lookup).await?;
         state.add_settlements(payment, settlements);
-        Ok(state)
+        Ok((state, depth))
     }
 
     pub(super) async fn refresh_settlements(
@@ -103,30 +105,34 @@ pub(super) fn get_committed_legs(stored: &StoredOperation) -> Result<&[Leg], Set
     }
 }
 
-/// Returns the state of `payment` before any settlement.
+/// Returns the state of `payment` before any settlement, and the number of its ancestors.
 async fn read_payment(
     ledger: &impl Ledger,
     payment: PaymentId,
-) -> Result<SettlementState, SettlementError> {
+) -> Result<(SettlementState, usize), SettlementError> {
     let stored = ledger.find_operations(&[payment]).await?.pop().flatten();
     let stored = stored.ok_or(SettlementError::PaymentNotFound)?;
-    let payers = find_payers(ledger, stored.clone()).await?;
+    let (payers, depth) = find_payers(ledger, stored.clone()).await?;
     let create_leg = |(&leg, payer)| PaymentLeg::new(leg, payer);
-    Ok(SettlementState {
+    let state = SettlementState {
         legs: get_committed_legs(&stored)?.iter().zip(payers).map(create_leg).collect(),
         settlements: BTreeMap::new(),
         block: stored.outcome.get_block(),
-    })
+    };
+    Ok((state, depth))
 }
 
 /// Follows each leg of `stored` back to a transfer that is not a settlement, and returns its payer.
+/// Also returns the number of steps.
 async fn find_payers(
     ledger: &impl Ledger,
     mut stored: StoredOperation,
-) -> Result<Vec<AccountId>, SettlementError> {
+) -> Result<(Vec<AccountId>, usize), SettlementError> {
+    let mut depth = 0;
     let mut sources: Vec<_> = get_committed_legs(&stored)?.iter().copied().enumerate().collect();
     while let Some(record) = SettlementRecord::decode_operation(&stored.operation)
-        && let Some(parent) = ledger.find_operations(&[record.payment]).await?.pop().flatten()
+        && let Some(parent) =
+            find_parent(ledger, record.payment, stored.outcome.get_block()).await?
         && let Ok(parent_legs) = get_committed_legs(&parent)
         && record.legs.iter().all(|&(leg_index, _)| leg_index < parent_legs.len())
     {
@@ -134,9 +140,22 @@ async fn find_payers(
             let leg_index = record.legs[source.0].0;
             *source = (leg_index, parent_legs[leg_index]);
         }
-        stored = parent;
+        (stored, depth) = (parent, depth + 1);
     }
-    Ok(sources.into_iter().map(|(_, leg)| leg.from).collect())
+    Ok((sources.into_iter().map(|(_, leg)| leg.from).collect(), depth))
+}
+
+/// Outcomes are immutable, so only a missing one needs the caller's consistency. A parent precedes
+/// `child_block`, unless an import or a replay has reordered them.
+async fn find_parent(
+    ledger: &impl Ledger,
+    parent: PaymentId,
+    child_block: BlockNumber,
+) -> Result<Option<StoredOperation>, ClientError> {
+    match ledger.find_operation_at(parent, child_block).await? {
+        None => Ok(ledger.find_operations(&[parent]).await?.pop().flatten()),
+        stored => Ok(stored),
+    }
 }
 
 /// Doubles the range of indices until a lookup finds nothing new.

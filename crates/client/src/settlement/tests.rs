@@ -1,6 +1,6 @@
 //! Settlements against an in-memory ledger with stale reads, lost replies and late submissions.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::task::{Context, Poll, Waker};
 
@@ -23,14 +23,17 @@ struct FakeLedger {
     late_operations: RefCell<Vec<Operation>>,
     random: RefCell<StdRng>,
     fault_probability: f64,
+    /// The calls of `find_operations`.
+    barrier_count: Cell<usize>,
 }
 
 impl FakeLedger {
     /// Commits `PAYMENT` with `legs`, each of which is `(from, to, amount)`.
     fn new(legs: &[(u64, u64, u64)]) -> Self {
-        let (operations, late_operations) = Default::default();
+        let (operations, late_operations, barrier_count) = Default::default();
         let random = RefCell::new(StdRng::seed_from_u64(0));
-        let ledger = Self { operations, late_operations, random, fault_probability: 0.0 };
+        let ledger =
+            Self { operations, late_operations, random, fault_probability: 0.0, barrier_count };
         ledger.store_operation(PAYMENT, create_transfer(legs), None);
         ledger
     }
@@ -77,6 +80,7 @@ impl Ledger for FakeLedger {
         &self,
         ids: &[PaymentId],
     ) -> Result<Vec<Option<StoredOperation>>, ClientError> {
+        self.barrier_count.update(|count| count + 1);
         let mut operations = Vec::new();
         for id in ids {
             if self.draw_fault() {
@@ -87,6 +91,14 @@ impl Ledger for FakeLedger {
             operations.push(self.operations.borrow().get(id).filter(|_| !is_stale).cloned());
         }
         Ok(operations)
+    }
+
+    async fn find_operation_at(
+        &self,
+        id: PaymentId,
+        block: BlockNumber,
+    ) -> Result<Option<StoredOperation>, ClientError> {
+        Ok(self.operations.borrow().get(&id).filter(|it| it.outcome.get_block() <= block).cloned())
     }
 
     async fn submit_operation(&self, operation: Operation) -> BatchResult {
@@ -219,7 +231,7 @@ fn check_results<'a>(ledger: &FakeLedger, calls: &'a [Call], results: Vec<CallRe
     {
         list_legs(stored).iter().for_each(|&(_, to, amount)| totals[to as usize % 10] += amount);
     }
-    let state = SettlementState::read(ledger, PAYMENT).now_or_never().unwrap().unwrap();
+    let (state, _) = SettlementState::read(ledger, PAYMENT).now_or_never().unwrap().unwrap();
     for (leg, total) in state.legs.iter().zip(totals) {
         assert_eq!(total + leg.remainder, 100);
     }
@@ -384,4 +396,39 @@ async fn encoding_is_stable() {
             "a41e2def-f15f-06c7-7f2d-890fdfc8e632 3 cccf6ae5672fb05e074eecdb00000002"
         ]
     );
+}
+
+/// Returns the last of `depth` captures, each of which settles the previous one.
+async fn create_capture_chain(ledger: &FakeLedger, depth: usize) -> PaymentId {
+    let mut payment = PAYMENT;
+    for to in (HOLDS + 1..).take(depth) {
+        let capture = create_capture(None, None, to, false);
+        let settlement = settle_payment(ledger, payment, PaymentId(1), &capture).await;
+        payment = settlement.unwrap().stored.operation.id;
+    }
+    payment
+}
+
+#[tokio::test]
+async fn capture_past_the_depth_limit_is_rejected_and_a_refund_can_use_its_key() {
+    let ledger = FakeLedger::new(&[(7, HOLDS, 50)]);
+    let (payment, key) = (create_capture_chain(&ledger, MAX_CAPTURE_DEPTH).await, PaymentId(1));
+    let result = settle_payment(&ledger, payment, key, &create_capture(None, None, 8, false)).await;
+    assert_eq!(result, Err(SettlementError::CaptureTooDeep));
+    let refund = settle_payment(&ledger, payment, key, &SettlementRequest::RefundRemainder).await;
+    assert_eq!(list_legs(&refund.unwrap().stored), [(HOLDS + MAX_CAPTURE_DEPTH as u64, 7, 50)]);
+}
+
+#[tokio::test]
+async fn only_an_ancestor_that_follows_its_capture_needs_a_barrier() {
+    let ledger = FakeLedger::new(&[(7, HOLDS, 50)]);
+    let payment = create_capture_chain(&ledger, 20).await;
+    for (root_block, expected_count) in [(0, 2), (1000, 3)] {
+        let outcome = Outcome::Committed { block: BlockNumber(root_block) };
+        ledger.operations.borrow_mut().get_mut(&PAYMENT).unwrap().outcome = outcome;
+        ledger.barrier_count.set(0);
+        let (state, depth) = SettlementState::read(&ledger, payment).await.unwrap();
+        assert_eq!((state.legs[0].payer, depth), (AccountId(7), 20));
+        assert_eq!(ledger.barrier_count.get(), expected_count);
+    }
 }
