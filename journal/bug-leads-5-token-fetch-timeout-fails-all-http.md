@@ -14,10 +14,19 @@ slow node, so the client now moves requests for the current block, the status an
 **Test.** `payment_outlasts_a_token_check_of_six_seconds`, which gets 503 from 0.3.0.
 
 **Scripts.** `reproduce` fails on 0.3.0. It passes now, in two of two runs, but its criterion is weak: three HTTP payments committed in 17 to 22 s, and one got no answer within 60 s.
-In one later run, without a further change to the token check, all three HTTP payments committed in 16 to 21 s, and `mint` in 7 to 9 s. The expected failure below passed once too.
+In one later run, without a further change to the token check, all three HTTP payments committed in 16 to 21 s, and `mint` in 7 to 9 s.
 
-**What remains.** With commits this slow, nodes accept batches only intermittently, and the gateway sends only for up to 1 s after each fetch
-([clients-12](bug-clients-12-revoked-token-pays-minutes-later.md)). A node also holds each batch for a barrier ([operator-7](bug-operator-7-partitioned-node-serves-revoked-certificate.md)), so `mint`
-took 7 to 30 s instead of 4 to 10. A barrier that needs no disk write would remove both delays. `test_http_payments_commit_while_the_ledger_is_slow` shows it, as an expected failure that depends on timing.
+**Second cause.** Cuts arrived in bursts, about 4.5 s apart, and a node rejected batches from 1.4 s after a cut (`feed_timeout`). The gateway sends only for 1 s after each fetch
+([clients-12](bug-clients-12-revoked-token-pays-minutes-later.md)), and fetches end with the sequencer's commits. So the two periods could miss each other indefinitely: a trace showed 10 leases in a row
+in which every attempt was rejected. The first guess, that the nodes' pings were overdue, was wrong.
 
-**Cost.** Without a quorum, 503 comes after the timeout (30 s by default) instead of 5 s. `/readyz` still fails within 2 s.
+**Second fix.** After two gaps in a row between cuts, a node that reaches the leader holds a batch for its barrier even while it is lagging (`Replica::can_hold_batches`). It still reports the lag, so clients prefer any better node.
+The gateway's lease and the node's revocation gate are unchanged. Renewing the lease between barriers was rejected, because a node that is cut off could then delay a revocation for longer.
+
+In `node_holds_a_batch_between_slow_cuts_but_not_once_they_halt`, the node holds 22 to 28 of 30 batches, and none without the fix. `test_http_payments_commit_while_the_ledger_is_slow` now requires every payment to commit.
+On real processes, 3 of 9 HTTP payments failed or got no answer within 60 s before it, and 0 of 26 after it.
+
+**What remains.** HTTP payments take 13 to 29 s, close to the default timeout, and `mint` takes 6 to 16 s. A request needs a token fetch that starts after its arrival, so it waits for up to two barriers more than a command.
+A barrier without a disk write would remove that, but changes the consensus path, and was not attempted. `test_http_payments_keep_up_with_commands_while_the_ledger_is_slow` is the expected failure, and depends on timing.
+
+**Cost.** Without a quorum, 503 comes after the timeout (30 s by default) instead of 5 s. `/readyz` still fails within 2 s. If slow cuts halt, a node may hold batches for another 10 s instead of rejecting them.

@@ -314,7 +314,10 @@ def test_indexers_that_cannot_reach_each_other_do_not_alternate():
     initial_count = read_log("indexer").count("registered")
     time.sleep(25)
     replacement_count = read_log("indexer").count("registered") - initial_count
-    check_promise(replacement_count <= 1, f"{replacement_count} replacements in 25 s")
+    check_promise(replacement_count == 0, f"{replacement_count} replacements in 25 s")
+    standby, registered = sorted(indexers, key=Indexer.is_registered)
+    registered.stop_process()
+    check_promise(poll_until(standby.is_registered, 15), "no failover within 15 s")
 
 
 def check_repeated_loss(cluster, statement):

@@ -277,17 +277,31 @@ def mint_over_both_protocols(cluster, node, duration):
         return list(pool.map(repeat_call, [mint_over_http, lambda: cluster.try_mint(1).returncode]))
 
 
-@pytest.mark.known_bug("leads-5")
-@pytest.mark.timing_dependent
-@pytest.mark.resources(seconds=110, core_share=0.125)
-def test_http_payments_commit_while_the_ledger_is_slow():
+def mint_in_slow_ledger():
+    """Returns the HTTP statuses, and the number of commits of `mint` in the same time."""
     cluster = start_cluster_with_slow_disk()
     cluster.start_gateway("--timeout", "60s")
     cluster.kill_nodes(3)
     time.sleep(15)
     statuses, exit_codes = mint_over_both_protocols(cluster, "gateway", 40)
     require_condition(not any(exit_codes), f"`mint` exited with {exit_codes}")
-    check_promise(201 in statuses, f"`mint` commits, but HTTP gives {statuses}")
+    return statuses, len(exit_codes)
+
+
+@pytest.mark.timing_dependent
+@pytest.mark.resources(seconds=110, core_share=0.125)
+def test_http_payments_commit_while_the_ledger_is_slow():
+    statuses, _ = mint_in_slow_ledger()
+    check_promise(set(statuses) == {201}, f"`mint` commits, but HTTP gives {statuses}")
+
+
+@pytest.mark.known_bug("leads-5")
+@pytest.mark.timing_dependent
+@pytest.mark.resources(seconds=110, core_share=0.125)
+def test_http_payments_keep_up_with_commands_while_the_ledger_is_slow():
+    statuses, command_count = mint_in_slow_ledger()
+    http_count = statuses.count(201)
+    check_promise(http_count >= command_count, f"{http_count} HTTP commits, {command_count} others")
 
 
 @pytest.mark.timing_dependent

@@ -6,7 +6,9 @@ use std::time::Duration;
 pub use mergeledger_protocol::index::{
     Entry, IndexRejection, MAX_PAGE_SIZE, Order, PageRequest, PastBalance, Period, RowPosition,
 };
-use mergeledger_protocol::index::{IndexAnswer, IndexQuery, IndexRequest, IndexResponse};
+use mergeledger_protocol::index::{
+    IndexAnswer, IndexQuery, IndexRequest, IndexResponse, PROGRESS_PROBE,
+};
 use mergeledger_protocol::{decode, encode};
 use mergeledger_transport::Connection;
 use mergeledger_types::{AccountId, BlockNumber, Lineage, StoredOperation};
@@ -95,8 +97,8 @@ impl IndexClient {
         &self,
         min_block: Option<BlockNumber>,
     ) -> Result<BlockNumber, IndexError> {
-        let empty_period = Period { last_block: Some(BlockNumber(0)), ..Period::default() };
-        Ok(self.send_query(IndexQuery::GetBalance(AccountId(0)), empty_period, min_block).await?.0)
+        let (query, period) = PROGRESS_PROBE;
+        Ok(self.send_query(query, period, min_block).await?.0)
     }
 
     pub async fn list_entries(

@@ -322,6 +322,17 @@ impl ShardLedger {
         Some(self.get_snapshot(block)?.summarize_accounts())
     }
 
+    /// One step of [`Self::summarize_block`]. Returns `Some(None)` if accounts remain. Blocks may
+    /// execute between the steps, for as long as `block` is readable.
+    pub fn advance_summary(
+        &self,
+        block: BlockNumber,
+        partial: &mut crate::PartialSummary,
+        page_size: usize,
+    ) -> Option<Option<ShardSummary>> {
+        Some(self.get_snapshot(block)?.advance_summary(partial, page_size))
+    }
+
     fn get_snapshot(&self, block: BlockNumber) -> Option<Snapshot<'_>> {
         let later_count = usize::try_from(self.state.block.0.checked_sub(block.0)?).ok()?;
         let first_later_index = self.before_images.len().checked_sub(later_count)?;

@@ -67,6 +67,7 @@ pub use pipeline::{BlockStarter, StartedBlock};
 pub use priority::compute_first_shard;
 pub use replay::{Replay, ReplayError, find_overlapping_shards};
 pub use supply_sum::SupplySum;
+pub use versions::PartialSummary;
 
 /// The passes that a block may take. What is undecided after them is deferred.
 pub const MAX_PASS_COUNT: u8 = 4;

@@ -7,13 +7,21 @@ use std::collections::{BTreeMap, vec_deque};
 use std::ops::Range;
 
 use bytes::Bytes;
-use mergeledger_types::{Account, AccountId, AssetTotals, Limits, ShardSummary};
+use mergeledger_types::{Account, AccountId, AssetId, AssetTotals, Limits, ShardSummary};
 
 use crate::effects::{BalanceColumns, SupplyByAsset};
 use crate::hash::chain_word;
 use crate::table::{AccountIndex, AccountTable};
 
 const SUMMARY_PAGE_SIZE: usize = 4096;
+
+/// The summary of the accounts before `cursor`, at one block.
+#[derive(Default)]
+pub struct PartialSummary {
+    cursor: u64,
+    summary: ShardSummary,
+    totals_by_asset: BTreeMap<AssetId, AssetTotals>,
+}
 
 /// What is needed to undo one block.
 pub struct BeforeImage {
@@ -108,34 +116,42 @@ impl Snapshot<'_> {
         accounts
     }
 
-    pub fn summarize_accounts(&self) -> ShardSummary {
-        let mut summary = ShardSummary { digest: self.digest, ..ShardSummary::default() };
-        let mut totals_by_asset = BTreeMap::new();
-        for (&asset, supply) in &self.compute_supply() {
-            let totals = AssetTotals {
-                asset,
-                minted: supply.minted,
-                burned: supply.burned,
-                ..AssetTotals::default()
-            };
-            totals_by_asset.insert(asset, totals);
+    /// Adds up to `page_size` further accounts to `partial`, and returns the summary after the last one.
+    pub fn advance_summary(
+        &self,
+        partial: &mut PartialSummary,
+        page_size: usize,
+    ) -> Option<ShardSummary> {
+        let PartialSummary { cursor, summary, totals_by_asset } = partial;
+        let (accounts, next_cursor) = self.scan_accounts(*cursor, page_size);
+        for account in &accounts {
+            let Account { asset, balance, limits, .. } = *account;
+            let totals = get_totals(totals_by_asset, asset);
+            totals.account_count += 1;
+            totals.balance_sum += i128::from(balance);
+            summary.limit_violation_count +=
+                u64::from(!(limits.floor..=limits.ceiling).contains(&balance));
+            summary.account_checksum = summary.account_checksum.wrapping_add(hash_account(account));
         }
-        for cursor in (0..u64::from(self.account_count)).step_by(SUMMARY_PAGE_SIZE) {
-            for account in &self.scan_accounts(cursor, SUMMARY_PAGE_SIZE).0 {
-                let Account { asset, balance, limits, .. } = *account;
-                let totals = totals_by_asset
-                    .entry(asset)
-                    .or_insert(AssetTotals { asset, ..AssetTotals::default() });
-                totals.account_count += 1;
-                totals.balance_sum += i128::from(balance);
-                summary.limit_violation_count +=
-                    u64::from(!(limits.floor..=limits.ceiling).contains(&balance));
-                summary.account_checksum =
-                    summary.account_checksum.wrapping_add(hash_account(account));
+        *cursor += accounts.len() as u64;
+        if next_cursor.is_some() {
+            return None;
+        }
+        for (&asset, supply) in &self.compute_supply() {
+            let totals = get_totals(totals_by_asset, asset);
+            (totals.minted, totals.burned) = (supply.minted, supply.burned);
+        }
+        let assets = totals_by_asset.values().cloned().collect();
+        Some(ShardSummary { digest: self.digest, assets, ..summary.clone() })
+    }
+
+    pub fn summarize_accounts(&self) -> ShardSummary {
+        let mut partial = PartialSummary::default();
+        loop {
+            if let Some(summary) = self.advance_summary(&mut partial, SUMMARY_PAGE_SIZE) {
+                return summary;
             }
         }
-        summary.assets = totals_by_asset.into_values().collect();
-        summary
     }
 
     /// Omits the assets whose first mint or burn came later, as a replica at this block would.
@@ -168,4 +184,8 @@ fn hash_account(&Account { id, asset, balance, limits, reference }: &Account) ->
         u64::from(asset.0) << 32 | u64::from(u32::from_le_bytes(flags.map(u8::from))),
     ];
     words.into_iter().fold(1, chain_word)
+}
+
+fn get_totals(totals: &mut BTreeMap<AssetId, AssetTotals>, asset: AssetId) -> &mut AssetTotals {
+    totals.entry(asset).or_insert(AssetTotals { asset, ..AssetTotals::default() })
 }

@@ -3,6 +3,7 @@
 //! It replaces one that is behind it, or that failed at a block which it has reached.
 //! It replaces a working one only once, after catching
 //! up with it, so that an operator can change the store without an outage.
+//! If it cannot reach the registered one, the nodes probe that for it.
 
 use std::time::Duration;
 
@@ -61,8 +62,8 @@ struct Registration<'a> {
     backoff: Backoff,
 }
 
-/// A replaced indexer that registers again is running. If it answers no probe, the link between the
-/// indexers may have failed, and each replacement would provoke the next.
+/// A replaced indexer that registers again is running. If it answers no probe, also through the nodes,
+/// only separate gateways may reach the indexers, and each replacement would provoke the next.
 #[derive(Default)]
 struct Backoff {
     /// The replaced address and the time, until that indexer answers a probe.
@@ -107,8 +108,12 @@ impl Registration<'_> {
     ) -> Result<Option<String>, ClientError> {
         let mut progress = self.indexer.progress.subscribe();
         let Ok(own_block) = progress.borrow().indexed_block else { return Ok(None) };
-        let probe =
+        let mut probe =
             timeout(PROBE_TIMEOUT, self.registered_index.get_indexed_block(Some(own_block))).await;
+        if matches!(probe, Ok(Err(IndexError::Unreachable { .. })) | Err(_)) {
+            let probe_nodes = || self.indexer.client.probe_indexer(other_address);
+            probe = probe_through_nodes(probe_nodes, own_block).await.map_or(probe, Ok);
+        }
         if matches!(probe, Ok(Ok(_) | Err(IndexError::Rejected(_)))) {
             self.backoff = Backoff::default();
         }
@@ -151,6 +156,27 @@ impl Registration<'_> {
     }
 }
 
+/// Returns what a direct probe for `min_block` would, or `None` unless a majority of the nodes that
+/// `probe_nodes` lists reach the indexer.
+async fn probe_through_nodes<Blocks: Future<Output = Vec<Option<BlockNumber>>>>(
+    mut probe_nodes: impl FnMut() -> Blocks,
+    min_block: BlockNumber,
+) -> Option<Result<BlockNumber, IndexError>> {
+    let deadline = Instant::now() + MAX_LAG;
+    loop {
+        let (is_last_attempt, blocks) = (Instant::now() >= deadline, probe_nodes().await);
+        let has_majority = blocks.iter().flatten().count() > blocks.len() / 2;
+        let indexed_block = blocks.into_iter().flatten().max().filter(|_| has_majority)?;
+        if indexed_block >= min_block {
+            return Some(Ok(indexed_block));
+        }
+        if is_last_attempt {
+            return Some(Err(IndexRejection::Behind { indexed_block, min_block }.into()));
+        }
+        sleep(PROBE_INTERVAL).await;
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -175,9 +201,26 @@ mod tests {
         assert_eq!(list_replacement_seconds(), [0, 60, 180, 420, 900, 1800, 2700]);
     }
 
-    #[test]
-    #[should_panic(expected = "known-25")]
-    fn known_bug_known_25_unreachable_indexer_is_replaced_only_once() {
-        assert_eq!(list_replacement_seconds(), [0], "known-25");
+    /// The indexer's block grows by `blocks_per_probe` from 0, and the probe needs block 10.
+    async fn probe_indexer(
+        is_reachable_by_node: &[bool],
+        blocks_per_probe: u64,
+    ) -> Option<Result<BlockNumber, IndexError>> {
+        let mut block = BlockNumber(0);
+        let probe_nodes = || {
+            block = block + blocks_per_probe;
+            std::future::ready(is_reachable_by_node.iter().map(|it| it.then_some(block)).collect())
+        };
+        probe_through_nodes(probe_nodes, BlockNumber(10)).await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn indexer_works_if_most_nodes_reach_it_and_it_is_not_behind() {
+        assert_eq!(probe_indexer(&[true, false, true], 2).await, Some(Ok(BlockNumber(10))));
+        let rejection =
+            IndexRejection::Behind { indexed_block: BlockNumber(6), min_block: BlockNumber(10) };
+        assert_eq!(probe_indexer(&[true], 1).await, Some(Err(rejection.into())));
+        assert_eq!(probe_indexer(&[true, false], 10).await, None);
+        assert_eq!(probe_indexer(&[], 10).await, None);
     }
 }

@@ -61,6 +61,7 @@ pub struct Outputs {
     /// The driver drops frames for connections that have closed.
     pub response_frames: Vec<(ConnectionId, ResponseFrame)>,
     pub jobs: Vec<Job>,
+    pub indexer_probes: Vec<crate::IndexerProbe>,
     /// The latest time for the next poll.
     pub next_deadline: MonotonicTime,
 }
@@ -196,6 +197,11 @@ impl Node {
         }
     }
 
+    pub fn handle_probe_result(&mut self, key: u64, indexed_block: Option<BlockNumber>) {
+        let response = Response::IndexedBlock(indexed_block);
+        self.requests.control.answer_request(key, response, &mut self.context);
+    }
+
     pub fn handle_job_result(&mut self, now: MonotonicTime, result: JobResult) {
         self.context.now = now;
         let lane = result.lane;
@@ -262,8 +268,14 @@ impl Node {
             // No vote, response or job leaves the node any more.
             let (peer_frames, next_deadline) =
                 exit.poll(self.sequencer.get_lineage(), &self.context)?;
-            let (response_frames, jobs) = Default::default();
-            return Ok(Outputs { peer_frames, response_frames, jobs, next_deadline });
+            let (response_frames, jobs, indexer_probes) = Default::default();
+            return Ok(Outputs {
+                peer_frames,
+                response_frames,
+                jobs,
+                indexer_probes,
+                next_deadline,
+            });
         }
         self.requests.reset_unmetered_request_counts();
         self.requests.gate.record_poll(now);
@@ -312,6 +324,7 @@ impl Node {
                 &mut self.context,
             ),
             jobs,
+            indexer_probes: std::mem::take(&mut self.requests.indexer_probes),
             next_deadline: self
                 .next_tick
                 .min(self.schedule.get_next_flush_time())

@@ -195,6 +195,7 @@ fn estimate_response_bytes(response: &Response) -> usize {
         Response::CurrentBlock(_)
         | Response::Administered
         | Response::CommandOutdated
+        | Response::IndexedBlock(_)
         | Response::Pong
         | Response::Rejected(_) => 0,
     };

@@ -9,7 +9,7 @@ use mergeledger_protocol::config::AdminCommand;
 use mergeledger_protocol::flow::compute_batch_cost;
 use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_sequencer::{CommandRequest, Sequencer};
-use mergeledger_types::{Principal, Role, ShardId};
+use mergeledger_types::{Lineage, Principal, Role, ShardId};
 
 use crate::archive::Archiver;
 use crate::backup::Restore;
@@ -30,11 +30,21 @@ const MAX_UNMETERED_REQUEST_COUNT: usize = 256;
 /// A `GetTrace` counts as this many unmetered requests.
 const TRACE_REQUEST_WEIGHT: usize = 64;
 
+/// The driver asks the indexer at `address` for its progress, and passes the result with `key` to
+/// [`crate::Node::handle_probe_result`]. Otherwise the request expires.
+pub struct IndexerProbe {
+    pub key: u64,
+    pub address: String,
+    pub lineage: Lineage,
+}
+
 pub(crate) struct RequestHandler {
     pub credits: Credits,
     pub load_meter: LoadMeter,
     pub control: ControlRequests,
     pub gate: RevocationGate,
+    /// Since the last poll.
+    pub indexer_probes: Vec<IndexerProbe>,
     validator: BatchValidator,
     /// Since the last poll.
     unmetered_request_counts: BTreeMap<ConnectionId, usize>,
@@ -62,6 +72,7 @@ impl RequestHandler {
             load_meter: LoadMeter::default(),
             control: ControlRequests::default(),
             gate: RevocationGate::default(),
+            indexer_probes: Vec::new(),
             validator: BatchValidator::default(),
             unmetered_request_counts: BTreeMap::new(),
             unflushed_bytes: 0,
@@ -121,10 +132,12 @@ impl RequestHandler {
         let is_confirmed = self.gate.check_request(&request, roles.sequencer, context)?;
         // Only on arrival, as for a batch that waits in the intake. Under a slow sequencer, a node
         // serves intermittently, and a second check could fail every attempt.
-        if let Some(shard) = find_batch_shard(&request.request).filter(|_| !request.was_held)
-            && !find_active_replica(roles.replicas, shard)?.is_serving(context)
-        {
-            return Err(Rejection::Unavailable);
+        if let Some(shard) = find_batch_shard(&request.request).filter(|_| !request.was_held) {
+            let replica = find_active_replica(roles.replicas, shard)?;
+            let can_hold = !is_confirmed && replica.can_hold_batches(context);
+            if !can_hold && !replica.is_serving(context) {
+                return Err(Rejection::Unavailable);
+            }
         }
         if !is_confirmed {
             return self.gate.hold_request(principal, request);
@@ -162,6 +175,7 @@ impl RequestHandler {
             | Request::AdministerAt { .. }
             | Request::PermitFounding
             | Request::Restore(_)
+            | Request::ProbeIndexer { .. }
             | Request::SubmitReplay { .. }
                 if role < Role::Admin =>
             {
@@ -204,6 +218,18 @@ impl RequestHandler {
                     .sequencer
                     .request_current_block(self.control.register_request(address, context.now)?);
             }
+            Request::ProbeIndexer { address: indexer_address } => {
+                *unmetered_count += 1;
+                // A node connects to no address that a request alone names.
+                if context.feed.config.find_indexer_address() != Some(&indexer_address) {
+                    return Err(Rejection::Invalid(
+                        "address is not the registered indexer's".into(),
+                    ));
+                }
+                let lineage = roles.sequencer.get_lineage().ok_or(Rejection::Unavailable)?;
+                let key = self.control.register_request(address, context.now)?;
+                self.indexer_probes.push(IndexerProbe { key, address: indexer_address, lineage });
+            }
             Request::Query { shard, block, query } => {
                 let query = PendingQuery {
                     address,
@@ -211,6 +237,7 @@ impl RequestHandler {
                     query,
                     arrival_time: context.now,
                     lookup: None,
+                    summary: None,
                 };
                 find_active_replica(roles.replicas, shard)?.queue_query(query, context)?;
             }

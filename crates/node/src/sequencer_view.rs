@@ -33,6 +33,8 @@ pub(crate) struct SequencerView {
     idle_blocks: BTreeSet<BlockNumber>,
     /// `None` until the sequencer has registered this process.
     last_cut_time: Option<MonotonicTime>,
+    /// The start times of the last bursts of cuts, oldest first.
+    burst_times: [Option<MonotonicTime>; 2],
 }
 
 impl SequencerView {
@@ -50,6 +52,7 @@ impl SequencerView {
             cuts: BTreeMap::new(),
             idle_blocks: BTreeSet::new(),
             last_cut_time: None,
+            burst_times: [None; 2],
         }
     }
 
@@ -63,7 +66,7 @@ impl SequencerView {
             update.last_block
         );
         if update.last_block > self.last_block || !self.is_registered() {
-            self.last_cut_time = Some(now);
+            self.record_cut_arrival(now);
         }
         self.config = Arc::clone(&update.config);
         self.archive = Arc::clone(&update.archive);
@@ -80,6 +83,22 @@ impl SequencerView {
         self.cuts = self.cuts.split_off(&self.watermark.saturating_sub(slack));
         self.idle_blocks.extend(&update.idle_blocks);
         self.idle_blocks.retain(|block| self.cuts.contains_key(block));
+    }
+
+    /// A burst starts after a gap of `certification_timeout`. Steady cuts for as long end the series.
+    fn record_cut_arrival(&mut self, now: MonotonicTime) {
+        let is_old = |time: MonotonicTime| now - time >= self.timing.certification_timeout;
+        if self.last_cut_time.replace(now).is_some_and(is_old) {
+            self.burst_times = [self.burst_times[1], Some(now)];
+        } else if self.burst_times[1].is_some_and(is_old) {
+            self.burst_times = [None; 2];
+        }
+    }
+
+    /// Returns whether the sequencer's commits are lastingly slow, and not only after one election.
+    /// After `halt_timeout` without a burst, the cuts are halted instead.
+    pub fn has_slow_cuts(&self, now: MonotonicTime, halt_timeout: Duration) -> bool {
+        matches!(self.burst_times, [Some(_), Some(time)] if now - time < halt_timeout)
     }
 
     /// Returns whether every node knows the messages of followers.

@@ -19,6 +19,25 @@ pub struct IndexRequest {
     pub query: IndexQuery,
 }
 
+impl IndexRequest {
+    /// Creates a request whose answer reveals only the indexed block.
+    pub fn create_progress_probe(lineage: Lineage, wait_time: Duration) -> Self {
+        let (query, period) = PROGRESS_PROBE;
+        Self { lineage, min_block: BlockNumber(0), wait_time, period, query }
+    }
+}
+
+/// Reads the balance of an empty period, which is always 0.
+pub const PROGRESS_PROBE: (IndexQuery, Period) = (
+    IndexQuery::GetBalance(AccountId(0)),
+    Period {
+        first_block: None,
+        last_block: Some(BlockNumber(0)),
+        start_time: None,
+        end_time: None,
+    },
+);
+
 /// The blocks that satisfy every given bound. Times are microseconds since the Unix epoch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Period {

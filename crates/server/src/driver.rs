@@ -9,6 +9,7 @@ use mergeledger_types::MonotonicTime;
 use tokio::sync::mpsc;
 
 use crate::clients::ClientHandle;
+use crate::indexer_prober::IndexerProber;
 use crate::input::Input;
 use crate::metrics::ServerStatus;
 use crate::peers::PeerLinks;
@@ -29,6 +30,7 @@ pub(crate) struct Driver {
     clock_origin: Instant,
     peers: PeerLinks,
     workers: WorkerPool,
+    prober: IndexerProber,
     clients: HashMap<ConnectionId, ClientHandle>,
     next_revocation_check: MonotonicTime,
     next_keepalive_time: MonotonicTime,
@@ -37,13 +39,20 @@ pub(crate) struct Driver {
 }
 
 impl Driver {
-    pub fn new(node: Node, clock_origin: Instant, peers: PeerLinks, workers: WorkerPool) -> Self {
+    pub fn new(
+        node: Node,
+        clock_origin: Instant,
+        peers: PeerLinks,
+        workers: WorkerPool,
+        prober: IndexerProber,
+    ) -> Self {
         let clients = HashMap::new();
         Self {
             node,
             clock_origin,
             peers,
             workers,
+            prober,
             clients,
             next_revocation_check: MonotonicTime::default(),
             next_keepalive_time: MonotonicTime::default(),
@@ -106,6 +115,7 @@ impl Driver {
                 self.running_job_count -= usize::from(result.is_last);
                 self.node.handle_job_result(now, result);
             }
+            Input::ProbeResult(key, block) => self.node.handle_probe_result(key, block),
             Input::StatusRequest(reply) => {
                 reply.send(self.collect_status()).ok();
             }
@@ -128,6 +138,7 @@ impl Driver {
             self.running_job_count += 1;
             self.workers.submit_job(job);
         }
+        outputs.indexer_probes.into_iter().for_each(|probe| self.prober.spawn_probe(probe));
         if !outputs.peer_frames.is_empty() {
             self.peers.update_known_nodes(self.node.get_known_nodes());
         }

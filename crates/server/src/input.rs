@@ -34,6 +34,8 @@ pub(crate) enum Input {
     RequestFrame(ConnectionId, RequestFrame, OwnedSemaphorePermit),
     ClientDisconnected(ConnectionId),
     JobResult(JobResult),
+    /// The key of an `IndexerProbe`, and the indexed block.
+    ProbeResult(u64, Option<BlockNumber>),
     StatusRequest(oneshot::Sender<ServerStatus>),
     BackupSourceRequest(oneshot::Sender<Option<BackupSource>>),
     BackupStatus(Box<BackupStatus>),

@@ -10,6 +10,7 @@ mod driver;
 mod error;
 mod gateway;
 mod http;
+mod indexer_prober;
 mod input;
 mod listener;
 mod memory_limit;

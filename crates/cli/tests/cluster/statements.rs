@@ -245,6 +245,26 @@ async fn indexer_answers_the_probe_of_another_indexer_without_a_quorum() {
 }
 
 #[tokio::test]
+async fn nodes_probe_only_the_registered_indexer() {
+    let cluster = TestCluster::start("--nodes 1 --shards 6 --indexer");
+    let client = cluster.connect_client().await;
+    let block = IndexClient::new(client.clone(), TIMEOUT).get_indexed_block(None).await.unwrap();
+    let address = client.get_cached_config().indexer_address.clone().unwrap();
+    let probe_indexer = async |is_expected: &dyn Fn(Option<BlockNumber>) -> bool| {
+        while !client.probe_indexer(&address).await.into_iter().any(is_expected) {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, probe_indexer(&|result| result >= Some(block))).await.unwrap();
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    assert_eq!(client.probe_indexer(&listener.local_addr().unwrap().to_string()).await, []);
+
+    let pid = cluster.read_manifest()["indexer"]["pid"].as_i64().unwrap();
+    kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::KILL).unwrap();
+    tokio::time::timeout(TIMEOUT, probe_indexer(&|result| result.is_none())).await.unwrap();
+}
+
+#[tokio::test]
 async fn index_does_not_answer_for_a_block_or_cursor_beyond_its_end() {
     let cluster = TestCluster::start("--nodes 1 --shards 6 --indexer");
     let index = IndexClient::new(cluster.connect_client().await, Duration::ZERO);

@@ -215,6 +215,7 @@ impl FakeCluster {
             | Request::Restore(_)
             | Request::SubmitReplay { .. }
             | Request::PermitFounding
+            | Request::ProbeIndexer { .. }
             | Request::GetTrace(_) => {
                 Response::Rejected(Rejection::Invalid("unsupported command".into()))
             }

@@ -56,6 +56,20 @@ fn scan_returns_each_account_once_while_the_table_changes_and_grows() {
 }
 
 #[test]
+fn summary_in_steps_ignores_the_blocks_between_them() {
+    let mut row = Row::with_balances(1, &[10; 100]);
+    let (block, mut partial) = (row.get_block(), PartialSummary::default());
+    let expected = row.ledgers[0].summarize_block(block);
+    row.ledgers[0].set_oldest_pinned_block(Some(block));
+    for step in 0..9 {
+        assert_eq!(row.ledgers[0].advance_summary(block, &mut partial, 10), Some(None));
+        let creations = build_creations(100 + step..101 + step, Limits::default());
+        row.commit_bodies(creations.chain([build_payment(step, 99, 1), build_mint(98, 5)]));
+    }
+    assert_eq!(row.ledgers[0].advance_summary(block, &mut partial, 10), Some(expected));
+}
+
+#[test]
 fn accounts_take_at_most_100_bytes_at_any_fill() {
     let with_floor = Limits { floor: -1, ..Limits::default() };
     let with_all_limits = Limits {

@@ -34,7 +34,7 @@ pub(crate) enum ReplicaEvent {
     CrossChecked(BlockNumber, Result<Vec<(u32, StoredOperation)>, StorageError>),
     /// The blocks that were applied before any error.
     Applied(Vec<CompletedBlock>, Result<(), ShardError>),
-    /// The answers, and the queries that need the archive.
+    /// The answers, and the queries that need a further task.
     Answered(Vec<(ReplyAddress, Result<Response, StorageError>)>, Vec<PendingQuery>),
     Served(Vec<(NodeId, ReplicaMessage)>, Result<(), ShardError>),
     CheckpointEncoded(CheckpointExtent, Vec<u8>),
@@ -152,10 +152,8 @@ impl Replica {
                 }
                 result?;
             }
-            (ReplicaEvent::Answered(answers, archive_queries), _) => {
-                archive_queries
-                    .into_iter()
-                    .for_each(|query| self.queue_archive_query(query, context));
+            (ReplicaEvent::Answered(answers, unfinished_queries), _) => {
+                unfinished_queries.into_iter().for_each(|query| self.requeue_query(query, context));
                 self.queue_answers(answers, context)?
             }
             (ReplicaEvent::Served(messages, result), _) => {
@@ -240,8 +238,16 @@ impl Replica {
         first_error.map_or(Ok(()), Err)
     }
 
-    fn queue_archive_query(&mut self, query: PendingQuery, context: &mut Context) {
+    fn requeue_query(&mut self, query: PendingQuery, context: &mut Context) {
         match &mut self.phase {
+            _ if query.summary.is_some() => {
+                let address = query.address;
+                // `query_timeout` limits the wait for each task, not the whole summary.
+                let query = PendingQuery { arrival_time: context.now, ..query };
+                if let Err(rejection) = self.queue_query(query, context) {
+                    context.outgoing.send_rejection(address, rejection);
+                }
+            }
             Phase::Open(open) => open.archive_queries.queue_query(query, context),
             _ => context.outgoing.send_rejection(query.address, Rejection::Unavailable),
         }

@@ -309,6 +309,14 @@ impl Replica {
         self.get_lag_state(context) != LagState::Lagging
     }
 
+    /// Returns whether a batch that needs a barrier may wait for it. With slow cuts, every replica
+    /// is lagging from `feed_timeout` after each burst, and a gateway's lease can miss the time before.
+    pub fn can_hold_batches(&self, context: &Context) -> bool {
+        context.feed.has_slow_cuts(context.now, context.limits.sequencer.request_timeout)
+            && self.can_accept_batches(context)
+            && service::can_write(context)
+    }
+
     fn find_oldest_request_block(&self) -> Option<BlockNumber> {
         self.streams
             .writer

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use mergeledger_executor::PartialSummary;
 use mergeledger_protocol::batch::encode_batches;
 use mergeledger_protocol::client::{
     Answer, BlockSelector, ExportedBlock, HistoryHash, MAX_READ_KEY_COUNT, Query, Rejection,
@@ -19,6 +20,9 @@ use crate::outgoing::ReplyAddress;
 #[cfg(feature = "planted-bugs")]
 use crate::planted_bugs::{PlantedBug, is_planted};
 
+/// The pages of one task of a `Summarize`. Each task locks the ledger, and undoes all later blocks.
+const SUMMARY_PAGE_COUNT: usize = 8;
+
 #[derive(Default)]
 pub(super) struct QueryQueue {
     /// In order of arrival.
@@ -32,6 +36,8 @@ pub(crate) struct PendingQuery {
     pub query: Query,
     pub arrival_time: MonotonicTime,
     pub lookup: Option<Box<PartialLookup>>,
+    /// The state of a `Summarize` between its tasks.
+    pub summary: Option<Box<PartialSummary>>,
 }
 
 /// The state of a `FindPayments` between its tasks.
@@ -146,18 +152,18 @@ pub(super) fn create_query_work(
 ) -> Work {
     let (shard, now, page_size) = (Arc::clone(shard), context.now, context.limits.page_size);
     Box::new(move || {
-        let (mut answers, mut archive_queries) = (Vec::new(), Vec::new());
+        let (mut answers, mut unfinished_queries) = (Vec::new(), Vec::new());
         for mut query in queries {
             match answer_query(&shard, &mut query, scope, page_size, now).transpose() {
                 Some(result) => answers.push((query.address, result)),
-                None => archive_queries.push(query),
+                None => unfinished_queries.push(query),
             }
         }
-        ReplicaEvent::Answered(answers, archive_queries)
+        ReplicaEvent::Answered(answers, unfinished_queries)
     })
 }
 
-/// Returns `None` if the query needs a further task that reads the archive.
+/// Returns `None` if the query needs a further task, to continue a summary or to read the archive.
 fn answer_query(
     shard: &Shard,
     pending: &mut PendingQuery,
@@ -186,7 +192,17 @@ fn answer_query(
         Query::PinBlock => state.pin_block(block, now).then_some(Answer::Pinned),
         Query::ScanAccounts { cursor } => (state.ledger.scan_accounts(block, cursor, page_size))
             .map(|(accounts, next_cursor)| Answer::AccountPage { accounts, next_cursor }),
-        Query::Summarize => state.ledger.summarize_block(block).map(Answer::Summary),
+        Query::Summarize => {
+            let partial = pending.summary.get_or_insert_default();
+            match state.ledger.advance_summary(block, partial, page_size * SUMMARY_PAGE_COUNT) {
+                Some(None) => {
+                    state.pin_block(block, now);
+                    pending.selector = BlockSelector::Exactly(block);
+                    return Ok(None);
+                }
+                summary => summary.flatten().map(Answer::Summary),
+            }
+        }
         // History reads can wait for the disk, so they release the ledger first.
         Query::FindPayments(ref ids) => {
             drop(state);

@@ -17,7 +17,7 @@ pub(crate) fn can_report(context: &Context) -> bool {
     feed.get_contact_time().is_some_and(|time| !context.has_elapsed(time, feed.timing.feed_timeout))
 }
 
-fn can_write(context: &Context) -> bool {
+pub(super) fn can_write(context: &Context) -> bool {
     !context.log.is_blocked() && !context.is_within_disk_reserve()
 }
 

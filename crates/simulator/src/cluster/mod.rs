@@ -57,6 +57,8 @@ pub struct Cluster {
     last_copies: archive_loss::LastCopyMonitor,
     moves: moves::MoveMonitor,
     direct_responses: BTreeMap<RequestId, Response>,
+    /// The one that arrived last among the responses to `send_requests`.
+    pub last_direct_response: Option<Response>,
     direct_request_count: RequestId,
 }
 
@@ -81,6 +83,7 @@ impl Cluster {
             last_copies: Default::default(),
             moves: Default::default(),
             direct_responses: BTreeMap::new(),
+            last_direct_response: None,
             direct_request_count: 0,
         };
         if cluster.parameters.has_archive {
@@ -261,6 +264,9 @@ impl Cluster {
             if id == DIRECT_CONNECTION {
                 // In that version, a query has exactly one response.
                 frame.convert_to_version(2);
+                if let Some((_, response)) = frame.responses.last() {
+                    self.last_direct_response = Some(response.clone());
+                }
                 self.direct_responses.extend(frame.responses);
             } else {
                 let bytes = encode(&frame);

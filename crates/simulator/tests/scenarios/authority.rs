@@ -6,7 +6,7 @@ use mergeledger_protocol::client::{
     BlockSelector, Query, REVOCATION_LEASE, Rejection, Request, Response,
 };
 use mergeledger_protocol::config::{AdminCommand, TokenRecord};
-use mergeledger_simulator::NodeAction;
+use mergeledger_simulator::{Cluster, NodeAction};
 use mergeledger_types::{BlockNumber, NodeId, Principal, Role};
 
 use crate::ledger::{ACCOUNTS, Ledger, run_scenario};
@@ -144,4 +144,31 @@ fn starting_node_learns_the_revocations_before_it_gives_its_configuration() {
 #[should_panic(expected = "a revoked certificate got the configuration")]
 fn known_bug_isolated_node_gives_its_configuration_to_a_certificate_whose_revocation_it_missed() {
     run_scenario(3, |ledger| request_config_from_starting_node(ledger, true));
+}
+
+/// A gateway's token lease covers only the second after a barrier, which may be long after a cut.
+#[test]
+fn node_holds_a_batch_between_slow_cuts_but_not_once_they_halt() {
+    run_scenario(3, |ledger| {
+        let replayed_payment = ledger.create_payment();
+        ledger.commit_operation(&replayed_payment);
+        let request = ledger.create_submit_request(replayed_payment);
+        ledger.cluster.apply_to_node(NodeId(3), NodeAction::Kill);
+        ledger.cluster.run_for(Duration::from_secs(5));
+        ledger.cluster.apply_to_node(NodeId(1), NodeAction::SetDiskDelay(Duration::from_secs(2)));
+        ledger.cluster.run_for(Duration::from_secs(15));
+        let is_lagging = |cluster: &Cluster| !cluster.get_status(OTHER_NODE).unwrap().is_serving;
+        // The delays are random, so the cuts are sometimes steady.
+        let mut held_count = 0;
+        for _ in 0..30 {
+            ledger.cluster.run_for(REVOCATION_LEASE * 2);
+            assert!(ledger.cluster.run_until(Duration::from_secs(60), is_lagging));
+            held_count += u32::from(send_request(ledger, OTHER_NODE, &request) != UNAVAILABLE);
+        }
+        assert!(held_count >= 15, "the lagging node held {held_count} of 30 batches");
+
+        ledger.cluster.apply_to_node(NodeId(1), NodeAction::Pause);
+        ledger.cluster.run_for(Duration::from_secs(15));
+        assert_eq!(send_request(ledger, OTHER_NODE, &request), UNAVAILABLE);
+    });
 }

@@ -32,5 +32,6 @@ mod replay_lock;
 mod retention;
 mod routes;
 mod scrub;
+mod summaries;
 mod timeouts;
 mod votes;
