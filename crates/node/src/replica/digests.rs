@@ -100,6 +100,17 @@ impl Digests {
         self.verified_block
     }
 
+    /// Returns the newest block above the watermark on which two replicas agree, whichever they are.
+    pub fn find_agreed_block(&self, context: &Context) -> Option<BlockNumber> {
+        let mut blocks = self.digests.range(context.feed.watermark + 1..).rev().map(|it| *it.0);
+        blocks.find(|&block| {
+            let digests = self.list_active_digests(block, context);
+            let count_equal =
+                |digest: &Digest| digests.iter().filter(|it| it.value == digest.value).count();
+            digests.iter().any(|digest| count_equal(digest) > 1)
+        })
+    }
+
     /// If no sibling can verify a block, this replica's result stands unless it is disputed.
     pub fn accept_unverifiable_block(&mut self, finished_block: BlockNumber, context: &Context) {
         if !context.needs_verification(self.shard) && !self.is_suspended(context) {

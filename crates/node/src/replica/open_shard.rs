@@ -103,8 +103,11 @@ impl OpenShard {
         if is_planted(PlantedBug::TieRetainsNoMessages) {
             return last_block;
         }
+        // A follower has no digest of those blocks, so two executors verify them.
+        let agreed_block = is_needed.then(|| self.digests.find_agreed_block(context)).flatten();
+        let verified_block = agreed_block.unwrap_or(context.feed.watermark);
         let last_block = match context.needs_verification(self.shard.id) {
-            true => last_block.min(self.digests.get_verified_block().max(context.feed.watermark)),
+            true => last_block.min(self.digests.get_verified_block().max(verified_block)),
             false => last_block,
         };
         let tied_block = self.digests.find_tied_block();

@@ -97,6 +97,24 @@ fn executors_without_a_link_verify_each_other_through_their_follower() {
     });
 }
 
+#[test]
+fn needed_follower_votes_beside_two_executors_of_five_rows() {
+    let create_parameters = |seed| ClusterParameters {
+        limits: NodeLimits::default(),
+        ..ClusterParameters::new(10, 5, 4, seed)
+    };
+    run_custom_scenario(create_parameters, |ledger| {
+        let replicas = list_replicas(&ledger.cluster, choose_node(ledger));
+        set_job_delay(ledger, replicas[0], Duration::from_millis(600));
+        wait_for_substitution(ledger, &replicas[..1], Duration::from_secs(8));
+        replicas[1..3]
+            .iter()
+            .for_each(|&node| ledger.cluster.apply_to_node(node, NodeAction::Kill));
+        ledger.run_load(Duration::from_secs(3));
+        assert_watermark_advances(ledger, replicas[3]);
+    });
+}
+
 fn catch_up_from_one_sibling(ledger: &mut Ledger) {
     let [follower, executor, survivor] = create_follower(ledger);
     ledger.cluster.apply_to_node(follower, NodeAction::Pause);
