@@ -77,6 +77,8 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [history-checker](history-checker.md) | How are the guarantees checked from what clients saw? |
 | | [library-assumptions](library-assumptions.md) | Do raft-rs, rustls and Linux behave as the code assumes? |
 | | [fuzzing](fuzzing.md) | What did coverage-guided fuzzing of the decoders find? |
+| | [restored-tests](restored-tests.md) | Which weakened tests are back, and which later changes were justified? |
+| | [suspected-bugs](suspected-bugs.md) | What became of the suspicions that nobody had reproduced? |
 | | [stated-limits](stated-limits.md) | Which stated limits break a promise? |
 | | [cost-of-fixes](cost-of-fixes.md) | What did the fixes of 0.4.0 cost? |
 
@@ -89,6 +91,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [access-1](bug-access-1-paused-gateway-sends-revoked-payment.md),
 [access-2](bug-access-2-slow-disks-fail-python-reads.md),
 [access-3](bug-access-3-outage-hands-queries-to-empty-indexer.md),
+[admission-1](bug-admission-1-stretched-blocks-multiply-memory.md),
+[admission-2](bug-admission-2-saturation-exceeds-the-gap-bound.md),
 [backup-1](bug-backup-1-stopped-node-backup-not-restorable.md),
 [backup-2](bug-backup-2-restore-gives-wrong-supply.md),
 [backup-3](bug-backup-3-replay-reverses-freezes.md),
@@ -105,6 +109,9 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [backup-15](bug-backup-15-declare-lost-accepts-intact-blocks.md),
 [backup-16](bug-backup-16-killed-node-gives-no-backup.md),
 [backup-17](bug-backup-17-replay-times-out-on-lost-blocks.md),
+[backup-18](bug-backup-18-create-ignores-timeout-in-stalled-audit.md),
+[backup-19](bug-backup-19-future-block-time-silences-backup-alert.md),
+[backup-20](bug-backup-20-corrupt-replica-fails-last-cut.md),
 [callers-1](bug-callers-1-clickhouse-drop-partition-unnoticed.md),
 [callers-2](bug-callers-2-clickhouse-audit-passes-with-lost-rows.md),
 [callers-3](bug-callers-3-follow-exits-in-outage.md),
@@ -146,10 +153,20 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [connectors-13](bug-connectors-13-upgraded-clickhouse-misses-loss.md),
 [connectors-14](bug-connectors-14-overlapping-import-refuses-valid-row.md),
 [connectors-15](bug-connectors-15-lagging-index-blocks-all-reads.md),
+[connectors-16](bug-connectors-16-import-check-memory.md),
 [connectors-17](bug-connectors-17-export-trusts-rows-after-failed-sync.md),
 [connectors-18](bug-connectors-18-empty-indexer-takes-over.md),
 [core-1](bug-core-1-row-clock-freezes-block-time.md),
 [core-2](bug-core-2-long-interval-snapshot-never-finishes.md),
+[digests-1](bug-digests-1-five-rows-needed-follower-holds-watermark.md),
+[disks-1](bug-disks-1-wrong-supply-backup-unrestorable.md),
+[edges-1](bug-edges-1-feed-page-never-returns.md),
+[edges-2](bug-edges-2-own-hosts-line-hides-ipv6-name.md),
+[edges-3](bug-edges-3-dead-name-expires-pins.md),
+[edges-4](bug-edges-4-python-never-connects-with-silent-name-server.md),
+[edges-5](bug-edges-5-s3-archive-stops-with-silent-name-server.md),
+[edges-6](bug-edges-6-moves-without-spare-replica-stop-commits.md),
+[edges-7](bug-edges-7-clickhouse-lookup-per-statement.md),
 [files-1](bug-files-1-transient-eio-deletes-all-restore-points.md),
 [files-2](bug-files-2-recreate-fails-for-inherited-history.md),
 [files-3](bug-files-3-no-declaration-for-offline-backup-history.md),
@@ -160,13 +177,19 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [known-2](bug-known-2-resent-patch-undoes-later-change.md),
 [known-5](bug-known-5-diverged-after-catch-up-never-stops.md),
 [known-7](bug-known-7-retry-before-replay-refunds-twice.md),
+[known-8](bug-known-8-killed-replay-leaves-limits-lifted.md),
 [known-9](bug-known-9-old-index-store-gives-wrong-balance.md),
+[known-11](bug-known-11-status-misreports.md),
+[known-12](bug-known-12-check-misjudges-incomplete-history.md),
 [known-13](bug-known-13-moved-segments-logged-as-corrupt.md),
 [known-14](bug-known-14-overload-stops-commits.md),
+[known-15](bug-known-15-emptied-node-stays-unready.md),
 [known-17](bug-known-17-overloaded-follower-halts-commits.md),
 [known-18](bug-known-18-collapse-outlasts-stalls.md),
+[known-22](bug-known-22-delayed-messages-postpone-election.md),
 [known-23](bug-known-23-idle-gateway-loses-replaced-cluster.md),
 [known-24](bug-known-24-bulk-batches-delay-other-tokens.md),
+[known-25](bug-known-25-indexers-replace-each-other.md),
 [known-28](bug-known-28-clickhouse-password-in-clear.md),
 [known-29](bug-known-29-bootstrap-does-not-wait.md),
 [leads-1](bug-leads-1-follower-vote-finishes-move-loses-blocks.md),
@@ -174,6 +197,9 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [leads-3](bug-leads-3-recovery-outruns-newer-non-voter.md),
 [leads-4](bug-leads-4-full-destination-blocks-rereplication.md),
 [leads-6](bug-leads-6-leadership-alternates-with-slow-voter.md),
+[limits-2](bug-limits-2-node-file-exceeds-credential-size.md),
+[limits-7](bug-limits-7-deep-capture-chain-cannot-be-refunded.md),
+[limits-9](bug-limits-9-audit-pauses-commits.md),
 [losses-1](bug-losses-1-future-loss-declaration-pays-twice.md),
 [losses-2](bug-losses-2-forged-version-stops-all-nodes.md),
 [losses-3](bug-losses-3-lost-mount-becomes-the-archive.md),
@@ -199,8 +225,12 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [operator-13](bug-operator-13-node-add-drops-archive.md),
 [operator-14](bug-operator-14-isolated-seed-hides-replaced-cluster.md),
 [operator-15](bug-operator-15-move-skips-verification-under-rules-2.md),
+[overload-1](bug-overload-1-elections-raise-admission-limit.md),
 [record-2](bug-record-2-archived-lookup-fails-other-callers.md),
 [record-3](bug-record-3-archived-feed-stalls-live-feed.md),
+[relays-1](bug-relays-1-second-relay-misses-the-cut.md),
+[replays-1](bug-replays-1-replayed-suspension-has-no-period.md),
+[replays-2](bug-replays-2-cut-feed-leaves-limits-lifted.md),
 [replication-1](bug-replication-1-failed-row-never-substituted.md),
 [replication-2](bug-replication-2-restart-halts-beside-full-disk-voter.md),
 [replication-3](bug-replication-3-routes-frozen-after-aborted-transfer.md),
@@ -223,7 +253,12 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [review-1](bug-review-1-reads-keep-restarted-voter-out.md),
 [review-2](bug-review-2-short-blocks-defeat-audit-pin.md),
 [review-3](bug-review-3-certificate-lifetime-limit.md),
+[review-4](bug-review-4-needed-node-follows-although-it-keeps-up.md),
+[review-5](bug-review-5-audit-skips-slow-node.md),
+[review-6](bug-review-6-bench-ignores-timeout.md),
+[simulator-1](bug-simulator-1-gap-beside-distant-node.md),
 [storage-1](bug-storage-1-colliding-ids-stop-all-nodes.md),
+[storage-2](bug-storage-2-two-counters-scan-all-history.md),
 [storage-3](bug-storage-3-forged-trailer-pays-twice.md),
 [storage-4](bug-storage-4-repair-widens-dense-ranges.md),
 [storage-5](bug-storage-5-corrupt-block-fails-other-ids.md),
@@ -235,6 +270,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [stress-4](bug-stress-4-disk-overload-raises-admission-limit.md),
 [stress-5](bug-stress-5-burst-leaves-permanent-congestion.md),
 [stress-6](bug-stress-6-admission-limit-spike-after-restart.md),
+[suspects-1](bug-suspects-1-python-never-tries-second-address.md),
 [tools-1](bug-tools-1-revocation-impossible-during-shard-halt.md),
 [tools-2](bug-tools-2-timed-out-admin-command-applies.md),
 [tools-3](bug-tools-3-appended-node-setting-is-ignored.md),
@@ -242,41 +278,31 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [tools-7](bug-tools-7-restore-reports-error-of-earlier-attempt.md),
 [tools-8](bug-tools-8-resumed-export-repeats-rows.md),
 [tools-9](bug-tools-9-no-offline-backup-after-declared-loss.md),
-[tools-10](bug-tools-10-lost-index-prevents-offline-backup.md)
+[tools-10](bug-tools-10-lost-index-prevents-offline-backup.md),
+[upgrade-1](bug-upgrade-1-old-gateway-refuses-identical-refund-retry.md),
+[upgrade-2](bug-upgrade-2-mixed-versions-defer-recovery-to-each-other.md),
+[voters-1](bug-voters-1-full-disks-fence-running-majority.md),
+[voters-2](bug-voters-2-handover-goes-to-stale-leader.md),
+[voters-3](bug-voters-3-full-voter-without-replicas-is-healthy.md),
+[voters-4](bug-voters-4-slow-fsyncs-collapse-admission-window.md),
+[voters-5](bug-voters-5-deleted-spare-file-exits-node.md).
 
 ### Partly fixed
 
 [backup-12](bug-backup-12-second-restore-reuses-block-numbers.md),
-[connectors-16](bug-connectors-16-import-check-memory.md),
-[disks-1](bug-disks-1-wrong-supply-backup-unrestorable.md),
 [forks-1](bug-forks-1-snapshot-comparison-needs-archive.md),
 [known-1](bug-known-1-outdated-archive-copy-accepted.md),
 [known-3](bug-known-3-tied-replicas-answer.md),
 [known-4](bug-known-4-follower-votes-unchecked.md),
 [known-6](bug-known-6-audit-misses-silent-corruption.md),
-[known-8](bug-known-8-killed-replay-leaves-limits-lifted.md),
 [known-10](bug-known-10-import-reason-spelling-truncation.md),
-[known-11](bug-known-11-status-misreports.md),
-[known-15](bug-known-15-emptied-node-stays-unready.md),
 [known-16](bug-known-16-failure-during-recovery-halts.md),
 [known-19](bug-known-19-many-clients-collapse.md),
+[known-20](bug-known-20-archive-falls-behind.md),
 [known-21](bug-known-21-second-voter-crash-halts.md),
-[known-22](bug-known-22-delayed-messages-postpone-election.md),
-[known-25](bug-known-25-indexers-replace-each-other.md),
 [known-26](bug-known-26-peer-messages-panic-or-expand.md),
 [known-27](bug-known-27-starting-node-gives-status-to-revoked-certificate.md),
 [leads-5](bug-leads-5-token-fetch-timeout-fails-all-http.md),
-[tools-6](bug-tools-6-clean-stop-backup-lacks-confirmed-payments.md)
-
-### Tried and failed
-
-[admission-2](bug-admission-2-saturation-exceeds-the-gap-bound.md),
-[known-20](bug-known-20-archive-falls-behind.md)
-
-### Not reached
-
-[admission-1](bug-admission-1-stretched-blocks-multiply-memory.md),
-[known-12](bug-known-12-check-misjudges-incomplete-history.md),
-[simulator-1](bug-simulator-1-gap-beside-distant-node.md),
-[storage-2](bug-storage-2-two-counters-scan-all-history.md),
-[stores-1](bug-stores-1-clickhouse-clear-column-unnoticed.md)
+[replays-3](bug-replays-3-advised-repeat-cannot-unlock.md),
+[stores-1](bug-stores-1-clickhouse-clear-column-unnoticed.md),
+[tools-6](bug-tools-6-clean-stop-backup-lacks-confirmed-payments.md).
