@@ -43,4 +43,7 @@ and reviewed the later changes to existing tests. Results are of single runs. Ea
 | `random_faults.rs` | One more draw shifts every seed | Harmless: both older tests also pass their 150 seeds without that draw. |
 | `audit_reachable_nodes` | Accepts exit code 4 | As strict as before, when such an audit exited with 0. It now also requires that every running node was checked. |
 | `walk_reads_the_intact_objects_of_a_declared_range` | Writes the ID list of its loss | Justified: a walk now requires that list. The test still fails if the walk skips the declared range. |
+| The two tests of `cli/tests/cluster/scrub.rs` | Find the corrupt file by its bytes, not its name | Both failed once under load, because the node had appended to the segment, and so renamed it, before its scrub. They still require every corrupt byte in the kept file. |
+| `check_archive_queue_expiry` | First occupies the other 15 read jobs | Justified: it relied on known-22. Its limits are unchanged. |
+| `run_restore_chain` | Waits until `status` has a restorable block | Justified: a leader reports none before its first audit. That block must still restore. |
 | `no_object_is_recorded_if_the_nodes_do_not_share_the_archive` | Accepts a missing marker too | Justified: it still requires that no block is archived. |

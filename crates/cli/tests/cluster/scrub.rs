@@ -20,8 +20,9 @@ fn read_metric(cluster: &TestCluster, name: &str) -> u64 {
     metrics.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap().parse().unwrap()
 }
 
-/// Returns the path and the new content of the node's oldest segment.
-fn restart_with_corrupt_segment(cluster: &TestCluster) -> (PathBuf, Vec<u8>) {
+/// Returns the new content of the node's oldest segment. Until the node finds the corruption, it may
+/// append to that file, which also renames it.
+fn restart_with_corrupt_segment(cluster: &TestCluster) -> Vec<u8> {
     wait_until("the node has written a segment", || {
         cluster.run_json("bench --quiet --accounts 2000 --rate 50000 --duration 3s");
         find_oldest_segment(cluster).is_some()
@@ -34,32 +35,40 @@ fn restart_with_corrupt_segment(cluster: &TestCluster) -> (PathBuf, Vec<u8>) {
     corrupt_bytes[offset] ^= 1;
     fs::write(&path, &corrupt_bytes).unwrap();
     cluster.restart_nodes();
-    (path, corrupt_bytes)
+    corrupt_bytes
 }
 
 #[test]
 fn corrupt_segment_of_the_only_replica_fails_only_the_export_and_is_kept() {
     let cluster = TestCluster::start("--nodes 1 --shards 1");
-    let (path, corrupt_bytes) = restart_with_corrupt_segment(&cluster);
+    let corrupt_bytes = restart_with_corrupt_segment(&cluster);
     wait_until("status reports the corruption", || {
         let health = cluster.get_health();
         health["state"] == "degraded" && health["nodes"][0]["state"] == "corrupt"
     });
     assert!(!cluster.run_command("export payments --timeout 2s").status.success());
     cluster.run_json("account create 1 --asset 1");
-    assert!(fs::read(path).unwrap() == corrupt_bytes);
+    assert!(fs::read(find_oldest_segment(&cluster).unwrap()).unwrap().starts_with(&corrupt_bytes));
 }
 
 #[test]
 fn corrupt_segment_that_no_client_reads_is_repaired() {
     let cluster = TestCluster::start("--shards 1");
-    let (path, corrupt_bytes) = restart_with_corrupt_segment(&cluster);
+    let corrupt_bytes = restart_with_corrupt_segment(&cluster);
     wait_until("the segment is replaced", || {
-        let bytes = find_oldest_segment(&cluster).filter(|oldest| *oldest == path).map(fs::read);
-        bytes.is_some_and(|bytes| bytes.is_ok_and(|bytes| bytes != corrupt_bytes))
+        let bytes = find_oldest_segment(&cluster).map(fs::read);
+        bytes.is_some_and(|bytes| bytes.is_ok_and(|bytes| !bytes.starts_with(&corrupt_bytes)))
     });
-    let quarantine_name = format!("quarantine-{}.1", path.file_name().unwrap().display());
-    assert!(fs::read(path.with_file_name(quarantine_name)).unwrap() == corrupt_bytes);
+    let paths =
+        fs::read_dir(cluster.get_data_directory(NODE)).unwrap().map(|it| it.unwrap().path());
+    let is_quarantined = |path: &PathBuf| {
+        let name = path.file_name().unwrap().to_str().unwrap();
+        name.starts_with("quarantine-") && name.ends_with(".segment.1")
+    };
+    let [path] = &Vec::from_iter(paths.filter(is_quarantined))[..] else {
+        panic!("expected one file")
+    };
+    assert!(fs::read(path).unwrap().starts_with(&corrupt_bytes));
     assert!(read_metric(&cluster, "scrub_corruptions_total") >= 1);
     assert!(read_metric(&cluster, "scrubbed_bytes_total") > 0);
     cluster.assert_audit_passes();
