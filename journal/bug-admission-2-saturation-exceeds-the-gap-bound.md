@@ -1,6 +1,6 @@
 # admission-2: Saturated links or disks pause commits for seconds
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the developer `admission`, and traced by the developer `overload`, both models. **Promise:** F17.
 
@@ -25,12 +25,13 @@ the node appends and admits three quarters of the certified rate. The limit grow
 **Cause of the memory.** It is no queue, and not the index: a node's bounded caches fill with its first 2 GB of history. One overloaded node had 1,244 MiB at 0.9 GiB of history, and 1,546 MiB from 2.1 to 3.3 GiB.
 Three nodes had about 990 MiB each at 600 MiB of history when overloaded, and 1,060 MiB at 400,000 payments/s, which they sustained. So memory does not level off within 60 s on a slow machine, at any load.
 
-The CPU tests subtracted too little for those caches, and an unsaturated cluster exceeded their bound too. With the same tolerance, they now also accept the memory of an unsaturated cluster with as much history.
+**What remains.** Levelling off within 60 s is not shown. It was seen only on that one node, after 42 s at 1.7M payments/s, and has no test. The memory check of `test_saturation.py` can fail on an unsaturated cluster, and can pass a steady growth.
+A version that compared with an unsaturated cluster was undone, because the tester `throttle`, a model, found it less strict. A strict test would first fill the caches, and then bound the growth.
 
 **Tests.** `queue_in_the_network_does_not_stop_the_sequencer` in [congestion.rs](../crates/simulator/tests/scenarios/congestion.rs) has gaps of 4.7 and 9.7 s without the congestion control.
 Its unit tests cover an overload, a stall and a slow link. Only [test_saturation.py](../tests/known_bugs/test_saturation.py) covers the size of the writes.
 
-**Runs** on the final code: a dev build, one run each, at a load average of 60 to 95 on 32 cores. All passed, and each cluster was `healthy` within about 1 s of the load's end.
+**Runs** before the fix for [throttle-1](bug-throttle-1-latency-spikes-hold-throughput-down.md): a dev build, one run each, at a load average of 60 to 95 on 32 cores. Each cluster was `healthy` within about 1 s of the load's end.
 Memory is summed over the nodes, less their cached history.
 
 | Resource | Nodes | Longest gap, s | Committed of offered per second | Memory at 40 and 60 s, MiB |
@@ -44,5 +45,6 @@ Memory is summed over the nodes, less their cached history.
 
 Memory still rose in all six, as the caches filled. The links of 12 nodes have the least margin: five earlier runs, on builds with some of the fix, had gaps of 0.7 to 1.8 s, in the overload's first seconds.
 Before the fix, one run had 5.7 s.
+After the fix for throttle-1, links had gaps of 0.7 s on 3 nodes and 1.5 s on 12, and disks 1.0 s on both. The CPU runs were not repeated.
 
-**Cost.** A sudden rise of the latency can limit a node to a quarter of its rate for several seconds. History takes four times as many writes. Peak throughput was not measured again.
+**Cost.** A sudden rise of the latency can limit a node to a quarter of its rate while it lasts, or for several seconds. History takes four times as many writes. Peak throughput was not measured again.

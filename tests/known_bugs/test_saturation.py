@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from harness.checks import check_promise, poll_until, require_condition, wait_until
+from harness.checks import check_promise, poll_until, require_condition
 from harness.load import (
     CORES,
     Bench,
@@ -15,7 +15,7 @@ from harness.load import (
     start_load_cluster,
 )
 
-pytestmark = pytest.mark.timing_dependent
+pytestmark = [pytest.mark.timing_dependent, pytest.mark.known_bug("admission-2")]
 
 LOAD_SECONDS = 60
 # Each cluster has three cores, and `bench` the fourth.
@@ -34,26 +34,13 @@ def measure_memory_mib(cluster):
     )
 
 
-def measure_unsaturated_memory_mib(node_cores, rate, history_bytes):
-    """Returns the memory of a new cluster when its node 1 has `history_bytes` of history."""
-    cluster = start_load_cluster(node_cores, name="reference")
-    Bench(cluster, "--rate", rate, "--duration", "200s", account_count="100k")
-    wait_until(lambda: cluster.get_metric(1, "history_bytes") >= history_bytes, 180, "history")
-    return measure_memory_mib(cluster)
-
-
-def check_saturation(cluster, capacity, node_cores=None):
-    """With `node_cores`, memory may also grow as it does at 60% of the commit rate.
-
-    A node's caches fill over its first 2 GB of history, whatever the load.
-    """
+def check_saturation(cluster, capacity):
     rate = int(2 * capacity)
     bench = Bench(cluster, "--rate", rate, "--duration", "200s", account_count="100k")
     start_time, commit_rates, memory_mib = time.monotonic(), [], []
     for _ in range(6):
         commit_rates.append(cluster.measure_commit_rate(LOAD_SECONDS / 6))
         memory_mib.append(measure_memory_mib(cluster))
-    history_bytes = cluster.get_metric(1, "history_bytes")
     gap = cluster.find_longest_commit_gap(start_time)
     bench.require_running()
     bench.stop_load()
@@ -65,21 +52,14 @@ def check_saturation(cluster, capacity, node_cores=None):
         f"healthy {is_healthy} after {time.monotonic() - end_time:.0f} s"
     )
     print(summary)
-    check_promise(gap <= 2 and is_healthy, summary)
-    min_reference_mib = (memory_mib[-1] - 16 * len(cluster.ports)) / 1.25
-    reference_mib = max(memory_mib[:4])
-    if node_cores and reference_mib < min_reference_mib:
-        cluster.delete_cluster()
-        reference_rate = int(0.6 * commit_rate)
-        reference_mib = measure_unsaturated_memory_mib(node_cores, reference_rate, history_bytes)
-        print(f"{reference_mib} MiB at {reference_rate} payments/s")
-    check_promise(reference_mib >= min_reference_mib, f"{summary}, reference {reference_mib} MiB")
+    max_memory_mib = 1.25 * max(memory_mib[:4]) + 16 * len(cluster.ports)
+    check_promise(gap <= 2 and memory_mib[-1] <= max_memory_mib and is_healthy, summary)
     require_condition(commit_rate < 0.9 * rate, "the load did not saturate the cluster")
 
 
 def check_cpu_saturation(node_cores):
     capacity = measure_capacity(node_cores)
-    check_saturation(start_load_cluster(node_cores), capacity, node_cores)
+    check_saturation(start_load_cluster(node_cores), capacity)
 
 
 def start_calibration_load(cluster):
@@ -107,12 +87,12 @@ def check_disk_saturation(node_cores):
         check_saturation(cluster, LIMITED_RATE)
 
 
-@pytest.mark.resources(seconds=200, core_count=2, core_share=1, memory_gib=12)
+@pytest.mark.resources(seconds=90, core_count=2, core_share=1, memory_gib=12)
 def test_saturated_cpu_of_3_nodes():
     check_cpu_saturation([CORES[:1]] * 3)
 
 
-@pytest.mark.resources(seconds=200, core_count=4, core_share=1, memory_gib=16)
+@pytest.mark.resources(seconds=90, core_count=4, core_share=1, memory_gib=16)
 def test_saturated_cpu_of_12_nodes():
     check_cpu_saturation([CORES[:1], CORES[1:2]] * 6)
 

@@ -16,6 +16,10 @@ const JITTER_FACTOR: u32 = 3;
 const FEEDBACK_PERIOD_COUNT: usize = 3;
 /// For this many periods without a queue, the limit grows by a 32nd, and then by an eighth.
 const SLOW_GROWTH_PERIOD_COUNT: usize = 25;
+/// A limit counts as verified after this many consecutive periods without any added delay.
+const VERIFICATION_PERIOD_COUNT: usize = 6;
+/// The node admits this fraction of what it may append, so that its intake drains.
+const ADMISSION_RATIO: f64 = 0.875;
 /// The limit ends after this many periods without a queue.
 const LIMITED_PERIOD_COUNT: usize = 75;
 /// The limit stays above this fraction of its first value, because the queue may have another cause.
@@ -29,6 +33,10 @@ pub(crate) struct CongestionControl {
     /// The newest is first.
     periods: VecDeque<Period>,
     limit: Option<Limit>,
+    /// In bytes per period, until the limit has returned to it.
+    verified_limit: u64,
+    /// The consecutive periods without any added delay.
+    fast_period_count: usize,
 }
 
 #[derive(Default)]
@@ -70,7 +78,14 @@ struct Limit {
 
 impl CongestionControl {
     pub fn new(control_period: Duration) -> Self {
-        Self { control_period, current: Period::default(), periods: VecDeque::new(), limit: None }
+        Self {
+            control_period,
+            current: Period::default(),
+            periods: VecDeque::new(),
+            limit: None,
+            verified_limit: 0,
+            fast_period_count: 0,
+        }
     }
 
     pub fn record_append(&mut self, byte_count: usize, cost: u64) {
@@ -91,10 +106,10 @@ impl CongestionControl {
         })
     }
 
-    /// Returns the cost per second to admit. It is less than the node appends, so the intake drains.
+    /// Returns the cost per second to admit.
     pub fn get_admission_limit(&self) -> f64 {
         self.limit.as_ref().map_or(f64::INFINITY, |limit| {
-            0.875 * limit.bytes_per_period as f64 * limit.cost_per_byte
+            ADMISSION_RATIO * limit.bytes_per_period as f64 * limit.cost_per_byte
                 / self.control_period.as_secs_f64()
         })
     }
@@ -119,6 +134,7 @@ impl CongestionControl {
             });
         }
         tracing::trace!(?queue_state, ?expected_delay, delay = ?self.periods[0].find_delay(), uncertified_bytes, limit = ?self.limit.as_ref().map(|it| it.bytes_per_period), "measured the certification");
+        self.restore_verified_limit(expected_delay, uncertified_bytes);
         let Some(limit) = &mut self.limit else { return };
         limit.adjust_rate(queue_state, certified_rate);
         if appended_bytes > 0 {
@@ -130,6 +146,28 @@ impl CongestionControl {
         limit.available_bytes =
             window_bytes.saturating_sub(uncertified_bytes).min(limit.bytes_per_period);
         self.limit.take_if(|limit| limit.growth_period_count >= LIMITED_PERIOD_COUNT);
+    }
+
+    /// A latency spike looks like a queue. So when the delay is normal again, the limit returns to the
+    /// last verified one. If the capacity has fallen, that is not verified again, and is tried once.
+    fn restore_verified_limit(&mut self, expected_delay: Duration, uncertified_bytes: u64) {
+        let delay = self.periods[0].find_delay();
+        let max_delay = expected_delay + self.control_period / 8;
+        let is_fast = delay.map_or(uncertified_bytes == 0, |delay| delay <= max_delay);
+        self.fast_period_count = if is_fast { self.fast_period_count + 1 } else { 0 };
+        let certified_bytes = self.sum_periods(VERIFICATION_PERIOD_COUNT, |it| it.certified_bytes);
+        let certified_rate = certified_bytes as f64 / VERIFICATION_PERIOD_COUNT as f64;
+        // One period without entries may also be a closed window.
+        if let Some(limit) = &mut self.limit
+            && self.fast_period_count > usize::from(delay.is_none())
+        {
+            limit.bytes_per_period =
+                limit.bytes_per_period.max(mem::take(&mut self.verified_limit));
+        }
+        if self.fast_period_count >= VERIFICATION_PERIOD_COUNT {
+            self.verified_limit = (self.limit.as_ref())
+                .map_or((certified_rate / ADMISSION_RATIO) as u64, |it| it.bytes_per_period);
+        }
     }
 
     /// The latency is the lowest delay, and the jitter is the median change between delays. A queue
@@ -238,6 +276,21 @@ mod tests {
         let rate = periods[50..200].iter().map(|period| period.0).sum::<u64>() / 150;
         assert!(rate >= CAPACITY * 3 / 4, "rate {rate}");
         assert!(periods[240..].iter().all(|period| period.0 == 2 * CAPACITY), "{periods:?}");
+    }
+
+    #[test]
+    fn recurring_latency_spikes_limit_the_rate_only_while_they_last() {
+        for (spike_count, cycle_count) in [(5, 15), (8, 18), (5, 50)] {
+            let get_latency = |index| {
+                (PERIOD * 6 / 5 + PERIOD / 200 * (index % cycle_count))
+                    * u32::from(index >= 30 && index % cycle_count < spike_count)
+            };
+            let periods = run_queue(CAPACITY, |index| (get_latency(index), 100 * CAPACITY));
+            let is_limited = |index: &u32| {
+                index % cycle_count >= spike_count + 3 && periods[*index as usize].0 < CAPACITY
+            };
+            assert_eq!((30..300).find(is_limited), None, "{periods:?}");
+        }
     }
 
     #[test]

@@ -38,12 +38,16 @@ const MAX_NODE_SHARE_COUNT: f64 = 1.6;
 const MAX_UNASSISTED_RECOVERY_DURATION: Duration = Duration::from_secs(5);
 /// Replaces `BUDGET_RATIO` then. The rest is for the sources' transfers and the node's catch-up.
 const RECOVERY_BUDGET_RATIO: f64 = 0.5;
+/// A recovery does not limit a load whose processing takes less than this fraction of the time.
+const LIGHT_UTILIZATION: f64 = 0.25;
 
 pub(crate) struct AdmissionController {
     limit: u64,
     min_limit: u64,
     /// Cost per second, once there is a sample.
     capacity: Option<f64>,
+    /// Bounds the limit while `capacity` is only inferred from the previous leader's limit.
+    max_inferred_limit: u64,
     /// The newest is first.
     samples: VecDeque<Sample>,
     /// Since then, some node has had a replica that does not vote yet.
@@ -66,6 +70,7 @@ impl AdmissionController {
             limit,
             min_limit,
             capacity: None,
+            max_inferred_limit: limit.max((initial_limit as f64 * MAX_NODE_SHARE_COUNT) as u64),
             samples: VecDeque::new(),
             recovery_start_time: None,
             is_recovery_slow: false,
@@ -84,11 +89,7 @@ impl AdmissionController {
     }
 
     pub fn update_limit(&mut self, mut reports: Vec<LoadReport>, timing: &Timing) {
-        let budget_ratio = if self.is_recovery_slow {
-            RECOVERY_BUDGET_RATIO
-        } else {
-            select_budget_ratio(&reports, timing)
-        };
+        let budget_ratio = select_budget_ratio(&reports, timing);
         let node_count = reports.len() as f64;
         reports.retain(|report| report.lag != LagState::Lagging && report.last_block.block.0 > 0);
         let last_block = self.samples.front().map_or(BlockNumber(0), |sample| sample.load.block);
@@ -109,7 +110,12 @@ impl AdmissionController {
         let previous = self.capacity.unwrap_or_else(|| {
             infer_budget(self.limit, &reports, timing.control_period) / budget_ratio
         });
-        let target_latency = timing.control_period.mul_f64(budget_ratio.min(1.0));
+        let target_latency =
+            timing.control_period.mul_f64(budget_ratio.min(if self.is_recovery_slow {
+                RECOVERY_BUDGET_RATIO
+            } else {
+                1.0
+            }));
         // The nodes that remain say nothing about the pace of a majority.
         let has_lagging_majority = reports.len() as f64 <= node_count / 2.0;
         let capacity = (self.measure_capacity(previous, target_latency, timing))
@@ -117,14 +123,32 @@ impl AdmissionController {
             .min(if has_lagging_majority { previous } else { f64::INFINITY })
             .max(self.min_limit as f64 * node_count);
         self.capacity = Some(capacity);
-        let budget = capacity * budget_ratio;
+        if capacity != previous {
+            self.max_inferred_limit = u64::MAX;
+        }
+        let mut budget = capacity * budget_ratio;
+        if self.is_recovery_slow {
+            budget = budget
+                .min((capacity * RECOVERY_BUDGET_RATIO).max(self.compute_light_rate(&reports)));
+        }
         // Callers may all use a few nodes. Those can take more for as long as blocks stay short.
         let safe_limit = 2.0 * self.find_safe_rate(|sample| sample.max_node_cost, timing);
-        let max_limit = safe_limit.max(budget / reports.len() as f64 * MAX_NODE_SHARE_COUNT);
+        let max_share = budget / reports.len() as f64 * MAX_NODE_SHARE_COUNT;
+        let max_limit = safe_limit.max(max_share.min(self.max_inferred_limit as f64));
         self.limit = divide_budget(budget, &reports, timing.control_period)
             .min(max_limit.ceil() as u64)
             .min(if has_lagging_majority { self.limit } else { u64::MAX });
-        tracing::trace!(self.limit, budget, load = ?sample.load, "updated the admission limit");
+        tracing::trace!(self.limit, budget, capacity, load = ?sample.load, "updated the admission limit");
+    }
+
+    /// Returns the rate that would leave most of the CPU time to a recovery. Where round trips take
+    /// most of a block's time, half of the capacity would lower the next measurement, again and again.
+    fn compute_light_rate(&self, reports: &[LoadReport]) -> f64 {
+        let costs = self.samples.iter().take(MIN_SAMPLE_COUNT).map(|it| it.load.admitted_cost);
+        let times = reports.iter().filter_map(|report| report.processing_time);
+        find_median(costs).zip(find_median(times)).map_or(0.0, |(cost, time)| {
+            LIGHT_UTILIZATION * cost as f64 / time.as_secs_f64().max(f64::EPSILON)
+        })
     }
 
     /// Returns the median over the newest samples, so that one wrong sample raises nothing.
@@ -350,6 +374,26 @@ mod tests {
     }
 
     #[test]
+    fn elections_do_not_raise_the_limit_if_a_backlog_follows_each() {
+        let mut limit = 2 * CAPACITY;
+        for _ in 0..5 {
+            let mut controller = AdmissionController::new(limit, CAPACITY);
+            for block in 1..8 {
+                let last_block = create_load(block, CAPACITY / 100, INTERVAL / 2);
+                let demands = [if block > 4 { u64::MAX } else { 0 }, 0, 0];
+                let reports = demands.map(|demand| LoadReport {
+                    demand,
+                    last_block,
+                    ..LoadReport::default()
+                });
+                controller.update_limit(reports.into(), &Timing::new(INTERVAL));
+            }
+            limit = controller.get_limit();
+        }
+        assert_eq!(limit, 2 * CAPACITY);
+    }
+
+    #[test]
     fn node_with_a_backlog_gets_what_the_others_leave() {
         let divide = |demands: [u64; 4]| {
             let reports = demands.map(|demand| LoadReport { demand, ..LoadReport::default() });
@@ -382,6 +426,36 @@ mod tests {
         };
         let percentages = Vec::from_iter((1..100).map(update_limit));
         assert_eq!([40, 60, 90].map(|index| percentages[index]), [110, 50, 110]);
+    }
+
+    /// Returns the limit after a long recovery, in which round trips take three quarters of each interval.
+    /// `utilization` is the fraction of the time that processing `CAPACITY` would take.
+    fn find_limit_in_recovery(utilization: f64) -> u64 {
+        let mut controller = AdmissionController::new(CAPACITY, CAPACITY);
+        for block in 1..200 {
+            controller.record_recovery_state(MonotonicTime(INTERVAL * block), true);
+            let cost = controller.get_limit().min(CAPACITY * 2 / 3) / 5;
+            let processing_time =
+                Duration::from_secs_f64(utilization * cost as f64 / CAPACITY as f64);
+            let last_block = create_load(block.into(), cost, INTERVAL * 3 / 4);
+            let report = LoadReport {
+                last_block,
+                processing_time: Some(processing_time),
+                demand: CAPACITY * 2 / 15,
+                ..LoadReport::default()
+            };
+            controller.update_limit(vec![report], &Timing::new(INTERVAL));
+        }
+        controller.get_limit()
+    }
+
+    #[test]
+    fn fixed_block_time_does_not_lower_the_budget_of_a_recovery() {
+        let limits = [0.1, 0.75].map(find_limit_in_recovery);
+        assert!(
+            limits[0] >= CAPACITY * 2 / 3 && limits[1].abs_diff(CAPACITY / 3) < CAPACITY / 50,
+            "limits {limits:?}"
+        );
     }
 
     #[test]
