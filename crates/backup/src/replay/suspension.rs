@@ -129,6 +129,18 @@ impl Suspension {
         saved.filter_map(|stored| Self::from_update(&stored.operation)).chain(legacy).collect()
     }
 
+    /// Returns those that `updates` start and do not end.
+    pub fn list_unfinished(updates: &[StoredOperation]) -> BTreeSet<Self> {
+        let commits = updates.iter().filter(|stored| stored.outcome.get_refusal().is_none());
+        let ids: HashSet<_> = commits.map(|stored| stored.operation.id).collect();
+        let mut suspensions = Self::list_saved(updates.iter());
+        suspensions.retain(|it| {
+            ids.contains(&it.derive_id(SuspensionPhase::Start))
+                && !ids.contains(&it.derive_id(SuspensionPhase::End))
+        });
+        suspensions
+    }
+
     pub fn derive_id(self, phase: SuspensionPhase) -> PaymentId {
         let Self { block, account, kind, is_legacy } = self;
         let bytes = encode(&("suspension", block, account, kind as u8, phase as u8));

@@ -276,6 +276,22 @@ fn replay_of_a_saved_suspension_keeps_the_lock_until_it_has_ended() {
     assert_eq!(LedgerContent::read(&third).accounts, LedgerContent::read(&copy).accounts);
 }
 
+#[test]
+fn repeat_with_an_equal_hash_must_know_every_open_suspension() {
+    let (_origin, copy) =
+        create_origin_and_copy(SMALL_CLUSTER, "--nodes 1 --shards 1 --block-interval 1s");
+    let rows = CSV_HEADER.to_owned() + &create_deadlocking_rows().concat();
+    copy.write_file("first.csv", &rows);
+    // Callers have retried them in an earlier restore of the same backup.
+    copy.write_file("second.csv", rows.replace(",9000,", ",1000001,"));
+    let replay = "backup replay --to-block 1000001 --include-discarded first.csv";
+    kill_command_during_suspension(&copy, &format!("{replay} second.csv"));
+    assert!(copy.run_text(replay, 1).contains("may have suspended limits"));
+    copy.run_json(&format!("{replay} second.csv"));
+    let mut accounts = LedgerContent::read(&copy).accounts.into_values();
+    assert!(accounts.all(|account| account.limits == Limits::default()));
+}
+
 fn find_suspension_block(cluster: &TestCluster) -> String {
     let feed = cluster.run_text("export payments --format jsonl", 0);
     let row = feed.lines().find(|row| row.contains(&i64::MIN.to_string())).unwrap();

@@ -10,7 +10,9 @@ use mergeledger_backup::{
     LedgerModel, ReplayPlan, ReplayPlanner, ReplayScope, ReplayStep, Suspension, SuspensionPhase,
     list_named_accounts,
 };
-use mergeledger_client::{Client, ClientOptions, Consistency, SettlementReplayError, SubmitResult};
+use mergeledger_client::{
+    Client, ClientOptions, ClusterConfig, Consistency, SettlementReplayError, SubmitResult,
+};
 use mergeledger_protocol::replay_lock::ReplayLock;
 use mergeledger_types::{BlockNumber, Body, Principal, Role, StoredOperation};
 use serde::Serialize;
@@ -28,6 +30,8 @@ use crate::submission::format_outcome;
 const MAX_CALL_ITEM_COUNT: usize = 100_000;
 const RETRY_ADVICE: &str =
     "if a caller has retried before the replay, restore into a new cluster, and replay first";
+const OTHER_ROWS_MESSAGE: &str = "an interrupted replay of other rows may have suspended limits; \
+    repeat it with the same files, --from-block and --to-block, or restore into a new cluster";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -171,8 +175,7 @@ async fn create_plan(
     ensure!(
         expected_input_hash
             .is_none_or(|expected| expected == input_hash || has_more_rows(expected)),
-        "an interrupted replay of other rows may have suspended limits; repeat it with the same \
-         files, --from-block and --to-block, or restore into a new cluster"
+        OTHER_ROWS_MESSAGE
     );
     let iter_lost = || {
         let stored = rows.iter().map(|row| &row.stored);
@@ -180,8 +183,10 @@ async fn create_plan(
     };
 
     // Accounts are read first. An operation that is decided later then fails a step's check.
-    let ids: BTreeSet<_> =
-        iter_lost().flat_map(|stored| list_named_accounts(&stored.operation.body)).collect();
+    let period_updates = read_period_updates(client, &config).await?;
+    let ids: BTreeSet<_> = (iter_lost().chain(&period_updates))
+        .flat_map(|stored| list_named_accounts(&stored.operation.body))
+        .collect();
     let assets = config.assets.iter().map(|asset| asset.id).collect();
     let mut model = LedgerModel { accounts: Default::default(), assets };
     for ids in Vec::from_iter(ids).chunks(MAX_CALL_ITEM_COUNT) {
@@ -189,6 +194,12 @@ async fn create_plan(
         model.accounts.extend(accounts.into_iter().flatten().map(|account| (account.id, account)));
     }
     let candidates = Suspension::list_candidates(iter_lost(), &saved_suspensions, &model);
+    // Other files can have an equal hash, so the ledger itself shows what the run must end.
+    let unfinished = Suspension::list_unfinished(&period_updates);
+    ensure!(
+        Suspension::list_candidates(std::iter::empty(), &unfinished, &model).is_subset(&candidates),
+        OTHER_ROWS_MESSAGE
+    );
     let Comparison { pending, stored_count: already_stored, stored_updates, mut history } =
         compare_rows(client, rows, &scope).await?;
     history.suspensions = saved_suspensions;
@@ -225,6 +236,27 @@ async fn create_plan(
         Report { dry_run, already_stored, committed, refused, cancelled_refusals, suspensions };
     let has_suspensions = has_other_suspensions || suspensions > 0;
     Ok(Replay { input_hash: has_suspensions.then_some(input_hash), plan, report })
+}
+
+/// Returns the ledger's updates of accounts since the start of its open suspension period, if any.
+async fn read_period_updates(
+    client: &Client,
+    config: &ClusterConfig,
+) -> anyhow::Result<Vec<StoredOperation>> {
+    let period = config.list_suspension_periods().pop().filter(|it| it.end_block.is_none());
+    let Some(period) = period else { return Ok(Vec::new()) };
+    let last_block = client.get_current_block().await?;
+    let (mut feed, mut updates) =
+        (client.export_payments(period.first_block, Some(last_block)), Vec::new());
+    while let Some(blocks) = feed.next_range().await.context("cannot read the suspended limits")? {
+        for block in blocks {
+            let stored = (0..block.operations.len()).map(|index| block.get_stored_operation(index));
+            updates.extend(
+                stored.filter(|it| matches!(it.operation.body, Body::UpdateAccount { .. })),
+            );
+        }
+    }
+    Ok(updates)
 }
 
 /// Omits those whose end a lost ledger has saved. `pending` must be sorted by ID.
