@@ -92,7 +92,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [access-2](bug-access-2-slow-disks-fail-python-reads.md),
 [access-3](bug-access-3-outage-hands-queries-to-empty-indexer.md),
 [admission-1](bug-admission-1-stretched-blocks-multiply-memory.md),
-[admission-2](bug-admission-2-saturation-exceeds-the-gap-bound.md),
 [backup-1](bug-backup-1-stopped-node-backup-not-restorable.md),
 [backup-2](bug-backup-2-restore-gives-wrong-supply.md),
 [backup-3](bug-backup-3-replay-reverses-freezes.md),
@@ -257,6 +256,9 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [review-5](bug-review-5-audit-skips-slow-node.md),
 [review-6](bug-review-6-bench-ignores-timeout.md),
 [simulator-1](bug-simulator-1-gap-beside-distant-node.md),
+[simulator-2](bug-simulator-2-partial-response-cancels-retry.md),
+[spills-1](bug-spills-1-inherited-lock-misses-later-suspensions.md),
+[spills-2](bug-spills-2-lock-hash-ignores-the-replayed-block.md),
 [storage-1](bug-storage-1-colliding-ids-stop-all-nodes.md),
 [storage-2](bug-storage-2-two-counters-scan-all-history.md),
 [storage-3](bug-storage-3-forged-trailer-pays-twice.md),
@@ -271,6 +273,9 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [stress-5](bug-stress-5-burst-leaves-permanent-congestion.md),
 [stress-6](bug-stress-6-admission-limit-spike-after-restart.md),
 [suspects-1](bug-suspects-1-python-never-tries-second-address.md),
+[throttle-1](bug-throttle-1-latency-spikes-hold-throughput-down.md),
+[throttle-2](bug-throttle-2-recovery-budget-falls-to-its-floor.md),
+[throttle-3](bug-throttle-3-elections-still-raise-admission-limit.md),
 [tools-1](bug-tools-1-revocation-impossible-during-shard-halt.md),
 [tools-2](bug-tools-2-timed-out-admin-command-applies.md),
 [tools-3](bug-tools-3-appended-node-setting-is-ignored.md),
@@ -289,6 +294,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 
 ### Partly fixed
 
+[admission-2](bug-admission-2-saturation-exceeds-the-gap-bound.md),
 [backup-12](bug-backup-12-second-restore-reuses-block-numbers.md),
 [forks-1](bug-forks-1-snapshot-comparison-needs-archive.md),
 [known-1](bug-known-1-outdated-archive-copy-accepted.md),

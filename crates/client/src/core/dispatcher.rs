@@ -102,6 +102,7 @@ impl Dispatcher {
                 task,
                 state,
                 attempt_count,
+                rejected_attempt_number: 0,
                 failed_node,
                 history,
                 archive_states: Vec::new(),

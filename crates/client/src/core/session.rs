@@ -99,6 +99,10 @@ impl Session {
         let known_version = dispatcher.router.get_config().version;
         let is_stale = tracked.task.is_response_stale(&response, known_version);
         let response = if is_stale { Response::Rejected(Rejection::Unavailable) } else { response };
+        let tracked = dispatcher.get_tracked_task(id);
+        if matches!(response, Response::Rejected(_)) {
+            tracked.rejected_attempt_number = tracked.rejected_attempt_number.max(attempt_number);
+        }
         match response {
             // The rejection of an abandoned attempt says nothing about the current one.
             Response::Rejected(_) | Response::ArchiveRead { .. }
@@ -118,7 +122,7 @@ impl Session {
                 dispatcher.fail_task(id, ClientError::UnexpectedResponse)
             }
             Response::Executed { .. } | Response::Resolved { .. } | Response::Replayed { .. } => {
-                self.handle_outcomes(now, dispatcher, node, id, &response)
+                self.handle_outcomes(now, dispatcher, node, id, attempt_number, &response)
             }
             Response::ArchiveRead { state, indices }
                 if !matches!(tracked.task.owner, Owner::Call(_, Freshness::LocalHistory)) =>
@@ -174,9 +178,12 @@ impl Session {
         dispatcher: &mut Dispatcher,
         node: NodeId,
         id: TaskId,
+        attempt_number: u16,
         response: &Response,
     ) {
         let tracked = dispatcher.get_task(id).expect("the task exists");
+        // Outcomes can follow a rejection, but the node will not send the remaining ones.
+        let is_rejected = attempt_number <= tracked.rejected_attempt_number;
         let Owner::Batch { origins, .. } = &tracked.task.owner else {
             unreachable!("only a batch accepts outcomes");
         };
@@ -200,7 +207,7 @@ impl Session {
         newest_block.inspect(|&block| self.record_block(dispatcher, block));
         if is_finished {
             dispatcher.finish_task(node, id);
-        } else {
+        } else if !is_rejected {
             dispatcher.record_partial_answer(now, node, id, newest_block.unwrap_or_default());
             self.update_archive_wait(now, dispatcher, id);
         }

@@ -101,6 +101,8 @@ pub struct TrackedTask {
     pub task: Task,
     pub state: TaskState,
     pub attempt_count: u16,
+    /// The number of the latest attempt that a node has rejected, or 0.
+    pub rejected_attempt_number: u16,
     /// The node of the last attempt, if the next one should go elsewhere.
     pub failed_node: Option<NodeId>,
     pub history: AttemptHistory,

@@ -343,6 +343,18 @@ fn unavailable_node_is_replaced_at_once() {
 }
 
 #[test]
+fn partial_response_to_a_rejected_attempt_does_not_cancel_its_retry() {
+    let mut harness = start_load(3, 1000);
+    harness.cluster.faults =
+        (1..=3).map(|id| (NodeId(id), Fault::AnsweringAfterRejection)).collect();
+    harness.run_load(200, 1);
+    harness.cluster.faults.clear();
+    harness.run_for(20_000);
+    let latency_millis = harness.get_max_latency_millis(0);
+    assert!(latency_millis < 1000, "latency_millis is {latency_millis}");
+}
+
+#[test]
 fn batches_that_a_healthy_looking_node_loses_are_resent() {
     let mut harness = start_load(3, 1000);
     harness.cluster.faults.insert(FIRST_NODE, Fault::IngestStuck);

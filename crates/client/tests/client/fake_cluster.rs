@@ -45,6 +45,8 @@ pub enum Fault {
     RecentLag,
     /// Rejects every batch and query.
     Rejecting(Rejection),
+    /// Does not serve. It rejects each batch as `Unavailable`, and then sends a partial response to it.
+    AnsweringAfterRejection,
     /// Its summaries have another digest.
     Diverged,
     /// Is not registered with the sequencer, so it answers only `GetConfig` and `GetStatus`.
@@ -248,7 +250,10 @@ impl FakeCluster {
         NodeStatus {
             node,
             has_recent_lag: self.faults.get(&node) == Some(&Fault::RecentLag),
-            is_serving: self.faults.get(&node) != Some(&Fault::Rejecting(Rejection::Unavailable)),
+            is_serving: !matches!(
+                self.faults.get(&node),
+                Some(Fault::Rejecting(Rejection::Unavailable) | Fault::AnsweringAfterRejection)
+            ),
             last_cut_block: self.cut_block.min(finished_block + 1),
             finished_block,
             ..Default::default()
@@ -289,6 +294,9 @@ impl FakeCluster {
             let indices = 0..operations.len() as u32;
             let exceptions = indices.map(|index| (index, OperationResult::Deferred)).collect();
             self.responses.push((caller, Response::Executed { block, exceptions }));
+        } else if self.faults.get(&caller.0.0) == Some(&Fault::AnsweringAfterRejection) {
+            self.responses.push((caller, Response::Rejected(Rejection::Unavailable)));
+            self.responses.push((caller, Response::Replayed { outcomes: Vec::new() }));
         } else if self.faults.get(&caller.0.0) == Some(&Fault::ArchiveStuck) {
             let (state, indices) =
                 (ArchiveReadState::Queued, (0..operations.len() as u32).collect());
