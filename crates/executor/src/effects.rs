@@ -113,6 +113,7 @@ pub fn apply_balance_changes(table: &mut AccountTable, changes: &[BalanceChange]
         |change| change.account_index,
         |change, account| apply_difference(account.record, change.difference, &mut checksum),
     );
+    changes.iter().for_each(|it| table.update_checksum(it.account_index, it.difference));
     checksum
 }
 
@@ -131,6 +132,9 @@ pub fn revert_balance_changes(table: &mut AccountTable, changes: &[BalanceChange
             record.balance = record.balance.wrapping_sub(change.difference);
         },
     );
+    for change in changes {
+        table.update_checksum(change.account_index, change.difference.wrapping_neg());
+    }
 }
 
 /// A view of encoded balance changes.

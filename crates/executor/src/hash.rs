@@ -1,5 +1,7 @@
 //! The multiplicative hash behind the crate's tables and checksums.
 
+use mergeledger_types::Account;
+
 const SLOTS_PER_USE: usize = 2;
 
 /// Seeds a ledger's hash tables, and never affects an output. It must be random and secret, because
@@ -20,6 +22,28 @@ pub fn chain_word(checksum: u64, word: u64) -> u64 {
     let product = (checksum ^ word).wrapping_mul(0xBF58_476D_1CE4_E5B9);
     let product = (product ^ product >> 32).wrapping_mul(0x94D0_49BB_1331_11EB);
     product ^ product >> 32
+}
+
+#[inline]
+pub fn hash_account(&Account { id, asset, balance, limits, reference }: &Account) -> u64 {
+    let flags = [
+        limits.debits_frozen,
+        limits.credits_frozen,
+        limits.debit_cap_per_block.is_some(),
+        limits.credit_cap_per_block.is_some(),
+    ];
+    let words = [
+        id.0,
+        balance.cast_unsigned(),
+        limits.floor.cast_unsigned(),
+        limits.ceiling.cast_unsigned(),
+        limits.debit_cap_per_block.unwrap_or(0),
+        limits.credit_cap_per_block.unwrap_or(0),
+        reference as u64,
+        (reference >> 64) as u64,
+        u64::from(asset.0) << 32 | u64::from(u32::from_le_bytes(flags.map(u8::from))),
+    ];
+    words.into_iter().fold(1, chain_word)
 }
 
 /// Hashes a key of two words. The second multiplication spreads keys in arithmetic progression.

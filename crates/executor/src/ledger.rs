@@ -55,7 +55,7 @@ impl ShardLedger {
         LedgerState::decode_checkpoint(shard, shard_count, seed, bytes).map(Self::from_state)
     }
 
-    fn from_state(state: LedgerState) -> Self {
+    pub(crate) fn from_state(state: LedgerState) -> Self {
         Self {
             state,
             staged_block: None,

@@ -325,6 +325,7 @@ impl Owner {
         table.visit_records(&usages, |usage| usage.account_index, collect_change);
         changes.truncate(change_count);
         sort_by_radix(&mut changes, table.get_account_count(), |change| change.account_index);
+        changes.iter().for_each(|it| table.update_checksum(it.account_index, it.difference));
         let new_limits = staged_limits.into_iter().collect();
         (
             AccountChanges { created_accounts, new_limits, changes, balance_checksum },

@@ -301,13 +301,20 @@ impl Target {
     /// Wraps, because a partial sum may exceed the range that the final balance is in.
     fn apply_differences(&mut self) {
         let Self { state, changed_accounts, differences, pending_differences } = self;
+        let mut table_changes = Vec::with_capacity(differences.len());
         let mut lookup = state.table.start_lookup(changed_accounts.iter().copied());
         for (position, &id) in changed_accounts.iter().enumerate() {
             let balance = match lookup.find_account(position, id) {
-                Some(found) => &mut found.record.balance,
+                Some(found) => {
+                    table_changes.push((found.index, differences[position]));
+                    &mut found.record.balance
+                }
                 None => pending_differences.entry(id).or_default(),
             };
             *balance = balance.wrapping_add(differences[position]);
+        }
+        for (index, difference) in table_changes {
+            state.table.update_checksum(index, difference);
         }
         changed_accounts.clear();
         differences.clear();

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use mergeledger_types::{Account, AccountId, AssetId, AssetTotals, Limits, ShardSummary};
 
 use crate::effects::{BalanceColumns, SupplyByAsset};
-use crate::hash::chain_word;
+use crate::hash::hash_account;
 use crate::table::{AccountIndex, AccountTable};
 
 const SUMMARY_PAGE_SIZE: usize = 4096;
@@ -85,6 +85,7 @@ impl Snapshot<'_> {
             .for_each(|index| *index = index.filter(|&index| index < self.account_count));
         let mut accounts: Vec<_> =
             indices.iter().map(|&index| Some(self.table.get_account(index?))).collect();
+        self.table.verify_lookups(ids, &indices);
         for image in self.later_images.clone().rev() {
             let columns = image.decode_columns();
             for (&index, account) in indices.iter().zip(&mut accounts) {
@@ -110,6 +111,7 @@ impl Snapshot<'_> {
     fn read_range(&self, indices: Range<AccountIndex>) -> Vec<Account> {
         let mut accounts: Vec<_> =
             indices.clone().map(|index| self.table.get_account(index)).collect();
+        self.table.verify_accounts(indices.clone());
         for image in self.later_images.clone().rev() {
             image.undo_block(&image.decode_columns(), indices.start, &mut accounts);
         }
@@ -163,27 +165,6 @@ impl Snapshot<'_> {
         supply.retain(|_, supply| (supply.minted, supply.burned) != (0, 0));
         supply
     }
-}
-
-fn hash_account(&Account { id, asset, balance, limits, reference }: &Account) -> u64 {
-    let flags = [
-        limits.debits_frozen,
-        limits.credits_frozen,
-        limits.debit_cap_per_block.is_some(),
-        limits.credit_cap_per_block.is_some(),
-    ];
-    let words = [
-        id.0,
-        balance.cast_unsigned(),
-        limits.floor.cast_unsigned(),
-        limits.ceiling.cast_unsigned(),
-        limits.debit_cap_per_block.unwrap_or(0),
-        limits.credit_cap_per_block.unwrap_or(0),
-        reference as u64,
-        (reference >> 64) as u64,
-        u64::from(asset.0) << 32 | u64::from(u32::from_le_bytes(flags.map(u8::from))),
-    ];
-    words.into_iter().fold(1, chain_word)
 }
 
 fn get_totals(totals: &mut BTreeMap<AssetId, AssetTotals>, asset: AssetId) -> &mut AssetTotals {

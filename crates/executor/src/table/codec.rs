@@ -43,6 +43,7 @@ impl AccountTable {
             }
             first_index += chunk.len();
         }
+        self.verify_accounts(indices);
     }
 
     /// Appends the accounts at the start of `input`. After an error, some may have been appended.

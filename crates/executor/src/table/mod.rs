@@ -5,6 +5,7 @@
 //! it, and growth only rebuilds the hash index.
 
 mod array;
+mod checksums;
 mod codec;
 mod index;
 mod record;
@@ -13,6 +14,7 @@ use mergeledger_types::{Account, AccountId, Limits};
 
 pub use self::array::prefetch_value;
 use self::array::{LargeArray, PageSize};
+use self::checksums::GroupChecksums;
 pub use self::codec::{decode_signed, encode_signed};
 use self::index::HashIndex;
 use self::record::{Details, split_account};
@@ -30,6 +32,7 @@ pub struct AccountTable {
     /// Parallel to `records`, up to the last account that has details.
     details: LargeArray<Details>,
     index: HashIndex,
+    checksums: GroupChecksums,
 }
 
 /// An account that a visitor of the [`AccountTable`] receives.
@@ -73,6 +76,7 @@ impl AccountTable {
             records: LargeArray::new(PageSize::Huge),
             details: LargeArray::new(PageSize::Base),
             index: HashIndex::build(&[], 0, seed),
+            checksums: GroupChecksums::default(),
         }
     }
 
@@ -88,6 +92,7 @@ impl AccountTable {
         self.records.get_memory_bytes()
             + self.details.get_memory_bytes()
             + self.index.get_memory_bytes()
+            + self.checksums.get_memory_bytes()
     }
 
     #[inline]
@@ -173,6 +178,7 @@ impl AccountTable {
     /// Returns the previous limits.
     pub fn replace_limits(&mut self, index: AccountIndex, limits: Limits) -> Limits {
         let account = self.get_account(index);
+        self.checksums.subtract_account(index, &account);
         let (record, details) = split_account(&Account { limits, ..account });
         self.store_record(index as usize, record, details);
         account.limits
@@ -181,6 +187,7 @@ impl AccountTable {
     #[inline]
     fn store_record(&mut self, index: usize, record: Record, details: Details) {
         self.records[index] = record;
+        self.checksums.add_account(index as AccountIndex, &record.to_account(&[details], 0));
         if record.has_details() {
             self.details.resize_zeroed(self.details.len().max(index + 1));
             self.details[index] = details;
@@ -190,6 +197,7 @@ impl AccountTable {
     /// Removes all accounts after the first `account_count`.
     pub fn truncate_accounts(&mut self, account_count: AccountIndex) {
         for index in (account_count..self.get_account_count()).rev() {
+            self.checksums.subtract_account(index, &self.get_account(index));
             self.index.remove_newest_account(self.records[index as usize].get_id(), index);
         }
         self.records.resize_zeroed(account_count as usize);

@@ -1,0 +1,197 @@
+//! Detects accounts that have changed in memory. Digests cover only the accounts that a block changes.
+//!
+//! A group of consecutive accounts has one checksum. It is linear in each balance, so an update needs
+//! only the difference, and never adopts a corrupt value.
+
+use std::ops::Range;
+
+use mergeledger_types::{Account, AccountId};
+
+use super::{AccountIndex, AccountTable};
+use crate::hash::{hash_account, mix_words};
+
+/// The verification of one account reads this many records.
+const GROUP_ACCOUNT_COUNT: usize = 8;
+
+#[derive(Default)]
+pub struct GroupChecksums(Vec<u64>);
+
+impl GroupChecksums {
+    pub fn get_memory_bytes(&self) -> usize {
+        size_of_val(&self.0[..])
+    }
+
+    /// `index` must be at most the number of accounts.
+    pub fn add_account(&mut self, index: AccountIndex, account: &Account) {
+        if index as usize == self.0.len() * GROUP_ACCOUNT_COUNT {
+            self.0.push(0);
+        }
+        self.add_term(index, compute_term(index, account));
+    }
+
+    pub fn subtract_account(&mut self, index: AccountIndex, account: &Account) {
+        self.add_term(index, compute_term(index, account).wrapping_neg());
+    }
+
+    #[inline]
+    fn add_term(&mut self, index: AccountIndex, term: u64) {
+        let checksum = &mut self.0[index as usize / GROUP_ACCOUNT_COUNT];
+        *checksum = checksum.wrapping_add(term);
+    }
+}
+
+impl AccountTable {
+    /// Must accompany each change of a record's balance.
+    #[inline]
+    pub fn update_checksum(&mut self, index: AccountIndex, difference: i64) {
+        self.checksums.add_term(index, weigh_balance(index, difference));
+    }
+
+    /// Verifies the account at each of `indices`, which are the results for `ids`. An account with a
+    /// corrupt ID is not found, so a missing one is verified through its candidate in the hash index.
+    pub fn verify_lookups(&self, ids: &[AccountId], indices: &[Option<AccountIndex>]) {
+        let guesses = self.index.guess_indices(ids.iter().copied());
+        let candidates = indices.iter().zip(guesses).map(|(index, guess)| index.unwrap_or(guess));
+        for index in candidates.filter(|&index| index < self.get_account_count()) {
+            self.verify_accounts(index..index + 1);
+        }
+    }
+
+    /// Call it after reading the accounts, so that it covers a corruption during the read.
+    ///
+    /// # Panics
+    /// If a group that overlaps `indices` does not match its checksum.
+    pub fn verify_accounts(&self, indices: Range<AccountIndex>) {
+        let first_group = indices.start as usize / GROUP_ACCOUNT_COUNT;
+        for group in first_group..(indices.end as usize).div_ceil(GROUP_ACCOUNT_COUNT) {
+            let start = group * GROUP_ACCOUNT_COUNT;
+            let end = self.records.len().min(start + GROUP_ACCOUNT_COUNT);
+            let checksum = (start as AccountIndex..end as AccountIndex)
+                .map(|index| compute_term(index, &self.get_account(index)))
+                .fold(0, u64::wrapping_add);
+            assert!(
+                checksum == self.checksums.0[group],
+                "memory is corrupt: the accounts at indices {start}..{end} do not match their checksum"
+            );
+        }
+    }
+}
+
+#[inline]
+fn compute_term(index: AccountIndex, account: &Account) -> u64 {
+    hash_account(&Account { balance: 0, ..*account })
+        .wrapping_add(weigh_balance(index, account.balance))
+}
+
+/// The weight is odd, so every change of one balance changes the checksum.
+#[inline]
+fn weigh_balance(index: AccountIndex, balance: i64) -> u64 {
+    (mix_words(index.into(), 0) | 1).wrapping_mul(balance.cast_unsigned())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::panic::{AssertUnwindSafe, catch_unwind};
+
+    use mergeledger_types::{AssetId, Limits, ShardCount, ShardId};
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::effects::{BalanceChange, apply_balance_changes, revert_balance_changes};
+    use crate::state::LedgerState;
+    use crate::table::Record;
+    use crate::{HashSeed, ShardLedger};
+
+    const CORRUPT_INDEX: AccountIndex = 11;
+    const CORRUPTIONS: [fn(&mut Record); 5] = [
+        |record| record.id ^= 1 << 40,
+        |record| record.balance *= 2,
+        |record| record.floor ^= i64::MIN,
+        |record| record.asset ^= 4,
+        |record| record.state ^= 1,
+    ];
+
+    /// Applies `corrupt_record` before legitimate changes of the same account.
+    fn create_ledger(corrupt_record: fn(&mut Record)) -> ShardLedger {
+        let mut state = LedgerState::new(ShardId(0), ShardCount(1), HashSeed(1));
+        let (table, limits) = (&mut state.table, Limits::default());
+        for id in (0..30).map(AccountId) {
+            let account = Account { id, asset: AssetId(1), balance: 100, limits, reference: 0 };
+            table.insert_account(&account);
+        }
+        table.truncate_accounts(13);
+        corrupt_record(&mut table.records[CORRUPT_INDEX as usize]);
+        let change = BalanceChange { account_index: CORRUPT_INDEX, difference: -5 };
+        apply_balance_changes(table, &[change]);
+        table.replace_limits(CORRUPT_INDEX, Limits { ceiling: 500, ..limits });
+        ShardLedger::from_state(LedgerState { account_count: 13, ..state })
+    }
+
+    fn assert_corruption_is_detected<T>(read_ledger: impl Fn(&ShardLedger) -> T) {
+        read_ledger(&create_ledger(|_| {}));
+        for (index, ledger) in CORRUPTIONS.map(create_ledger).iter().enumerate() {
+            let result = catch_unwind(AssertUnwindSafe(|| read_ledger(ledger)));
+            assert!(result.is_err(), "corruption {index} is not detected");
+        }
+    }
+
+    #[test]
+    fn read_of_a_corrupt_account_panics() {
+        let ids = [AccountId(CORRUPT_INDEX.into())];
+        assert_corruption_is_detected(|ledger| ledger.read_accounts(ledger.get_block(), &ids));
+    }
+
+    #[test]
+    fn scan_of_a_corrupt_account_panics() {
+        assert_corruption_is_detected(|ledger| ledger.scan_accounts(ledger.get_block(), 10, 2));
+    }
+
+    #[test]
+    fn checkpoint_of_a_corrupt_account_panics() {
+        assert_corruption_is_detected(ShardLedger::encode_checkpoint);
+    }
+
+    prop_compose! {
+        fn generate_limits()(
+            floor in any::<i64>(),
+            ceiling in any::<Option<i64>>(),
+            [debit_cap_per_block, credit_cap_per_block] in any::<[Option<u64>; 2]>(),
+            [debits_frozen, credits_frozen] in any::<[bool; 2]>(),
+        ) -> Limits {
+            let ceiling = ceiling.unwrap_or(i64::MAX);
+            Limits { floor, ceiling, debit_cap_per_block, credit_cap_per_block, debits_frozen, credits_frozen }
+        }
+    }
+
+    proptest! {
+        /// A false mismatch would stop all replicas at once.
+        #[test]
+        fn every_table_operation_keeps_the_checksums(
+            steps in prop::collection::vec((0..9, any::<(u32, i64, Option<u128>)>(), generate_limits()), 200),
+        ) {
+            let mut table = AccountTable::new(HashSeed(1));
+            for (operation, (selector, balance, reference), limits) in steps {
+                let account_count = table.get_account_count();
+                let account_index = selector.checked_rem(account_count);
+                let changes = account_index.map(|account_index| BalanceChange { account_index, difference: balance });
+                match (operation, account_index) {
+                    (0, _) => _ = apply_balance_changes(&mut table, changes.as_slice()),
+                    (1, _) => revert_balance_changes(&mut table, changes.as_slice()),
+                    (2, Some(index)) => _ = table.replace_limits(index, limits),
+                    (3, Some(index)) => table.truncate_accounts(account_count - index % 6),
+                    (4, _) => {
+                        let mut bytes = Vec::new();
+                        table.encode_accounts(0..account_count, &mut bytes);
+                        table.truncate_accounts(0);
+                        table.decode_accounts(&mut &bytes[..]).unwrap();
+                    }
+                    _ => {
+                        let (id, reference) = (AccountId(u64::from(selector % 256)), reference.unwrap_or(0));
+                        table.insert_account(&Account { id, asset: AssetId(selector), balance, limits, reference });
+                    }
+                }
+                table.verify_accounts(0..table.get_account_count());
+            }
+        }
+    }
+}
