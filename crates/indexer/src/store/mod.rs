@@ -40,6 +40,10 @@ pub enum StoreError {
         "the file has the user_version {0} or other tables; expected an index or an empty file"
     )]
     OtherSchema(i32),
+    #[error(
+        "the file is corrupt or not an index: {0}; if it was an index, delete it to rebuild it"
+    )]
+    UnreadableSchema(String),
     #[error(transparent)]
     File(#[from] std::io::Error),
     #[error("the store may have lost rows: {0}")]

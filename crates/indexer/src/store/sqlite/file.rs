@@ -2,7 +2,7 @@
 
 use std::ffi::OsStr;
 use std::fs::{self, File, OpenOptions, Permissions};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -16,6 +16,10 @@ use super::get_unsigned;
 use crate::store::{StoreError, TABLE_NAMES, check_lineage};
 
 const SCHEMA_VERSION: i32 = 1;
+/// Identifies an index whose schema is unreadable. The files of earlier releases lack it.
+const APPLICATION_ID: [u8; 4] = *b"MLIX";
+/// In SQLite's file header.
+const APPLICATION_ID_OFFSET: u64 = 68;
 
 /// `running_sum` wraps, because rows are not in execution order. At a block's end it is the balance.
 const SCHEMA: &str = "
@@ -81,7 +85,17 @@ impl OpenFile {
         let path = &path.canonicalize()?;
         let file = File::open(path)?;
         // Even an unused writable connection recovers or checkpoints another program's journal.
-        check_schema(&Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?)?;
+        let schema_result =
+            check_schema(&Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?);
+        if let Err(StoreError::Sqlite(error)) = &schema_result
+            && is_corruption(error)
+        {
+            if !has_application_id(&file) {
+                return Err(StoreError::UnreadableSchema(error.to_string()));
+            }
+            return Self::replace_corrupt_file(path, &error.to_string());
+        }
+        schema_result?;
         let metadata = path.metadata()?;
         // Earlier releases created readable files. Only their owner can change that.
         if metadata.mode() & 0o007 != 0 {
@@ -116,6 +130,12 @@ impl OpenFile {
         })
     }
 
+    pub fn replace_corrupt_file(path: &Path, reason: &str) -> Result<Self, StoreError> {
+        tracing::warn!(reason, "the index file is corrupt; rebuilding it");
+        fs::remove_file(path.canonicalize()?)?;
+        Self::open(path)
+    }
+
     /// Creates the missing tables, and fails if the file is of another lineage.
     pub fn claim_file(&self, lineage: Lineage) -> Result<(), StoreError> {
         self.run_transaction(|writer| {
@@ -124,6 +144,7 @@ impl OpenFile {
                 writer.pragma_update(None, "user_version", SCHEMA_VERSION)?;
             }
             writer.execute_batch(ADDED_TABLES)?;
+            writer.pragma_update(None, "application_id", i32::from_be_bytes(APPLICATION_ID))?;
             let parameters = [lineage.0.cast_signed()];
             let sql = "INSERT INTO owner SELECT ? WHERE NOT EXISTS (SELECT * FROM owner)";
             writer.execute(sql, parameters)?;
@@ -226,6 +247,11 @@ impl OpenFile {
 
 fn append_suffix(path: &Path, suffix: &str) -> PathBuf {
     [path.as_os_str(), suffix.as_ref()].join(OsStr::new("")).into()
+}
+
+fn has_application_id(file: &File) -> bool {
+    let mut bytes = [0; 4];
+    file.read_exact_at(&mut bytes, APPLICATION_ID_OFFSET).is_ok() && bytes == APPLICATION_ID
 }
 
 fn get_file_version(metadata: &fs::Metadata) -> FileVersion {

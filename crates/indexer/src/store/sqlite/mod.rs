@@ -75,10 +75,8 @@ impl Store for SqliteStore {
         *self.file.write() = None;
         let mut file = OpenFile::open(&self.path)?;
         if let Some(reason) = file.run_reader(audit::find_corruption)? {
-            tracing::warn!(reason, "the index file is corrupt; rebuilding it");
             drop(file);
-            std::fs::remove_file(self.path.canonicalize()?)?;
-            file = OpenFile::open(&self.path)?;
+            file = OpenFile::replace_corrupt_file(&self.path, &reason)?;
         }
         file.claim_file(lineage)?;
         *self.file.write() = Some(file);
@@ -246,4 +244,32 @@ fn insert_references(connection: &Connection, rows: &mut [ReferenceRow]) -> rusq
         ))?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    #[test]
+    fn file_with_an_unreadable_schema_is_replaced_only_if_it_is_an_index() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("index.sqlite");
+        let open_store = || SqliteStore::open(&path)?.prepare_audit(Lineage(1));
+        open_store().unwrap();
+        let intact = fs::read(&path).unwrap();
+        let mut zeroed = intact.clone();
+        zeroed[3584..4096].fill(0);
+        for mut bytes in [intact[..intact.len() - 4096].to_vec(), zeroed] {
+            fs::write(&path, &bytes).unwrap();
+            open_store().unwrap();
+
+            let application_id_range = 68..72;
+            bytes[application_id_range].fill(0);
+            fs::write(&path, &bytes).unwrap();
+            assert!(matches!(open_store(), Err(StoreError::UnreadableSchema(_))));
+            assert_eq!(fs::read(&path).unwrap(), bytes);
+        }
+    }
 }
