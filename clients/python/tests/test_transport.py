@@ -1,6 +1,7 @@
 """Processes, credentials and retries."""
 
 import contextlib
+import errno
 import http.server
 import json
 import multiprocessing
@@ -237,6 +238,18 @@ def test_lookup_that_outlasts_an_attempt_serves_the_next_one():
     ):
         url = f"http://{address.replace('127.0.0.1', 'localhost')}"
         assert Client([url], "token", attempt_timeout=1).submit(transfer).status == "committed"
+
+
+def test_connection_that_is_reset_while_it_opens_is_retried():
+    with run_server([create_commit_reply("a")]) as address:
+        results = [
+            ConnectionResetError(errno.ECONNRESET, "reset"),
+            socket.create_connection(address.split(":")),
+        ]
+        with results[1], mock.patch("mergeledger._connections.create_connection") as connect:
+            connect.side_effect = results
+            client = Client(f"http://{address}", "token")
+            assert client.submit(Mint(1, 1, 1, id="a")).status == "committed"
 
 
 def test_silent_first_address_leaves_time_for_the_second():

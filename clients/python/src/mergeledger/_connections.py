@@ -125,7 +125,8 @@ class _HttpConnection(HTTPConnection):
                     return sock
             except OSError as address_error:
                 error = address_error
-        raise error
+        # urllib3 ignores a plain `ConnectionResetError`, and then reads from the missing socket.
+        raise urllib3.exceptions.NewConnectionError(self, str(error)) from error
 
     def send(self, data: Any) -> None:
         if self.sock is None:
