@@ -107,6 +107,27 @@ def test_repeated_refund_ignores_the_order_of_its_legs():
     check_promise(repeat.status == "committed", f"the repeat gave {repeat}")
 
 
+@pytest.mark.timing_dependent
+@pytest.mark.resources(seconds=50)
+def test_refund_of_a_deep_capture_does_not_wait_for_flush_slots():
+    client = create_funded_client(start_local_cluster("--nodes", 1, "--block-interval", "500ms"))
+    payment_id = client.submit(Transfer([Leg(7, 8, 100, 1)])).id
+    for depth in range(60):
+        payment_id = client.capture_payment(payment_id, key="capture", to_account=9 - depth % 2).id
+
+    def submit_mints():
+        while True:
+            start_thread(client.submit, Mint(7, 1, 1))
+            time.sleep(0.02)
+
+    start_thread(submit_mints)
+    time.sleep(3)
+    start_time = time.monotonic()
+    status = client.refund_payment(payment_id, key="refund").status
+    seconds = time.monotonic() - start_time
+    check_promise(status == "committed" and seconds < 3, f"{status} after {seconds:.1f} s")
+
+
 def test_reply_that_ends_within_its_headers_is_retried():
     cluster, is_truncated = start_local_cluster("--nodes", 1), threading.Event()
     direct_client = create_funded_client(cluster)

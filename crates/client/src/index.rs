@@ -24,6 +24,8 @@ const MAX_WAITING_CONNECTION_COUNT: usize = MAX_CONNECTION_COUNT / 2;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A rejection needs no node, so it is reported after this time even if none answers.
 const CONFIG_REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
+/// While a read waits for the indexer.
+const CONFIG_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 type ExchangeError = Box<dyn std::error::Error + Send + Sync>;
 
@@ -178,7 +180,13 @@ impl IndexClient {
         loop {
             let exchange = self.wait_for_response(&address, &request, start_time);
             let exchange = timeout(time_limit.saturating_sub(start_time.elapsed()), exchange);
-            let result = self.client.run_until_closed(exchange).await?;
+            let result = tokio::select! {
+                result = self.client.run_until_closed(exchange) => result?,
+                current = self.wait_for_other_address(&address) => {
+                    address = current;
+                    continue;
+                }
+            };
             // After any failure, another indexer may have taken over.
             let error = match result
                 .unwrap_or_else(|_| Err(format!("no answer within {time_limit:?}").into()))
@@ -202,6 +210,19 @@ impl IndexClient {
                     (address, has_retried) = (current.to_owned(), true)
                 }
                 _ => return Err(error),
+            }
+        }
+    }
+
+    /// Returns the address of the indexer that takes over from `address`.
+    async fn wait_for_other_address(&self, address: &str) -> String {
+        loop {
+            sleep(CONFIG_POLL_INTERVAL).await;
+            // Any response updates the cached configuration, and this one is the smallest.
+            _ = self.client.fetch_current_block().await;
+            match self.client.get_cached_config().find_indexer_address() {
+                Some(current) if current != address => return current.to_owned(),
+                _ => {}
             }
         }
     }

@@ -2,15 +2,17 @@
 
 use std::{fs, os::unix::fs::MetadataExt};
 
+use mergeledger_client::index::IndexClient;
 use mergeledger_client::{OperationTable, generate_payment_id};
 use mergeledger_indexer::compute_checksum;
 use mergeledger_indexer::store::{SqliteStore, Store};
 use mergeledger_types::{AccountId, AssetId, BlockNumber, BodyView, Leg};
 use rusqlite::{Connection, MAIN_DB};
+use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::clickhouse::find_free_port;
-use crate::harness::{BackgroundProcess, TestCluster, get_stderr, wait_until};
+use crate::harness::{BackgroundProcess, TIMEOUT, TestCluster, get_stderr, wait_until};
 use crate::http_client::HttpClient;
 use crate::resources::read_peak_resident_kib;
 use crate::statements::run_json_lines;
@@ -156,7 +158,7 @@ async fn second_indexer_gets_queries_only_while_it_is_caught_up() {
                 tokio::time::sleep(std::time::Duration::from_millis(100)).await;
             }
         };
-        tokio::time::timeout(crate::harness::TIMEOUT, poll_config).await.expect(expected);
+        tokio::time::timeout(TIMEOUT, poll_config).await.expect(expected);
     };
     let first_address = get_address().await.unwrap();
     let second_address = format!("127.0.0.1:{}", find_free_port());
@@ -177,6 +179,27 @@ async fn second_indexer_gets_queries_only_while_it_is_caught_up() {
     drop(second);
     wait_for_address(&first_address).await;
     assert_statement_amounts(&cluster, &[100]);
+}
+
+#[tokio::test]
+async fn read_that_waits_for_a_paused_indexer_moves_to_its_successor() {
+    let cluster = TestCluster::start(CLUSTER_OPTIONS);
+    let client = cluster.connect_client().await;
+    let address = format!("127.0.0.1:{}", find_free_port());
+    let second = BackgroundProcess::spawn(&mut cluster.create_command(&format!(
+        "indexer --profile indexer.toml --sqlite second.sqlite --listen {address}"
+    )));
+    let index = IndexClient::new(client.clone(), 2 * TIMEOUT);
+    let read_across_takeover = async {
+        while client.get_current_config().await.unwrap().indexer_address.as_ref() != Some(&address)
+        {
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+        index.get_indexed_block(None).await.unwrap();
+        second.send_signal(Signal::STOP);
+        index.get_indexed_block(Some(client.get_current_block().await.unwrap() + 10)).await
+    };
+    tokio::time::timeout(TIMEOUT, read_across_takeover).await.unwrap().unwrap();
 }
 
 #[tokio::test]

@@ -12,6 +12,7 @@ mod state;
 #[cfg(test)]
 mod tests;
 
+use mergeledger_protocol::client::{Answer, BlockSelector, Query};
 use mergeledger_types::{BlockNumber, Operation, PaymentId, RefusalReason, StoredOperation};
 
 use self::encoding::{Fingerprint, SettlementRecord};
@@ -206,7 +207,13 @@ impl Ledger for ClusterLedger<'_> {
         id: PaymentId,
         block: BlockNumber,
     ) -> Result<Option<StoredOperation>, ClientError> {
-        Ok(self.client.find_payments(&[id], Consistency::AtLeast(block)).await?.pop().flatten())
+        // `find_payments` would wait for a busy client's next flush slot, once per ancestor.
+        let shard = self.client.get_cached_config().get_shard_count().get_payment_shard(id);
+        let query = Query::FindPayments(vec![id]);
+        match self.client.send_query(None, shard, BlockSelector::AtLeast(block), query).await? {
+            Answer::Payments(mut payments) => Ok(payments.pop().flatten()),
+            _ => Err(ClientError::UnexpectedResponse),
+        }
     }
 
     async fn submit_operation(&self, operation: Operation) -> BatchResult {
