@@ -1,6 +1,6 @@
 # admission-2: Saturated links or disks pause commits for seconds
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the developer `admission`, and traced by the developer `overload`, both models. **Promise:** F17.
 
@@ -25,8 +25,20 @@ the node appends and admits three quarters of the certified rate. The limit grow
 **Cause of the memory.** It is no queue, and not the index: a node's bounded caches fill with its first 2 GB of history. One overloaded node had 1,244 MiB at 0.9 GiB of history, and 1,546 MiB from 2.1 to 3.3 GiB.
 Three nodes had about 990 MiB each at 600 MiB of history when overloaded, and 1,060 MiB at 400,000 payments/s, which they sustained. So memory does not level off within 60 s on a slow machine, at any load.
 
-**What remains.** Levelling off within 60 s is not shown. It was seen only on that one node, after 42 s at 1.7M payments/s, and has no test. The memory check of `test_saturation.py` can fail on an unsaturated cluster, and can pass a steady growth.
-A version that compared with an unsaturated cluster was undone, because the tester `throttle`, a model, found it less strict. A strict test would first fill the caches, and then bound the growth.
+**With full caches,** memory is constant. Each node first got 2,200 MiB of history, and the cluster then had each overload for 60 s. A release build of `89d3343` ran on three cores, at a raised priority on a busy machine, once.
+Memory is summed over the nodes, less their cached history.
+
+| Resource | Nodes | Longest gap, s | Committed of offered per second | Memory at 10 and 60 s, MiB | `healthy` after, s |
+| --- | --- | --- | --- | --- | --- |
+| CPU | 3 | 0.8 | 1,128,439 of 2,577,278 | 4,060 and 4,098 | 5 |
+| CPU | 12 | 1.0 | 975,584 of 2,460,450 | 6,230 and 6,234 | 0 |
+| Links | 3 | 1.0 | 83,421 of 200,000 | 4,098 and 4,098 | 0 |
+| Links | 12 | 1.7 | 59,706 of 200,000 | 6,234 and 6,234 | 1 |
+| Disks | 3 | 0.9 | 92,379 of 200,000 | 4,098 and 4,098 | 0 |
+| Disks | 12 | 1.4 | 55,407 of 200,000 | 6,234 and 6,234 | 0 |
+
+The memory check of the six tests on a new cluster can fail on an unsaturated one, and can pass a steady growth. A version that compared with an unsaturated cluster was undone,
+because the tester `throttle`, a model, found it less strict. `test_memory_is_constant_under_overload_once_the_caches_are_full` adds a strict check, for the first row.
 
 **Tests.** `queue_in_the_network_does_not_stop_the_sequencer` in [congestion.rs](../crates/simulator/tests/scenarios/congestion.rs) has gaps of 4.7 and 9.7 s without the congestion control.
 Its unit tests cover an overload, a stall and a slow link. Only [test_saturation.py](../tests/known_bugs/test_saturation.py) covers the size of the writes.

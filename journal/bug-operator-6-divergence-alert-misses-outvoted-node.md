@@ -17,6 +17,7 @@ decisions, and for as long as a replica is disputed.
 without the message. The alert's new terms have a `promtool` test.
 
 **Script.** It passes with this fix alone: node 3 exits as diverged, and the counters reach 2. One run.
+With the fix of operator-8, the script's directory is refused before any replica starts. That is no divergence, so this alert stays silent, and the node counts as down.
 
 **Cost.** Peer protocol 4 has one more message. An outvoted node exits 250 ms later, and answers nothing meanwhile.
 

@@ -15,7 +15,7 @@ from harness.load import (
     start_load_cluster,
 )
 
-pytestmark = [pytest.mark.timing_dependent, pytest.mark.known_bug("admission-2")]
+pytestmark = pytest.mark.timing_dependent
 
 LOAD_SECONDS = 60
 # Each cluster has three cores, and `bench` the fourth.
@@ -55,6 +55,7 @@ def check_saturation(cluster, capacity):
     max_memory_mib = 1.25 * max(memory_mib[:4]) + 16 * len(cluster.ports)
     check_promise(gap <= 2 and memory_mib[-1] <= max_memory_mib and is_healthy, summary)
     require_condition(commit_rate < 0.9 * rate, "the load did not saturate the cluster")
+    return memory_mib
 
 
 def check_cpu_saturation(node_cores):
@@ -115,3 +116,15 @@ def test_saturated_disks_of_3_nodes():
 @pytest.mark.resources(seconds=80, core_count=4, core_share=0.5, memory_gib=8)
 def test_saturated_disks_of_12_nodes():
     check_disk_saturation(TWELVE_NODES)
+
+
+@pytest.mark.resources(seconds=200, core_count=4, core_share=1, memory_gib=24)
+def test_memory_is_constant_under_overload_once_the_caches_are_full():
+    """A node's caches fill with its first 2,200 MiB of history."""
+    cluster = start_load_cluster(THREE_NODES)
+    bench = Bench(cluster, "--rate", "max", "--duration", "1000s", account_count="100k")
+    while min(cluster.get_metric(node, "history_bytes") for node in cluster.ports) < 2200 << 20:
+        capacity = cluster.measure_commit_rate(10)
+    bench.stop_load()
+    memory_mib = check_saturation(cluster, capacity)
+    check_promise(memory_mib[-1] <= 1.05 * memory_mib[0], f"memory {memory_mib} MiB")
