@@ -1,6 +1,6 @@
 # forks-1: A restarted node cannot install a snapshot while the archive is unavailable
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the `forks` tester, a model acting as a tester. **Promises:** F2, A6. No release has it: the fix of [operator-5](bug-operator-5-snapshot-keeps-diverged-history-pays-twice.md) caused it.
 
@@ -19,16 +19,26 @@ the deletions end just there.
 
 **Cost.** One more request per transfer that skips blocks. A receiver that imports the catalog needs the archive for those blocks from then on.
 
-**What remains.** Such a receiver votes, so commits continue when a second node is paused. But if the superseded blocks have IDs outside their time order, it accepts no batch until it has indexed them from
-the archive. 0.3.0 did that only for a receiver that lacked those blocks. The script therefore still fails, with one shard of two `recovering`.
-`known_bug_replica_whose_last_blocks_the_source_has_deleted_needs_the_archive` shows it. Keeping the unchecked blocks instead would bring back a case of operator-5, which is worse.
-It takes a `local_history_mib` so small that the source deletes blocks within about 13 s of the archive's end.
+**Second cause.** The import removed the receiver's index of the superseded blocks. If those had IDs outside their time order, it voted, but accepted no batch until it had indexed them from the archive.
 
-Two smaller fixes were considered by reading, and not built.
+**Second fix,** by the developer `halts`, a model. While the archive is not current, the receiver copies that part of the source's index, paged by key (`index/copy.rs`). Its own unchecked blocks still answer no lookup.
 
-- The source could keep those 13 s. Then a receiver with every archived block would need no archive, as in 0.3.0. But that exceeds the limit in exactly these configurations (A4).
-- The receiver could trust its [verified](bug-known-3-tied-replicas-answer.md#results-need-two-replicas) blocks. But those of another copy of the cluster are verified too.
+- An index omits the IDs that its catalog's ranges cover, and replicas choose different ranges. So the source answers only if its catalog entries equal the receiver's.
+- A merged run can also cover blocks that the receiver has deleted itself. The import now keeps that part of the run.
+- After a refusal or an error, the transfer continues without the index.
 
-A fix that is left to try: copy the source's index with its catalog, which known-15 needs too. It takes a new request, paged by key, and a run writer that resumes.
+Reading this code also found [halts-1](bug-halts-1-import-reattaches-diverged-segments.md).
 
-**Without the fix.** The storage test fails if the receiver always requests the blocks.
+**Tests of the second fix.** `node_that_restarts_during_an_archive_outage_serves_without_the_archive` (`simulator`) and the tests in `storage/tests/history/catalog_import.rs`, which replace the expected failure.
+The tester's script was not kept. A new one kills a node and removes the archive under load with 20% random IDs. The restarted node served 0 of 2 replicas before the fix, and both with it, in one run each.
+
+**Cost of the second fix.** The snapshot protocol has one more request, which 0.3.0 refuses. The vote waits for the copy, about 19 bytes per indexed ID, and for one pass over a run that must be shortened.
+
+**Outside the fix.** As in 0.3.0, a new replica needs the archive for its index, and so does one that lacks over 16,384 deleted blocks: a longer copy would delay its vote.
+So does a receiver whose source runs 0.3.0, or changes between the catalog and the index. It may then lack an index that 0.3.0 would have kept.
+
+**Not built.** The source could keep its last 13 s of archived blocks, but that exceeds `local_history_mib` (A4). The receiver could trust its
+[verified](bug-known-3-tied-replicas-answer.md#results-need-two-replicas) blocks, but those of another copy of the cluster are verified too.
+
+**Without the fixes.** The first storage test fails if the receiver always requests the blocks. The scenario fails without the copy.
+`source_may_change_or_refuse_at_every_request` gets wrong lookups if the source does not compare the catalog entries.

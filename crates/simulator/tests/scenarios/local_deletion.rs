@@ -98,6 +98,31 @@ fn new_ids_commit_and_old_ids_wait_while_the_archive_is_stopped() {
 }
 
 #[test]
+fn node_that_restarts_during_an_archive_outage_serves_without_the_archive() {
+    let create_parameters = |seed| {
+        let mut parameters = create_deletion_parameters(seed);
+        parameters.limits.max_checkpoint_interval = Duration::from_secs(10);
+        parameters
+    };
+    run_custom_scenario(create_parameters, |ledger| {
+        let (payments, outcomes) = create_deleted_payments(ledger);
+        ledger.cluster.apply_to_node(NodeId(3), NodeAction::Kill);
+        run_payments(ledger, ledger.seed as u32 + 1);
+        ledger.cluster.apply_action(STOP_ARCHIVE);
+        run_payments(ledger, 90);
+        ledger.cluster.apply_to_node(NodeId(3), NodeAction::Start);
+        run_payments(ledger, 20);
+        let counters = ledger.cluster.get_status(NodeId(3)).unwrap().counters;
+        assert_eq!(counters.installed_snapshot_count, 2);
+        assert!(ledger.cluster.has_recovered(NodeId(3)), "{}", ledger.cluster.describe_nodes());
+
+        ledger.cluster.heal_faults();
+        ledger.cluster.apply_to_node(NodeId(1), NodeAction::Kill);
+        assert_eq!(ledger.decide_operations(payments), outcomes);
+    });
+}
+
+#[test]
 fn slow_archive_delays_only_old_ids() {
     run_deletion_scenario(|ledger| {
         let (payments, outcomes) = create_deleted_payments(ledger);

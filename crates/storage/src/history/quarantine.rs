@@ -67,6 +67,12 @@ impl ShardFiles {
         }
     }
 
+    /// Makes the segment of `range` a retained one. The caller must sync the directory.
+    pub fn retain_segment(&self, range: BlockRange) -> Result<(), StorageError> {
+        let new_name = self.format_name(FileKind::RetainedSegment(range));
+        Ok(self.disk.rename_file(&self.format_name(FileKind::Segment(range)), &new_name)?)
+    }
+
     /// Commits an append to the segment of `range`. The caller must sync the directory.
     pub fn rename_segment(
         &self,

@@ -139,8 +139,7 @@ impl FoundFiles {
     ) -> Result<(), StorageError> {
         let archived_block = self.catalog.get_last_block();
         for segment in self.segments.extract_if(.., |it| it.blocks.first <= archived_block) {
-            let new_name = files.format_name(FileKind::RetainedSegment(segment.blocks));
-            files.disk.rename_file(&files.format_name(segment.get_file_kind()), &new_name)?;
+            files.retain_segment(segment.blocks)?;
             retained_ranges.insert(segment.blocks);
         }
         self.retained_segments = open_retained_segments(files, retained_ranges)?;

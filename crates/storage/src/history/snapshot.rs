@@ -6,7 +6,8 @@
 //!
 //! Before it appends any, it [compares](super::comparison) its last blocks with the source's.
 //!
-//! In place of the blocks that it has deleted locally, the source sends its catalog entries.
+//! In place of the blocks that it has deleted locally, the source sends its catalog entries. While the
+//! archive is not current, a receiver that has missed few blocks also [copies their index](IndexCopy).
 //!
 //! A [`repair`](super::repair) uses the same messages to pull one range of blocks.
 //!
@@ -24,18 +25,26 @@ use super::checkpoint::{CheckpointDirectory, CheckpointId};
 use super::comparison::Comparison;
 use super::export::{BlockSequence, estimate_transfer_bytes, read_encoded_blocks};
 use super::files::{BlockRange, FileKind, ShardFiles};
+use super::index::{IndexCopy, IndexRequest, IndexResponse};
 use super::state::View;
 use super::{ShardStore, Store};
 use crate::{FORMAT_VERSION, StorageError};
 
 /// Bounds the time of one response, and is enough for merges to keep up with the flushes.
 const MAX_MERGE_STEP_COUNT: usize = 4;
+/// A copy of the index delays the receiver's vote. One that lacks more archived blocks than this
+/// votes first, and indexes them from the archive.
+const MAX_INDEX_COPY_LAG_BLOCK_COUNT: u64 = 1 << 14;
+/// Precedes an [`IndexResponse`]. A [`Response`] starts with 0 or 1, so neither decodes as the other.
+const INDEX_RESPONSE_TAG: u8 = 2;
 
 #[derive(Serialize, Deserialize)]
 enum Request {
     Snapshot(SnapshotRequest),
     /// Answered with a prefix of the range, even by a replica that has no usable checkpoint.
     Blocks(BlockRange),
+    /// The response is empty if the source refuses it, as 0.3.0 always does.
+    Index(IndexRequest),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -105,6 +114,12 @@ impl ShardStore {
             Some(Request::Blocks(range)) => self
                 .read_requested_blocks(range, options.snapshot_chunk_bytes as u64)?
                 .map(|sequence| Response { history: Some(sequence), ..Response::default() }),
+            Some(Request::Index(request)) => {
+                let result = self.read_view(|files, view| request.read_response(files, view));
+                let response = self.get_files().skip_corruption(result)?.flatten();
+                let encode_response = |it| encode_message(shard, &(INDEX_RESPONSE_TAG, it));
+                return Ok(response.map_or_else(Vec::new, encode_response));
+            }
             None => None,
         };
         Ok(response.map_or_else(Vec::new, |response| encode_message(shard, &response)))
@@ -220,11 +235,18 @@ pub struct SnapshotReceiver {
     compared_range: Option<BlockRange>,
     /// The response that waits for that comparison.
     deferred_response: Option<Response>,
+    /// The last block of a catalog whose index may be copied. `None` for a new replica, and after a
+    /// copy has failed.
+    max_index_copy_block: Option<BlockNumber>,
+    index_copy: Option<IndexCopy>,
 }
 
 impl SnapshotReceiver {
     pub fn new(store: &Store, shard: ShardId) -> Result<Self, StorageError> {
         let (shard_store, _) = store.open_shard(shard)?;
+        let is_new = shard_store.get_block_bytes() == 0
+            && shard_store.get_checkpoint_block() <= Some(BlockNumber(0));
+        let last_block = (!is_new).then(|| shard_store.get_last_block());
         Ok(Self {
             store: store.clone(),
             shard,
@@ -233,6 +255,8 @@ impl SnapshotReceiver {
             archive_use: SnapshotArchiveUse::None,
             compared_range: None,
             deferred_response: None,
+            max_index_copy_block: last_block.map(|block| block + MAX_INDEX_COPY_LAG_BLOCK_COUNT),
+            index_copy: None,
         })
     }
 
@@ -246,6 +270,9 @@ impl SnapshotReceiver {
     }
 
     pub fn create_request(&self) -> Vec<u8> {
+        if let Some(copy) = &self.index_copy {
+            return encode_message(self.shard, &Request::Index(copy.request));
+        }
         if let Some(range) = self.find_uncompared_range() {
             return self.create_comparison_request(range);
         }
@@ -262,15 +289,47 @@ impl SnapshotReceiver {
     /// After [`StorageError::NoSpace`] the transfer can continue with a new request. Corruption of
     /// the receiver's own files is repaired as part of the transfer.
     pub fn handle_response(&mut self, response: &[u8]) -> Result<SnapshotProgress, StorageError> {
-        let Some(response) = decode_message(self.shard, response) else {
-            return Ok(SnapshotProgress::Ignored);
+        let result = if self.index_copy.is_some() {
+            self.apply_index_response(response)
+        } else if let Some(response) = decode_message(self.shard, response) {
+            self.apply_response(response)
+        } else {
+            Ok(SnapshotProgress::Ignored)
         };
-        match self.apply_response(response) {
+        match result {
             Err(StorageError::Corrupt { .. }) if !self.shard_store.lock_state().is_closed => {
                 Ok(SnapshotProgress::Continue)
             }
             result => result,
         }
+    }
+
+    /// After a refusal or an error the transfer continues, and the replica indexes from the archive.
+    fn apply_index_response(&mut self, message: &[u8]) -> Result<SnapshotProgress, StorageError> {
+        if message.is_empty() {
+            (self.index_copy, self.max_index_copy_block) = (None, None);
+        } else if let Some((INDEX_RESPONSE_TAG, response)) =
+            decode_message::<(u8, IndexResponse)>(self.shard, message)
+            && let Some(copy) = self.index_copy.take_if(|copy| copy.is_next_response(&response))
+        {
+            self.set_index_copy(copy.apply_response(&self.shard_store, response))?;
+        } else {
+            return Ok(SnapshotProgress::Ignored);
+        }
+        Ok(SnapshotProgress::Continue)
+    }
+
+    fn set_index_copy(
+        &mut self,
+        result: Result<Option<IndexCopy>, StorageError>,
+    ) -> Result<(), StorageError> {
+        self.index_copy = result.inspect_err(|_| self.max_index_copy_block = None)?;
+        Ok(())
+    }
+
+    fn may_copy_index(&self, archived_block: BlockNumber) -> bool {
+        matches!(self.archive_use, SnapshotArchiveUse::None)
+            && Some(archived_block) <= self.max_index_copy_block
     }
 
     fn apply_response(
@@ -319,6 +378,12 @@ impl SnapshotReceiver {
                 return self.import_catalog(archived_block, entries);
             }
         }
+        if self.may_copy_index(self.shard_store.get_first_local_block().saturating_sub(1)) {
+            self.set_index_copy(IndexCopy::start_next(&self.shard_store))?;
+            if self.index_copy.is_some() {
+                return Ok(SnapshotProgress::Continue);
+            }
+        }
         let has_new_blocks =
             history.map_or(Ok(false), |sequence| self.shard_store.extend_history(sequence))?;
         let has_new_chunk = chunk.is_some_and(|chunk| self.accept_chunk(chunk));
@@ -351,7 +416,8 @@ impl SnapshotReceiver {
         &mut self,
         entries: Vec<CatalogEntry>,
     ) -> Result<SnapshotProgress, StorageError> {
-        match self.shard_store.import_entries(entries) {
+        let preserves_index = entries.last().is_some_and(|it| self.may_copy_index(it.blocks.last));
+        match self.shard_store.import_entries(entries, preserves_index) {
             Ok(false) => Ok(SnapshotProgress::Ignored),
             result @ (Ok(true) | Err(StorageError::NoSpace)) => {
                 (self.compared_range, self.deferred_response) = (None, None);

@@ -28,7 +28,7 @@ pub fn create_task(
 }
 
 /// Returns the position after `replicas` have written and verified objects in turn.
-fn archive_history(replicas: [&Replica; 2], object_bytes: u64) -> ArchivePosition {
+pub fn archive_history(replicas: [&Replica; 2], object_bytes: u64) -> ArchivePosition {
     let watermark = replicas[0].applied_block;
     let mut task = create_task(ArchivePosition::default(), watermark, object_bytes);
     let [mut writer, mut verifier] = replicas;
@@ -380,17 +380,4 @@ fn snapshot_needs_no_archive_wherever_the_receivers_history_ends() {
         complete_index(&target);
         target.verify_history(&chain).unwrap();
     }
-}
-
-#[test]
-#[should_panic(expected = "forks-1: the replica needs the archive")]
-fn known_bug_replica_whose_last_blocks_the_source_has_deleted_needs_the_archive() {
-    let (chain, source, recorded) = create_archived_replica(&[IdKind::Random]);
-    delete_segments(&source, recorded).unwrap();
-    remove_all_objects(&source.archive);
-    let mut target = create_sibling(&source, 2, TINY_OPTIONS);
-    target.apply_through(&chain, source.history.get_first_local_block()).unwrap();
-    target.write_checkpoint().unwrap();
-    transfer_snapshot(&source, &mut target).unwrap();
-    assert!(target.history.is_index_complete(), "forks-1: the replica needs the archive");
 }

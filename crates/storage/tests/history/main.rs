@@ -2,6 +2,7 @@
 
 mod archive;
 mod archive_repair;
+mod catalog_import;
 mod chain;
 mod collisions;
 mod costs;

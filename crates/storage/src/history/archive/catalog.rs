@@ -163,6 +163,20 @@ impl Catalog {
         Ok(selected.iter().map(|entry| (file.file_id, entry.clone())).collect())
     }
 
+    /// Visits all entries that intersect `range`, in order.
+    pub fn visit_entries(
+        &self,
+        files: &ShardFiles,
+        range: BlockRange,
+        mut visit: impl FnMut(&CatalogEntry),
+    ) -> Result<(), StorageError> {
+        for file in self.select_files(range) {
+            let entries = self.load_entries(files, file)?;
+            select_in_blocks(&entries, range, |entry| entry.blocks).iter().for_each(&mut visit);
+        }
+        Ok(())
+    }
+
     /// Durably appends `new_entries`, which must continue the catalog, with one file. So a crash
     /// keeps all or none of them. Returns the file that the caller must then remove.
     pub fn append_entries(

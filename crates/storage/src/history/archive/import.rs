@@ -16,6 +16,7 @@ use crate::StorageError;
 use crate::history::ShardStore;
 use crate::history::export::{BlockSequence, estimate_transfer_bytes};
 use crate::history::files::{BlockRange, FileKind, ShardFiles};
+use crate::history::index::copy_run_prefix;
 
 /// Bounds the time of one step of a transfer.
 const MAX_STEP_OBJECT_COUNT: usize = 16;
@@ -77,9 +78,12 @@ impl ShardStore {
 
     /// Appends `entries` to the catalog, and closes the store. The watermark must have passed all its
     /// blocks. Returns false, and changes no history, if `entries` do not continue the catalog.
+    ///
+    /// With `preserves_index`, the blocks that the catalog already has stay indexed if the disk allows.
     pub(in crate::history) fn import_entries(
         &self,
         entries: Vec<CatalogEntry>,
+        preserves_index: bool,
     ) -> Result<bool, StorageError> {
         let files = self.get_files();
         self.flush_blocks(self.get_last_block())?;
@@ -90,10 +94,19 @@ impl ShardStore {
                 let BlockRange { first, last } = entry.blocks;
                 (first == next_block && first <= last).then(|| last + 1)
             });
-            if entries.is_empty() || end_block.is_none() {
+            let Some(end_block) = end_block.filter(|_| !entries.is_empty()) else {
                 return Ok(false);
-            }
+            };
             self.lock_state().is_closed = true;
+            let run = view.runs.iter().find(|run| run.blocks.contains_block(first_block));
+            if let Some(run) = run.filter(|run| preserves_index && run.blocks.first < first_block) {
+                let result = copy_run_prefix(files, run, view.catalog.get_last_block());
+                match files.skip_corruption(result) {
+                    Ok(_) | Err(StorageError::NoSpace) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+            self.retain_segments_after_gap(end_block)?;
             // They index this replica's encoding of the blocks, which the entries do not describe.
             // Merges may have left their inputs.
             for kind in files.list_files()?.into_iter().filter_map(|(_, kind)| kind) {
@@ -105,5 +118,29 @@ impl ShardStore {
             Arc::unwrap_or_clone(view.catalog).append_entries(files, entries)?;
             Ok(true)
         })
+    }
+
+    /// Retains the segments that a catalog ending before `next_block` would detach. History would
+    /// otherwise reach and attach them, although no [comparison](crate::history::comparison) covers them.
+    fn retain_segments_after_gap(&self, mut next_block: BlockNumber) -> Result<(), StorageError> {
+        let (files, state) = (self.get_files(), self.lock_state());
+        let attached = state.view.segments.get_segments_from(next_block).iter();
+        let segments =
+            Vec::from_iter(attached.chain(state.detached_segments.iter().rev()).copied());
+        drop(state);
+        for segment in segments {
+            if segment.blocks.first == next_block {
+                next_block = segment.blocks.last + 1;
+            } else if segment.blocks.first > next_block {
+                files.retain_segment(segment.blocks)?;
+            }
+        }
+        // Merges may have left their inputs.
+        for kind in files.list_files()?.into_iter().filter_map(|(_, kind)| kind) {
+            if matches!(kind, FileKind::Segment(range) if range.first > next_block) {
+                files.remove_file(kind)?;
+            }
+        }
+        Ok(())
     }
 }

@@ -4,12 +4,14 @@
 
 use std::sync::Arc;
 
+use mergeledger_types::BlockNumber;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Run, writer::RunBuilder};
+use super::Run;
+use super::writer::{ResumableRunWriter, RunStep};
+use crate::StorageError;
 use crate::history::files::{BlockRange, FileKind, ShardFiles};
 use crate::history::key::KeyRange;
-use crate::{StorageError, atomic_file::TEMPORARY_SUFFIX, disk::SequentialWriter};
 
 /// A step reads at most this many whole partitions of each input.
 const STEP_PARTITION_COUNT: usize = 2;
@@ -31,7 +33,7 @@ pub(in crate::history) fn choose_merge_inputs<'a>(
 ) -> Option<&'a [Arc<Run>]> {
     let is_excluded = |run: &Arc<Run>| {
         files.is_corrupt(FileKind::IndexRun(run.blocks))
-            || merges.iter().any(|merge| merge.builder.blocks.contains_block(run.blocks.first))
+            || merges.iter().any(|merge| merge.writer.get_blocks().contains_block(run.blocks.first))
     };
     let input_count = files.options.index_merge_run_count.max(2);
     let similar_runs = runs.windows(input_count).find(|window| {
@@ -61,10 +63,10 @@ fn is_full_merge_due(files: &ShardFiles, runs: &[Arc<Run>]) -> bool {
 
 pub(in crate::history) struct Merge {
     pub inputs: Vec<Arc<Run>>,
-    builder: RunBuilder,
+    writer: ResumableRunWriter,
     /// Every entry with a lower key has been written.
     next_key: u128,
-    written_bytes: u64,
+    read_entry_count: u64,
 }
 
 impl Merge {
@@ -79,9 +81,9 @@ impl Merge {
         };
         Self {
             inputs: inputs.to_vec(),
-            builder: RunBuilder::new(blocks, bits_per_key),
+            writer: ResumableRunWriter::new(blocks, bits_per_key),
             next_key: 0,
-            written_bytes: 0,
+            read_entry_count: 0,
         }
     }
 
@@ -91,59 +93,67 @@ impl Merge {
 
     /// Returns the durable output after the last step. After an error the merge must be dropped.
     pub fn run_step(&mut self, files: &ShardFiles) -> Result<Option<Run>, StorageError> {
-        let name = files.format_name(FileKind::IndexRun(self.builder.blocks));
-        let temporary_name = format!("{name}{TEMPORARY_SUFFIX}");
-        let result = self.write_next_range(files, &temporary_name);
-        match &result {
-            Ok(None) => {}
-            Ok(Some(run)) => {
-                assert_eq!(
-                    run.entry_count,
+        let step = read_next_entries(files, &self.inputs, self.next_key);
+        if let Ok((entries, next_key)) = &step {
+            self.read_entry_count += entries.len() as u64;
+            match *next_key {
+                Some(key) => self.next_key = key,
+                None => assert_eq!(
+                    self.read_entry_count,
                     self.get_entry_count(),
-                    "the merge into {name} lost entries"
-                );
-                files.disk.rename_file(&temporary_name, &name)?;
-                files.disk.sync_directory()?;
+                    "the merge of blocks {:?} lost entries",
+                    self.writer.get_blocks()
+                ),
             }
-            Err(_) => files.disk.remove_file(&temporary_name)?,
         }
-        result
+        self.writer.write_step(files, step)
     }
+}
 
-    fn write_next_range(
-        &mut self,
-        files: &ShardFiles,
-        temporary_name: &str,
-    ) -> Result<Option<Run>, StorageError> {
-        let remainder = KeyRange { first: self.next_key, last: u128::MAX };
-        let get_step_end = |run: &Arc<Run>| {
-            let partitions = &run.partitions[run.select_partitions(remainder)];
-            (partitions.len() > STEP_PARTITION_COUNT)
-                .then(|| partitions[STEP_PARTITION_COUNT - 1].keys.last)
-        };
-        let step_end = self.inputs.iter().filter_map(get_step_end).min();
-        let range = KeyRange { last: step_end.unwrap_or(u128::MAX), ..remainder };
-        let partitions =
-            self.inputs.iter().flat_map(|run| &run.partitions[run.select_partitions(range)]);
-        let mut entries = Vec::with_capacity(partitions.map(|it| it.entry_count as usize).sum());
-        for run in &self.inputs {
-            run.create_reader(files).read_range(range, &mut entries)?;
+/// Durably creates a run with the entries of `run` up to `last_block`, unless there are none.
+pub(in crate::history) fn copy_run_prefix(
+    files: &ShardFiles,
+    run: &Arc<Run>,
+    last_block: BlockNumber,
+) -> Result<(), StorageError> {
+    let blocks = BlockRange { last: last_block, ..run.blocks };
+    let bits_per_key = files.index_memory.choose_bits_per_key(run.entry_count, run.entry_count);
+    let (mut writer, mut first_key) = (ResumableRunWriter::new(blocks, bits_per_key), 0);
+    loop {
+        let mut step = read_next_entries(files, std::slice::from_ref(run), first_key);
+        if let Ok((entries, next_key)) = &mut step {
+            entries.retain(|entry| entry.get_block() <= last_block);
+            first_key = next_key.unwrap_or(first_key);
         }
-        // The stable sort detects the sorted inputs and merges them.
-        entries.sort();
-
-        let mut writer = match self.written_bytes {
-            0 => SequentialWriter::create(&*files.disk, temporary_name)?,
-            length => SequentialWriter::resume(&*files.disk, temporary_name, length)?,
-        };
-        self.builder.write_entries(files, &mut writer, &entries)?;
-        let mut output = None;
-        match step_end {
-            // The low bits of a key are zero, so this cannot overflow.
-            Some(key) => self.next_key = key + 1,
-            None => output = Some(self.builder.finish_run(files, &mut writer)?),
+        match writer.write_step(files, step)? {
+            Some(prefix) if prefix.entry_count == 0 => return prefix.remove_file(files),
+            Some(_) => return Ok(()),
+            None => {}
         }
-        self.written_bytes = writer.finish()?;
-        Ok(output)
     }
+}
+
+/// Reads the entries of `runs` in a bounded range of keys that starts at `first_key`.
+pub(super) fn read_next_entries(
+    files: &ShardFiles,
+    runs: &[Arc<Run>],
+    first_key: u128,
+) -> Result<RunStep, StorageError> {
+    let remainder = KeyRange { first: first_key, last: u128::MAX };
+    let get_step_end = |run: &Arc<Run>| {
+        let partitions = &run.partitions[run.select_partitions(remainder)];
+        (partitions.len() > STEP_PARTITION_COUNT)
+            .then(|| partitions[STEP_PARTITION_COUNT - 1].keys.last)
+    };
+    let step_end = runs.iter().filter_map(get_step_end).min();
+    let range = KeyRange { last: step_end.unwrap_or(u128::MAX), ..remainder };
+    let partitions = runs.iter().flat_map(|run| &run.partitions[run.select_partitions(range)]);
+    let mut entries = Vec::with_capacity(partitions.map(|it| it.entry_count as usize).sum());
+    for run in runs {
+        run.create_reader(files).read_range(range, &mut entries)?;
+    }
+    // The stable sort detects the sorted inputs and merges them.
+    entries.sort();
+    // The low bits of a key are zero, so this cannot overflow.
+    Ok((entries, step_end.map(|key| key + 1)))
 }

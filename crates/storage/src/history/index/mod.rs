@@ -5,6 +5,7 @@
 //! exactly one run.
 
 mod bucket_filter;
+mod copy;
 mod fences;
 mod filter;
 mod memory;
@@ -14,8 +15,9 @@ mod reader;
 mod run;
 mod writer;
 
+pub(super) use copy::{IndexCopy, IndexRequest, IndexResponse};
 pub(super) use fences::Fence;
 pub(super) use memory::IndexMemory;
-pub(super) use merge::{Merge, choose_merge_inputs};
+pub(super) use merge::{Merge, choose_merge_inputs, copy_run_prefix};
 pub(super) use run::{Partition, Run};
 pub(super) use writer::create_run;

@@ -12,7 +12,7 @@ use crate::history::container::{write_directory, write_section};
 use crate::history::files::{BlockRange, FileKind, ShardFiles};
 use crate::history::key::{IndexEntry, KeyRange};
 use crate::history::sort::sort_by_key;
-use crate::{StorageError, disk::SequentialWriter};
+use crate::{StorageError, atomic_file::TEMPORARY_SUFFIX, disk::SequentialWriter};
 
 /// The size of a shard's index that is assumed for a run that is not the output of a merge. Such a
 /// run is small, or soon merged.
@@ -34,8 +34,70 @@ pub(in crate::history) fn create_run(
     })
 }
 
-pub(super) struct RunBuilder {
-    pub blocks: BlockRange,
+/// Sorted entries, and the first key of the next step, if there is one.
+pub(super) type RunStep = (Vec<IndexEntry>, Option<u128>);
+
+/// Writes a run in steps, and holds no buffer and no file descriptor between them.
+pub(super) struct ResumableRunWriter {
+    builder: RunBuilder,
+    written_bytes: u64,
+}
+
+impl ResumableRunWriter {
+    pub fn new(blocks: BlockRange, bits_per_key: usize) -> Self {
+        Self { builder: RunBuilder::new(blocks, bits_per_key), written_bytes: 0 }
+    }
+
+    pub fn for_unknown_size(files: &ShardFiles, blocks: BlockRange) -> Self {
+        let entry_count = ASSUMED_TOTAL_ENTRY_COUNT;
+        Self::new(blocks, files.index_memory.choose_bits_per_key(entry_count, entry_count))
+    }
+
+    pub fn get_blocks(&self) -> BlockRange {
+        self.builder.blocks
+    }
+
+    /// Returns the durable run after the last step. An error, also one in `step`, removes the
+    /// temporary file, and the writer must then be dropped.
+    pub fn write_step(
+        &mut self,
+        files: &ShardFiles,
+        step: Result<RunStep, StorageError>,
+    ) -> Result<Option<Run>, StorageError> {
+        let name = files.format_name(FileKind::IndexRun(self.builder.blocks));
+        let temporary_name = format!("{name}{TEMPORARY_SUFFIX}");
+        let result = step.and_then(|step| self.append_entries(files, &temporary_name, step));
+        match &result {
+            Ok(None) => {}
+            Ok(Some(_)) => {
+                files.disk.rename_file(&temporary_name, &name)?;
+                files.disk.sync_directory()?;
+            }
+            Err(_) => files.disk.remove_file(&temporary_name)?,
+        }
+        result
+    }
+
+    fn append_entries(
+        &mut self,
+        files: &ShardFiles,
+        temporary_name: &str,
+        (entries, next_key): RunStep,
+    ) -> Result<Option<Run>, StorageError> {
+        let mut writer = match self.written_bytes {
+            0 => SequentialWriter::create(&*files.disk, temporary_name)?,
+            length => SequentialWriter::resume(&*files.disk, temporary_name, length)?,
+        };
+        self.builder.write_entries(files, &mut writer, &entries)?;
+        let finish_run = || self.builder.finish_run(files, &mut writer);
+        let output = next_key.is_none().then(finish_run).transpose()?;
+        self.written_bytes = writer.finish()?;
+        Ok(output)
+    }
+}
+
+struct RunBuilder {
+    blocks: BlockRange,
     bits_per_key: usize,
     partitions: Vec<Partition>,
     /// Without them, the first lookup after a merge would wait for all of the run's filters.
