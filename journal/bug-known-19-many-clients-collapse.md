@@ -32,4 +32,17 @@ Probes, failovers and the retries after `Unavailable` then keep the loops satura
 | The node asks for skipped intervals at three periods of outstanding cost | 60,016 | 1.0 |
 
 The last result was not robust. Seven close variants on two seeds had a p99 of 2.5 to 13.6 s, and one of 14 runs passed. The changes also slow the failover of many callers, so none was kept.
-Not tried: letting peer frames overtake client frames in the event loop, which should keep the leader.
+
+**Second failed attempt,** by the developer `halts`, a model. In the load model, client frames got a thread of their own, so that peer frames never waited behind them. One run each, on seed 0 unless stated:
+
+| Change | Committed per second | p99, s |
+| --- | --- | --- |
+| That thread, at three scheduler weights up to the event loop's | 23,255 to 27,430 | 10.6 to 10.7 |
+| Instead, a new caller among many makes all skip three periods (two seeds) | 73,581 and 82,922 | 9.3 and 6.4 |
+| Both | 34,908 | 7.5 |
+| Both, and clients among many always throttle their probes | 35,450 | 7.2 |
+| The same, with eight times the event loop's weight | 77,802 | 5.9 |
+
+The thread alone keeps commit gaps below 0.7 s, and sends per payment at 1.7. But clients go on sending frames while earlier ones are unanswered, so the node's queue of them does not drain.
+The node's own blocks are then on time, so it has no overdue cost and asks for no skipped interval. Nothing was kept.
+Left to try: that thread together with a limit on each client's unanswered frames, and skipped intervals that follow the age of the node's queue.

@@ -59,6 +59,9 @@ other one delays replies at once. Peer protocol 4 has one more message.
 After a needed node was made to execute up to 1.3 control periods per block, the first scenario failed in 4 of 24 seeds: a node just below that limit went on executing. It now also follows
 once the watermark trails by seven periods. That scenario then passed 16 of 16 seeds. With five or six periods, or with a limit on the time above one period, a node that keeps up
 followed too. In seed 10, which the tests do not run, such a node follows with or without this rule.
+The developer `halts`, a model, later ran the three scenarios with a slow node and a failed sibling on 64 seeds. Only `slow_node_executes_again_when_its_sibling_fails` failed, in seed 21.
+One sample of the follower's delay was 206 ms, above the control period, and it then follows for as long as it is slow. The longest payment took 670 ms, the run's checks passed, and the node
+executed again 0.8 s after the fault. So the scenario's fault is at the rule's threshold, and neither was changed.
 
 In seed 2829, a new follower requested its first block over a link that had failed one way, waited 1 s, and then needed a snapshot. It now asks the other sibling after 250 ms.
 

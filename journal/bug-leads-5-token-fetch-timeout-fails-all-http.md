@@ -29,4 +29,9 @@ On real processes, 3 of 9 HTTP payments failed or got no answer within 60 s befo
 **What remains.** HTTP payments take 13 to 29 s, close to the default timeout, and `mint` takes 6 to 16 s. A request needs a token fetch that starts after its arrival, so it waits for up to two barriers more than a command.
 A barrier without a disk write would remove that, but changes the consensus path, and was not attempted. `test_http_payments_keep_up_with_commands_while_the_ledger_is_slow` is the expected failure, and depends on timing.
 
+**Failed attempt on the remainder,** by the developer `halts`, a model. A fetch could start once the previous one had taken 0.5 s, which saves a request the wait for that one. In three runs of the script each,
+the median HTTP payment took 13.0 s (10.1 to 29.9) instead of 17.5 s (13.0 to 38.7), and the median `mint` 8.5 s. All six runs passed, and every payment committed.
+That does not meet the test's bound, because the request's own barrier remains. One pause would also make two overlapping fetches slow, which weakens the fix of
+[access-1](bug-access-1-paused-gateway-sends-revoked-payment.md). So it was undone. Accepting the token before that barrier would break E3.
+
 **Cost.** Without a quorum, 503 comes after the timeout (30 s by default) instead of 5 s. `/readyz` still fails within 2 s. If slow cuts halt, a node may hold batches for another 10 s instead of rejecting them.
