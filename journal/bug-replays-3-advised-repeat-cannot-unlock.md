@@ -1,6 +1,6 @@
 # replays-3: The documented repeat cannot unlock a ledger that was restored within a replay
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the tester `replays`, a model acting as a tester. **Promise:** K9.
 
@@ -8,11 +8,12 @@ Status: partly fixed
 
 **Cause.** The command judged the rows by the new ledger's restore. That lacked the shard count that orders the updates, and counted other blocks as restored, which changed the hash.
 
-**Fix.** A restore point with a suspension period also has the details of its ledger's restore. A ledger that is restored within the period inherits them, and judges rows by them until the period ends.
+**Fix.** The configuration has a record of the ledger's restore. A ledger that inherits a suspension period inherits these records too. While the period is open, it judges rows by the restore of the ledger in which the period began.
 The files may also have that ledger's later payments, so one run suffices, and no caller gets in between two. Rows that the new restore discarded still need `--include-discarded`.
 
-**Tests.** `ledger_that_is_restored_within_a_replay_accepts_the_same_rows` has both cases. The tester's script passes now, in one run of each variant.
+**Failed attempt.** Restore points first took the details from the leader's own `restore` file. They were missing from a backup of stopped nodes, from one of a successor that was restored after the period, and if the leader had joined later. That attempt also caused [spills-3](bug-spills-3-later-feed-has-no-update-order.md).
 
-**Cost.** Such restore points are a few hundred bytes larger. The details are missing from a backup of stopped nodes, from one of a successor that was restored after the period, and if the leader joined after the restore.
-With either kind of rows, the ledger then stays locked, and another block must be restored:
-`known_bug_backup_of_stopped_nodes_within_a_replay_can_refuse_the_same_rows`.
+**Tests.** `ledger_that_is_restored_within_a_replay_accepts_the_same_rows` has both kinds of rows. `backup_of_stopped_nodes_within_a_replay_accepts_the_rows_of_an_earlier_restore` fails with the first attempt.
+`repeated_replay_orders_the_conflicting_updates_of_each_ledger` also restores from successors. The tester's script passed with the first attempt, and is lost.
+
+**Cost.** About 50 bytes of configuration per restore. A client of 0.3.0 sees each record as a certificate.

@@ -156,7 +156,7 @@ mod tests {
             inherited: Vec::new(),
             replay_start_block: None,
             suspension_periods: Vec::new(),
-            origin_details: None,
+            restores: Vec::new(),
             block_interval: Default::default(),
             last_cut_block: BlockNumber(block),
             last_cut_micros: block,

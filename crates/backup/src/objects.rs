@@ -8,7 +8,7 @@ use std::{ops::Range, time::Duration};
 use anyhow::ensure;
 use mergeledger_archive::{Archive, ArchiveError, ObjectEntry};
 use mergeledger_protocol::archive::{ArchivePosition, InheritedHistory};
-use mergeledger_protocol::backup::{Origin, OriginDetails};
+use mergeledger_protocol::backup::{Origin, RestoreRecord};
 use mergeledger_protocol::config::{Asset, ClusterConfig};
 use mergeledger_protocol::extensible;
 use mergeledger_protocol::replay_lock::SuspensionPeriod;
@@ -55,9 +55,9 @@ pub struct RestorePoint {
     pub replay_start_block: Option<BlockNumber>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub suspension_periods: Vec<SuspensionPeriod>,
-    /// Only with a suspension period, and if the writer took part in the restore.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub origin_details: Option<OriginDetails>,
+    /// See [`ClusterConfig::list_restores`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub restores: Vec<RestoreRecord>,
     pub block_interval: Duration,
     /// The newest block that was cut when the point was written.
     pub last_cut_block: BlockNumber,
@@ -82,17 +82,18 @@ impl RestorePoint {
         positions: Vec<ArchivePosition>,
         (last_cut_block, last_cut_micros): (BlockNumber, u64),
     ) -> Self {
+        let restores = config.list_restores();
         Self {
             id,
             lineage,
             origin: config.origin,
-            earlier_gaps: Vec::new(),
+            earlier_gaps: restores.last().map_or(Vec::new(), |it| it.earlier_gaps.clone()),
             assets: config.assets.clone(),
             positions,
             inherited: Vec::new(),
             replay_start_block: config.find_replay_start_block(),
             suspension_periods: config.list_suspension_periods(),
-            origin_details: None,
+            restores,
             block_interval: config.block_interval,
             last_cut_block,
             last_cut_micros,
@@ -122,20 +123,6 @@ impl RestorePoint {
     pub(crate) fn find_history_end(&self, id: Lineage, shard: ShardId) -> BlockNumber {
         let (owner, index) = (self.inherited.iter().find(|owner| owner.id == id), shard.to_index());
         owner.map_or(self.positions[index].object_block, |owner| owner.last_blocks[index])
-    }
-
-    /// Returns the restore of the ledger in which `period` began, if the point has it.
-    pub(crate) fn find_period_origin(
-        &self,
-        period: &SuspensionPeriod,
-    ) -> Option<Box<(Origin, OriginDetails)>> {
-        let (origin, details) = (self.origin?, self.origin_details.as_ref()?);
-        if period.first_block > origin.base_block {
-            let details = OriginDetails { supply_differences: Vec::new(), ..details.clone() };
-            return Some(Box::new((origin, details)));
-        }
-        let is_last = details.suspension_periods.last()?.first_block == period.first_block;
-        details.interrupted_replay.clone().filter(|_| is_last)
     }
 
     /// Returns the real time at which `last_cut_block` was cut.

@@ -7,7 +7,7 @@ use mergeledger_archive::{Archive, ArchiveUrl};
 use mergeledger_protocol::archive::{
     ArchivePosition, ArchiveState, InheritedHistory, ShardArchive, ShardBlocks,
 };
-use mergeledger_protocol::backup::{Origin, OriginDetails, RestoreRequest};
+use mergeledger_protocol::backup::{Origin, OriginDetails, RestoreRecord, RestoreRequest};
 use mergeledger_protocol::extensible;
 use mergeledger_types::{BlockNumber, Lineage, ShardId};
 use serde::{Deserialize, Serialize};
@@ -124,7 +124,15 @@ pub fn plan_restore(
     let periods = point.suspension_periods.iter();
     let suspension_periods =
         Vec::from_iter(periods.filter_map(|it| it.truncate_to_block(restored_block)));
-    let open_period = suspension_periods.last().filter(|period| period.end_block.is_none());
+    let earlier_restores = match point.origin {
+        _ if suspension_periods.is_empty() => Vec::new(),
+        // Release 0.3.0 made that restore. A replay uses only the gaps of its details.
+        Some(origin) if point.restores.is_empty() => {
+            let earlier_gaps = point.earlier_gaps.clone();
+            vec![RestoreRecord { earlier_gaps, ..RestoreRecord::new(origin, None) }]
+        }
+        _ => point.restores.clone(),
+    };
     let origin_details = OriginDetails {
         shard_count: point.get_shard_count(),
         earlier_gaps,
@@ -134,7 +142,7 @@ pub fn plan_restore(
         // The other half of the margin is for the clocks.
         min_skipped_block_count: convert_to_block_count(point, CLOCK_MARGIN / 2),
         losses: plan.losses.clone(),
-        interrupted_replay: open_period.and_then(|period| point.find_period_origin(period)),
+        earlier_restores,
         suspension_periods,
         supply_differences: Vec::new(),
     };

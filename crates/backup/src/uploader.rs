@@ -165,12 +165,10 @@ impl Uploader {
         point.clock_micros =
             (!has_advanced && clock_micros < point.last_cut_micros).then_some(clock_micros);
         point.inherited.clone_from(&archive.inherited);
-        if !point.suspension_periods.is_empty() {
-            point.origin_details.clone_from(&source.origin_details);
+        // The configuration has no record of a restore by release 0.3.0.
+        if let Some(details) = &source.origin_details {
+            point.earlier_gaps.clone_from(&details.earlier_gaps);
         }
-        point
-            .earlier_gaps
-            .extend(source.origin_details.iter().flat_map(|details| details.earlier_gaps.clone()));
         let (objects, name) =
             (BackupObjects { archive: &self.archive, id: *lineage }, point.get_name());
         Self::check_marker(objects, source)?;

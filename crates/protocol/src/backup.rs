@@ -61,12 +61,46 @@ pub struct OriginDetails {
     /// Those of the origin, as they were at the restored block.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub suspension_periods: Vec<SuspensionPeriod>,
-    /// If the last of those is open: the restore of the ledger that ran that replay.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub interrupted_replay: Option<Box<(Origin, OriginDetails)>>,
+    /// Empty without such a period. Otherwise those of the origin's configuration.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier_restores: Vec<RestoreRecord>,
     /// Only in a node's status: the balances of the shards that it has restored, minus their supply.
     #[serde(default)]
     pub supply_differences: Vec<(AssetId, i64)>,
+}
+
+/// The fields of [`Origin`] and [`OriginDetails`] that give a replay's rows their meaning. The
+/// configuration stores them, so every node, backup and successor of the ledger has them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreRecord {
+    pub restored_block: BlockNumber,
+    pub base_block: BlockNumber,
+    pub shard_count: Option<ShardCount>,
+    pub last_backup_block: BlockNumber,
+    pub last_successor_block: Option<BlockNumber>,
+    pub replay_start_block: Option<BlockNumber>,
+    pub min_skipped_block_count: u64,
+    pub earlier_gaps: Vec<Range<BlockNumber>>,
+}
+
+impl RestoreRecord {
+    pub fn new(origin: Origin, details: Option<&OriginDetails>) -> Self {
+        let Origin { restored_block, base_block, .. } = origin;
+        let last_backup_block = restored_block;
+        let Some(details) = details else {
+            return Self { restored_block, base_block, last_backup_block, ..Self::default() };
+        };
+        Self {
+            restored_block,
+            base_block,
+            shard_count: Some(details.shard_count),
+            last_backup_block: details.last_backup_block.max(last_backup_block),
+            last_successor_block: details.last_successor_block,
+            replay_start_block: details.replay_start_block,
+            min_skipped_block_count: details.min_skipped_block_count,
+            earlier_gaps: details.earlier_gaps.clone(),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,16 +1,18 @@
 //! The lock that keeps callers out of a restored ledger until `backup replay` has ended.
 //!
-//! The configuration is encoded by position, so the lock and the suspension periods are stored as its
-//! first certificate records. No command accepts a name with a control character, so no certificate
-//! has such a name.
+//! The configuration is encoded by position, so the lock, the suspension periods and the restores are
+//! stored as its first certificate records. No command accepts a name with a control character, so no
+//! certificate has such a name.
 
-use mergeledger_types::{BlockNumber, Role};
+use mergeledger_types::{BlockNumber, Role, ShardCount};
 use serde::{Deserialize, Serialize};
 
+use crate::backup::RestoreRecord;
 use crate::config::{CertificateRecord, ClusterConfig};
 
 const LOCK_PREFIX: &str = "\0replay lock ";
 const PERIOD_PREFIX: &str = "\0suspension period ";
+const RESTORE_PREFIX: &str = "\0restore ";
 
 /// While a ledger has one, nodes append only the operations that its holder has submitted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,11 +41,52 @@ impl SuspensionPeriod {
     }
 }
 
+impl RestoreRecord {
+    fn format_name(&self) -> String {
+        let fields = [
+            Some(self.restored_block.0),
+            Some(self.base_block.0),
+            self.shard_count.map(|count| count.0.into()),
+            Some(self.last_backup_block.0),
+            self.last_successor_block.map(|block| block.0),
+            self.replay_start_block.map(|block| block.0),
+            Some(self.min_skipped_block_count),
+        ];
+        let gaps = self.earlier_gaps.iter().flat_map(|gap| [Some(gap.start.0), Some(gap.end.0)]);
+        let fields = Vec::from_iter(fields.into_iter().chain(gaps).map(format_field));
+        format!("{RESTORE_PREFIX}{}", fields.join(" "))
+    }
+
+    fn parse_name(name: &str) -> Option<Self> {
+        let mut fields = name.strip_prefix(RESTORE_PREFIX)?.split(' ');
+        Some(Self {
+            restored_block: fields.next()?.parse().ok()?,
+            base_block: fields.next()?.parse().ok()?,
+            shard_count: fields.next()?.parse().ok().map(ShardCount),
+            last_backup_block: fields.next()?.parse().ok()?,
+            last_successor_block: fields.next()?.parse().ok(),
+            replay_start_block: fields.next()?.parse().ok(),
+            min_skipped_block_count: fields.next()?.parse().ok()?,
+            earlier_gaps: Vec::from_iter(std::iter::from_fn(|| {
+                Some(fields.next()?.parse().ok()?..fields.next()?.parse().ok()?)
+            })),
+        })
+    }
+}
+
+fn format_field(field: Option<u64>) -> String {
+    field.map_or(String::new(), |it| it.to_string())
+}
+
 impl ClusterConfig {
     pub fn find_replay_lock(&self) -> Option<ReplayLock> {
         let holder = self.certificates.first()?.name.strip_prefix(LOCK_PREFIX)?.parse().ok();
-        let open_period = self.list_suspension_periods().pop().filter(|it| it.end_block.is_none());
+        let open_period = self.find_open_suspension_period();
         Some(ReplayLock { holder, input_hash: open_period.map(|period| period.input_hash) })
+    }
+
+    pub fn find_open_suspension_period(&self) -> Option<SuspensionPeriod> {
+        self.list_suspension_periods().pop().filter(|period| period.end_block.is_none())
     }
 
     /// Returns them oldest first, with those that the ledger has inherited from its origins.
@@ -57,6 +100,13 @@ impl ClusterConfig {
             })
         };
         self.certificates[..self.count_replay_records()].iter().filter_map(parse_record).collect()
+    }
+
+    /// Returns them oldest first, and the ledger's own last. Earlier ones are inherited only together
+    /// with a suspension period. Release 0.3.0 recorded none.
+    pub fn list_restores(&self) -> Vec<RestoreRecord> {
+        let records = &self.certificates[..self.count_replay_records()];
+        records.iter().filter_map(|record| RestoreRecord::parse_name(&record.name)).collect()
     }
 
     /// `last_block` is the last one that was cut before the change.
@@ -73,12 +123,16 @@ impl ClusterConfig {
                 input_hash,
             }));
         }
-        self.set_replay_records(lock, &periods);
+        self.set_replay_records(lock, &periods, &self.list_restores());
     }
 
     /// Gives a new ledger a lock without a holder, which has the hash of the period that is open.
-    pub fn set_initial_replay_lock(&mut self, inherited_periods: &[SuspensionPeriod]) {
-        self.set_replay_records(Some(ReplayLock::default()), inherited_periods);
+    pub fn set_initial_replay_lock(
+        &mut self,
+        inherited_periods: &[SuspensionPeriod],
+        restores: &[RestoreRecord],
+    ) {
+        self.set_replay_records(Some(ReplayLock::default()), inherited_periods, restores);
     }
 
     /// Returns the records of `certificates` without those of this module.
@@ -90,14 +144,19 @@ impl ClusterConfig {
         self.certificates.iter().take_while(|record| record.name.starts_with('\0')).count()
     }
 
-    fn set_replay_records(&mut self, lock: Option<ReplayLock>, periods: &[SuspensionPeriod]) {
-        let format_field = |field: Option<u64>| field.map_or(String::new(), |it| it.to_string());
+    fn set_replay_records(
+        &mut self,
+        lock: Option<ReplayLock>,
+        periods: &[SuspensionPeriod],
+        restores: &[RestoreRecord],
+    ) {
         let format_period = |SuspensionPeriod { first_block, end_block, input_hash }: &_| {
             let end_block = format_field(end_block.map(|block| block.0));
             format!("{PERIOD_PREFIX}{first_block} {end_block} {input_hash}")
         };
         let lock_name = lock.map(|lock| format!("{LOCK_PREFIX}{}", format_field(lock.holder)));
         let names = lock_name.into_iter().chain(periods.iter().map(format_period));
+        let names = names.chain(restores.iter().map(RestoreRecord::format_name));
         let records = names.map(|name| CertificateRecord { name, role: Role::Admin });
         self.certificates.splice(..self.count_replay_records(), records);
     }
@@ -118,6 +177,18 @@ mod tests {
             ClusterConfig::new(ClusterId(1), Vec::new(), 0, ShardCount(1), Duration::ZERO);
         genesis.certificates.push(record);
         let mut config = genesis.clone();
+        let restore = RestoreRecord {
+            restored_block: BlockNumber(1),
+            base_block: BlockNumber(2),
+            shard_count: Some(ShardCount(3)),
+            last_backup_block: BlockNumber(4),
+            last_successor_block: Some(BlockNumber(5)),
+            replay_start_block: Some(BlockNumber(6)),
+            min_skipped_block_count: 7,
+            earlier_gaps: vec![BlockNumber(8)..BlockNumber(9), BlockNumber(10)..BlockNumber(11)],
+        };
+        let restores = [RestoreRecord::default(), restore];
+        config.set_initial_replay_lock(&[], &restores);
         let create_lock =
             |holder, input_hash| Some(ReplayLock { holder: Some(holder), input_hash });
         for (last_block, lock) in [
@@ -131,6 +202,7 @@ mod tests {
         ] {
             config.set_replay_lock(lock, BlockNumber(last_block));
             assert_eq!(config.find_replay_lock(), lock);
+            assert_eq!(config.list_restores(), restores);
             assert_eq!(config.get_issued_certificates(), genesis.certificates);
         }
         for (block, input_hash) in
@@ -139,7 +211,7 @@ mod tests {
             let periods = config.list_suspension_periods().into_iter();
             let periods = periods.filter_map(|it| it.truncate_to_block(BlockNumber(block)));
             let mut restored = genesis.clone();
-            restored.set_initial_replay_lock(&Vec::from_iter(periods));
+            restored.set_initial_replay_lock(&Vec::from_iter(periods), &[]);
             assert_eq!(restored.find_replay_lock(), Some(ReplayLock { holder: None, input_hash }));
         }
     }

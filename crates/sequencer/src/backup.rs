@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use mergeledger_protocol::archive::ArchiveState;
-use mergeledger_protocol::backup::Origin;
+use mergeledger_protocol::backup::{Origin, RestoreRecord};
 use mergeledger_protocol::config::{Asset, ClusterConfig};
 use mergeledger_protocol::cut::Cut;
 use mergeledger_protocol::replay_lock::SuspensionPeriod;
@@ -23,6 +23,7 @@ pub struct FoundingPermit {
     pub assets: Vec<Asset>,
     pub archive: ArchiveState,
     pub suspension_periods: Vec<SuspensionPeriod>,
+    pub restores: Vec<RestoreRecord>,
 }
 
 impl FoundingPermit {
@@ -40,7 +41,7 @@ impl FoundingPermit {
         (config.origin, config.assets) = (self.origin, self.assets.clone());
         // A retry that precedes the replay can get another outcome than it had, and that is final.
         // The genesis may have the rules version of an earlier release's `init`, which rises later.
-        config.set_initial_replay_lock(&self.suspension_periods);
+        config.set_initial_replay_lock(&self.suspension_periods, &self.restores);
     }
 }
 

@@ -4,12 +4,11 @@
 //! multiple of [`BASE_BLOCK_MULTIPLE`], so the block numbers show where one ledger's rows end.
 
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
 
 use anyhow::{bail, ensure};
 use mergeledger_protocol::archive::ShardBlocks;
-use mergeledger_protocol::backup::{Origin, OriginDetails};
-use mergeledger_protocol::replay_lock::SuspensionPeriod;
+use mergeledger_protocol::backup::{OriginDetails, RestoreRecord};
+use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_types::{BlockNumber, PaymentId, ShardCount, StoredOperation};
 
 use super::suspension::SUSPENSION_PHASES;
@@ -21,13 +20,11 @@ const SHARED_BLOCKS_ERROR: &str = "the files have two restored ledgers that used
 
 pub struct ReplayScope {
     /// Of the ledger in which the replay began.
-    pub origin: Origin,
-    /// `None` if no node that took part in the restore has answered.
-    details: Option<OriginDetails>,
+    pub origin: RestoreRecord,
+    /// Empty unless this ledger continues the replay of another. This ledger's own is then the last.
+    later_restores: Vec<RestoreRecord>,
     /// The shard count and the declared losses of this ledger's own restore.
     losses: Option<(ShardCount, Vec<ShardBlocks>)>,
-    /// Only if `origin` is not this ledger's own: the blocks that its own restore has discarded.
-    discarded_blocks: Option<RangeInclusive<BlockNumber>>,
 }
 
 /// What the files show of the ledgers before this one.
@@ -104,38 +101,37 @@ fn compute_previous_base(block: BlockNumber) -> BlockNumber {
 impl ReplayScope {
     /// While a ledger has the open suspension period of an origin, it continues that origin's replay.
     /// The rows then mean what they meant there, although this ledger has restored more blocks.
-    pub fn new(
-        origin: Origin,
-        details: Option<OriginDetails>,
-        periods: &[SuspensionPeriod],
-    ) -> Self {
-        let losses = details.as_ref().map(|details| (details.shard_count, details.losses.clone()));
-        let is_inherited = (periods.last())
-            .is_some_and(|it| it.end_block.is_none() && it.first_block <= origin.restored_block);
-        if let Some(own_details) = details.as_ref().filter(|_| is_inherited)
-            && let Some((replay_origin, details)) = own_details.interrupted_replay.as_deref()
-        {
-            let last_block = own_details.last_successor_block.unwrap_or_default();
-            let discarded_blocks =
-                Some(origin.restored_block + 1..=last_block.max(own_details.last_backup_block));
-            return Self {
-                origin: *replay_origin,
-                details: Some(details.clone()),
-                losses,
-                discarded_blocks,
-            };
+    ///
+    /// `details` is `None` if no node that took part in the restore has answered. Returns `None` if
+    /// the ledger was not restored.
+    pub fn new(config: &ClusterConfig, details: Option<OriginDetails>) -> Option<Self> {
+        let mut restores = config.list_restores();
+        if restores.is_empty() {
+            restores.push(RestoreRecord::new(config.origin?, details.as_ref()));
         }
-        Self { origin, details, losses, discarded_blocks: None }
+        let period = config.find_open_suspension_period();
+        let origin_index = period
+            .and_then(|period| restores.iter().rposition(|it| it.base_block < period.first_block));
+        let later_restores = restores.split_off(origin_index.map_or(restores.len(), |it| it + 1));
+        let losses = details.map(|details| (details.shard_count, details.losses));
+        Some(Self { origin: restores.pop()?, later_restores, losses })
     }
 
     /// Returns whether this ledger was restored within a replay, and continues it.
     pub fn is_inherited(&self) -> bool {
-        self.discarded_blocks.is_some()
+        !self.later_restores.is_empty()
+    }
+
+    fn is_discarded_by_later_restore(&self, block: BlockNumber) -> bool {
+        self.later_restores.iter().any(|restore| {
+            let last_block = restore.last_successor_block.unwrap_or_default();
+            restore.restored_block < block && block <= last_block.max(restore.last_backup_block)
+        })
     }
 
     /// Returns whether the restore has copied or inherited the outcomes of `block`.
     pub fn is_restored(&self, block: BlockNumber) -> bool {
-        let mut gaps = self.details.iter().flat_map(|details| &details.earlier_gaps);
+        let mut gaps = self.origin.earlier_gaps.iter();
         block <= self.origin.restored_block && !gaps.any(|gap| gap.contains(&block))
     }
 
@@ -158,10 +154,12 @@ impl ReplayScope {
         history: &RowHistory,
         includes_discarded: bool,
     ) -> anyhow::Result<()> {
-        let Origin { restored_block, base_block, .. } = self.origin;
+        let RestoreRecord { restored_block, last_backup_block, .. } = self.origin;
+        let own = self.later_restores.last().unwrap_or(&self.origin);
         // An earlier restore of the same backup had at most this base block, and then ran for less
         // time than this restore has skipped.
-        let end_block = base_block + BASE_BLOCK_MULTIPLE.max(base_block.0 - restored_block.0);
+        let end_block =
+            own.base_block + BASE_BLOCK_MULTIPLE.max(own.base_block.0 - own.restored_block.0);
         for StoredOperation { operation, outcome } in pending {
             let block = outcome.get_block();
             ensure!(
@@ -171,7 +169,7 @@ impl ReplayScope {
                 operation.id
             );
             ensure!(
-                includes_discarded || self.discarded_blocks.iter().all(|it| !it.contains(&block)),
+                includes_discarded || !self.is_discarded_by_later_restore(block),
                 "the backup had operation {} of block {block}, and this restore discarded it; to \
                  apply all rows, pass --include-discarded",
                 operation.id
@@ -186,12 +184,9 @@ impl ReplayScope {
                 "operation {id} of block {block} repeats a row of block {earlier_block}, so {SHARED_BLOCKS_ERROR}"
             );
         }
-        let details = self.details.as_ref();
-        let last_backup_block =
-            details.map_or(restored_block, |details| details.last_backup_block.max(restored_block));
-        let last_successor_block =
-            details.and_then(|it| it.last_successor_block).unwrap_or_default();
-        let starts = Vec::from_iter(self.iter_ledger_starts(last_backup_block, &history.blocks));
+        let last_successor_block = self.origin.last_successor_block.unwrap_or_default();
+        let starts =
+            Vec::from_iter(iter_ledger_starts(&self.origin, last_backup_block, &history.blocks));
         let first_lost_block = starts
             .last()
             .map_or(last_backup_block + 1, |&start| start.max(last_successor_block + 1));
@@ -268,26 +263,29 @@ impl ReplayScope {
 
     /// `blocks` is [`RowHistory::blocks`].
     pub fn find_update_order(&self, blocks: &BTreeSet<BlockNumber>) -> UpdateOrder {
-        let restored_block = self.origin.restored_block;
-        let end_block = self.iter_ledger_starts(restored_block, blocks).next();
-        let end_block = end_block.unwrap_or(BlockNumber(u64::MAX));
-        let origin = self.details.as_ref().and_then(|details| {
-            let start_block = details.replay_start_block?.max(restored_block) + 1;
-            Some((details.shard_count, start_block..end_block))
-        });
-        UpdateOrder { origin }
+        let (mut origins, mut restored_block) = (Vec::new(), BlockNumber(u64::MAX));
+        for restore in self.later_restores.iter().rev().chain([&self.origin]) {
+            // A later restore can end at an earlier block.
+            restored_block = restored_block.min(restore.restored_block);
+            let end_block = iter_ledger_starts(restore, restore.restored_block, blocks).next();
+            let end_block = end_block.unwrap_or(BlockNumber(u64::MAX));
+            if let Some((count, block)) = restore.shard_count.zip(restore.replay_start_block) {
+                origins.push((count, block.max(restored_block) + 1..end_block));
+            }
+        }
+        UpdateOrder { origins }
     }
+}
 
-    /// Yields each of `blocks` after `previous` that a restore may separate from its predecessor.
-    fn iter_ledger_starts(
-        &self,
-        mut previous: BlockNumber,
-        blocks: &BTreeSet<BlockNumber>,
-    ) -> impl Iterator<Item = BlockNumber> {
-        let min_count = self.details.as_ref().map_or(0, |details| details.min_skipped_block_count);
-        blocks.range(previous + 1..).copied().filter(move |&block| {
-            let previous = std::mem::replace(&mut previous, block);
-            previous + min_count < compute_previous_base(block)
-        })
-    }
+/// Yields each of `blocks` after `previous` that a restore of the origin of `restore` may separate
+/// from its predecessor.
+fn iter_ledger_starts(
+    restore: &RestoreRecord,
+    mut previous: BlockNumber,
+    blocks: &BTreeSet<BlockNumber>,
+) -> impl Iterator<Item = BlockNumber> {
+    blocks.range(previous + 1..).copied().filter(move |&block| {
+        let previous = std::mem::replace(&mut previous, block);
+        previous + restore.min_skipped_block_count < compute_previous_base(block)
+    })
 }

@@ -9,14 +9,16 @@ use mergeledger_types::{BlockNumber, Body, Limits, PaymentId, ShardCount, Stored
 
 /// The order within a block depends on the shard count of the ledger that decided it.
 pub struct UpdateOrder {
-    /// The origin's shard count, and the blocks that the origin decided in an order that it determines.
-    pub(super) origin: Option<(ShardCount, Range<BlockNumber>)>,
+    /// Each origin's shard count, and the blocks that the origin decided in an order that it determines.
+    pub(super) origins: Vec<(ShardCount, Range<BlockNumber>)>,
 }
 
 impl UpdateOrder {
     /// Updates apply by ascending rank, and then by ID. Returns `None` if the order is unknown.
     pub(super) fn compute_rank(&self, block: BlockNumber, id: PaymentId) -> Option<u16> {
-        let (count, _) = self.origin.as_ref().filter(|(_, blocks)| blocks.contains(&block))?;
+        let origins = self.origins.iter().filter(|(_, blocks)| blocks.contains(&block));
+        let mut counts = origins.map(|(count, _)| count);
+        let count = counts.next().filter(|&count| counts.all(|other| other == count))?;
         Some(count.get_payment_shard(id).0.wrapping_sub(compute_first_shard(*count, block).0))
     }
 

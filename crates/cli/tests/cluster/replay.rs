@@ -298,10 +298,8 @@ fn find_suspension_block(cluster: &TestCluster) -> String {
     serde_json::from_str::<Value>(row).unwrap()["block"].to_string().replace('"', "")
 }
 
-/// See `journal/bug-replays-3-advised-repeat-cannot-unlock.md`.
 #[test]
-#[should_panic(expected = "an interrupted replay of other rows")]
-fn known_bug_backup_of_stopped_nodes_within_a_replay_can_refuse_the_same_rows() {
+fn backup_of_stopped_nodes_within_a_replay_accepts_the_rows_of_an_earlier_restore() {
     let (_origin, copy) = create_origin_and_copy(SMALL_CLUSTER, SMALL_CLUSTER);
     let rows = create_deadlocking_rows().concat().replace(",9000,", ",1000001,");
     copy.write_file("rows.csv", CSV_HEADER.to_owned() + &rows);
@@ -313,6 +311,63 @@ fn known_bug_backup_of_stopped_nodes_within_a_replay_can_refuse_the_same_rows() 
     let (restored, _) = restore_cluster(&get_archive_path(&copy), &arguments);
     restored.write_file("rows.csv", copy.read_file("rows.csv"));
     restored.run_json(replay);
+}
+
+/// Each ledger has another shard count, so each orders the updates of a block differently.
+#[test]
+fn repeated_replay_orders_the_conflicting_updates_of_each_ledger() {
+    let submit_updates = |cluster, account| {
+        let create_update = |ceiling| Body::UpdateAccount {
+            account: AccountId(account),
+            patch: LimitsPatch { ceiling: Some(ceiling), ..LimitsPatch::default() },
+        };
+        submit_bodies(cluster, (1000..1030).map(create_update));
+    };
+    let format_arguments =
+        |count| format!("--nodes 1 --shards {count} --block-interval 20ms --archive archive");
+    let (origin, copy) = create_origin_and_copy(SMALL_CLUSTER, &format_arguments(7));
+    let block = origin.run_json("account create 4 --asset 1")["block"].take();
+    submit_updates(&origin, MERCHANT);
+    save_export(&origin, &copy, "feed.jsonl", "--format jsonl");
+    let rows = create_deadlocking_rows().concat().replace(",9000,", &format!(",{block},"));
+    copy.write_file("rows.csv", CSV_HEADER.to_owned() + &rows);
+    let replay = "backup replay feed.jsonl rows.csv --to-block 1999999";
+    copy.run_json(replay);
+    submit_updates(&copy, 4);
+    save_export(&copy, &copy, "later.jsonl", "--format jsonl");
+    let (expected, block) = (LedgerContent::read(&copy).accounts, find_suspension_block(&copy));
+    create_backup(&copy);
+    copy.run_json("local stop --directory .");
+    copy.run_json("backup create --archive archive-offline --data-directory node-1/data");
+
+    let archive = get_archive_path(&copy);
+    let successors = [String::new(), format!("--to-block {block}")].map(|option| {
+        let (successor, _) =
+            restore_cluster(&archive, &format!("{} {option}", format_arguments(5)));
+        create_backup(&successor);
+        successor
+    });
+    for (archive, option) in [
+        (archive.clone(), format!("--to-block {block}")),
+        (format!("{archive}-offline"), format!("--to-block {block}")),
+        (get_archive_path(&successors[0]), format!("--to-block {block}")),
+        (get_archive_path(&successors[1]), String::new()),
+    ] {
+        let (restored, _) = restore_cluster(&archive, &format!("{} {option}", format_arguments(3)));
+        for name in ["feed.jsonl", "rows.csv", "later.jsonl"] {
+            restored.write_file(name, copy.read_file(name));
+        }
+        assert!(restored.run_text("backup replay --skip", 1).contains("may have suspended limits"));
+        let replay = format!("{replay} later.jsonl");
+        assert!(restored.run_text(&replay, 1).contains("--include-discarded"), "{archive}");
+        // The later feed can continue past the next multiple of 1,000,000.
+        let row = format!("{},cancel,,,,,refused,2000005,cancelled,,,,\n", generate_payment_id());
+        restored.write_file("last.csv", CSV_HEADER.to_owned() + &row);
+        let replay = replay.replace("1999999", "2000005");
+        let report = restored.run_json(&format!("{replay} last.csv --include-discarded"));
+        assert_eq!(report["refused"], 1);
+        assert_eq!(LedgerContent::read(&restored).accounts, expected, "{archive}");
+    }
 }
 
 #[test]

@@ -163,9 +163,9 @@ async fn create_plan(
 ) -> anyhow::Result<Replay> {
     let (rows, saved_suspensions) = block_in_place(|| read_distinct_rows(arguments))?;
     let config = client.get_current_config().await?;
-    let origin = config.origin.context("this ledger was not restored from a backup")?;
     let details = get_statuses(client).await.into_iter().find_map(|status| status.origin_details);
-    let scope = ReplayScope::new(origin, details, &config.list_suspension_periods());
+    let scope =
+        ReplayScope::new(&config, details).context("this ledger was not restored from a backup")?;
     let input_hash = compute_input_hash(&rows, &scope, BlockNumber(u64::MAX));
     // The ledger in which the replay began may have finished it, and then taken new payments.
     let has_more_rows = |expected| {
@@ -243,8 +243,7 @@ async fn read_period_updates(
     client: &Client,
     config: &ClusterConfig,
 ) -> anyhow::Result<Vec<StoredOperation>> {
-    let period = config.list_suspension_periods().pop().filter(|it| it.end_block.is_none());
-    let Some(period) = period else { return Ok(Vec::new()) };
+    let Some(period) = config.find_open_suspension_period() else { return Ok(Vec::new()) };
     let last_block = client.get_current_block().await?;
     let (mut feed, mut updates) =
         (client.export_payments(period.first_block, Some(last_block)), Vec::new());
