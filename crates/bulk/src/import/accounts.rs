@@ -109,6 +109,7 @@ impl Record for AccountRecord {
     ];
     const REQUIRED_COLUMNS: &[&str] = &["id", "asset"];
     const REQUIRED_INTEGER_COLUMN: &str = "id";
+    const TOTAL_COLUMN: &str = "opening_balance";
     const WINDOW_SIZE: usize = 1 << 16;
     const CONCURRENT_WINDOW_COUNT: usize = 16;
 

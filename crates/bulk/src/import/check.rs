@@ -9,7 +9,7 @@ use mergeledger_types::{Account, BlockNumber, StoredOperation};
 
 use super::plan::Plan;
 use super::planner::{Planner, Prediction};
-use super::respelling::check_spellings;
+use super::respelling::{MAX_RESPELLING_COUNT, Respelling, check_spellings, find_respellings};
 use super::{Entry, ImportReport, InputFile, Record};
 use crate::{BulkError, join_task};
 
@@ -23,6 +23,7 @@ struct WindowState<R: Record> {
     accounts: Vec<Option<Account>>,
     /// One for each valid entry.
     operations: Vec<Option<StoredOperation>>,
+    respellings: Vec<Respelling>,
 }
 
 /// Returns `input` with its plan and its repeated keys.
@@ -59,8 +60,13 @@ async fn plan_file<R: Record>(
         .map_ok(|state| join_task(tokio::spawn(read_operations(client.clone(), state))))
         .try_buffered(PREFETCHED_WINDOW_COUNT);
     let (mut report, mut plan, mut keys) = (ImportReport::default(), Plan::default(), Vec::new());
+    let mut file_respellings = Vec::new();
     while let Some(state) = states.next().await {
-        let WindowState { entries, block, accounts, operations } = state?;
+        let WindowState { entries, block, accounts, operations, respellings } = state?;
+        file_respellings.extend(respellings);
+        if file_respellings.len() > MAX_RESPELLING_COUNT {
+            return Err(file_respellings[0].create_error());
+        }
         planner.start_window(block, accounts.into_iter().flatten(), operations.iter().flatten())?;
         let mut operations = operations.into_iter();
         for mut entry in entries {
@@ -75,10 +81,11 @@ async fn plan_file<R: Record>(
         on_progress(report.rows);
     }
     join_task(reader).await?;
+    check_spellings::<R>(&file_respellings, &mut keys)?;
     Ok((report, plan, keys))
 }
 
-/// Leaves `operations` empty.
+/// Leaves `operations` and `respellings` empty.
 async fn read_accounts<R: Record>(
     client: Client,
     entries: Vec<Entry<R>>,
@@ -89,7 +96,7 @@ async fn read_accounts<R: Record>(
     account_ids.sort_unstable();
     let answer = client.read_accounts(&account_ids, Consistency::Current).await?;
     let (block, accounts) = (answer.block, answer.accounts);
-    Ok(WindowState { entries, block, accounts, operations: Vec::new() })
+    Ok(WindowState { entries, block, accounts, operations: Vec::new(), respellings: Vec::new() })
 }
 
 async fn read_operations<R: Record>(
@@ -106,7 +113,7 @@ async fn read_operations<R: Record>(
             new_entries.push(entry);
         }
     }
-    check_spellings(&client, &state.entries, &new_entries).await?;
+    state.respellings = find_respellings(&client, &state.entries, &new_entries).await?;
     // Another run may still be committing rows, which the balances do not include.
     for operation in &mut state.operations {
         operation.take_if(|stored| stored.outcome.get_block() > state.block);

@@ -16,7 +16,7 @@ use tokio::task::{JoinHandle, spawn_blocking};
 use super::plan::Plan;
 use super::{Entry, ImportOptions, Record, RowError};
 use crate::BulkError;
-use crate::rows::{Columns, RowReader};
+use crate::rows::{Columns, InputRow, RowReader};
 
 /// An input file that can be read several times.
 pub(super) struct InputFile<R: Record> {
@@ -116,6 +116,7 @@ impl<R: Record> InputFile<R> {
         // The previous row's line, if its ID is unreliable.
         let mut unassigned_line = None;
         while let Some(row) = reader.read_row()? {
+            self.check_truncation(row)?;
             let mut entry = Entry::parse_row(row, &self.assets);
             if let Some(line) = unassigned_line {
                 entry.reject_if_incomplete(line);
@@ -141,6 +142,18 @@ impl<R: Record> InputFile<R> {
         let last = pending.ok_or(BulkError::Malformed { line: reader.get_line(), message })?;
         let _ = visit(self.validate_entry(last));
         Ok(())
+    }
+
+    /// Fails if the file may end within a value that `expected_total` does not confirm.
+    fn check_truncation(&self, row: &InputRow) -> Result<(), BulkError> {
+        let is_confirmed = |name| name == R::TOTAL_COLUMN && self.options.expected_total.is_some();
+        let name = row.unterminated_columns.iter().find(|&&name| !is_confirmed(name));
+        let Some(name) = name else { return Ok(()) };
+        let message = format!(
+            "the last row has no line break, so the file may be truncated in the column {name}; if \
+             it is complete, append a line break"
+        );
+        Err(BulkError::Malformed { line: row.line, message })
     }
 
     /// Fails unless the file has the length and modification time that it had at the first call.

@@ -73,6 +73,8 @@ trait Record: Sized + Send + Sync + 'static {
     const COLUMNS: &[&str];
     const REQUIRED_COLUMNS: &[&str];
     const REQUIRED_INTEGER_COLUMN: &str;
+    /// The column of [`Self::sum_amounts`].
+    const TOTAL_COLUMN: &str;
     /// Records that are applied together.
     const WINDOW_SIZE: usize;
     const CONCURRENT_WINDOW_COUNT: usize;

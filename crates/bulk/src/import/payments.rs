@@ -29,6 +29,7 @@ impl Record for PaymentRecord {
     const COLUMNS: &[&str] = &["id", "kind", "from", "to", "amount", "asset", "code", "reference"];
     const REQUIRED_COLUMNS: &[&str] = &["id", "amount", "asset"];
     const REQUIRED_INTEGER_COLUMN: &str = "amount";
+    const TOTAL_COLUMN: &str = "amount";
     const WINDOW_SIZE: usize = 1 << 18;
     /// A window may spend what any earlier one credits.
     const CONCURRENT_WINDOW_COUNT: usize = 1;

@@ -167,10 +167,35 @@ impl CsvDecoder {
                 && !self.check_repeated_header()?
             {
                 self.copy_fields(row);
+                // `input` ends in a line break that the file lacks.
+                if input.fill_buf()?.is_empty() && !self.records.raw_bytes.ends_with(b"\r\n") {
+                    row.unterminated_columns = self.list_unterminated_columns(row);
+                }
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    /// `row` has the fields of the record, which no line break ends.
+    fn list_unterminated_columns(&self, row: &InputRow) -> Vec<&'static str> {
+        let last_position = self.records.field_count - 1;
+        let is_complete = |column| {
+            let text = row.get_text(column).unwrap_or_default().to_ascii_lowercase();
+            let extends_text = |code: &String| {
+                code.len() > text.len() && code.to_ascii_lowercase().starts_with(&text)
+            };
+            // A truncated kind, boolean or asset code is invalid, unless it is another asset's code.
+            self.records.raw_bytes.ends_with(b"\"\n")
+                || text.contains(char::is_alphabetic)
+                    && !self.columns.asset_codes.iter().any(extends_text)
+        };
+        let find_name = |(position, target): (usize, &Target)| {
+            let Target::Column(column) = *target else { return None };
+            let name = self.columns.names[column];
+            (position > last_position || name == "id" || !is_complete(column)).then_some(name)
+        };
+        self.targets.iter().enumerate().skip(last_position).filter_map(find_name).collect()
     }
 
     /// Returns whether the record is a header. One with other columns is an error of the file,

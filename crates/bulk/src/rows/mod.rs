@@ -84,6 +84,8 @@ pub(crate) struct InputRow {
     pub line: u64,
     /// The first defect of the row's structure. The fields may be incomplete or shifted then.
     pub error: Option<FieldError>,
+    /// If the file ends within this row, the columns whose values a longer file could change.
+    pub unterminated_columns: Vec<&'static str>,
     names: &'static [&'static str],
     text: String,
     ranges: [Range<usize>; MAX_COLUMN_COUNT],
@@ -155,7 +157,9 @@ impl RowReader {
         let mut prefix = Vec::new();
         (&mut text).take(MAX_ROW_BYTES as u64).read_to_end(&mut prefix)?;
         let (line, error, names) = (0, None, columns.names);
-        let row = InputRow { line, error, names, text: String::new(), ranges: Default::default() };
+        let (unterminated_columns, ranges) = Default::default();
+        let row =
+            InputRow { line, error, unterminated_columns, names, text: String::new(), ranges };
         let delimiter = match prefix.trim_ascii_start() {
             [b'{', ..] => None,
             _ => Some(

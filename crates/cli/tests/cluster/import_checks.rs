@@ -90,7 +90,7 @@ fn import_that_the_first_release_began_is_completed() {
     assert_eq!(cluster.export_balances(), [(7, 8)].into());
     assert!(cluster.run_text("mint --to 7 --amount 1", 3).contains("account_frozen"));
 
-    cluster.write_file("a.csv", "id,asset,opening_balance\n7,1,0");
+    cluster.write_file("a.csv", "id,asset,opening_balance\n7,1,0\n");
     assert!(cluster.run_text("import accounts a.csv", 3).contains("id_conflict"));
 }
 
@@ -153,14 +153,55 @@ fn id_that_lost_its_leading_zeros_does_not_pay_again() {
 }
 
 #[test]
-#[should_panic(expected = "known-10: a truncated amount was paid")]
-fn known_bug_truncated_file_imports_without_expected_total() {
+fn respelled_id_is_found_in_any_row_and_in_another_case() {
+    let cluster = start_cluster();
+    cluster.import_accounts([(1, 10_000), (2, 0)]);
+    let import_ids = |ids: &[String], expected_code| {
+        let rows = String::from_iter(ids.iter().map(|id| format!("{id},1,2,1,XTS\n")));
+        cluster.write_file("p.csv", format!("id,from,to,amount,asset\n{rows}"));
+        cluster.run_text("import payments p.csv", expected_code)
+    };
+    import_ids(
+        &["05000", "INV-1", "inv-2", "Inv-3", &format!("{:0255}", 9999)].map(String::from),
+        0,
+    );
+    let text = import_ids(&Vec::from_iter((1..=5000).map(|id| id.to_string())), 1);
+    assert!(text.contains("line 5001: the payment \"5000\" was already paid"), "{text}");
+    for id in ["inv-1", "Inv-2", "INV-3", "9999"] {
+        assert!(import_ids(&[id.to_owned()], 1).contains("was already paid"));
+    }
+    assert_eq!(cluster.export_balances()[&2], 5);
+}
+
+#[test]
+fn file_that_is_truncated_within_a_row_applies_nothing() {
+    let cluster = start_cluster();
+    cluster.import_accounts([(1, 2000), (2, 0), (23, 0)]);
+    for (arguments, text) in [
+        ("payments", "id,from,to,asset,amount\na,1,2,XTS,5\nb,1,2,XTS,12"),
+        ("payments --skip-invalid", "id,from,to,asset,amount\na,1,2,XTS,5\nb,1,2,XTS,"),
+        ("payments --expected-total 5", "id,amount,asset,from,to\na,5,XTS,1,2"),
+        ("accounts", "id,asset,opening_balance\n7,XTS"),
+    ] {
+        cluster.write_file("p.csv", text);
+        let output = cluster.run_text(&format!("import {arguments} p.csv"), 1);
+        assert!(output.contains("the file may be truncated"), "{output}");
+    }
+    assert_eq!(cluster.export_balances(), [(1, 2000), (2, 0), (23, 0)].into());
+
+    cluster.write_file("p.csv", "id,from,to,asset,amount\na,1,2,XTS,1250");
+    cluster.run_json("import payments p.csv --expected-total 1250");
+}
+
+#[test]
+#[should_panic(expected = "known-10: a part of the file was paid")]
+fn known_bug_file_that_is_truncated_after_a_row_imports_without_expected_total() {
     let cluster = start_cluster();
     cluster.import_accounts([(1, 2000), (2, 0)]);
-    let text = "id,from,to,asset,amount\na,1,2,XTS,1250\n";
-    cluster.write_file("p.csv", &text[..text.len() - 3]);
+    let text = "id,from,to,asset,amount\na,1,2,XTS,1250\nb,1,2,XTS,5\n";
+    cluster.write_file("p.csv", &text[..text.find("b,").unwrap()]);
     cluster.run_command("import payments p.csv");
-    assert!(cluster.export_balances()[&2] == 0, "known-10: a truncated amount was paid");
+    assert!(cluster.export_balances()[&2] == 0, "known-10: a part of the file was paid");
 }
 
 #[test]

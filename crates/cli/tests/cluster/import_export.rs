@@ -165,7 +165,7 @@ fn payments_follow_file_order_and_legs_are_atomic() {
         "g,,1,2,5,1",
         "g,,1,2,5,1",
     ];
-    cluster.write_file("payments.csv", rows.join("\n"));
+    cluster.write_file("payments.csv", rows.join("\n") + "\n");
     let report = &cluster.run_json_lines("import payments payments.csv --skip-invalid", 1)[0];
     assert_eq!([&report["committed"], &report["refused"], &report["invalid"]], [4, 2, 4]);
     assert_eq!(report["totals"][0]["transferred"], "170");
