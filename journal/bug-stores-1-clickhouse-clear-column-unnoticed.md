@@ -1,6 +1,6 @@
 # stores-1: ClickHouse's `CLEAR COLUMN` starts no audit
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the tester `stores`, a model acting as a tester. **Promise:** X8.
 
@@ -10,10 +10,9 @@ Status: partly fixed
 
 **Fix.** The check after each query and write also lists the parts that lack a column. It includes inactive ones, because a merge fills the column with zeros.
 
-**What remains.** The server keeps a merge's inputs for 10 s, and the indexer checks every second. If it is paused or cut off for longer, while someone clears a column and a merge follows, no metadata differs from that of an ordinary merge: names, row counts and uncompressed sizes are equal. Only the next audit, at a restart, finds it.
+The server keeps a merge's inputs for only 10 s, and afterwards no metadata differs from that of an ordinary merge. So an audit also follows if two checks are 10 s apart, by the server's clock, and a merge has ended between them.
+A separate task checks every second. A slow insert or audit therefore causes no such gap, and no endless series of audits.
 
-Two fixes were rejected. An audit after every gap of 10 s would read the whole store whenever one insert is slow, and so never catch up. Making every column part of the key forbids the statement, but a repair could then no longer replace a wrong row.
+**Tests.** `cleared_column_is_indexed_again`, with and without a merge. `column_that_is_cleared_and_merged_during_a_pause_is_indexed_again` fails without the rule for gaps.
 
-**Tests.** `cleared_column_is_indexed_again`, with and without a merge. `known_bug_column_that_is_cleared_and_merged_during_a_pause_is_unnoticed` shows what remains.
-
-**Cost.** One more query of metadata per check.
+**Cost.** Two more queries of metadata per check, and one more check per second. Under load, a pause of the indexer or an outage of its link to ClickHouse of 10 s now costs an audit, as a restart of either does.

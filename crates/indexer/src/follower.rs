@@ -38,6 +38,15 @@ pub(crate) async fn follow_feed(indexer: &Indexer) -> Result<(), IndexerError> {
     }
 }
 
+/// A store can need an audit after a long time without a check, so checks continue during a slow write
+/// or audit. A store that has changed also fails the writer's next check.
+pub(crate) async fn repeat_integrity_check(indexer: &Indexer) -> Infallible {
+    loop {
+        tokio::time::sleep(CHECK_INTERVAL).await;
+        _ = indexer.access_store(|store| store.check_integrity()).await;
+    }
+}
+
 async fn copy_feed(indexer: &Indexer) -> Result<Infallible, IndexerError> {
     let first_block = indexer.load_indexed_block().await? + 1;
     let feed = indexer.client.export_payments(first_block, None);

@@ -134,7 +134,11 @@ pub async fn run_indexer(settings: IndexerSettings) -> Result<(), IndexerError> 
         watch::Sender::new(Progress { generation: 0, indexed_block: Ok(BlockNumber(0)) });
     let writer = Arc::new(Mutex::new(IndexWriter::new(Arc::clone(&store), lineage)));
     let indexer = Arc::new(Indexer { client, lineage, store, writer, progress });
-    indexer.open_store().await?;
+    let mut integrity_checks = std::pin::pin!(follower::repeat_integrity_check(&indexer));
+    tokio::select! {
+        result = indexer.open_store() => result?,
+        never = &mut integrity_checks => match never {},
+    }
 
     let register_and_follow = async {
         // A wrong address or certificate must not replace a working indexer's registration.
@@ -147,6 +151,7 @@ pub async fn run_indexer(settings: IndexerSettings) -> Result<(), IndexerError> 
     };
     tokio::select! {
         result = register_and_follow => result,
+        never = integrity_checks => match never {},
         () = service::accept_connections(listener, &endpoint, &indexer) => Ok(()),
     }
 }

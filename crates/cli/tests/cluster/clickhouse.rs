@@ -320,8 +320,7 @@ fn cleared_column_is_indexed_again() {
 
 #[test]
 #[ignore = "needs the variables from scripts/unpack-clickhouse"]
-#[should_panic(expected = "stores-1")]
-fn known_bug_column_that_is_cleared_and_merged_during_a_pause_is_unnoticed() {
+fn column_that_is_cleared_and_merged_during_a_pause_is_indexed_again() {
     let cluster = TestCluster::start("--nodes 1 --shards 6 --block-interval 20ms");
     let processes = IndexProcesses::start(&cluster);
     cluster.import_accounts([(1, 100)]);
@@ -338,5 +337,5 @@ fn known_bug_column_that_is_cleared_and_merged_during_a_pause_is_unnoticed() {
     indexer.send_signal(rustix::process::Signal::CONT);
     let read_entries = || HttpClient::new(&cluster, 0).get_path("/v1/accounts/1/entries");
     wait_until("the indexer answers", || read_entries().status == 200);
-    assert_eq!(read_entries().expect_status(200)["entries"][0]["amount"], "100", "stores-1");
+    assert_eq!(read_entries().expect_status(200)["entries"][0]["amount"], "100");
 }

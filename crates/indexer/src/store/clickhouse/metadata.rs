@@ -4,7 +4,7 @@ use std::hash::{BuildHasher, RandomState};
 
 use super::columns::format_columns;
 use super::database::Database;
-use super::schema::PARTITION_BLOCK_COUNT;
+use super::schema::{MERGED_PART_LIFETIME_SECONDS, PARTITION_BLOCK_COUNT};
 use crate::batch::BlockSummary;
 use crate::store::{StoreError, TABLE_NAMES};
 
@@ -34,6 +34,10 @@ pub(super) struct Metadata {
     mutation_hash: u64,
     /// A hash of each part that lacks a column, and of how many it has.
     incomplete_parts: Vec<u64>,
+    /// The server's time before and after it listed `incomplete_parts`, and that of its last merge.
+    start_seconds: u64,
+    end_seconds: u64,
+    last_merge_seconds: u64,
     parts: Vec<Part>,
     /// With duplicates, so merges can only reduce them.
     row_counts: [u64; 3],
@@ -65,11 +69,11 @@ impl Metadata {
         let sql = format!(
             "SELECT toUInt64(assumeNotNull((SELECT max(id) FROM {} WHERE id = {audit_id}))), \
              toUInt64(assumeNotNull((SELECT sum(cityHash64(table, mutation_id, parts_to_do)) \
-             FROM system.mutations WHERE database = '{}')))",
+             FROM system.mutations WHERE database = '{}'))), toUInt64(now())",
             database.qualify_table("audits"),
             database.name,
         );
-        [metadata.audit_id, metadata.mutation_hash] =
+        [metadata.audit_id, metadata.mutation_hash, metadata.start_seconds] =
             database.run_query(&sql)?.pop().unwrap_or_default();
         // `CLEAR COLUMN` of 18.16 is no mutation. A merge fills the column with zeros, but its
         // inputs stay listed as inactive parts.
@@ -83,6 +87,12 @@ impl Metadata {
             database.name,
             column_counts.join(", "),
         ))?;
+        let sql = format!(
+            "SELECT toUInt64(now()), toUInt64(max(modification_time)) FROM {} AND level > 0",
+            database.format_parts_source(),
+        );
+        [metadata.end_seconds, metadata.last_merge_seconds] =
+            database.run_query(&sql)?.pop().unwrap_or_default();
         Ok(metadata)
     }
 
@@ -95,6 +105,13 @@ impl Metadata {
             || actual.incomplete_parts.iter().any(|hash| !self.incomplete_parts.contains(hash))
         {
             return Some("an ALTER statement has changed rows".to_owned());
+        }
+        // Only the deleted inputs of that merge could show a cleared column.
+        let gap_seconds = actual.end_seconds.saturating_sub(self.start_seconds);
+        if gap_seconds >= MERGED_PART_LIFETIME_SECONDS.into()
+            && actual.last_merge_seconds >= self.start_seconds
+        {
+            return Some(format!("parts were merged during {gap_seconds} s without a check"));
         }
         let part = self.parts.iter().find(|part| !part.is_covered(&actual.parts))?;
         Some(format!(
@@ -112,6 +129,7 @@ impl Metadata {
 
     /// Concurrent checks can end in any order, so this keeps the parts that `actual` lacks.
     pub fn add_parts(&mut self, actual: Self) {
+        self.start_seconds = actual.start_seconds;
         self.parts.retain(|part| !part.is_covered(&actual.parts));
         self.parts.extend(actual.parts);
     }

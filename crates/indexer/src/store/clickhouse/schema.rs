@@ -9,7 +9,7 @@ use crate::store::{StoreError, check_lineage};
 /// The rows per mark of the primary index, below which a shorter range saves no read.
 pub(super) const INDEX_GRANULARITY: u32 = 1024;
 /// The server's default of 480 keeps several copies of that many seconds of inserts.
-const MERGED_PART_LIFETIME_SECONDS: u32 = 10;
+pub(super) const MERGED_PART_LIFETIME_SECONDS: u32 = 10;
 
 /// Partitioning also gives each part a range of blocks, by which scans skip it.
 pub(super) const PARTITION_BLOCK_COUNT: u64 = 1 << 22;
