@@ -10,13 +10,18 @@ Status: partly fixed
 
 **Fix.** It reads all of them. A shard stays due until one pass finds it intact, also across failed audits and repairs. The pass waits until no chain is broken,
 so the requests that the command repeats during a repair do not each read the archive. The time of an audit does not count towards `--timeout`.
+The scrub reads only history, so without a request a corrupt checkpoint was never found. One periodic audit per hour now reads the newest checkpoints.
 
-**Tests.** `requested_reread_stays_due_until_it_has_read_every_object`. `test_backup_create_finds_corruption_that_keeps_an_object_version` passed in one run.
+**Tests.** `periodic_audit_rereads_checkpoints_after_the_interval` fails without that. `requested_reread_stays_due_until_it_has_read_every_object`. `test_backup_create_finds_corruption_that_keeps_an_object_version` passed in one run.
 
 **Cost.** `backup create` takes time in proportion to the archive, at 24 MiB/s per core of the leader. The restorable block of `status` does not rise meanwhile, so
-`MergeledgerBackupOutdated` can fire. A change of the leader starts the pass again.
+`MergeledgerBackupOutdated` can fire. A change of the leader starts the pass again. The leader reads one checkpoint per shard and hour.
 
-**What remains.** `status` learns of such corruption only from a requested audit, `backup verify` or the scrub. Only a read shows it, and it can occur right after any read,
-so no status can exclude it. Replacements are still outside the hash chain. Their own checksums, which are seeded with their names, detect corruption, but not another writer of the same lineage.
+**What remains.** `status` learns of such corruption only from the next read: an audit's, `backup verify`'s or the scrub's.
+`known_bug_object_that_is_corrupted_after_its_last_read_counts_as_restorable` shows it.
+
+**No fix is possible.** Take two runs that differ only in that a byte changes, without its object's version, after the last read of that byte. Every reply of the archive is equal in both,
+so `status` is too, and K1 requires a restorable block in the intact run. That holds for any schedule of reads, even one that reads the whole archive for each `status`.
+A replacement is outside the hash chain, but the same reads verify its checksums, which are seeded with its name. Only a node that lies could write a wrong one that passes, and the promises exclude that.
 
 **Without the fix.** The unit test fails if a reread is due only in the requested audit. The limit of 5 s was not put back; only the Python test covers it.

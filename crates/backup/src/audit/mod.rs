@@ -8,6 +8,7 @@ mod verifier;
 
 use std::collections::BTreeSet;
 use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use mergeledger_archive::{Archive, ObjectEntry};
@@ -24,6 +25,9 @@ use crate::plan::Plan;
 use crate::repairs::{describe_needed_loss, find_needed_loss, list_repairs, select_losses};
 use crate::source::{Failure, RestoreSource};
 use crate::supply::{WrongSupply, find_wrong_supply};
+
+/// The archive's scrub reads only history, and pauses this long between its passes.
+const CHECKPOINT_REREAD_INTERVAL: Duration = Duration::from_secs(3600);
 
 #[derive(Default)]
 struct AuditReport {
@@ -51,6 +55,7 @@ struct Auditor {
     /// The spans are in the archive too, for the next leader.
     saved_span_count: usize,
     verified_checkpoints: BTreeSet<ObjectEntry>,
+    checkpoint_reread_time: Instant,
     verifier: VersionVerifier,
     /// The checkpoints' blocks of the last supply check, and its result.
     supply_check: Option<(Vec<BlockNumber>, Option<WrongSupply>)>,
@@ -66,6 +71,7 @@ impl Auditor {
             shards,
             saved_span_count,
             verified_checkpoints,
+            checkpoint_reread_time: Instant::now() + CHECKPOINT_REREAD_INTERVAL,
             verifier,
             supply_check: None,
         }
@@ -191,6 +197,7 @@ impl Auditor {
         is_requested: bool,
     ) -> anyhow::Result<BlockNumber> {
         let objects = self.get_objects();
+        let is_reread_due = is_requested || self.checkpoint_reread_time <= Instant::now();
         let checkpoints = map_in_parallel(shards, REQUEST_THREAD_COUNT / 4, |&shard| {
             let entries = objects.list_checkpoint_entries(shard)?.into_iter().rev();
             for (checkpoint_block, entry) in entries.filter(|entry| entry.0 <= block) {
@@ -199,7 +206,7 @@ impl Auditor {
                         .read_checkpoint(shard, checkpoint_block)
                         .map(drop)
                 };
-                let result = match is_requested {
+                let result = match is_reread_due {
                     true => read_checkpoint(&self.archive),
                     false if self.verified_checkpoints.contains(&entry) => Ok(()),
                     false => self.verifier.verify_version(&entry, read_checkpoint),
@@ -210,6 +217,9 @@ impl Auditor {
             }
             Ok((BlockNumber(0), None))
         })?;
+        if is_reread_due {
+            self.checkpoint_reread_time = Instant::now() + CHECKPOINT_REREAD_INTERVAL;
+        }
         let oldest_block = checkpoints.iter().map(|checkpoint| checkpoint.0).min();
         self.verified_checkpoints =
             checkpoints.into_iter().filter_map(|(_, entry)| entry).collect();

@@ -151,6 +151,37 @@ fn object_overwritten_during_its_verification_gets_no_marker() {
 }
 
 #[test]
+fn periodic_audit_rereads_checkpoints_after_the_interval() {
+    let (directory, archive) = create_archive();
+    let point = write_chain(&archive, 3);
+    let (objects, shard) = (BackupObjects { archive: &archive, id: LINEAGE }, ShardId(0));
+    objects.write_checkpoint(shard, BlockNumber(2), vec![0; 1 << 20]).unwrap();
+    let mut auditor = Auditor::new(archive.clone(), LINEAGE);
+    assert_eq!(find_periodic_limit(&mut auditor, &point), None);
+    let (_, entry) = &objects.list_checkpoint_entries(shard).unwrap()[0];
+    corrupt_silently(&directory.path().join(&entry.name));
+    for expected_count in [1, 0] {
+        assert_eq!(find_periodic_limit(&mut auditor, &point), None);
+        assert_eq!(objects.list_checkpoints(shard).unwrap().len(), expected_count);
+        assert!(auditor.checkpoint_reread_time > Instant::now());
+        auditor.checkpoint_reread_time = Instant::now();
+    }
+}
+
+/// See `journal/bug-known-6-audit-misses-silent-corruption.md`.
+#[test]
+#[should_panic(expected = "known-6: a corrupt block is restorable")]
+fn known_bug_object_that_is_corrupted_after_its_last_read_counts_as_restorable() {
+    let (directory, archive) = create_archive();
+    let point = write_large_chain(&archive, 3);
+    let mut auditor = Auditor::new(archive, LINEAGE);
+    auditor.audit_point(&point, true).unwrap();
+    flip_last_bit(&get_object_path(directory.path(), 2), |time| time);
+    let limit = find_periodic_limit(&mut auditor, &point);
+    assert!(limit.is_some(), "known-6: a corrupt block is restorable");
+}
+
+#[test]
 fn periodic_audit_deletes_a_large_checkpoint_overwritten_after_its_verification() {
     let (directory, archive) = create_archive();
     let point = write_chain(&archive, 3);
