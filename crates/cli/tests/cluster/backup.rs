@@ -416,8 +416,12 @@ fn one_row_of_stopped_nodes_is_backed_up_without_changes() {
 }
 
 fn extract_first_release() -> TestCluster {
+    extract_fixture("killed-cluster-v1.tar.xz")
+}
+
+pub fn extract_fixture(name: &str) -> TestCluster {
     let origin = TestCluster::create_directory();
-    let fixture = get_disk_directory(1).with_file_name("killed-cluster-v1.tar.xz");
+    let fixture = get_disk_directory(1).with_file_name(name);
     let mut tar = Command::new("tar");
     assert!(
         tar.arg("-xf").arg(fixture).current_dir(origin.get_directory()).status().unwrap().success()

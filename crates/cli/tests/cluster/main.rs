@@ -29,6 +29,7 @@ mod lineage;
 mod malformed_files;
 mod membership;
 mod operations;
+mod releases;
 mod replay;
 mod replay_chains;
 mod request_checks;

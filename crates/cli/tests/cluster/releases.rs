@@ -1,0 +1,89 @@
+//! This build opens the files that `scripts/write-release-fixture` wrote with earlier releases.
+
+use std::net::TcpListener;
+
+use mergeledger_client::Profile;
+use mergeledger_protocol::config::ClusterConfig;
+use mergeledger_transport::CertificateAuthority;
+use mergeledger_types::{NodeId, Principal, Role};
+use serde_json::Value;
+
+use crate::backup::{
+    SMALL_CLUSTER, create_backup, extract_fixture, get_archive_path, restore_cluster,
+};
+use crate::clickhouse::find_free_port;
+use crate::harness::{BackgroundProcess, TestCluster, wait_until};
+use crate::interruptions::append_to_feed;
+use crate::ledger_content::LedgerContent;
+
+/// The data directories fix the node's port, so tests take turns by binding this.
+const LOCK_ADDRESS: &str = "127.0.0.1:9760";
+
+/// Generates the credentials of the node, and `admin.toml`.
+fn start_node(cluster: &TestCluster) -> BackgroundProcess {
+    let text = cluster.read_file("node-1.toml").replace("ARCHIVE", &get_archive_path(cluster));
+    let mut file: toml::Table = toml::from_str(&text).unwrap();
+    let genesis: ClusterConfig = serde_json::from_str(file["genesis"].as_str().unwrap()).unwrap();
+    let authority = CertificateAuthority::generate(genesis.cluster_id).unwrap();
+    let admin = Principal::Client { name: "admin".to_owned(), role: Role::Admin };
+    let [node_credentials, credentials] = [Principal::Node(NodeId(1)), admin].map(|principal| {
+        authority.issue_credentials_for_hosts(&principal, &["127.0.0.1".to_owned()]).unwrap()
+    });
+    file.insert("credentials".to_owned(), toml::Value::try_from(node_credentials).unwrap());
+    cluster.write_file("node-1.toml", file.to_string());
+    let seed_addresses = vec![genesis.nodes[0].address.clone()];
+    let profile = Profile { lineage: None, seed_addresses, credentials };
+    cluster.write_file("admin.toml", toml::to_string(&profile).unwrap());
+    BackgroundProcess::spawn(&mut cluster.create_command("start node-1.toml"))
+}
+
+#[test]
+fn archives_backups_cursors_settlements_and_indexes_of_earlier_releases_open() {
+    let mut port_lock = None;
+    wait_until("the node's port is free", || {
+        port_lock = TcpListener::bind(LOCK_ADDRESS).ok();
+        port_lock.is_some()
+    });
+    for (version, has_settlement) in [("0.2.0", false), ("0.3.0", true)] {
+        let cluster = extract_fixture(&format!("release-{version}.tar.xz"));
+        let read_rows = |name| -> Vec<Value> {
+            cluster.read_file(name).lines().map(|line| line.parse().unwrap()).collect()
+        };
+        let restore_archive = |name| {
+            let archive = format!("{}/{name}", cluster.get_directory().display());
+            cluster.run_json(&format!("backup verify --archive {archive}"));
+            restore_cluster(&archive, SMALL_CLUSTER).0
+        };
+        let mut copies = Vec::from(["archive", "offline"].map(restore_archive));
+
+        let _node = start_node(&cluster);
+        wait_until("the node serves", || {
+            cluster.get_node_statuses().iter().any(|it| it.is_serving)
+        });
+        assert_eq!(cluster.run_json_lines("export payments", 0), read_rows("payments.jsonl"));
+        append_to_feed(&cluster, "--json", 0);
+        assert_eq!(read_rows("feed"), read_rows("payments.jsonl"));
+
+        let command =
+            format!("indexer --sqlite index.sqlite --listen 127.0.0.1:{}", find_free_port());
+        let _indexer = BackgroundProcess::spawn(&mut cluster.create_command(&command));
+        let statement = read_rows("statement.jsonl");
+        let command =
+            format!("account statement 1 --to-block {}", statement.last().unwrap()["block"]);
+        wait_until("the indexer answers", || cluster.run_command(&command).status.success());
+        assert_eq!(cluster.run_json_lines(&command, 0), statement);
+
+        create_backup(&cluster);
+        copies.push(restore_archive("archive"));
+        let content = LedgerContent::read(&cluster);
+        for ledger in copies.iter().chain([&cluster]) {
+            if has_settlement {
+                let repeat = ledger.run_json("payment refund order --key first --amount 10");
+                assert_eq!(repeat["replayed"], true);
+                let text = ledger.run_text("payment refund order --key second --amount 21", 3);
+                assert!(text.contains("exceeds"), "{text}");
+            }
+            LedgerContent::read(ledger).assert_equal(&content);
+        }
+    }
+}
