@@ -10,7 +10,7 @@ use futures_util::{Stream, TryStreamExt, stream};
 use mergeledger_client::{Client, ClientError, Consistency};
 use mergeledger_schema::Decimal;
 use mergeledger_schema::response::{AccountResponse, PaymentResponse};
-use mergeledger_types::{AccountId, BlockNumber, DecidedBlock};
+use mergeledger_types::{AccountId, BlockNumber, DecidedBlock, Lineage};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
@@ -76,10 +76,12 @@ pub async fn export_balances(
 ///
 /// With `is_following`, a timeout at a block while newer ones are readable is
 /// [`BulkError::UnreadableBlock`], so that the caller can tell it from an outage.
+/// For `restore`, see [`PaymentResponse::with_lineage`].
 pub fn export_payments(
     client: &Client,
     format: Format,
     PaymentFilter { first_block, last_block, accounts }: PaymentFilter,
+    restore: Option<(Lineage, BlockNumber)>,
     is_following: bool,
 ) -> impl Stream<Item = Result<Chunk, BulkError>> {
     let account_set = Arc::new(HashSet::from_iter(accounts.iter().copied()));
@@ -97,7 +99,7 @@ pub fn export_payments(
         };
         Some((result, feed))
     });
-    encode_in_parallel(batches, move |blocks| encode_blocks(&blocks, &account_set, format))
+    encode_in_parallel(batches, move |blocks| encode_blocks(&blocks, &account_set, restore, format))
 }
 
 /// Returns whether a read of `block` times out between two successful reads of a newer block.
@@ -129,6 +131,16 @@ pub fn parse_payment_row(line: &[u8]) -> Option<(Format, BlockNumber)> {
     Some((Format::Csv, block.parse().ok()?))
 }
 
+/// Ignores the field `lineage`, which release 0.3.0 did not print.
+pub fn is_same_payment_row(left: &[u8], right: &[u8]) -> bool {
+    let parse_fields = |line| {
+        let mut fields: serde_json::Map<_, _> = serde_json::from_slice(line).ok()?;
+        fields.remove("lineage");
+        Some(fields)
+    };
+    left == right || parse_fields(left).is_some_and(|fields| parse_fields(right) == Some(fields))
+}
+
 fn encode_in_parallel<T: Send + 'static>(
     inputs: impl Stream<Item = Result<T, BulkError>>,
     encode: impl FnOnce(T) -> Chunk + Clone + Send + 'static,
@@ -141,7 +153,12 @@ fn encode_in_parallel<T: Send + 'static>(
     inputs.map_ok(start_encoding).try_buffered(CONCURRENT_CHUNK_COUNT)
 }
 
-fn encode_blocks(blocks: &[DecidedBlock], accounts: &HashSet<AccountId>, format: Format) -> Chunk {
+fn encode_blocks(
+    blocks: &[DecidedBlock],
+    accounts: &HashSet<AccountId>,
+    restore: Option<(Lineage, BlockNumber)>,
+    format: Format,
+) -> Chunk {
     let mut encoder = RowEncoder::new(format);
     let mut record_count = 0;
     for block in blocks {
@@ -157,6 +174,7 @@ fn encode_blocks(blocks: &[DecidedBlock], accounts: &HashSet<AccountId>, format:
                 }
                 Format::JsonLines => {
                     payment.timestamp = Some(timestamp.clone());
+                    let payment = payment.with_lineage(restore);
                     encoder.encode_row(&PaymentLine { payment, omitted_leg_count });
                 }
             }

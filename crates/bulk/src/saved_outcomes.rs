@@ -10,8 +10,8 @@ use mergeledger_schema::{
     Decimal, OperationId, OperationType, format_timestamp, parse_timestamp, quote_text,
 };
 use mergeledger_types::{
-    Account, AccountId, AssetId, BlockNumber, Body, Leg, Limits, LimitsPatch, Operation, Outcome,
-    PaymentId, Refusal, RefusalReason, StoredOperation, SupplyChange,
+    Account, AccountId, AssetId, BlockNumber, Body, Leg, Limits, LimitsPatch, Lineage, Operation,
+    Outcome, PaymentId, Refusal, RefusalReason, StoredOperation, SupplyChange,
 };
 use serde::Deserialize;
 use serde_json::{Map, Value};
@@ -45,6 +45,8 @@ pub struct SavedOutcome {
     pub omission: Option<Omission>,
     /// The time of its block. `None` if the row has none, or a consumer has changed its format.
     pub timestamp_micros: Option<u64>,
+    /// Of the restored ledger that decided it. CSV rows and those of release 0.3.0 have none.
+    pub lineage: Option<Lineage>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
@@ -81,6 +83,7 @@ struct SavedRow {
     code: Option<Decimal<u16>>,
     reference: Option<Decimal<u128>>,
     omitted_leg_count: Option<Decimal<u16>>,
+    lineage: Option<Lineage>,
 }
 
 #[derive(Clone, Copy, Deserialize)]
@@ -233,7 +236,8 @@ fn parse_row(row: Value, timestamp: Option<&str>) -> Result<SavedOutcome, String
     let timestamp_micros = timestamp.and_then(|text| {
         parse_timestamp(text).ok().filter(|&micros| format_timestamp(micros) == text)
     });
-    Ok(SavedOutcome { stored: StoredOperation { operation, outcome }, omission, timestamp_micros })
+    let stored = StoredOperation { operation, outcome };
+    Ok(SavedOutcome { stored, omission, timestamp_micros, lineage: row.lineage })
 }
 
 /// Any other text would map to a new ID, so a caller's retry would pay again.

@@ -8,7 +8,7 @@ use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::{fd::AsFd, unix::fs::FileExt, unix::fs::MetadataExt};
 
-use mergeledger_bulk::export::parse_payment_row;
+use mergeledger_bulk::export::{is_same_payment_row, parse_payment_row};
 use rustix::fs::{Advice, OFlags, fadvise, fcntl_getfl, fcntl_setfl, fstat};
 
 /// No row of an export is longer.
@@ -150,8 +150,9 @@ impl ExportOutput {
             if !line.ends_with(b"\n") {
                 return Err(io::Error::other("the output was truncated during the export"));
             }
-            if let Some(suffix) = rows.strip_prefix(line.as_slice()) {
-                rows = suffix;
+            let row = rows.split_inclusive(|&byte| byte == b'\n').next().unwrap_or_default();
+            if is_same_payment_row(row, &line) {
+                rows = &rows[row.len()..];
             } else if parse_payment_row(&line)
                 .zip(format)
                 .is_some_and(|(row, format)| row.0 != format)

@@ -89,8 +89,10 @@ pub(crate) async fn read_feed(
     let FeedPosition { block, shard, index } = page.next_position;
     // The position stays at a `from_block` that does not exist yet.
     let complete_block = block.saturating_sub(1).min(client.get_newest_block().unwrap_or_default());
+    let restore = client.get_config().await?.origin.map(|origin| (lineage, origin.base_block));
+    let create_row = |row| PaymentResponse::from(row).with_lineage(restore);
     Ok(reservation.create_response(FeedResponse {
-        operations: page.operations.iter().map(PaymentResponse::from).collect(),
+        operations: page.operations.iter().map(create_row).collect(),
         next_cursor: format_cursor(lineage, &[block.0, shard.0.into(), index.into()]),
         block: complete_block.0,
     }))

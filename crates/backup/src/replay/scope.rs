@@ -9,7 +9,7 @@ use anyhow::{bail, ensure};
 use mergeledger_protocol::archive::ShardBlocks;
 use mergeledger_protocol::backup::{OriginDetails, RestoreRecord};
 use mergeledger_protocol::config::ClusterConfig;
-use mergeledger_types::{BlockNumber, PaymentId, ShardCount, StoredOperation};
+use mergeledger_types::{BlockNumber, Lineage, PaymentId, ShardCount, StoredOperation};
 
 use super::suspension::SUSPENSION_PHASES;
 use super::{Suspension, SuspensionPhase, UpdateOrder};
@@ -23,6 +23,8 @@ pub struct ReplayScope {
     pub origin: RestoreRecord,
     /// Empty unless this ledger continues the replay of another. This ledger's own is then the last.
     later_restores: Vec<RestoreRecord>,
+    /// Of the ledger that decided the restored block of `origin`, if it is known.
+    restored_lineage: Option<Lineage>,
     /// The shard count and the declared losses of this ledger's own restore.
     losses: Option<(ShardCount, Vec<ShardBlocks>)>,
 }
@@ -36,6 +38,8 @@ pub struct RowHistory {
     pub earlier_rows: Vec<(PaymentId, BlockNumber)>,
     /// The block and the time of each row of another ledger than this one, if it has a time.
     pub block_times: BTreeSet<(BlockNumber, u64)>,
+    /// The block and the [`Lineage`] of each pending row that has one.
+    pub block_lineages: BTreeSet<(BlockNumber, u64)>,
     /// A result of [`Suspension::list_saved`], which includes the rows before `--from-block`.
     pub suspensions: BTreeSet<Suspension>,
 }
@@ -114,7 +118,11 @@ impl ReplayScope {
             .and_then(|period| restores.iter().rposition(|it| it.base_block < period.first_block));
         let later_restores = restores.split_off(origin_index.map_or(restores.len(), |it| it + 1));
         let losses = details.map(|details| (details.shard_count, details.losses));
-        Some(Self { origin: restores.pop()?, later_restores, losses })
+        let origin = restores.pop()?;
+        let is_decided_by_origin = later_restores.is_empty()
+            && origin.replay_start_block.is_some_and(|block| block < origin.restored_block);
+        let restored_lineage = config.origin.filter(|_| is_decided_by_origin).map(|it| it.lineage);
+        Some(Self { origin, later_restores, restored_lineage, losses })
     }
 
     /// Returns whether this ledger was restored within a replay, and continues it.
@@ -144,6 +152,27 @@ impl ReplayScope {
         let mut losses = losses.iter().filter(|loss| loss.shard == shard);
         self.is_restored(block)
             && losses.any(|it| (it.first_block..=it.last_block).contains(&block))
+    }
+
+    /// Returns the blocks at which the lineage changes. Fails if no restore can explain a change.
+    fn list_lineage_starts(&self, history: &RowHistory) -> anyhow::Result<BTreeSet<BlockNumber>> {
+        let (mut rows, mut starts) = (history.block_lineages.clone(), BTreeSet::new());
+        rows.extend(self.restored_lineage.map(|lineage| (self.origin.restored_block, lineage.0)));
+        for (&(previous_block, previous), &(block, lineage)) in rows.iter().zip(rows.iter().skip(1))
+        {
+            if previous != lineage {
+                let (previous, lineage) = (Lineage(previous), Lineage(lineage));
+                ensure!(
+                    previous_block <= compute_previous_base(block),
+                    "block {previous_block} is of lineage {previous} and block {block} of lineage \
+                     {lineage}, which used the same block numbers; pass the rows of at most one of \
+                     these ledgers, and of the restored one if it is among them"
+                );
+                // Earlier rows of that ledger may lack the lineage.
+                starts.extend(history.blocks.range(compute_previous_base(block) + 1..).next());
+            }
+        }
+        Ok(starts)
     }
 
     /// Fails unless `pending`, whose IDs are unused and ascend, are the lost rows of one ledger in
@@ -185,8 +214,9 @@ impl ReplayScope {
             );
         }
         let last_successor_block = self.origin.last_successor_block.unwrap_or_default();
-        let starts =
-            Vec::from_iter(iter_ledger_starts(&self.origin, last_backup_block, &history.blocks));
+        let mut starts = self.list_lineage_starts(history)?;
+        starts.retain(|&block| block > last_backup_block);
+        starts.extend(iter_ledger_starts(&self.origin, last_backup_block, &history.blocks));
         let first_lost_block = starts
             .last()
             .map_or(last_backup_block + 1, |&start| start.max(last_successor_block + 1));

@@ -126,9 +126,10 @@ async fn print_payments(
     let connect_client = async || {
         let client = options.connect_client().await?;
         let (lineage, block) = (client.get_lineage().await?, client.get_current_block().await?);
-        anyhow::Ok((client, lineage, block))
+        let origin = client.get_current_config().await?.origin;
+        anyhow::Ok((client, lineage, block, origin))
     };
-    let (client, lineage, current_block) = loop {
+    let (client, lineage, current_block, origin) = loop {
         match connect_client().await {
             Err(error) if follow && error.downcast_ref().is_some_and(report_outage) => {
                 tokio::time::sleep(RECONNECT_DELAY).await;
@@ -146,14 +147,15 @@ async fn print_payments(
     let header = encode_payment_header(format, &accounts);
     let first_block = start_output(&header, cursor, from_block, current_block)?;
     let filter = PaymentFilter { first_block, last_block, accounts };
-    let chunks = export_payments(&client, format, filter, follow);
+    let restore = origin.map(|origin| (lineage, origin.base_block));
+    let chunks = export_payments(&client, format, filter, restore, follow);
     let chunks = chunks.filter_map(async |result| {
         if !matches!(&result, Err(BulkError::Client(error)) if follow && report_outage(error)) {
             return Some(result.map_err(anyhow::Error::from));
         }
         // To a connected client, another ledger at the same addresses looks like an outage.
         match connect_client().await {
-            Ok((_, other, _)) if other != lineage => {
+            Ok((_, other, ..)) if other != lineage => {
                 Some(Err(anyhow!("the cluster now has lineage {other} instead of {lineage}")))
             }
             Err(error)

@@ -3,7 +3,8 @@
 use mergeledger_types::{AccountId, Body, LimitsPatch};
 
 use crate::backup::{SMALL_CLUSTER, create_backup, get_archive_path, restore_cluster};
-use crate::harness::TestCluster;
+use crate::harness::{TestCluster, wait_until};
+use crate::http_client::HttpClient;
 use crate::ledger_content::LedgerContent;
 use crate::replay::{create_origin_and_copy, submit_bodies};
 
@@ -120,6 +121,7 @@ fn restore_point_of_an_abandoned_restore_discards_no_lost_row() {
     let discarded_row = export_feed(&second).lines().last().unwrap().to_owned();
     let mut lost_row: serde_json::Value = serde_json::from_str(&discarded_row).unwrap();
     assert_eq!(lost_row["id"], payment["id"]);
+    lost_row["lineage"].take();
     lost_row["block"] = (block + 1).to_string().into();
     lost_row["id"] = mergeledger_client::generate_payment_id().to_string().into();
 
@@ -170,13 +172,68 @@ fn rows_of_two_ledgers_with_overlapping_blocks_are_not_replayed() {
     assert_eq!(fourth.run_json("backup replay second --to-block 1999999")["committed"], 1);
 }
 
-#[test]
-#[should_panic(expected = "a block number is used twice")]
-fn known_bug_second_restore_of_a_backup_reuses_block_numbers() {
+/// Returns a third restore of a backup, and one row of each earlier restore. The first row is from an
+/// export, and precedes the second, which is from `/v1/feed`, in block and in time.
+fn create_consecutive_rows_of_two_restores() -> (TestCluster, [serde_json::Value; 2]) {
     let (first, second) = create_origin_and_copy(SMALL_CLUSTER, SMALL_CLUSTER);
-    let get_base_block =
-        |cluster: &TestCluster| cluster.get_health()["block"].as_u64().unwrap() / 1_000_000;
     let archive = format!("{}/copy", first.get_directory().display());
+    second.run_json("pay --from 2 --to 1 --amount 4 --asset 1");
+    let first_row = second.run_json_lines("export payments", 0).pop().unwrap();
     let (third, _) = restore_cluster(&archive, SMALL_CLUSTER);
-    assert!(get_base_block(&third) > get_base_block(&second), "a block number is used twice");
+    wait_until("the third ledger passes the payment's block", || {
+        third.get_health()["block"].as_u64() > first_row["block"].as_u64()
+    });
+    third.run_json("mint --to 3 --amount 1000 --asset 1");
+    let mut page =
+        HttpClient::new(&third, 0).get_path("/v1/feed?from_block=1000001").expect_status(200);
+    (restore_cluster(&archive, SMALL_CLUSTER).0, [first_row, page["operations"][0].take()])
+}
+
+#[test]
+fn consecutive_rows_of_two_restores_of_a_backup_are_not_replayed() {
+    let (cluster, [first_row, second_row]) = create_consecutive_rows_of_two_restores();
+    cluster.write_file("feed.jsonl", format!("{first_row}\n{second_row}\n"));
+    for arguments in ["", "--include-discarded"] {
+        assert_replay_fails(&cluster, arguments, "the same block numbers");
+    }
+    cluster.write_file("feed.jsonl", second_row.to_string());
+    assert_eq!(cluster.run_json("backup replay feed.jsonl")["committed"], 1);
+}
+
+#[test]
+fn rows_of_one_restore_do_not_continue_the_backup_of_another() {
+    let (cluster, [mut row, _]) = create_consecutive_rows_of_two_restores();
+    cluster.run_json("mint --to 3 --amount 1 --asset 1");
+    cluster.run_json("local stop --directory .");
+    cluster.run_json("backup create --archive archive --data-directory node-1/data");
+    let (restored, block) = restore_cluster(&get_archive_path(&cluster), SMALL_CLUSTER);
+    row["block"] = (block.0 + 1).into();
+    restored.write_file("feed.jsonl", row.to_string());
+    assert_replay_fails(&restored, "", "the same block numbers");
+}
+
+#[test]
+fn resumed_export_skips_rows_that_lack_the_lineage() {
+    let (_first, second) = create_origin_and_copy(SMALL_CLUSTER, SMALL_CLUSTER);
+    let append_feed = || {
+        let path = second.get_directory().join("feed.jsonl");
+        let file = std::fs::File::options().create(true).append(true).open(path).unwrap();
+        let mut command = second.create_command("export payments --json --cursor cursor");
+        assert!(command.stdout(file).status().unwrap().success());
+        second.read_file("feed.jsonl")
+    };
+    append_feed();
+    second.run_json("mint --to 3 --amount 1 --asset 1");
+    let feed = export_feed(&second).split_once(r#","lineage""#).unwrap().0.to_owned() + "}\n";
+    second.write_file("feed.jsonl", &feed);
+    assert_eq!(append_feed(), feed);
+}
+
+#[test]
+#[should_panic(expected = "backup-12: the rows of two ledgers were replayed")]
+fn known_bug_consecutive_rows_without_a_lineage_are_replayed_as_one_ledger() {
+    let (cluster, [first_row, second_row]) = create_consecutive_rows_of_two_restores();
+    cluster.write_file("feed.jsonl", format!("{first_row}\n{second_row}\n"));
+    let output = cluster.run_command("backup replay feed.jsonl --ignore-column lineage");
+    assert!(!output.status.success(), "backup-12: the rows of two ledgers were replayed");
 }

@@ -1,7 +1,7 @@
 //! A stored operation with its outcome.
 
 use mergeledger_client::{Client, ClientError};
-use mergeledger_types::{Account, Body, Leg, StoredOperation, SupplyChange};
+use mergeledger_types::{Account, BlockNumber, Body, Leg, Lineage, StoredOperation, SupplyChange};
 use serde::Serialize;
 use smallvec::SmallVec;
 use utoipa::ToSchema;
@@ -81,6 +81,10 @@ pub struct PaymentResponse {
     /// Only in the lookup of a refund or capture by ID: the UUID of the payment that it settles.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub settled_payment_id: Option<String>,
+    /// Only in the feed of a restored ledger, after the restored blocks: that ledger's lineage.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub lineage: Option<Lineage>,
 }
 
 impl From<&(StoredOperation, u64)> for PaymentResponse {
@@ -90,6 +94,13 @@ impl From<&(StoredOperation, u64)> for PaymentResponse {
 }
 
 impl PaymentResponse {
+    /// `restore` has the lineage and the base block of a restored ledger. Another restore of the same
+    /// backup can use the same block numbers, so only the lineage distinguishes their rows.
+    pub fn with_lineage(self, restore: Option<(Lineage, BlockNumber)>) -> Self {
+        let restore = restore.filter(|(_, base_block)| base_block.0 < self.block);
+        Self { lineage: restore.map(|(lineage, _)| lineage), ..self }
+    }
+
     /// `caller_id` is the string by which the caller asked for the operation, if any.
     pub fn new(caller_id: Option<String>, stored: &StoredOperation) -> Self {
         let StoredOperation { operation, outcome } = stored;
@@ -120,6 +131,7 @@ impl PaymentResponse {
             reference,
             timestamp,
             settled_payment_id: None,
+            lineage: None,
         };
         response.set_body(&operation.body);
         response

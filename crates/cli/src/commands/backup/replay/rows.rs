@@ -133,7 +133,10 @@ impl Comparison {
         let block = outcome.get_block();
         self.history.blocks.insert(block);
         match (found, row.omission) {
-            (None, None) => self.pending.push(row.stored),
+            (None, None) => {
+                self.history.block_lineages.extend(row.lineage.map(|lineage| (block, lineage.0)));
+                self.pending.push(row.stored);
+            }
             (None, Some(omission)) => {
                 bail!("operation {id} of block {block} has no complete JSON row, and {omission}")
             }
