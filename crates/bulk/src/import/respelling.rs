@@ -1,21 +1,31 @@
 //! Finds payments that were paid under an ID with other leading zeros, or in another case.
 //!
 //! Such IDs are different IDs, and making them equal would change stored IDs. So the check looks the
-//! other spellings up.
+//! other spellings up. A number has too many for a large file, but a spreadsheet changes a whole
+//! column, so a sample shows which widths to look up for all rows.
+
+use std::collections::BTreeSet;
 
 use foldhash::HashSet;
 use mergeledger_client::{Client, Consistency};
 use mergeledger_schema::{MAX_ID_BYTES, OperationId, quote_text};
-use mergeledger_types::StoredOperation;
+use mergeledger_types::{PaymentId, StoredOperation};
 
 use super::{Entry, Record};
 use crate::BulkError;
 
 const MAX_CALL_LOOKUP_COUNT: usize = 1 << 16;
+/// The numeric IDs that are looked up in every width. Only the last window of a file is partial.
+const PARTIAL_WINDOW_SAMPLE_COUNT: usize = 8192;
+const FULL_WINDOW_SAMPLE_COUNT: usize = 256;
+/// The first numeric IDs of each window are also looked up through [`MAX_LEADING_ID_WIDTH`].
+const LEADING_ID_COUNT: usize = 4096;
+const MAX_LEADING_ID_WIDTH: usize = 20;
 /// Bounds the memory. With more, the check fails even if the file has each paid spelling too.
 pub(super) const MAX_RESPELLING_COUNT: usize = 1 << 20;
 
 /// A row whose `id` is unused, and whose content has committed under `paid_id`.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Respelling {
     line: u64,
     id: String,
@@ -51,56 +61,90 @@ pub(super) async fn find_respellings<R: Record>(
     entries: &[Entry<R>],
     new_entries: &[&Entry<R>],
 ) -> Result<Vec<Respelling>, BulkError> {
-    let mut respellings = Vec::new();
     if new_entries.is_empty() {
-        return Ok(respellings);
+        return Ok(Vec::new());
     }
     let records = entries.iter().filter_map(|entry| entry.record.as_ref().ok());
-    let window_ids: HashSet<_> = records.map(R::get_operation_id).collect();
-    let mut new_entries = new_entries.iter();
-    while new_entries.len() > 0 {
-        let (mut candidates, mut ids) = (Vec::new(), Vec::new());
-        while ids.len() < MAX_CALL_LOOKUP_COUNT
-            && let Some(entry) = new_entries.next()
-        {
-            for text in list_other_spellings(&entry.id) {
-                let id = OperationId::derive_payment_id(&text).expect("the length is valid");
-                if !window_ids.contains(&id) {
-                    candidates.push((entry, text));
-                    ids.push(id);
-                }
-            }
-        }
-        let operations = client.find_payments(&ids, Consistency::Session).await?;
-        for ((entry, paid_id), stored) in candidates.into_iter().zip(operations) {
-            if let (Ok(record), Some(StoredOperation { operation, outcome })) =
-                (&entry.record, stored)
-                && outcome.get_refusal().is_none()
-                && record.get_payment_body() == Some(&operation.body)
-            {
-                respellings.push(Respelling {
-                    line: entry.lines[0],
-                    id: entry.id.clone(),
-                    paid_id,
-                });
-            }
-        }
-    }
+    let window_ids = records.map(R::get_operation_id).collect();
+    let (respellings, stored_widths) = Default::default();
+    let mut search = SpellingSearch { client, window_ids, respellings, stored_widths };
+    let (numeric_entries, text_entries): (Vec<_>, Vec<_>) = (new_entries.iter().copied())
+        .partition(|entry| entry.id.bytes().all(|byte| byte.is_ascii_digit()));
+
+    let is_full = entries.len() == R::WINDOW_SIZE;
+    let sample_count = if is_full { FULL_WINDOW_SAMPLE_COUNT } else { PARTIAL_WINDOW_SAMPLE_COUNT };
+    let stride = numeric_entries.len().div_ceil(sample_count).max(1);
+    let sample = numeric_entries.iter().step_by(stride).chain(numeric_entries.last());
+    let sample = Vec::from_iter(sample.copied());
+    search.look_up_spellings(&sample, |id| pad_number(id, 1..=MAX_ID_BYTES)).await?;
+    let leading_entries = &numeric_entries[..numeric_entries.len().min(LEADING_ID_COUNT)];
+    search
+        .look_up_spellings(leading_entries, |id| pad_number(id, 1..=MAX_LEADING_ID_WIDTH))
+        .await?;
+    let widths = search.stored_widths.clone();
+    search.look_up_spellings(&numeric_entries, |id| pad_number(id, widths.iter().copied())).await?;
+    search.look_up_spellings(&text_entries, list_case_variants).await?;
+
+    let mut respellings = search.respellings;
+    respellings.sort_unstable();
+    respellings.dedup();
     Ok(respellings)
 }
 
-/// Returns a number in every width, and other text in lower case, in upper case and capitalized.
-fn list_other_spellings(id: &str) -> Vec<String> {
-    let mut spellings = if id.bytes().all(|byte| byte.is_ascii_digit()) {
-        let digits = id.trim_start_matches('0');
-        let widths = digits.len().max(1)..=MAX_ID_BYTES;
-        Vec::from_iter(widths.map(|width| "0".repeat(width - digits.len()) + digits))
-    } else {
-        let mut capitalized = id.to_ascii_lowercase();
-        capitalized.get_mut(..1).into_iter().for_each(str::make_ascii_uppercase);
-        vec![id.to_ascii_lowercase(), capitalized, id.to_ascii_uppercase()]
-    };
-    spellings.dedup();
-    spellings.retain(|spelling| spelling != id);
-    spellings
+struct SpellingSearch<'a> {
+    client: &'a Client,
+    window_ids: HashSet<PaymentId>,
+    respellings: Vec<Respelling>,
+    /// The lengths of the spellings that the ledger has, with any content.
+    stored_widths: BTreeSet<usize>,
+}
+
+impl SpellingSearch<'_> {
+    async fn look_up_spellings<R: Record>(
+        &mut self,
+        entries: &[&Entry<R>],
+        list_spellings: impl Fn(&str) -> Vec<String>,
+    ) -> Result<(), BulkError> {
+        let mut entries = entries.iter();
+        loop {
+            let (mut candidates, mut ids) = (Vec::new(), Vec::new());
+            while ids.len() < MAX_CALL_LOOKUP_COUNT
+                && let Some(entry) = entries.next()
+            {
+                for text in list_spellings(&entry.id) {
+                    let id = OperationId::derive_payment_id(&text).expect("the length is valid");
+                    if !self.window_ids.contains(&id) {
+                        candidates.push((entry, text));
+                        ids.push(id);
+                    }
+                }
+            }
+            if ids.is_empty() {
+                return Ok(());
+            }
+            let operations = self.client.find_payments(&ids, Consistency::Session).await?;
+            for ((entry, paid_id), stored) in candidates.into_iter().zip(operations) {
+                let Some(StoredOperation { operation, outcome }) = stored else { continue };
+                self.stored_widths.insert(paid_id.len());
+                let body = entry.record.as_ref().ok().and_then(R::get_payment_body);
+                if outcome.get_refusal().is_none() && body == Some(&operation.body) {
+                    let (line, id) = (entry.lines[0], entry.id.clone());
+                    self.respellings.push(Respelling { line, id, paid_id });
+                }
+            }
+        }
+    }
+}
+
+/// Omits the `widths` that are too small for the number `id`.
+fn pad_number(id: &str, widths: impl Iterator<Item = usize>) -> Vec<String> {
+    let digits = id.trim_start_matches('0');
+    widths.filter_map(|width| Some("0".repeat(width.checked_sub(digits.len())?) + digits)).collect()
+}
+
+/// Returns `id` in lower case, capitalized and in upper case.
+fn list_case_variants(id: &str) -> Vec<String> {
+    let mut capitalized = id.to_ascii_lowercase();
+    capitalized.get_mut(..1).into_iter().for_each(str::make_ascii_uppercase);
+    vec![id.to_ascii_lowercase(), capitalized, id.to_ascii_uppercase()]
 }

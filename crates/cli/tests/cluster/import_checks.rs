@@ -173,6 +173,32 @@ fn respelled_id_is_found_in_any_row_and_in_another_case() {
     assert_eq!(cluster.export_balances()[&2], 5);
 }
 
+/// Pays each ID and amount with 30 digits, and returns the check of 10,000 unpadded IDs. Its sample
+/// has the odd ones and the last.
+fn check_large_file_after_padded_payments(payments: &[(u32, u32)]) -> String {
+    let cluster = start_cluster();
+    cluster.import_accounts([(1, 20_000), (2, 0)]);
+    for (id, amount) in payments {
+        cluster.run_json(&format!("pay --id {id:030} --from 1 --to 2 --amount {amount} --asset 1"));
+    }
+    let rows = String::from_iter((1..=10_000).map(|id| format!("{id},1,2,1,XTS\n")));
+    cluster.write_file("p.csv", format!("id,from,to,amount,asset\n{rows}"));
+    get_stderr(&cluster.run_command("import payments p.csv --dry-run"))
+}
+
+#[test]
+fn width_that_the_sample_finds_is_looked_up_for_all_ids() {
+    let text = check_large_file_after_padded_payments(&[(5000, 1), (10_000, 2)]);
+    assert!(text.contains("line 5001: the payment \"5000\" was already paid"), "{text}");
+}
+
+#[test]
+#[should_panic(expected = "known-10: a padded ID would pay again")]
+fn known_bug_padded_id_outside_the_sample_of_a_large_file_pays_again() {
+    let text = check_large_file_after_padded_payments(&[(5000, 1)]);
+    assert!(text.contains("was already paid"), "known-10: a padded ID would pay again");
+}
+
 #[test]
 fn file_that_is_truncated_within_a_row_applies_nothing() {
     let cluster = start_cluster();
