@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The attestation went to the last leader, however long ago that had led.
 
-**Fix.** A stopping voter probes the others, and hands over to the first that still is a member (`sequencer/src/handover.rs`). Without an answer within 500 ms, it takes a silent one, and the last leader first. There is still exactly one recipient.
+**Fix.** A stopping voter probes the others, and hands over to the first that still is a member (`sequencer/src/handover.rs`). Without an answer within 500 ms, it takes [the one that it heard last](bug-leaders-3-vote-goes-to-dead-voter.md). There is still exactly one recipient.
 
 **Tests.** `voter_with_a_full_disk_restarts_while_another_is_down` and `voter_restarts_before_a_failed_leader_is_replaced`. The script passes with its three variants.
 

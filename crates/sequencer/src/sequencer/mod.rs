@@ -3,7 +3,7 @@
 mod messages;
 mod outage;
 
-use std::{sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use mergeledger_protocol::archive::ArchiveVote;
@@ -50,6 +50,7 @@ pub struct Sequencer {
     leader: Option<Leader>,
     recovery: Recovery,
     handover: Option<Handover>,
+    last_message_times: BTreeMap<NodeId, MonotonicTime>,
     stored_block: BlockNumber,
     founding_permit: Option<FoundingPermit>,
     /// The leader to which requests were last sent, and the proxy for it.
@@ -81,6 +82,7 @@ impl Sequencer {
             leader: None,
             recovery: Recovery::default(),
             handover: None,
+            last_message_times: BTreeMap::new(),
             stored_block,
             founding_permit: None,
             request_route: (None, None),
@@ -103,6 +105,7 @@ impl Sequencer {
     /// Ignores a malformed message. `from` must be authenticated.
     pub fn handle_message(&mut self, now: MonotonicTime, from: NodeId, message: Bytes) {
         self.context.now = now;
+        self.last_message_times.insert(from, now);
         self.dispatch_encoded_message(from, None, &message);
         self.schedule_poll();
     }
@@ -174,8 +177,7 @@ impl Sequencer {
         let state = self.voter.get_member().and_then(RaftMember::get_applied_state);
         let mut candidates = state.map_or(Vec::new(), |state| state.membership.list_voter_nodes());
         candidates.retain(|&node| node != self.context.node);
-        let leader = self.router.get_leadership().map(|leadership| leadership.node);
-        candidates.sort_by_key(|&node| Some(node) != leader);
+        candidates.sort_by_key(|node| Reverse(self.last_message_times.get(node)));
         if let Some(attestation) = self.voter.leave_group(self.follower.get_state()) {
             self.handover = Some(Handover::start(&mut self.context, attestation, candidates));
         }

@@ -98,6 +98,21 @@ fn voter_restarts_before_a_failed_leader_is_replaced() {
 }
 
 #[test]
+fn leader_hands_its_vote_to_a_paused_voter_rather_than_a_failed_one() {
+    for (failed_offset, paused_offset) in [(1, 2), (2, 1)] {
+        let mut cluster = Cluster::launch(&create_genesis(3, 3, 12));
+        let leader = cluster.get_leader();
+        let paused = NodeId((leader.0 + paused_offset) % 3);
+        cluster.crash_machine(NodeId((leader.0 + failed_offset) % 3));
+        cluster.run_for(from_secs(3));
+        cluster.pause_process(paused);
+        cluster.restart_process(leader);
+        cluster.resume_process(paused);
+        cluster.wait_for_progress(from_secs(8));
+    }
+}
+
+#[test]
 fn voter_restarts_beside_a_failed_link() {
     for [leader, restarted, other] in VOTER_PERMUTATIONS.map(|ids| ids.map(NodeId)) {
         let mut cluster = Cluster::launch(&create_genesis(3, 3, 12));
