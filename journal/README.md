@@ -92,6 +92,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [access-2](bug-access-2-slow-disks-fail-python-reads.md),
 [access-3](bug-access-3-outage-hands-queries-to-empty-indexer.md),
 [admission-1](bug-admission-1-stretched-blocks-multiply-memory.md),
+[admission-2](bug-admission-2-saturation-exceeds-the-gap-bound.md),
 [backup-1](bug-backup-1-stopped-node-backup-not-restorable.md),
 [backup-2](bug-backup-2-restore-gives-wrong-supply.md),
 [backup-3](bug-backup-3-replay-reverses-freezes.md),
@@ -158,6 +159,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [core-1](bug-core-1-row-clock-freezes-block-time.md),
 [core-2](bug-core-2-long-interval-snapshot-never-finishes.md),
 [digests-1](bug-digests-1-five-rows-needed-follower-holds-watermark.md),
+[digests-3](bug-digests-3-read-returns-corrupt-balance.md),
+[digests-5](bug-digests-5-snapshot-copies-corrupt-balance.md),
 [disks-1](bug-disks-1-wrong-supply-backup-unrestorable.md),
 [edges-1](bug-edges-1-feed-page-never-returns.md),
 [edges-2](bug-edges-2-own-hosts-line-hides-ipv6-name.md),
@@ -166,13 +169,19 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [edges-5](bug-edges-5-s3-archive-stops-with-silent-name-server.md),
 [edges-6](bug-edges-6-moves-without-spare-replica-stop-commits.md),
 [edges-7](bug-edges-7-clickhouse-lookup-per-statement.md),
+[feeds-1](bug-feeds-1-deep-refund-waits-for-flush-slots.md),
+[feeds-2](bug-feeds-2-truncated-index-stops-indexer.md),
+[feeds-3](bug-feeds-3-wide-id-loses-zeros.md),
+[feeds-4](bug-feeds-4-reads-stay-at-paused-indexer.md),
 [files-1](bug-files-1-transient-eio-deletes-all-restore-points.md),
 [files-2](bug-files-2-recreate-fails-for-inherited-history.md),
 [files-3](bug-files-3-no-declaration-for-offline-backup-history.md),
 [files-4](bug-files-4-corrupt-retries-stall-other-callers.md),
 [files-5](bug-files-5-transient-eio-overwrites-id-list.md),
 [files-6](bug-files-6-failed-lchown-fails-archive-write.md),
+[forks-1](bug-forks-1-snapshot-comparison-needs-archive.md),
 [forks-2](bug-forks-2-differing-history-never-tries-other-sibling.md),
+[halts-1](bug-halts-1-import-reattaches-diverged-segments.md),
 [known-2](bug-known-2-resent-patch-undoes-later-change.md),
 [known-5](bug-known-5-diverged-after-catch-up-never-stops.md),
 [known-7](bug-known-7-retry-before-replay-refunds-twice.md),
@@ -191,6 +200,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [known-25](bug-known-25-indexers-replace-each-other.md),
 [known-28](bug-known-28-clickhouse-password-in-clear.md),
 [known-29](bug-known-29-bootstrap-does-not-wait.md),
+[leaders-3](bug-leaders-3-vote-goes-to-dead-voter.md),
 [leads-1](bug-leads-1-follower-vote-finishes-move-loses-blocks.md),
 [leads-2](bug-leads-2-paused-non-voter-consumes-handover.md),
 [leads-3](bug-leads-3-recovery-outruns-newer-non-voter.md),
@@ -230,6 +240,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [relays-1](bug-relays-1-second-relay-misses-the-cut.md),
 [replays-1](bug-replays-1-replayed-suspension-has-no-period.md),
 [replays-2](bug-replays-2-cut-feed-leaves-limits-lifted.md),
+[replays-3](bug-replays-3-advised-repeat-cannot-unlock.md),
 [replication-1](bug-replication-1-failed-row-never-substituted.md),
 [replication-2](bug-replication-2-restart-halts-beside-full-disk-voter.md),
 [replication-3](bug-replication-3-routes-frozen-after-aborted-transfer.md),
@@ -259,6 +270,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [simulator-2](bug-simulator-2-partial-response-cancels-retry.md),
 [spills-1](bug-spills-1-inherited-lock-misses-later-suspensions.md),
 [spills-2](bug-spills-2-lock-hash-ignores-the-replayed-block.md),
+[spills-3](bug-spills-3-later-feed-has-no-update-order.md),
 [storage-1](bug-storage-1-colliding-ids-stop-all-nodes.md),
 [storage-2](bug-storage-2-two-counters-scan-all-history.md),
 [storage-3](bug-storage-3-forged-trailer-pays-twice.md),
@@ -266,6 +278,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [storage-5](bug-storage-5-corrupt-block-fails-other-ids.md),
 [storage-6](bug-storage-6-idle-log-index-memory.md),
 [storage-7](bug-storage-7-bad-sector-exits-node.md),
+[stores-1](bug-stores-1-clickhouse-clear-column-unnoticed.md),
 [stress-1](bug-stress-1-catch-up-collapses-siblings.md),
 [stress-2](bug-stress-2-network-overload-bypass-storm.md),
 [stress-3](bug-stress-3-slow-node-unbounded-memory.md),
@@ -273,6 +286,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [stress-5](bug-stress-5-burst-leaves-permanent-congestion.md),
 [stress-6](bug-stress-6-admission-limit-spike-after-restart.md),
 [suspects-1](bug-suspects-1-python-never-tries-second-address.md),
+[tally-1](bug-tally-1-python-raises-on-reset-connection.md),
 [throttle-1](bug-throttle-1-latency-spikes-hold-throughput-down.md),
 [throttle-2](bug-throttle-2-recovery-budget-falls-to-its-floor.md),
 [throttle-3](bug-throttle-3-elections-still-raise-admission-limit.md),
@@ -294,9 +308,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 
 ### Partly fixed
 
-[admission-2](bug-admission-2-saturation-exceeds-the-gap-bound.md),
 [backup-12](bug-backup-12-second-restore-reuses-block-numbers.md),
-[forks-1](bug-forks-1-snapshot-comparison-needs-archive.md),
 [known-1](bug-known-1-outdated-archive-copy-accepted.md),
 [known-3](bug-known-3-tied-replicas-answer.md),
 [known-4](bug-known-4-follower-votes-unchecked.md),
@@ -309,6 +321,4 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [known-26](bug-known-26-peer-messages-panic-or-expand.md),
 [known-27](bug-known-27-starting-node-gives-status-to-revoked-certificate.md),
 [leads-5](bug-leads-5-token-fetch-timeout-fails-all-http.md),
-[replays-3](bug-replays-3-advised-repeat-cannot-unlock.md),
-[stores-1](bug-stores-1-clickhouse-clear-column-unnoticed.md),
 [tools-6](bug-tools-6-clean-stop-backup-lacks-confirmed-payments.md).

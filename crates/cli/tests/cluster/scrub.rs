@@ -1,6 +1,7 @@
 //! The scrub on real files, with the default limits.
 
-use std::{fs, path::PathBuf};
+use std::fs;
+use std::path::{Path, PathBuf};
 
 use mergeledger_types::NodeId;
 
@@ -20,9 +21,14 @@ fn read_metric(cluster: &TestCluster, name: &str) -> u64 {
     metrics.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap().parse().unwrap()
 }
 
-/// Returns the new content of the node's oldest segment. Until the node finds the corruption, it may
-/// append to that file, which also renames it.
-fn restart_with_corrupt_segment(cluster: &TestCluster) -> Vec<u8> {
+/// Omits the last block, which changes when the node appends to the segment.
+fn get_name_prefix(segment_path: &Path) -> &str {
+    segment_path.file_name().unwrap().to_str().unwrap().rsplit_once('-').unwrap().0
+}
+
+/// Returns the path and the new content of the node's oldest segment. Until the node finds the
+/// corruption, it may append to that file.
+fn restart_with_corrupt_segment(cluster: &TestCluster) -> (PathBuf, Vec<u8>) {
     wait_until("the node has written a segment", || {
         cluster.run_json("bench --quiet --accounts 2000 --rate 50000 --duration 3s");
         find_oldest_segment(cluster).is_some()
@@ -35,13 +41,13 @@ fn restart_with_corrupt_segment(cluster: &TestCluster) -> Vec<u8> {
     corrupt_bytes[offset] ^= 1;
     fs::write(&path, &corrupt_bytes).unwrap();
     cluster.restart_nodes();
-    corrupt_bytes
+    (path, corrupt_bytes)
 }
 
 #[test]
 fn corrupt_segment_of_the_only_replica_fails_only_the_export_and_is_kept() {
     let cluster = TestCluster::start("--nodes 1 --shards 1");
-    let corrupt_bytes = restart_with_corrupt_segment(&cluster);
+    let (_, corrupt_bytes) = restart_with_corrupt_segment(&cluster);
     wait_until("status reports the corruption", || {
         let health = cluster.get_health();
         health["state"] == "degraded" && health["nodes"][0]["state"] == "corrupt"
@@ -54,9 +60,11 @@ fn corrupt_segment_of_the_only_replica_fails_only_the_export_and_is_kept() {
 #[test]
 fn corrupt_segment_that_no_client_reads_is_repaired() {
     let cluster = TestCluster::start("--shards 1");
-    let corrupt_bytes = restart_with_corrupt_segment(&cluster);
+    let (corrupt_path, corrupt_bytes) = restart_with_corrupt_segment(&cluster);
+    let prefix = get_name_prefix(&corrupt_path);
     wait_until("the segment is replaced", || {
-        let bytes = find_oldest_segment(&cluster).map(fs::read);
+        let path = find_oldest_segment(&cluster).filter(|path| get_name_prefix(path) == prefix);
+        let bytes = path.map(fs::read);
         bytes.is_some_and(|bytes| bytes.is_ok_and(|bytes| !bytes.starts_with(&corrupt_bytes)))
     });
     let paths =
@@ -68,6 +76,7 @@ fn corrupt_segment_that_no_client_reads_is_repaired() {
     let [path] = &Vec::from_iter(paths.filter(is_quarantined))[..] else {
         panic!("expected one file")
     };
+    assert_eq!(get_name_prefix(path), format!("quarantine-{prefix}"));
     assert!(fs::read(path).unwrap().starts_with(&corrupt_bytes));
     assert!(read_metric(&cluster, "scrub_corruptions_total") >= 1);
     assert!(read_metric(&cluster, "scrubbed_bytes_total") > 0);
