@@ -30,6 +30,9 @@ const FOLLOWER_DELAY_FACTOR: f64 = 1.5;
 /// Single blocks of an executor that keeps up exceed a control period, so it limits the ledger only
 /// above this many. It then follows although a majority needs it, and checks no digest.
 const LIMITING_DELAY_FACTOR: f64 = 1.3;
+/// The limit for a new follower's last measured delay. Above it, the node would return only to build
+/// the backlog that makes it follow again.
+const NEW_FOLLOWER_LIMITING_DELAY_FACTOR: f64 = 1.2;
 /// A delay above one control period limits the ledger once the watermark trails by this many.
 /// The cut window closes one period later.
 const MIN_BACKLOG_PERIOD_COUNT: u32 = 7;
@@ -143,8 +146,11 @@ impl RoutePlanner {
         let control_period = config.get_timing().control_period;
         let is_change_recent = now < self.change_time + control_period * STALE_DELAY_PERIOD_COUNT;
         let is_limiting = |node: &NodeId| {
-            let is_estimate = self.routes.is_substituted(*node) && !is_change_recent;
-            let factor = if is_estimate { 1.0 } else { LIMITING_DELAY_FACTOR };
+            let factor = match (self.routes.is_substituted(*node), is_change_recent) {
+                (false, _) => LIMITING_DELAY_FACTOR,
+                (true, true) => NEW_FOLLOWER_LIMITING_DELAY_FACTOR,
+                (true, false) => 1.0,
+            };
             let max_delay = self.scale_delay(*node, control_period.mul_f64(factor));
             self.limiting_nodes.contains(node)
                 || members[node].delay.is_none_or(|delay| delay > max_delay)
@@ -162,7 +168,12 @@ impl RoutePlanner {
             let is_overrunning = |node: &&NodeId| {
                 !self.routes.is_substituted(**node) && members[*node].delay > Some(control_period)
             };
-            self.limiting_nodes.extend(self.slow_nodes.iter().filter(is_overrunning));
+            for &node in self.slow_nodes.iter().filter(is_overrunning) {
+                self.limiting_nodes.insert(node);
+                // The backlog is older than `MIN_SLOW_DURATION`, and the next update may take a whole
+                // block of this node.
+                self.slow_durations.insert(node, MIN_SLOW_DURATION);
+            }
         }
     }
 
@@ -349,6 +360,20 @@ mod tests {
                 is_slow((NodeId(1), false), &members, Duration::ZERO, &routes, &config),
                 expected
             );
+        }
+    }
+
+    #[test]
+    fn backlog_makes_a_slow_executor_a_candidate_at_once() {
+        let mut state = State::new(create_config(Duration::from_millis(200)));
+        let (node, delay) = (NodeId(0), Some(Duration::from_secs(1)));
+        let members = Members::from([(node, Member { row: 0, shards: vec![ShardId(0)], delay })]);
+        let mut planner = RoutePlanner::new(MonotonicTime::default(), Arc::default());
+        planner.slow_nodes.insert(node);
+        for (block_count, expected) in [(6, None), (7, Some(&MIN_SLOW_DURATION))] {
+            state.last_block = state.watermark + block_count;
+            planner.add_backlogged_nodes(&members, &state);
+            assert_eq!(planner.slow_durations.get(&node), expected);
         }
     }
 
