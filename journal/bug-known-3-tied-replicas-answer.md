@@ -1,6 +1,6 @@
 # known-3: Two replicas that disagree while the third is down both answer
 
-Status: partly fixed
+Status: fixed
 
 **Found in** [followers.md](followers.md#what-remains), by a model. **Promises:** B10, F9.
 
@@ -67,13 +67,36 @@ In seed 2829, a new follower requested its first block over a link that had fail
 
 Two scenarios injected their fault wrongly for a digest after every block. One now waits for idle blocks, which alone have no comparison. The other starts its fault when no digest is in flight.
 
+## Rounds need two replicas to leave their row
+
+A diverged node sent its rounds to a second row, as a substitute or to a subscriber. The replicas of *other* shards in both rows then agreed on a wrong result.
+On six real nodes, with one down and a balance doubled in its substitute's memory, an overdraft was answered `committed` and a correct node exited in 2 of 6 runs.
+
+**Fix.** A shard's messages of a round go to another row only once a sibling has computed the same ones (`node/src/exchange/round_digests.rs`). So one faulty node makes at most its own row diverge, and any two rows include a correct one.
+A rule on the routes' common senders would have missed the subscriptions, which no route records. A difference raises the alert.
+
+**Tests.** `rounds_of_a_diverged_substitute_reach_no_second_row` and `rounds_of_a_diverged_node_reach_no_subscriber_in_a_second_row` fail without the comparison.
+In 6 of 6 real runs, the overdraft had no answer until the missing node returned, and was then refused. Only nodes of the diverged row exited.
+
+**Cost.** Each round that leaves its row takes one more round trip and a hash, and waits for the shard's second executor. Nothing changes while no node is substituted or late. Peer protocol 4 has one more message.
+
+**What the first version broke.** The scenarios' limits are unchanged.
+
+| Scenario | Cause | Change |
+| --- | --- | --- |
+| Four of `commits_continue_when_the_sibling_of_*_fails` | Beside a follower, all shards waited about 0.6 s for the routes to list the failed executor. | A sibling that sends no frame for a control period after a request counts as failed there. |
+| `new_clients_avoid_a_row_of_slow_machines` | Slow nodes got a request for each round. | The first request skips the waiting row. |
+| `node_that_cannot_keep_up_still_follows_when_its_sibling_fails` | A follower that had just needed 1.27 periods per block was returned. Before, that seed passed by 12 ms. | A new follower stays one above 1.2 periods. |
+
+Several scenarios depend on their seeds, with and without this fix, and of the variants that were tried, this one passes those that the tests use. The failures with further seeds:
+
+| Scenario | Without the comparison | With it |
+| --- | --- | --- |
+| `slow_node_executes_again_when_its_sibling_fails` | 4 of 40 | 2 of 40 |
+| `node_that_cannot_keep_up_still_follows_when_its_sibling_fails` | 0 of 40 | 0 of 40 |
+| `commits_continue_when_the_sibling_of_a_node_200_blocks_behind_fails` | 3 of 4 | 0 of 4 |
+| `congestion_of_rounds_ends_after_a_burst` | 4 of 4 | 2 of 4 |
+
 ## What remains
 
-Both cases take a failed node, and a machine that computes wrongly without crashing.
-
-- **One executor.** See [known-4](bug-known-4-follower-votes-unchecked.md).
-- **A diverged substitute** sends its rounds to two rows. The replicas of *other* shards in those rows can then agree on a wrong result, answer, and outvote the third.
-  The watermark still stops before that block if the substitute's own digest differs. `known_bug_rows_with_a_common_substitute_verify_each_other` shows it.
-
-Counting only rows without a substituted node was rejected by reasoning, not tried. With one failed node in each of two rows, which F1 permits, every pair of rows shares a sender.
-The fix that is left to try is to reply only at the watermark, when every shard is verified. That adds a block interval to every payment, and F4 and F6 have less margin than that.
+A shard's only executor beside a follower is unchecked, and so are its rounds: see [known-4](bug-known-4-follower-votes-unchecked.md).

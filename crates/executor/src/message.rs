@@ -9,7 +9,9 @@ use std::sync::Arc;
 use mergeledger_protocol::{DecodeError, encode_into};
 use mergeledger_types::{RefusalReason, ShardCount, ShardId};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128_with_seed;
 
+use crate::hash::chain_word;
 use crate::sort::convert_counts_to_offsets;
 
 /// One step's message for each destination shard. Cheap to clone.
@@ -89,6 +91,14 @@ impl Outbox {
     /// Returns the total length of all messages.
     pub fn get_byte_count(&self) -> usize {
         self.messages.as_ref().map_or(0, |messages| messages.bytes.len())
+    }
+
+    /// Covers each message and its destination. Replicas compare it, so it is part of the wire format.
+    pub fn compute_digest(&self) -> u128 {
+        self.messages.as_ref().map_or(0, |messages| {
+            let seed = messages.offsets.iter().copied().map(u64::from).fold(1, chain_word);
+            xxh3_128_with_seed(&messages.bytes, seed)
+        })
     }
 
     /// Returns, for each destination, the message of `self` followed by that of `later`.

@@ -70,9 +70,19 @@ impl Context {
     /// Returns whether a result of `shard` needs a second replica's. None exists in a single row, or
     /// beside a follower while only one replica executes. Older nodes do not send theirs in time.
     pub fn needs_verification(&self, shard: ShardId) -> bool {
+        self.needs_verification_without(shard, |_| false)
+    }
+
+    /// Like [`Self::needs_verification`], but a node for which `has_failed` holds is no executor.
+    pub fn needs_verification_without(
+        &self,
+        shard: ShardId,
+        has_failed: impl Fn(NodeId) -> bool,
+    ) -> bool {
         let (feed, timeout) = (&self.feed, self.feed.timing.certification_timeout);
         let replicas = &feed.config.get_placement(shard).replicas;
-        let is_executor = |node: &&NodeId| !feed.routes.is_substituted(**node);
+        let is_executor =
+            |node: &&NodeId| !feed.routes.is_substituted(**node) && !has_failed(**node);
         let is_follower = |&node: &NodeId| {
             feed.routes.is_substituted(node)
                 && (node == self.node || !self.is_peer_silent(node, timeout))

@@ -561,6 +561,7 @@ impl Node {
             self.replicas.iter().filter_map(|replica| replica.get_waiter(context)).collect();
         #[cfg(feature = "planted-bugs")]
         crate::planted_bugs::inject_late_grants(&waiters, &mut self.exchange, context);
+        self.exchange.handle_tick();
         self.exchange.bypass_late_sources(waiters.into_iter(), context);
         // Before that, the replicas that need the log do not exist yet.
         if context.feed.is_registered() {

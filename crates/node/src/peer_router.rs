@@ -45,6 +45,9 @@ impl PeerRouter<'_> {
                     ReplicaMessage::Archive(message) => {
                         self.archiver.handle_message((from, message), replica, context)
                     }
+                    ReplicaMessage::RoundDigest(digest) => {
+                        self.exchange.handle_round_digest(from, shard, digest, context)
+                    }
                     message => replica.handle_message(from, message, context),
                 }
             }

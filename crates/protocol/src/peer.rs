@@ -183,6 +183,17 @@ pub enum ReplicaMessage {
         block: BlockNumber,
         digest: u128,
     },
+    /// Sent from rules version 4 on.
+    RoundDigest(RoundDigest),
+}
+
+/// The digest of all messages that the sender's replica has computed for `round`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoundDigest {
+    pub round: RoundId,
+    pub digest: u128,
+    /// The receiver answers with its own digest, as soon as it has computed the round.
+    pub is_request: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

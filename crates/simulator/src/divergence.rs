@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use mergeledger_protocol::client::OperationResult;
-use mergeledger_protocol::peer::{PeerFrame, PeerMessage, ReplicaMessage};
+use mergeledger_protocol::peer::{PeerFrame, PeerMessage, ReplicaMessage, RoundDigest};
 use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_types::{BlockNumber, NodeId, Outcome};
 
@@ -21,6 +21,7 @@ pub(crate) fn alter_digests(frame: &mut PeerFrame, fork_block: Option<BlockNumbe
         match message {
             ReplicaMessage::Digest { digest, .. }
             | ReplicaMessage::CopiedDigest { digest, .. }
+            | ReplicaMessage::RoundDigest(RoundDigest { digest, .. })
             | ReplicaMessage::ForwardedDigest { digest, .. } => *digest = !*digest,
             ReplicaMessage::DigestAfterCopy { digest, copied_block, copied_digest, .. } => {
                 *digest = !*digest;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use mergeledger_protocol::encode;
-use mergeledger_protocol::peer::{PeerFrame, PeerMessage, ReplicaMessage};
+use mergeledger_protocol::peer::{PeerFrame, PeerMessage, ReplicaMessage, RoundDigest, RoundId};
 use mergeledger_protocol::status::NodeStatus;
 use mergeledger_types::{BlockNumber, NodeId, ShardId};
 
@@ -30,6 +30,7 @@ pub struct FrameCounts {
 #[derive(Default)]
 pub(crate) struct Monitor {
     digests: BTreeMap<(ShardId, BlockNumber), (NodeId, u128)>,
+    round_digests: BTreeMap<(ShardId, RoundId), (NodeId, u128)>,
     /// The last status in which each node was serving.
     statuses: BTreeMap<NodeId, NodeStatus>,
     pub frame_counts: BTreeMap<NodeId, FrameCounts>,
@@ -82,6 +83,17 @@ impl Monitor {
                 }
                 PeerMessage::Replica { message: ReplicaMessage::FetchEntries(_), .. } => {
                     probes.record_hit(Probe::FetchedEntry);
+                }
+                PeerMessage::Replica {
+                    shard,
+                    message: ReplicaMessage::RoundDigest(RoundDigest { round, digest, .. }),
+                } => {
+                    let (other, expected) =
+                        *self.round_digests.entry((shard, round)).or_insert((from, digest));
+                    assert!(
+                        digest == expected,
+                        "fork: nodes {other} and {from} differ on shard {shard} in {round:?}"
+                    );
                 }
                 PeerMessage::Replica {
                     shard,

@@ -184,4 +184,5 @@ fn formats_are_stable() {
     let hashes =
         [messages.concat(), effects.concat(), checkpoints.concat()].map(|bytes| xxh3_64(&bytes));
     assert_eq!(hashes, [12583692867273243931, 10415304178704888056, 4536302927073452220]);
+    assert_eq!(report.outboxes[0][0].compute_digest(), 320170429001993896270110045082193064223);
 }

@@ -28,7 +28,7 @@ pub(super) struct Layouts {
 pub(super) struct Layout {
     pub own_row: RowLayout,
     /// The rows in which this node is a substitute.
-    other_rows: Vec<RowLayout>,
+    pub other_rows: Vec<RowLayout>,
     /// The sources whose bundles this node forwards to its group as a relay.
     pub relayed_sources: BTreeSet<ShardId>,
 }
@@ -92,7 +92,14 @@ impl Layout {
         }
     }
 
-    pub fn iter_rows(&self) -> impl Iterator<Item = &RowLayout> {
+    /// Yields one target of each other row to which this node pushes the rounds of `source`.
+    pub fn iter_substitution_targets(&self, source: ShardId) -> impl Iterator<Item = NodeId> {
+        (self.other_rows.iter()).filter_map(move |row| {
+            row.targets.keys().copied().find(|&it| row.is_pushed(source, it))
+        })
+    }
+
+    fn iter_rows(&self) -> impl Iterator<Item = &RowLayout> {
         [&self.own_row].into_iter().chain(&self.other_rows)
     }
 

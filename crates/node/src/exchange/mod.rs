@@ -12,11 +12,12 @@ mod inboxes;
 mod layout;
 mod publisher;
 mod relay;
+mod round_digests;
 
 use std::time::Duration;
 
 use mergeledger_executor::{Inbox, Outbox};
-use mergeledger_protocol::peer::{ExchangeBundle, PeerMessage, RoundId, Subscription};
+use mergeledger_protocol::peer::{ExchangeBundle, PeerMessage, RoundDigest, RoundId, Subscription};
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
 
 use self::bypass::Bypass;
@@ -111,6 +112,7 @@ impl Exchange {
     }
 
     pub fn forward_bundles(&mut self, context: &mut Context) {
+        self.publisher.release_verified_outboxes(&self.layouts, context);
         let timeout = self.bypass.get_timeout(&self.layouts, context);
         let get_sources = |block| &self.layouts.get_layout(block).relayed_sources;
         for (target, bundle) in self.relay.take_due_bundles(context.now, timeout, get_sources) {
@@ -127,6 +129,16 @@ impl Exchange {
         self.publisher.handle_subscription(from, subscription, &self.layouts, context);
     }
 
+    pub fn handle_round_digest(
+        &mut self,
+        from: NodeId,
+        source: ShardId,
+        digest: RoundDigest,
+        context: &mut Context,
+    ) {
+        self.publisher.handle_round_digest(from, source, digest, context);
+    }
+
     /// Returns the messages of `round` for `shard`, once all have arrived.
     pub fn take_inbox(&mut self, shard: ShardId, round: RoundId) -> Option<Inbox> {
         self.inboxes.take_inbox(shard, round)
@@ -134,6 +146,10 @@ impl Exchange {
 
     pub fn record_compute_time(&mut self, duration: Duration) {
         self.bypass.record_compute_time(duration);
+    }
+
+    pub fn handle_tick(&mut self) {
+        self.publisher.handle_tick();
     }
 
     pub fn bypass_late_sources(

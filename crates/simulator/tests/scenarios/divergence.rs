@@ -293,6 +293,36 @@ fn third_replica_outvotes_the_diverged_one_when_it_returns() {
     });
 }
 
+/// Without node 3, only the tied nodes 1 and 2 could supply the rounds that node 6 needs.
+#[test]
+fn returning_row_uses_no_round_on_which_the_tied_rows_differ() {
+    run_scenario(6, |ledger| {
+        for node in [3, 6] {
+            ledger.cluster.apply_to_node(NodeId(node), NodeAction::Kill);
+        }
+        ledger.run_load(Duration::from_secs(2));
+        ledger.cluster.wait_for_all_calls();
+        ledger.cluster.run_for(Duration::from_millis(50));
+        let fork_block = ledger.cluster.get_status(NodeId(5)).unwrap().finished_block;
+        let diverged_row = [2, 5].map(NodeId);
+        for node in diverged_row {
+            ledger.cluster.apply_to_node(node, NodeAction::DivergeAfter(fork_block));
+        }
+        ledger.run_load(Duration::from_secs(4));
+        ledger.cluster.apply_to_node(NodeId(6), NodeAction::Start);
+        ledger.cluster.run_for(Duration::from_secs(8));
+        assert!(ledger.cluster.get_status(NodeId(5)).is_some(), "a tied row's rounds decided");
+        ledger.cluster.apply_to_node(NodeId(3), NodeAction::Start);
+        ledger.cluster.wait_until("the diverged row stops", Duration::from_secs(20), |cluster| {
+            diverged_row.iter().all(|&node| cluster.get_status(node).is_none())
+        });
+        for node in diverged_row {
+            ledger.cluster.apply_to_node(node, NodeAction::EmptyDisk);
+        }
+        ledger.cluster.heal_faults();
+    });
+}
+
 /// Returns whether `node` gives the outcome of a payment whose block only it has executed: to the
 /// caller, to a lookup, or to a repeat.
 fn is_unverified_outcome_visible(ledger: &mut Ledger, node: NodeId) -> bool {
@@ -322,27 +352,36 @@ fn outcome_is_invisible_until_a_second_replica_has_computed_it() {
     });
 }
 
-/// Node 2 supplies rounds to its own row and, as a substitute, to that of node 6.
-#[test]
-#[should_panic(expected = "known-3: both replicas have used the diverged substitute")]
-fn known_bug_rows_with_a_common_substitute_verify_each_other() {
+/// Node 3 fails `outage_duration` before node 2 diverges. Only nodes 5 and 6 execute shard 5, and both
+/// need the rounds of node 2.
+fn check_rows_with_a_common_sender(outage_duration: Duration) {
     run_scenario(6, |ledger| {
         ledger.cluster.apply_to_node(NodeId(3), NodeAction::Kill);
-        ledger.run_load(Duration::from_secs(2));
+        ledger.run_load(outage_duration);
         ledger.cluster.wait_for_all_calls();
         let stall = NodeAction::SetLaneDelay(Lane::Compute, Duration::from_secs(1 << 20));
         ledger.cluster.apply_to_node(NodeId(4), stall);
         ledger.cluster.apply_to_node(NodeId(2), NodeAction::Diverge);
         let (_, call) = start_payment(ledger, NodeId(5), ShardId(5));
         ledger.cluster.run_for(Duration::from_secs(2));
-        assert!(
-            !has_result(ledger, call),
-            "known-3: both replicas have used the diverged substitute"
-        );
+        assert!(!has_result(ledger, call), "both replicas have used the diverged node's rounds");
+        let status = ledger.cluster.get_status(NodeId(1)).unwrap();
+        assert!(status.counters.digest_tie_count > 0, "the different rounds raised no alert");
         ledger.cluster.apply_to_node(NodeId(4), NodeAction::Kill);
         replace_diverged_disk(ledger);
         ledger.cluster.heal_faults();
     });
+}
+
+#[test]
+fn rounds_of_a_diverged_substitute_reach_no_second_row() {
+    check_rows_with_a_common_sender(Duration::from_secs(2));
+}
+
+/// The routes of the payment's block have no substitution yet.
+#[test]
+fn rounds_of_a_diverged_node_reach_no_subscriber_in_a_second_row() {
+    check_rows_with_a_common_sender(Duration::ZERO);
 }
 
 /// The executor's wrong decisions fit the follower's balances, so the follower shares its chain.

@@ -1,0 +1,153 @@
+//! Compares a shard's messages of one round with a sibling's, before they leave this node's row.
+//!
+//! A node that computes wrongly can make its whole row diverge. A second row that used the same
+//! messages would repeat the wrong results, and so verify them. With one faulty node, only one row
+//! diverges, so the messages on which two rows agree are correct.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use mergeledger_executor::Outbox;
+use mergeledger_protocol::peer::{ReplicaMessage, RoundDigest, RoundId};
+use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
+
+use super::{find_row, get_first_round};
+use crate::context::Context;
+
+/// A round, and the shard that has sent it.
+pub(super) type OutboxId = (RoundId, ShardId);
+
+#[derive(Default)]
+pub(super) struct RoundDigests {
+    comparisons: BTreeMap<OutboxId, Comparison>,
+    /// For each sibling, when it got the first request after one of its frames.
+    request_times: BTreeMap<NodeId, MonotonicTime>,
+}
+
+#[derive(Default)]
+struct Comparison {
+    own_digest: Option<u128>,
+    sibling_digests: BTreeMap<NodeId, u128>,
+    /// The siblings that wait for this node's digest.
+    requesters: BTreeSet<NodeId>,
+    is_difference_counted: bool,
+}
+
+impl RoundDigests {
+    /// Returns whether the digest was recorded.
+    pub fn record_digest(
+        &mut self,
+        from: NodeId,
+        source: ShardId,
+        RoundDigest { round, digest, is_request }: RoundDigest,
+        context: &Context,
+    ) -> bool {
+        let is_valid = is_in_other_row(from, context)
+            && round.block <= context.feed.last_block + context.get_buffer_window();
+        if is_valid {
+            let comparison = self.comparisons.entry((round, source)).or_default();
+            comparison.sibling_digests.insert(from, digest);
+            comparison.requesters.extend(is_request.then_some(from));
+        }
+        is_valid
+    }
+
+    /// A block that was aborted computes its rounds again.
+    pub fn handle_new_outbox(&mut self, id: OutboxId, outbox: &Outbox, context: &mut Context) {
+        if let Some(comparison) = self.comparisons.get_mut(&id) {
+            comparison.own_digest = None;
+            self.answer_requests(id, outbox, context);
+        }
+    }
+
+    pub fn answer_requests(&mut self, id: OutboxId, outbox: &Outbox, context: &mut Context) {
+        let requesters = std::mem::take(&mut self.comparisons.entry(id).or_default().requesters);
+        self.send_digest(id, outbox, requesters, false, context);
+    }
+
+    /// Asks the siblings outside `waiting_rows`, whose own replicas are late, or else all siblings.
+    /// The request has no timeout, because a node that waits for `outbox` repeats its subscription.
+    pub fn request_digests(
+        &mut self,
+        id: OutboxId,
+        outbox: &Outbox,
+        waiting_rows: &[u8],
+        context: &mut Context,
+    ) {
+        let replicas = context.feed.config.get_placement(id.1).replicas.iter().copied();
+        let is_late =
+            |&node: &NodeId| find_row(node, context).is_some_and(|row| waiting_rows.contains(&row));
+        let (late, others): (BTreeSet<_>, _) =
+            replicas.filter(|&replica| is_in_other_row(replica, context)).partition(is_late);
+        self.send_digest(id, outbox, if others.is_empty() { late } else { others }, true, context);
+    }
+
+    /// Returns whether other rows may use `outbox`.
+    pub fn verify_outbox(&mut self, id: OutboxId, outbox: &Outbox, context: &mut Context) -> bool {
+        let Some(comparison) =
+            self.comparisons.get_mut(&id).filter(|it| !it.sibling_digests.is_empty())
+        else {
+            return !self.needs_sibling_digest(id, context);
+        };
+        let own_digest = comparison.get_own_digest(outbox);
+        let has_match = comparison.sibling_digests.values().any(|&digest| digest == own_digest);
+        // The block may never finish, so no digest of its effects would raise the alert.
+        if !has_match && !std::mem::replace(&mut comparison.is_difference_counted, true) {
+            tracing::error!(shard = %id.1, round = ?id.0, "replicas have computed different messages");
+            context.counters.digest_tie_count += 1;
+        }
+        has_match
+    }
+
+    pub fn discard_blocks_before(&mut self, block: BlockNumber) {
+        self.comparisons = self.comparisons.split_off(&(get_first_round(block), ShardId(0)));
+    }
+
+    /// At or below the watermark, the results of every shard are verified already. A shard's only
+    /// executor gets no digest. All shards wait for its messages, so beside a follower it does not
+    /// wait for the routes to list a sibling that has sent no frame since a request.
+    fn needs_sibling_digest(&self, (round, shard): OutboxId, context: &Context) -> bool {
+        let has_failed = |node| {
+            self.find_unanswered_request_time(node, context)
+                .is_some_and(|time| context.has_elapsed(time, context.feed.timing.control_period))
+        };
+        round.block > context.feed.watermark
+            && context.needs_verification_without(shard, has_failed)
+    }
+
+    fn find_unanswered_request_time(
+        &self,
+        node: NodeId,
+        context: &Context,
+    ) -> Option<MonotonicTime> {
+        let time = *self.request_times.get(&node)?;
+        context.is_peer_silent(node, context.now - time).then_some(time)
+    }
+
+    fn send_digest(
+        &mut self,
+        id @ (round, source): OutboxId,
+        outbox: &Outbox,
+        siblings: BTreeSet<NodeId>,
+        is_request: bool,
+        context: &mut Context,
+    ) {
+        let digest = self.comparisons.entry(id).or_default().get_own_digest(outbox);
+        for sibling in siblings {
+            if is_request && self.find_unanswered_request_time(sibling, context).is_none() {
+                self.request_times.insert(sibling, context.now);
+            }
+            let message = ReplicaMessage::RoundDigest(RoundDigest { round, digest, is_request });
+            context.outgoing.send_to_sibling(sibling, source, message);
+        }
+    }
+}
+
+impl Comparison {
+    fn get_own_digest(&mut self, outbox: &Outbox) -> u128 {
+        *self.own_digest.get_or_insert_with(|| outbox.compute_digest())
+    }
+}
+
+pub(super) fn is_in_other_row(node: NodeId, context: &Context) -> bool {
+    find_row(node, context) != find_row(context.node, context)
+}
