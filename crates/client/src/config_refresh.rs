@@ -27,20 +27,17 @@ pub async fn refresh_config(drivers: Arc<DriverPool>, endpoint: Endpoint, profil
 }
 
 /// The answer announces the node's configuration version, so the client learns of added nodes
-/// before the last one that it knows is removed.
+/// before the last one that it knows is removed. Other frames do not replace a ping, because they can
+/// all go to nodes that are unreachable or have a stale configuration, as probes do.
 async fn send_idle_pings(drivers: &DriverPool) {
     let driver = drivers.get_first_driver();
-    let count_frames = || driver.read_core(ClientCore::get_statistics).frame_count;
     loop {
-        let frame_count = count_frames();
         sleep(IDLE_PING_INTERVAL).await;
-        if count_frames() == frame_count {
-            let (sender, receiver) = oneshot::channel();
-            driver.start_call(Waiter::Reply(sender), None, |core, now| {
-                core.send_request(now, Request::Ping)
-            });
-            _ = receiver.await;
-        }
+        let (sender, receiver) = oneshot::channel();
+        driver.start_call(Waiter::Reply(sender), None, |core, now| {
+            core.send_request(now, Request::Ping)
+        });
+        _ = receiver.await;
         drivers.install_config(&driver.read_core(|core| Arc::clone(core.get_config())));
     }
 }

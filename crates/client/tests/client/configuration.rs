@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use mergeledger_client::core::Reply;
 use mergeledger_client::{AdminCommand, Client, ClientOptions, ClusterConfig, Consistency};
+use mergeledger_protocol::flow::LagState;
 use mergeledger_types::{AccountId, AssetId, BlockNumber, NodeId, Role};
 
 use crate::fake_cluster::Fault;
@@ -132,10 +133,8 @@ async fn seeds_are_queried_again_if_no_known_replica_works() {
     assert_eq!(client.get_current_config().await.unwrap().version, 9);
 }
 
-#[tokio::test]
-async fn idle_client_learns_of_added_nodes() {
-    let server = FakeServer::start().await;
-    let client = server.connect_client().await;
+/// Raises the cluster's configuration version to 9, and waits until `client` has it without a call.
+async fn assert_config_propagates(server: &FakeServer, client: &Client) {
     server.lock_cluster().config.version = 9;
     for _ in 0..1000 {
         if client.get_cached_config().version == 9 {
@@ -144,4 +143,30 @@ async fn idle_client_learns_of_added_nodes() {
         server.wait_for_blocks(1).await;
     }
     panic!("the configuration has version {}, expected 9", client.get_cached_config().version);
+}
+
+#[tokio::test]
+async fn idle_client_learns_of_added_nodes() {
+    let server = FakeServer::start().await;
+    let client = server.connect_client().await;
+    assert_config_propagates(&server, &client).await;
+}
+
+#[tokio::test]
+async fn idle_client_learns_of_added_nodes_while_it_probes_a_stopped_node() {
+    let server = FakeServer::start().await;
+    let client = server.connect_client().await;
+    server.stop_node(FIRST_NODE);
+    client.get_current_block().await.unwrap();
+    // No response to a probe of that call may announce the new version.
+    server.wait_for_blocks(10).await;
+    assert_config_propagates(&server, &client).await;
+}
+
+#[tokio::test]
+async fn idle_client_learns_of_added_nodes_while_a_lagging_node_answers_its_pings() {
+    let server = FakeServer::start().await;
+    let client = server.connect_client().await;
+    freeze_first_node(&server, Fault::ExecutionStuck(BlockNumber(0), LagState::Lagging));
+    assert_config_propagates(&server, &client).await;
 }
