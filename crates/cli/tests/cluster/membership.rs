@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::net::TcpListener;
 
-use mergeledger_client::ClientError;
+use mergeledger_client::{AdminCommand, ClientError};
 use mergeledger_types::NodeId;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -35,6 +35,13 @@ fn start_node(cluster: &TestCluster, id: u32) -> BackgroundProcess {
 fn get_replica_counts(cluster: &TestCluster) -> Vec<(u32, u32)> {
     let statuses = cluster.get_node_statuses();
     statuses.iter().map(|status| (status.node.0, status.serving_replica_count)).collect()
+}
+
+/// Counts the reachable nodes whose `waiting_for` contains `expected`.
+fn count_waiting_nodes(cluster: &TestCluster, expected: &str) -> usize {
+    let statuses = cluster.get_node_statuses();
+    let reasons = statuses.iter().filter_map(|status| status.sequencer.waiting_for.as_ref());
+    reasons.filter(|reason| reason.contains(expected)).count()
 }
 
 #[test]
@@ -147,6 +154,27 @@ fn recovery_without_quorum_waits_until_node_is_declared_lost() {
     assert_eq!(cluster.audit_reachable_nodes("")["assets"][0]["balance_sum"], "500");
 }
 
+#[test]
+fn loss_declaration_survives_the_restart_of_the_node_that_accepted_it() {
+    let cluster = TestCluster::start("--nodes 5 --rows 5 --shards 3");
+    cluster.run_json("local stop --directory .");
+    let wait_for_reason = |expected: &str| {
+        wait_until(expected, || count_waiting_nodes(&cluster, expected) == 3);
+    };
+    let [first_node, second_node, _third_node] = [1, 2, 3].map(|id| start_node(&cluster, id));
+    wait_for_reason("an answer from nodes 4, 5:");
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        // Node 1 is in row 0, so it gets the first attempt.
+        let client = cluster.connect_client_to_row(Some(0)).await;
+        client.administer(AdminCommand::DeclareNodeLost(NodeId(4))).await.unwrap();
+    });
+    drop((first_node, second_node));
+    let _restarted_nodes = [1, 2].map(|id| start_node(&cluster, id));
+    wait_for_reason("an answer from node 5:");
+    cluster.run_json("node declare-lost 5");
+    wait_until("the ledger serves", || cluster.get_health()["state"] == "degraded");
+}
+
 /// Until it has a quorum, node 1 knows only its node file, which lacks the asset and the token.
 #[test]
 fn commands_do_not_answer_from_the_configuration_of_a_starting_node() {
@@ -213,11 +241,7 @@ fn revoked_certificate_cannot_declare_a_node_lost_during_a_recovery() {
     }
 
     let _others = [3, 5].map(|id| start_node(&cluster, id));
-    let is_waiting_for_node_4 = || {
-        let statuses = cluster.get_node_statuses();
-        let reasons = statuses.iter().filter_map(|status| status.sequencer.waiting_for.as_ref());
-        reasons.filter(|reason| reason.contains("an answer from node 4:")).count() == 5
-    };
+    let is_waiting_for_node_4 = || count_waiting_nodes(&cluster, "an answer from node 4:") == 5;
     wait_until("every node waits for node 4", is_waiting_for_node_4);
     // Each run selects a node at random.
     for _ in 0..20 {

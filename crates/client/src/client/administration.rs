@@ -1,5 +1,6 @@
 //! The calls that inspect or change the cluster's configuration and its nodes.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures_util::future::join_all;
@@ -106,6 +107,10 @@ impl Client {
                 break;
             }
         }
+        if matches!(command, AdminCommand::DeclareNodeLost(_)) {
+            let request = Request::AdministerAt { command, base_version: config.version };
+            self.replicate_loss_declaration(request).await;
+        }
         // The command has taken effect whether or not this refresh succeeds.
         _ = self.get_config().await;
         Ok(())
@@ -137,6 +142,19 @@ impl Client {
             .get_first_driver()
             .read_core(ClientCore::get_lineage)
             .ok_or(ClientError::UnexpectedResponse)
+    }
+
+    /// Without a leader, a declaration is only in the memory of the node that accepted `request`. So each
+    /// waiting voter gets a copy. Errors are ignored, because any one copy suffices for the recovery.
+    async fn replicate_loss_declaration(&self, request: Request) {
+        let results = self.get_node_statuses().await;
+        let statuses: Vec<_> = results.into_iter().filter_map(|(_, result)| result.ok()).collect();
+        let voters: BTreeSet<_> =
+            statuses.iter().flat_map(|status| &status.sequencer.voters).collect();
+        let requests = (statuses.iter())
+            .filter(|status| status.sequencer.leader.is_none() && voters.contains(&status.node))
+            .map(|status| self.send_request_to_node(status.node, request.clone(), NODE_TIMEOUT));
+        join_all(requests).await;
     }
 
     /// Hundreds of new connections can take longer than `NODE_TIMEOUT`. So in a large cluster, the
