@@ -77,9 +77,7 @@ impl TokenCache {
 
     /// Returns whether a token that [`Self::find_caller`] accepted for a request is still valid.
     pub async fn recheck_token(&self, secret_hash: &[u8; 32]) -> Result<bool, ClientError> {
-        let confirm_config = self.lease.confirm_config(self.client.get_config());
-        let result = timeout(self.client.get_timeout(), confirm_config).await;
-        if result.map_err(|_| ClientError::Timeout)?? {
+        if self.lease.confirm_config(self.client.get_quorum_config()).await {
             let config = self.client.get_cached_config();
             return Ok(config.tokens.iter().any(|token| token.secret_hash == *secret_hash));
         }
@@ -149,9 +147,9 @@ impl TokenCache {
     async fn fetch_snapshot(&self) -> Result<(), ClientError> {
         let fetch_time = Instant::now();
         // Without the barrier, a lagging or isolated node could renew the lease with old tokens.
-        let barrier = self.client.fetch_config_version();
+        let barrier_read = self.client.get_current_config();
         let (config, expiry_time) =
-            self.lease.fetch_config(barrier, self.client.get_config()).await?;
+            self.lease.fetch_config(barrier_read, self.client.get_quorum_config()).await?;
         let mut snapshot = self.snapshot.write().expect("no holder of the lock panics");
         let callers = config.tokens.iter().map(|token| {
             let (role, secret_hash) = (token.role, token.secret_hash);

@@ -1,13 +1,15 @@
 //! How long a fetched copy of the tokens permits the sending of operations.
 //!
 //! A lease starts before the request whose reply has the tokens. It never starts at the reply, which
-//! can be of any age after a pause of the process or a delay in the network.
+//! can be of any age after a pause of the process or a delay in the network. That request goes through a
+//! barrier or to a majority of the voters, because one node may be partitioned and have old tokens.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use mergeledger_client::ClientError;
 use tokio::sync::Mutex;
+use tokio::time::timeout;
 
 use crate::limits::TOKEN_LEASE;
 
@@ -17,7 +19,7 @@ const SLOW_FETCH_DURATION: Duration = TOKEN_LEASE.checked_div(2).unwrap();
 #[derive(Default)]
 pub(crate) struct TokenLease {
     was_last_fetch_slow: AtomicBool,
-    /// When the last `config_read` of [`Self::confirm_config`] started. Locked during one.
+    /// When the last `quorum_read` of [`Self::confirm_config`] started. Locked during one.
     config_read_time: Mutex<Option<Instant>>,
 }
 
@@ -25,46 +27,55 @@ pub(crate) struct TokenLease {
 impl TokenLease {
     /// Returns a configuration and the expiry time of its lease, which may have passed.
     ///
-    /// The lease starts before `barrier`. If two fetches in a row are slow, the cause is the cluster and not
-    /// a pause, and no repetition would leave a usable lease. It then starts before `config_read`, which
-    /// takes one round trip.
+    /// The lease starts before `barrier_read`. If two fetches in a row are slow, the cause is the cluster and
+    /// not a pause, and no repetition would leave a usable lease. It then starts before `quorum_read`, which
+    /// needs no disk write, if that succeeds.
     pub async fn fetch_config<Config>(
         &self,
-        barrier: impl Future<Output = Result<(), ClientError>>,
-        config_read: impl Future<Output = Result<Config, ClientError>>,
+        barrier_read: impl Future<Output = Result<Config, ClientError>>,
+        quorum_read: impl Future<Output = Result<Config, ClientError>>,
     ) -> Result<(Config, Instant), ClientError> {
         let barrier_time = Instant::now();
-        barrier.await?;
+        let config = barrier_read.await?;
         let read_time = Instant::now();
-        let config = config_read.await?;
-        let is_slow = barrier_time.elapsed() > SLOW_FETCH_DURATION;
+        let is_slow = read_time - barrier_time > SLOW_FETCH_DURATION;
         let was_slow = self.was_last_fetch_slow.swap(is_slow, Ordering::Relaxed);
-        Ok((config, if was_slow && is_slow { read_time } else { barrier_time } + TOKEN_LEASE))
+        if was_slow
+            && is_slow
+            && let Ok(Ok(config)) = timeout(TOKEN_LEASE, quorum_read).await
+        {
+            return Ok((config, read_time + TOKEN_LEASE));
+        }
+        Ok((config, barrier_time + TOKEN_LEASE))
     }
 
     /// For the second check of a request in a slow cluster, where another barrier would double its latency.
-    /// Ensures that a `config_read` started within the last lease. Returns false, without any request, if
-    /// the cluster is fast enough for a whole fetch.
+    /// Returns whether a successful `quorum_read` started within the last lease. Returns false, without any
+    /// request, if the cluster is fast enough for a whole fetch.
     pub async fn confirm_config<Config>(
         &self,
-        config_read: impl Future<Output = Result<Config, ClientError>>,
-    ) -> Result<bool, ClientError> {
+        quorum_read: impl Future<Output = Result<Config, ClientError>>,
+    ) -> bool {
         if !self.was_last_fetch_slow.load(Ordering::Relaxed) {
-            return Ok(false);
+            return false;
         }
         let arrival_time = Instant::now();
-        let mut read_time = self.config_read_time.lock().await;
-        if read_time.is_none_or(|time| time + TOKEN_LEASE <= arrival_time) {
-            let start_time = Instant::now();
-            config_read.await?;
-            *read_time = Some(start_time);
-        }
-        Ok(true)
+        let ensure_read = async {
+            let mut read_time = self.config_read_time.lock().await;
+            if read_time.is_none_or(|time| time + TOKEN_LEASE <= arrival_time) {
+                let start_time = Instant::now();
+                *read_time = quorum_read.await.is_ok().then_some(start_time);
+            }
+            read_time.is_some()
+        };
+        timeout(TOKEN_LEASE, ensure_read).await == Ok(true)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::future::pending;
+
     use super::*;
 
     /// The reply is the time at which the request was sent.
@@ -74,36 +85,46 @@ mod tests {
         Ok(request_time)
     }
 
-    async fn pass_slow_barrier() -> Result<(), ClientError> {
-        read_with_delay(TOKEN_LEASE).await.map(drop)
+    fn create_slow_lease() -> TokenLease {
+        TokenLease { was_last_fetch_slow: true.into(), ..TokenLease::default() }
     }
 
     #[tokio::test]
     async fn one_delayed_fetch_grants_no_lease() {
         let lease = TokenLease::default();
-        let fetch = lease.fetch_config(pass_slow_barrier(), read_with_delay(Duration::ZERO));
+        let fetch =
+            lease.fetch_config(read_with_delay(TOKEN_LEASE), read_with_delay(Duration::ZERO));
         let (_, expiry_time) = fetch.await.unwrap();
         assert!(expiry_time <= Instant::now());
     }
 
     #[tokio::test]
     async fn lease_in_a_slow_cluster_starts_between_the_barrier_and_the_last_request() {
-        let lease = TokenLease { was_last_fetch_slow: true.into(), ..TokenLease::default() };
+        let lease = create_slow_lease();
         let start_time = Instant::now();
-        let fetch = lease.fetch_config(pass_slow_barrier(), read_with_delay(TOKEN_LEASE));
+        let fetch =
+            lease.fetch_config(read_with_delay(TOKEN_LEASE), read_with_delay(TOKEN_LEASE / 10));
         let (request_time, expiry_time) = fetch.await.unwrap();
         assert!(expiry_time >= start_time + 2 * TOKEN_LEASE);
         assert!(expiry_time <= request_time + TOKEN_LEASE);
     }
 
     #[tokio::test]
+    async fn slow_fetch_without_a_quorum_grants_no_lease() {
+        let lease = create_slow_lease();
+        let (_, expiry_time) =
+            lease.fetch_config(read_with_delay(TOKEN_LEASE), pending()).await.unwrap();
+        assert!(expiry_time <= Instant::now());
+    }
+
+    #[tokio::test]
     async fn second_check_needs_only_a_config_read_after_a_slow_fetch() {
         let lease = TokenLease::default();
         let read_config = || read_with_delay(Duration::ZERO);
-        assert_eq!(lease.confirm_config(read_config()).await, Ok(false));
-        lease.fetch_config(pass_slow_barrier(), read_config()).await.unwrap();
+        assert!(!lease.confirm_config(read_config()).await);
+        lease.fetch_config(read_with_delay(TOKEN_LEASE), read_config()).await.unwrap();
         let failing_read = async { Err::<(), _>(ClientError::Timeout) };
-        assert_eq!(lease.confirm_config(failing_read).await, Err(ClientError::Timeout));
-        assert_eq!(lease.confirm_config(read_config()).await, Ok(true));
+        assert!(!lease.confirm_config(failing_read).await);
+        assert!(lease.confirm_config(read_config()).await);
     }
 }

@@ -27,17 +27,11 @@ impl Client {
     /// Returns a configuration with every change that precedes the cut of the current block. From
     /// rules version 4 on, it has every change that was committed before the call.
     pub async fn get_current_config(&self) -> Result<Arc<ClusterConfig>, ClientError> {
-        self.fetch_config_version().await?;
-        self.get_config().await
-    }
-
-    /// The first step of [`Self::get_current_config`]. A later [`Self::get_config`] completes it.
-    #[doc(hidden)]
-    pub async fn fetch_config_version(&self) -> Result<(), ClientError> {
         let block = self.fetch_current_block().await?;
         // Before rules version 4, the barrier's frame can announce a stale
         // version. The feed orders changes and cuts, so a frame from a node with the cut cannot.
-        self.await_response(|core, now| core.wait_for_cut(now, block)).await.map(drop)
+        self.await_response(|core, now| core.wait_for_cut(now, block)).await?;
+        self.get_config().await
     }
 
     /// Returns the configuration in use, which any response from a node keeps up to date.
@@ -106,6 +100,10 @@ impl Client {
             if find_revoked_token(&config) != revoked_token {
                 break;
             }
+        }
+        if matches!(command, AdminCommand::RevokeToken { .. }) {
+            // In a slow cluster, a gateway reads the tokens from a majority of the voters.
+            return self.wait_for_voter_quorum(self.get_config().await?.version).await;
         }
         if matches!(command, AdminCommand::DeclareNodeLost(_)) {
             let request = Request::AdministerAt { command, base_version: config.version };

@@ -4,6 +4,7 @@ mod administration;
 mod capacity;
 mod reads;
 mod submissions;
+mod voter_quorum;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};

@@ -14,7 +14,7 @@ use mergeledger_protocol::client::{
 };
 use mergeledger_protocol::config::{AdminCommand, Asset, ClusterConfig, NodeRecord};
 use mergeledger_protocol::flow::{LagState, NodeProgress, compute_batch_cost};
-use mergeledger_protocol::status::NodeStatus;
+use mergeledger_protocol::status::{NodeStatus, SequencerStatus};
 use mergeledger_types::{BlockNumber, ClusterId, NodeId, OperationTable, PaymentId, ShardId};
 
 use crate::fake_ledger::{FakeLedger, SHARD_COUNT};
@@ -212,6 +212,10 @@ impl FakeCluster {
                 self.config.version += 1;
                 Response::Administered
             }
+            Request::AdministerAt { command: AdminCommand::RevokeToken { .. }, .. } => {
+                self.config.version += 1;
+                Response::Administered
+            }
             Request::Administer(_)
             | Request::AdministerAt { .. }
             | Request::Restore(_)
@@ -254,8 +258,16 @@ impl FakeCluster {
                 self.faults.get(&node),
                 Some(Fault::Rejecting(Rejection::Unavailable) | Fault::AnsweringAfterRejection)
             ),
-            last_cut_block: self.cut_block.min(finished_block + 1),
+            last_cut_block: match self.faults.get(&node) {
+                Some(Fault::Starting) => BlockNumber(0),
+                _ => self.cut_block.min(finished_block + 1),
+            },
             finished_block,
+            sequencer: SequencerStatus {
+                leader: Some(NodeId(3)),
+                voters: (1..=3).map(NodeId).collect(),
+                ..Default::default()
+            },
             ..Default::default()
         }
     }

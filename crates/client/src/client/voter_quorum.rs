@@ -1,0 +1,69 @@
+//! Reads and confirms the configuration at a majority of the sequencer's voters, without a disk write.
+//!
+//! Two majorities share a voter. So a read has every change whose confirmation ended before its start.
+//! Only voters that follow a leader and agree on the set of voters count, which excludes an obsolete set.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use mergeledger_protocol::client::{Request, Response};
+use mergeledger_types::{BlockNumber, NodeId};
+use tokio::time::{sleep, timeout};
+
+use super::NODE_TIMEOUT;
+use crate::{Client, ClientError, ClusterConfig};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+impl Client {
+    /// Returns a configuration without any token whose revocation by [`Self::administer`] has succeeded
+    /// before the call. Unlike [`Self::get_current_config`], it does not wait for a slow disk.
+    #[doc(hidden)]
+    pub async fn get_quorum_config(&self) -> Result<Arc<ClusterConfig>, ClientError> {
+        self.wait_for_voter_quorum(0).await?;
+        // The voters' frames have announced their versions.
+        self.get_config().await
+    }
+
+    /// Returns once a majority of the voters have answered with a configuration of at least `min_version`.
+    pub(super) async fn wait_for_voter_quorum(&self, min_version: u64) -> Result<(), ClientError> {
+        let wait_for_quorum = async {
+            loop {
+                let Response::Status(status) = self.send_request(Request::GetStatus).await? else {
+                    return Err(ClientError::UnexpectedResponse);
+                };
+                let voters = &status.sequencer.voters;
+                let quorum_size = voters.len() / 2 + 1;
+                let answers = FuturesUnordered::new();
+                for &voter in voters {
+                    answers.push(self.wait_for_voter(voter, voters, min_version));
+                }
+                if timeout(NODE_TIMEOUT, answers.take(quorum_size).count()).await == Ok(quorum_size)
+                {
+                    return Ok(());
+                }
+                // The set of voters may have changed.
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        timeout(self.get_timeout(), wait_for_quorum).await.map_err(|_| ClientError::Timeout)?
+    }
+
+    async fn wait_for_voter(&self, voter: NodeId, voters: &[NodeId], min_version: u64) {
+        let send_request = |request| self.send_request_to_node(voter, request, NODE_TIMEOUT);
+        loop {
+            if let (Ok(Response::Status(status)), Ok(Response::Config(config))) =
+                tokio::join!(send_request(Request::GetStatus), send_request(Request::GetConfig))
+                && config.version >= min_version
+                && status.sequencer.voters == voters
+                && status.sequencer.leader.is_some()
+                // Until its first cut, a restarted node lacks the changes that it has confirmed.
+                && status.last_cut_block > BlockNumber(0)
+            {
+                return;
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+}
