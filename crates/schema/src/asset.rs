@@ -4,13 +4,23 @@ use mergeledger_client::Asset;
 
 use crate::quote_text;
 
-/// Finds a registered asset by its ID or, failing that, by its code. The code's case matters
-/// only if several codes differ in nothing else.
+/// Finds a registered asset by its ID or its code, and fails if `text` names several. The code's case
+/// matters only if several codes differ in nothing else.
 pub fn find_asset<'a>(assets: &'a [Asset], text: &str) -> Result<&'a Asset, String> {
     let id = text.parse::<u32>().ok();
-    let exact_match = (assets.iter().find(|asset| Some(asset.id.0) == id))
-        .or_else(|| assets.iter().find(|asset| asset.code == text));
-    if let Some(asset) = exact_match {
+    let id_match = assets.iter().find(|asset| Some(asset.id.0) == id);
+    let code_match = assets.iter().find(|asset| asset.code == text);
+    if let (Some(id_match), Some(code_match)) = (id_match, code_match)
+        && id_match.id != code_match.id
+    {
+        return Err(format!(
+            "{} is both the ID of asset {} and the code of asset {}; use the code of the former or the ID of the latter",
+            quote_text(text),
+            quote_text(&id_match.code),
+            code_match.id
+        ));
+    }
+    if let Some(asset) = id_match.or(code_match) {
         return Ok(asset);
     }
     let mut matches = assets.iter().filter(|asset| asset.code.eq_ignore_ascii_case(text));
@@ -38,14 +48,21 @@ mod tests {
 
     use super::*;
 
+    fn create_asset((id, code): (u32, &str)) -> Asset {
+        Asset { id: AssetId(id), code: code.to_owned(), scale: 2, first_block: BlockNumber(1) }
+    }
+
+    #[test]
+    fn code_that_equals_the_id_of_another_asset_is_ambiguous() {
+        let assets = [(1, "XTS"), (2, "1"), (840, "840")].map(create_asset);
+        let find_id = |text| find_asset(&assets, text).map(|asset| asset.id.0);
+        assert_eq!(["XTS", "2", "840"].map(find_id), [Ok(1), Ok(2), Ok(840)]);
+        assert!(find_id("1").unwrap_err().contains("the code of asset 2"));
+    }
+
     #[test]
     fn code_in_another_case_must_match_one_asset() {
-        let assets = [(1, "mBTC"), (2, "MBTC"), (3, "XTS")].map(|(id, code)| Asset {
-            id: AssetId(id),
-            code: code.to_owned(),
-            scale: 2,
-            first_block: BlockNumber(1),
-        });
+        let assets = [(1, "mBTC"), (2, "MBTC"), (3, "XTS")].map(create_asset);
         let find_id = |text| find_asset(&assets, text).map(|asset| asset.id.0);
         assert_eq!(["mBTC", "MBTC", "xts"].map(find_id), [Ok(1), Ok(2), Ok(3)]);
         assert!(find_id("mbtc").unwrap_err().contains("several assets"));
