@@ -112,6 +112,49 @@ def test_complete_reply_that_is_no_json_is_no_refusal():
             client.refund_payment("payment", key="key")
 
 
+def capture_hold(client):
+    return client.capture_payment("hold", key="key", to_account=8)
+
+
+NOT_FOUND_REPLY = (404, {}, {"code": "payment_not_found"})
+REVOKED_REPLY = (401, {}, {"code": "invalid_token"})
+
+
+@pytest.mark.parametrize("first_reply", [b"", (503, {}, {"code": "outcome_unknown"})])
+@pytest.mark.parametrize(
+    "rejection", [NOT_FOUND_REPLY, REVOKED_REPLY, (403, {}, {"code": "forbidden"})]
+)
+def test_non_final_rejection_after_an_unanswered_settlement_is_unknown(first_reply, rejection):
+    with run_server([first_reply, (429, {}, {}), rejection]) as address:
+        result = capture_hold(Client(f"http://{address}", "token"))
+    assert result.status == "unknown"
+    assert rejection[2]["code"] in result.message
+
+
+def test_final_rejection_after_an_unanswered_settlement_is_a_refusal():
+    with run_server([b"", (422, {}, {"code": "exceeds_payment"})]) as address:
+        assert capture_hold(Client(f"http://{address}", "token")).status == "refused"
+
+
+def test_rejection_after_attempts_that_submitted_nothing_is_invalid():
+    with (
+        socket.socket() as refusing_socket,
+        run_server([(429, {}, {}), NOT_FOUND_REPLY]) as address,
+    ):
+        refusing_socket.bind(("127.0.0.1", 0))
+        urls = [f"http://127.0.0.1:{refusing_socket.getsockname()[1]}", f"http://{address}"]
+        assert capture_hold(Client(urls, "token")).status == "invalid"
+
+
+def test_revocation_between_attempts_keeps_the_results_of_a_batch():
+    reply = create_commit_reply("a")
+    reply[2]["results"].append({"id": "b", "status": "unknown"})
+    with run_server([reply, REVOKED_REPLY]) as address:
+        operations = [Mint(1, 1, 1, id=operation_id) for operation_id in "ab"]
+        results = Client(f"http://{address}", "token").submit_batch(operations)
+    assert [result.status for result in results] == ["committed", "unknown"]
+
+
 def test_retry_waits_for_retry_after():
     with run_server([(429, {"Retry-After": "1"}, {}), create_commit_reply("a")]) as address:
         start_time = time.monotonic()

@@ -17,6 +17,7 @@ use crate::payments::parse_path_id;
 use crate::problem::Problem;
 use crate::reads::{ReadConsistency, ReadParameters};
 use crate::submission::IdempotencyKey;
+use crate::tasks::DisconnectSignal;
 use crate::token_cache::Caller;
 
 type SettleResponse = Result<(StatusCode, Json<SettlementResponse>), Problem>;
@@ -42,11 +43,12 @@ type SettleResponse = Result<(StatusCode, Json<SettlementResponse>), Problem>;
 )]
 pub(crate) async fn refund_payment(
     Extension(caller): Extension<Caller>,
+    Extension(signal): Extension<DisconnectSignal>,
     path: Result<Path<String>, PathRejection>,
     key: IdempotencyKey,
     request: RequestText,
 ) -> SettleResponse {
-    settle_payment(&caller, path, key, parse_refund(&request.text)?).await
+    settle_payment(&caller, &signal, path, key, parse_refund(&request.text)?).await
 }
 
 /// Capture a hold
@@ -70,11 +72,12 @@ pub(crate) async fn refund_payment(
 )]
 pub(crate) async fn capture_payment(
     Extension(caller): Extension<Caller>,
+    Extension(signal): Extension<DisconnectSignal>,
     path: Result<Path<String>, PathRejection>,
     key: IdempotencyKey,
     request: RequestText,
 ) -> SettleResponse {
-    settle_payment(&caller, path, key, parse_capture(&request.text)?).await
+    settle_payment(&caller, &signal, path, key, parse_capture(&request.text)?).await
 }
 
 /// List a payment's refunds and captures, and the remainder of each leg
@@ -106,12 +109,16 @@ pub(crate) async fn list_settlements(
 
 async fn settle_payment(
     caller: &Caller,
+    signal: &DisconnectSignal,
     path: Result<Path<String>, PathRejection>,
     key: IdempotencyKey,
     request: SettlementRequest,
 ) -> SettleResponse {
     let (payment, key) = (parse_path_id(path)?.id, key.require_key("pay twice")?.id);
-    let result = caller.client.settle_payment(payment, key, &request).await;
+    // The caller may since have got `payment_not_found` from another gateway.
+    let is_abandoned = || signal.is_disconnected();
+    let result =
+        caller.client.settle_payment_unless_abandoned(payment, key, &request, &is_abandoned).await;
     let response = SettlementResponse::from(&result);
     let settlement = result.map_err(convert_error)?;
     if let Some(reason) = response.result.reason {

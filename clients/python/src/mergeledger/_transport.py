@@ -17,6 +17,12 @@ from mergeledger.errors import ApiError, CertificateError, UnavailableError
 _FIRST_BACKOFF_SECONDS = 0.05
 _MAX_BACKOFF_SECONDS = 1.0
 
+_UNSUBMITTED_STATUSES = (408, 429)
+"""The transient statuses of an attempt that has submitted nothing."""
+
+_NON_FINAL_STATUSES = (401, 403, 404)
+"""The rejections that another attempt of the same request may have passed, or may still pass."""
+
 
 class Transport:
     def __init__(
@@ -56,12 +62,15 @@ class Transport:
         wait_seconds: float = 0,
         *,
         has_sent: bool = False,
+        may_apply: bool = False,
         idempotency_key: str | None = None,
     ) -> dict[str, Any]:
         """Send a GET, or a POST of `body`, until a gateway answers or `deadline` passes.
 
         `wait_seconds` extends the timeout of each attempt, for long polling.
         `CertificateError` promises that nothing was sent, so `has_sent` rules it out.
+        `may_apply` states that an earlier attempt has an unknown outcome. After any such attempt,
+        a POST raises `UnavailableError` for a rejection that is not final.
         """
         attempt_timeout = self._attempt_timeout + max(wait_seconds, 0)
         key_header = {} if idempotency_key is None else {"Idempotency-Key": idempotency_key}
@@ -90,6 +99,8 @@ class Transport:
                         raise CertificateError(f"{failure}; check ca_file") from error
                 else:
                     has_sent = True
+                    # This class includes refused connections and failed name lookups.
+                    may_apply |= not isinstance(error, urllib3.exceptions.ConnectTimeoutError)
             else:
                 has_sent = True
                 failure = f"{self._urls[url_index]}: status {response.status}"
@@ -97,7 +108,13 @@ class Transport:
                     failure += ", in an incomplete reply"
                 elif not _is_transient(response.status):
                     self._url_index = url_index
+                    if body is not None and may_apply and response.status in _NON_FINAL_STATUSES:
+                        raise UnavailableError(
+                            f"an earlier attempt may still apply; last failure: {failure}, "
+                            + response.data[:200].decode(errors="replace")
+                        )
                     return _decode_response(response)
+                may_apply |= response.status not in _UNSUBMITTED_STATUSES
                 retry_times[url_index] = time.monotonic() + _parse_retry_delay(response)
             # An error status may not be the gateway's fault, so it moves only this call.
             url_index = (url_index + 1) % len(self._urls)
@@ -128,7 +145,7 @@ def _is_loopback_host(host: str) -> bool:
 
 def _is_transient(status: int) -> bool:
     """501 means that the cluster has no indexer, which a retry cannot change."""
-    return status in (408, 429) or (status >= 500 and status != 501)
+    return status in _UNSUBMITTED_STATUSES or (status >= 500 and status != 501)
 
 
 def _is_truncated(response: urllib3.BaseHTTPResponse) -> bool:

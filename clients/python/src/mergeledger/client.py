@@ -274,16 +274,21 @@ class Client:
         decided: dict[int, Result] = {}
         pending = list(range(len(batch)))
         failure = None
+        may_apply = False
         while pending:
             body = '{"operations":[' + ",".join(batch[index][1] for index in pending) + "]}"
             try:
                 reply = self._transport.send_request(
-                    "/v1/operations", body.encode(), deadline, has_sent=has_sent
+                    "/v1/operations",
+                    body.encode(),
+                    deadline,
+                    has_sent=has_sent,
+                    may_apply=may_apply,
                 )
             except UnavailableError as error:
                 failure = str(error)
                 break
-            has_sent = True
+            has_sent = may_apply = True
             for index, fields in zip(pending, reply["results"], strict=True):
                 if fields["status"] != "invalid" and fields["id"] != batch[index][0]:
                     detail = f"the result of {fields['id']!r} answers operation {batch[index][0]!r}"

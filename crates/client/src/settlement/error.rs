@@ -8,6 +8,7 @@ use crate::ClientError;
 /// Except after `Unknown`, the call has stored nothing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SettlementError {
+    /// Does not resolve an earlier `Unknown`, whose attempt may still find the payment.
     #[error("the payment has no outcome yet, which is not a refusal; resend or cancel it")]
     PaymentNotFound,
     #[error("the payment was refused as {0}, so it has moved no money")]

@@ -64,7 +64,20 @@ impl Client {
         key: PaymentId,
         request: &SettlementRequest,
     ) -> Result<Settlement, SettlementError> {
-        let ledger = ClusterLedger { client: self, consistency: Consistency::Current };
+        self.settle_payment_unless_abandoned(payment, key, request, &|| false).await
+    }
+
+    /// Like [`Self::settle_payment`], but starts no submission once `is_abandoned` returns true.
+    #[doc(hidden)]
+    pub async fn settle_payment_unless_abandoned(
+        &self,
+        payment: PaymentId,
+        key: PaymentId,
+        request: &SettlementRequest,
+        is_abandoned: &(dyn Fn() -> bool + Sync),
+    ) -> Result<Settlement, SettlementError> {
+        let ledger =
+            ClusterLedger { client: self, consistency: Consistency::Current, is_abandoned };
         self.apply_timeout(settle_payment(&ledger, payment, key, request)).await
     }
 
@@ -74,7 +87,7 @@ impl Client {
         payment: PaymentId,
         consistency: Consistency,
     ) -> Result<SettlementState, SettlementError> {
-        let ledger = ClusterLedger { client: self, consistency };
+        let ledger = ClusterLedger::new(self, consistency);
         Ok(self.apply_timeout(SettlementState::read(&ledger, payment)).await?.0)
     }
 
@@ -192,6 +205,13 @@ trait Ledger {
 struct ClusterLedger<'a> {
     client: &'a Client,
     consistency: Consistency,
+    is_abandoned: &'a (dyn Fn() -> bool + Sync),
+}
+
+impl<'a> ClusterLedger<'a> {
+    fn new(client: &'a Client, consistency: Consistency) -> Self {
+        Self { client, consistency, is_abandoned: &|| false }
+    }
 }
 
 impl Ledger for ClusterLedger<'_> {
@@ -217,6 +237,10 @@ impl Ledger for ClusterLedger<'_> {
     }
 
     async fn submit_operation(&self, operation: Operation) -> BatchResult {
+        if (self.is_abandoned)() {
+            let unknown_cause = Some(ClientError::Closed);
+            return BatchResult { results: vec![SubmitResult::Unknown], unknown_cause };
+        }
         self.client.submit_batch([operation].into_iter().collect()).await
     }
 }

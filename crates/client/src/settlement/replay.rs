@@ -45,7 +45,7 @@ impl Client {
         pending: &[StoredOperation],
     ) -> Result<SettlementReplay, SettlementReplayError> {
         let consistency = Consistency::AtLeast(self.get_current_block().await?);
-        plan_settlement_replay(&ClusterLedger { client: self, consistency }, pending).await
+        plan_settlement_replay(&ClusterLedger::new(self, consistency), pending).await
     }
 }
 
