@@ -18,4 +18,4 @@ the request for the configuration, which follows the barrier.
 **Cost.** When a cluster becomes slow, payments wait for one more fetch. A gateway that needs over 1 s to read the configuration from a node sends no payments: no copy that it gets is recent enough.
 
 **Outside the fix.** While fetches keep taking over 0.5 s, the tokens are as recent as the answering node's configuration, and at least as recent as the fetch's barrier. A node that is cut off during that barrier could
-thus delay a revocation by the barrier's duration. This is from reading the code, and was not reproduced.
+thus delay a revocation by the barrier's duration. That was later reproduced and fixed as [feeds-5](bug-feeds-5-partitioned-node-renews-token-lease.md).

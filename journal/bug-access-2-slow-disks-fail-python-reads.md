@@ -16,5 +16,4 @@ the client has received by then.
 
 **Scripts.** `reproduce` fails in 4 of 5 runs before the fix (9 of 30 reads), and passes in 7 of 7 with it. Reads took 2.7 to 18 s, and 2.2 to 13 s on 0.3.0.
 
-**Cost.** A node's barrier ([operator-7](bug-operator-7-partitioned-node-serves-revoked-certificate.md)) still makes a slow cluster slower than on 0.3.0. In such a cluster, an index read's second check
-is only as recent as the node that answers it, as for the payments in [access-1](bug-access-1-paused-gateway-sends-revoked-payment.md).
+**Cost.** A node's barrier ([operator-7](bug-operator-7-partitioned-node-serves-revoked-certificate.md)) still makes a slow cluster slower than on 0.3.0. Trusting one node was a bug, [feeds-5](bug-feeds-5-partitioned-node-renews-token-lease.md).

@@ -74,8 +74,6 @@ impl TokenLease {
 
 #[cfg(test)]
 mod tests {
-    use std::future::pending;
-
     use super::*;
 
     /// The reply is the time at which the request was sent.
@@ -112,8 +110,10 @@ mod tests {
     #[tokio::test]
     async fn slow_fetch_without_a_quorum_grants_no_lease() {
         let lease = create_slow_lease();
-        let (_, expiry_time) =
-            lease.fetch_config(read_with_delay(TOKEN_LEASE), pending()).await.unwrap();
+        let (_, expiry_time) = lease
+            .fetch_config(read_with_delay(TOKEN_LEASE), async { Err(ClientError::Timeout) })
+            .await
+            .unwrap();
         assert!(expiry_time <= Instant::now());
     }
 
