@@ -68,8 +68,10 @@ struct Backoff {
 struct Member {
     row: u8,
     shards: Vec<ShardId>,
-    /// `None` if the node is silent.
+    /// `None` if the node is silent, or counts as silent because its disk is full or stalled.
     delay: Option<Duration>,
+    /// The node has a replica that does not vote yet, and its shards have a majority without it.
+    is_recovering: bool,
 }
 
 type Members = BTreeMap<NodeId, Member>;
@@ -101,9 +103,10 @@ impl RoutePlanner {
         // The median row has not failed, because a majority of the rows is up.
         let row_ages = shards_by_row.iter().map(|row| find_lower_median(row.keys().map(get_age)));
         let max_age = find_lower_median(row_ages) + context.limits.keepalive_interval * 2;
-        let members: Members = (rows.zip(shards_by_row))
+        let mut members: Members = (rows.zip(shards_by_row))
             .flat_map(|row| self.collect_row(row, max_age, context, state, reports))
             .collect();
+        mark_nonvoting_nodes(&mut members, context, reports, &state.config);
         tracing::debug!(delays = ?Vec::from_iter(members.values().map(|member| member.delay)));
         self.update_slow_durations(context.now, &members, &state.config);
         self.add_backlogged_nodes(&members, state);
@@ -135,11 +138,17 @@ impl RoutePlanner {
         };
         self.slow_durations = members.keys().map(|node| (*node, compute_duration(node))).collect();
         let median_delay = find_lower_median(members.values().filter_map(|member| member.delay));
+        // Of three nodes, a follower beside a recovering node has `median_delay` however far it lags.
+        let recovered_members = members.values().filter(|member| !member.is_recovering);
+        let median_recovered_delay =
+            find_lower_median(recovered_members.filter_map(|member| member.delay));
         self.slow_nodes = members
             .keys()
             .copied()
             .filter(|&node| {
-                let was_slow = self.slow_nodes.contains(&node) && !self.routes.is_substituted(node);
+                let is_follower = self.routes.is_substituted(node);
+                let was_slow = self.slow_nodes.contains(&node) && !is_follower;
+                let median_delay = if is_follower { median_recovered_delay } else { median_delay };
                 is_slow((node, was_slow), members, median_delay, &self.routes, config)
             })
             .collect();
@@ -210,7 +219,7 @@ impl RoutePlanner {
             let is_unknown = self.routes.is_substituted(node) && !measurements.contains_key(&node);
             let delay =
                 (get_age(node) <= max_age && !is_unknown).then(|| self.scale_delay(node, delay));
-            (node, Member { row, shards, delay })
+            (node, Member { row, shards, delay, is_recovering: false })
         };
         shards_by_node.into_iter().map(create_member).collect()
     }
@@ -289,6 +298,38 @@ fn list_row_shards(row: u8, state: &State) -> BTreeMap<NodeId, Vec<ShardId>> {
     shards_by_node
 }
 
+/// Marks the nodes that report but cannot vote. The lag of a node with a stalled disk does not show
+/// that, if the watermark waits for it. Skips a node whose shards have no majority without it, because
+/// a substitution would then only disable the verification of the last executor.
+fn mark_nonvoting_nodes(
+    members: &mut Members,
+    context: &Context,
+    reports: &ReportTable,
+    config: &ClusterConfig,
+) {
+    let find_faults = |node, member: &Member| {
+        reports.find_recent_report(context, node).map_or((false, false), |report| {
+            (report.voter.is_disk_stalled, report.replicas.len() < member.shards.len())
+        })
+    };
+    let can_vote = |node: &NodeId| {
+        let (is_disk_stalled, is_recovering) = find_faults(*node, &members[node]);
+        members[node].delay.is_some() && !is_disk_stalled && !is_recovering
+    };
+    let voting_nodes: BTreeSet<_> = members.keys().copied().filter(can_vote).collect();
+    let has_majority = |&shard: &ShardId| {
+        let replicas = config.get_placement(shard).replicas.iter();
+        replicas.filter(|node| voting_nodes.contains(node)).count() >= config.get_quorum_size()
+    };
+    for (&node, member) in members {
+        if member.shards.iter().all(has_majority) {
+            let (is_disk_stalled, is_recovering) = find_faults(node, member);
+            member.delay = member.delay.filter(|_| !is_disk_stalled);
+            member.is_recovering = is_recovering;
+        }
+    }
+}
+
 /// Returns whether `node` is silent, or much slower than both the median node and an executing
 /// replica of each of its shards. A follower's delay is only an estimate.
 fn is_slow(
@@ -352,7 +393,10 @@ mod tests {
         let config = create_config(Duration::from_millis(200));
         let members = Members::from_iter([(0, 30), (1, 180), (2, 180)].map(|(row, millis)| {
             let delay = Some(Duration::from_millis(millis));
-            (NodeId(u32::from(row)), Member { row, shards: vec![ShardId(0)], delay })
+            (
+                NodeId(u32::from(row)),
+                Member { row, shards: vec![ShardId(0)], delay, is_recovering: false },
+            )
         }));
         for (substituted_nodes, expected) in [(vec![], true), (vec![NodeId(0)], false)] {
             let routes = Routes { substituted_nodes, ..Routes::default() };
@@ -392,6 +436,7 @@ mod tests {
                             row,
                             shards: vec![ShardId(0)],
                             delay: Some(interval * u32::from(is_slow)),
+                            is_recovering: false,
                         },
                     )
                 };

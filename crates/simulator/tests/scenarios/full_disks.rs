@@ -7,6 +7,7 @@ use mergeledger_simulator::{ClusterParameters, NodeAction};
 use mergeledger_types::NodeId;
 
 use crate::ledger::{Ledger, run_custom_scenario};
+use crate::routes::{list_replicas, wait_for_substitution};
 
 #[test]
 fn move_to_a_full_disk_does_not_block_rereplication() {
@@ -63,5 +64,18 @@ fn status_shows_the_full_disk_and_no_serving_shard() {
             let status = ledger.cluster.get_status(node).unwrap();
             assert_eq!((status.has_full_disk, status.serving_shards.len()), expected);
         }
+    });
+}
+
+/// Its substitution could not restore a majority, and would leave the last executor unverified.
+#[test]
+fn full_disk_that_a_majority_needs_is_not_substituted() {
+    run_custom_scenario(crate::followers::create_parameters, |ledger| {
+        let replicas = list_replicas(&ledger.cluster, NodeId(12));
+        ledger.cluster.apply_to_node(replicas[1], NodeAction::Kill);
+        wait_for_substitution(ledger, &replicas[1..2], Duration::from_secs(3));
+        ledger.cluster.apply_to_node(replicas[0], NodeAction::LimitDisk { free_bytes: Some(0) });
+        ledger.run_load(Duration::from_secs(3));
+        wait_for_substitution(ledger, &replicas[1..2], Duration::ZERO);
     });
 }

@@ -218,6 +218,40 @@ fn commits_continue_when_the_sibling_of_a_node_200_blocks_behind_fails() {
     assert!(report.p99_latency <= MAX_OUTAGE_LATENCY, "{report}");
 }
 
+/// Of three nodes, the follower has the median delay once its sibling lags further.
+fn check_sibling_fault_beside_distant_follower(inject_fault: fn(&mut LoadSimulation, NodeId)) {
+    for seed in 0..4 {
+        let mut parameters = create_parameters(1, 40.0, DEFAULT_INTERVAL);
+        parameters.hardware.slowdowns[2] = 4.0;
+        let mut simulation = LoadSimulation::new(&parameters, seed);
+        simulation.add_caller(&CallerOptions::new(PaymentMix::Peak, 300_000.0));
+        simulation.run_step(Duration::from_secs(3));
+        for (action, seconds) in [(NodeAction::Pause, 20), (NodeAction::Resume, 2)] {
+            simulation.cluster.apply_to_node(NodeId(3), action);
+            simulation.run_step(Duration::from_secs(seconds));
+        }
+        inject_fault(&mut simulation, NodeId(2));
+        let report = simulation.run_step(Duration::from_secs(10)).callers[0];
+        assert!(report.max_commit_gap <= MAX_OUTAGE_LATENCY, "seed {seed}: {report}");
+    }
+}
+
+#[test]
+fn commits_continue_when_the_sibling_of_a_distant_follower_has_a_full_disk() {
+    check_sibling_fault_beside_distant_follower(|simulation, node| {
+        simulation.cluster.apply_to_node(node, NodeAction::LimitDisk { free_bytes: Some(0) });
+    });
+}
+
+#[test]
+fn commits_continue_when_the_sibling_of_a_distant_follower_returns_with_an_empty_disk() {
+    check_sibling_fault_beside_distant_follower(|simulation, node| {
+        simulation.cluster.apply_to_node(node, NodeAction::EmptyDisk);
+        simulation.run_step(Duration::from_secs(3));
+        simulation.cluster.apply_to_node(node, NodeAction::Start);
+    });
+}
+
 fn pause_and_resume_node_6(paused_seconds: u64, resumed_seconds: u64) -> LoadSimulation {
     let mut simulation = create_simulation(2, 40.0, DEFAULT_INTERVAL, NODE_CAPACITY);
     simulation.run_step(Duration::from_secs(3));
