@@ -38,7 +38,8 @@ const MAX_NODE_SHARE_COUNT: f64 = 1.6;
 const MAX_UNASSISTED_RECOVERY_DURATION: Duration = Duration::from_secs(5);
 /// Replaces `BUDGET_RATIO` then. The rest is for the sources' transfers and the node's catch-up.
 const RECOVERY_BUDGET_RATIO: f64 = 0.5;
-/// A recovery does not limit a load whose processing takes less than this fraction of the time.
+/// Neither a recovery nor a second credential limits a load whose processing takes less than this
+/// fraction of the time.
 const LIGHT_UTILIZATION: f64 = 0.25;
 
 pub(crate) struct AdmissionController {
@@ -110,15 +111,12 @@ impl AdmissionController {
         let previous = self.capacity.unwrap_or_else(|| {
             infer_budget(self.limit, &reports, timing.control_period) / budget_ratio
         });
-        let target_latency =
-            timing.control_period.mul_f64(budget_ratio.min(if self.is_recovery_slow {
-                RECOVERY_BUDGET_RATIO
-            } else {
-                1.0
-            }));
+        let budget_ratio = if self.is_recovery_slow { RECOVERY_BUDGET_RATIO } else { budget_ratio };
+        let target_latency = timing.control_period.mul_f64(budget_ratio.min(1.0));
         // The nodes that remain say nothing about the pace of a majority.
         let has_lagging_majority = reports.len() as f64 <= node_count / 2.0;
-        let capacity = (self.measure_capacity(previous, target_latency, timing))
+        let light_rate = self.compute_light_rate(&reports);
+        let capacity = (self.measure_capacity(previous, light_rate, target_latency, timing))
             .max(self.find_safe_rate(|sample| sample.load.admitted_cost, timing))
             .min(if has_lagging_majority { previous } else { f64::INFINITY })
             .max(self.min_limit as f64 * node_count);
@@ -126,11 +124,7 @@ impl AdmissionController {
         if capacity != previous {
             self.max_inferred_limit = u64::MAX;
         }
-        let mut budget = capacity * budget_ratio;
-        if self.is_recovery_slow {
-            budget = budget
-                .min((capacity * RECOVERY_BUDGET_RATIO).max(self.compute_light_rate(&reports)));
-        }
+        let budget = (capacity * budget_ratio).max(light_rate.min(capacity * BUDGET_RATIO));
         // Callers may all use a few nodes. Those can take more for as long as blocks stay short.
         let safe_limit = 2.0 * self.find_safe_rate(|sample| sample.max_node_cost, timing);
         let max_share = budget / reports.len() as f64 * MAX_NODE_SHARE_COUNT;
@@ -141,8 +135,8 @@ impl AdmissionController {
         tracing::trace!(self.limit, budget, capacity, load = ?sample.load, "updated the admission limit");
     }
 
-    /// Returns the rate that would leave most of the CPU time to a recovery. Where round trips take
-    /// most of a block's time, half of the capacity would lower the next measurement, again and again.
+    /// Returns the rate at `LIGHT_UTILIZATION`. Where round trips take most of a block's service time,
+    /// each budget below the capacity would lower the next measurement, without shortening a block.
     fn compute_light_rate(&self, reports: &[LoadReport]) -> f64 {
         let costs = self.samples.iter().take(MIN_SAMPLE_COUNT).map(|it| it.load.admitted_cost);
         let times = reports.iter().filter_map(|report| report.processing_time);
@@ -160,14 +154,20 @@ impl AdmissionController {
         find_median(rates).unwrap_or(0) as f64 * SAFE_UTILIZATION
     }
 
-    fn measure_capacity(&self, capacity: f64, target_latency: Duration, timing: &Timing) -> f64 {
+    fn measure_capacity(
+        &self,
+        capacity: f64,
+        light_rate: f64,
+        target_latency: Duration,
+        timing: &Timing,
+    ) -> f64 {
         let mut samples = Vec::from_iter(self.samples.iter().map(|sample| &sample.load));
         samples.sort_by_key(|sample| sample.service_time);
         // A stall or an election lengthens one block, which must lower nothing.
         samples.pop();
+        let max_service_time = samples.last().map_or(Duration::ZERO, |sample| sample.service_time);
         // A short block is mostly fixed cost, so its rate is only a lower bound.
-        let is_saturated =
-            samples.last().is_some_and(|sample| sample.service_time > target_latency);
+        let is_saturated = max_service_time > target_latency;
         // A block that overlapped its predecessor seems short, which must raise nothing.
         let compute_rate = |sample: &BlockLoad| {
             sample.admitted_cost as f64 / sample.service_time.as_secs_f64().max(f64::EPSILON)
@@ -180,12 +180,15 @@ impl AdmissionController {
         };
         let rate = sum_weighted(|sample| sample.admitted_cost as f64)
             / sum_weighted(|sample| sample.service_time.as_secs_f64()).max(f64::EPSILON);
-        if is_saturated {
+        if max_service_time > timing.control_period {
             return rate;
         }
         let max_cost = samples.iter().map(|sample| sample.admitted_cost).max().unwrap_or(0);
         let load = max_cost as f64 / timing.block_interval.as_secs_f64();
-        capacity.max(rate.min(load * MAX_LOAD_RATIO))
+        // Where round trips take most of the service time, `rate` only follows the load, and the nodes'
+        // windows keep that below the budget. `light_rate` is a lower bound that depends on neither.
+        let rate = rate.max(light_rate.min(load * MAX_LOAD_RATIO));
+        if is_saturated { rate } else { capacity.max(rate.min(load * MAX_LOAD_RATIO)) }
     }
 }
 
@@ -458,13 +461,50 @@ mod tests {
         );
     }
 
-    #[test]
-    fn blocks_stay_short_while_only_one_of_two_credentials_is_limited() {
-        let template = LoadReport {
+    fn create_report_with_one_limited_credential() -> LoadReport {
+        LoadReport {
             active_credentials: CredentialFilter(0b11),
             limited_credentials: CredentialFilter(0b01),
             ..LoadReport::default()
-        };
+        }
+    }
+
+    /// Returns the admitted rate after a start at `initial_limit`. Round trips take three quarters of
+    /// each interval, the window admits 5/8 of the limit, and processing `CAPACITY` takes a tenth of the time.
+    fn find_rate_with_long_round_trips(initial_limit: u64, template: LoadReport) -> u64 {
+        let mut controller = AdmissionController::new(initial_limit, CAPACITY);
+        let compute_rate = |limit: u64| (limit * 5 / 8).min(CAPACITY);
+        for block in 1..200 {
+            let cost = compute_rate(controller.get_limit()) / 5;
+            let processing_time = Duration::from_secs_f64(0.1 * cost as f64 / CAPACITY as f64);
+            let report = LoadReport {
+                last_block: create_load(block, cost, INTERVAL * 3 / 4 + processing_time),
+                processing_time: Some(processing_time),
+                demand: CAPACITY / 5,
+                ..template
+            };
+            controller.update_limit(vec![report], &Timing::new(INTERVAL));
+        }
+        compute_rate(controller.get_limit())
+    }
+
+    #[test]
+    fn fixed_block_time_does_not_lower_the_budget_of_two_credentials() {
+        let template = create_report_with_one_limited_credential();
+        assert_eq!(find_rate_with_long_round_trips(2 * CAPACITY, template), CAPACITY);
+    }
+
+    #[test]
+    fn limit_rises_from_its_floor_despite_long_round_trips() {
+        for template in [LoadReport::default(), create_report_with_one_limited_credential()] {
+            let rate = find_rate_with_long_round_trips(CAPACITY / MIN_LIMIT_DIVISOR, template);
+            assert_eq!(rate, CAPACITY, "{template:?}");
+        }
+    }
+
+    #[test]
+    fn blocks_stay_short_while_only_one_of_two_credentials_is_limited() {
+        let template = create_report_with_one_limited_credential();
         let mut controller = AdmissionController::new(CAPACITY * 2, CAPACITY);
         let loads = run_blocks(&mut controller, template, u64::MAX, |_| Duration::ZERO);
         let expected = Timing::new(INTERVAL).shared_block_latency;
