@@ -16,4 +16,4 @@ Status: fixed
 
 **Cost.** A recovery can hold the load at a quarter of the CPU time, which may be less than half of the capacity. If even empty blocks take that much, and over 100 ms, the budget still falls to its floor.
 
-**Not examined.** The tester suspects the same loop in the lower budget for one limited credential, at a fixed service time of over 120 ms. That code is unchanged, and nobody has run the case.
+The budget for one limited credential had the same loop: [leaders-2](bug-leaders-2-second-credential-holds-limit-at-its-floor.md).
