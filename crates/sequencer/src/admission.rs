@@ -1,6 +1,6 @@
 //! The leader's controller of the admission limit: the cost per second that a node may accept.
 //!
-//! A block's cost over its service time, at the median node, measures the cluster's *capacity*. The
+//! A block's cost over its service time, at the median executor, measures the cluster's *capacity*. The
 //! *budget* is somewhat more, so it does not regulate an overload: each node's window on the cost
 //! above the watermark does. Each block, the budget is divided by the nodes' demands, which a
 //! failover shifts at once. See `journal/admission-window.md`.
@@ -89,15 +89,23 @@ impl AdmissionController {
             .is_some_and(|time| now - time > MAX_UNASSISTED_RECOVERY_DURATION);
     }
 
-    pub fn update_limit(&mut self, mut reports: Vec<LoadReport>, timing: &Timing) {
+    pub fn update_limit(
+        &mut self,
+        mut executor_reports: Vec<LoadReport>,
+        follower_reports: Vec<LoadReport>,
+        timing: &Timing,
+    ) {
+        let mut reports = follower_reports;
+        reports.extend(&executor_reports);
         let budget_ratio = select_budget_ratio(&reports, timing);
         let node_count = reports.len() as f64;
-        reports.retain(|report| report.lag != LagState::Lagging && report.last_block.block.0 > 0);
+        let is_usable =
+            |report: &LoadReport| report.lag != LagState::Lagging && report.last_block.block.0 > 0;
+        reports.retain(is_usable);
+        executor_reports.retain(is_usable);
         let last_block = self.samples.front().map_or(BlockNumber(0), |sample| sample.load.block);
-        let Some(sample) = merge_loads(&reports).filter(|sample| sample.load.block > last_block)
-        else {
-            return;
-        };
+        let sample = merge_loads(&reports, &executor_reports);
+        let Some(sample) = sample.filter(|sample| sample.load.block > last_block) else { return };
         let mut service_time = Duration::ZERO;
         self.samples.retain(|sample| {
             service_time += sample.load.service_time.min(timing.control_period);
@@ -231,10 +239,14 @@ fn select_budget_ratio(reports: &[LoadReport], timing: &Timing) -> f64 {
 
 /// Nodes may report different blocks. The cost of another block than the median node's counts at its
 /// own node's rate, so that a large block's cost does not meet an empty block's time.
-fn merge_loads(reports: &[LoadReport]) -> Option<Sample> {
+///
+/// Only `executor_reports` give the time. A follower waits for the watermark, so its service time is
+/// one block interval at any load.
+fn merge_loads(reports: &[LoadReport], executor_reports: &[LoadReport]) -> Option<Sample> {
     let loads = reports.iter().map(|report| report.last_block);
+    let executor_loads = executor_reports.iter().map(|report| report.last_block);
     let (service_time, latency, timed_block) =
-        find_median(loads.clone().map(|load| (load.service_time, load.latency, load.block)))?;
+        find_median(executor_loads.map(|load| (load.service_time, load.latency, load.block)))?;
     let costs = loads.clone().map(|load| {
         if load.block == timed_block || load.service_time <= service_time {
             return load.admitted_cost;
@@ -286,7 +298,7 @@ mod tests {
             limit = controller.get_limit();
             let last_block = loads[..finished_count].last().copied().unwrap_or_default();
             let reports = vec![LoadReport { last_block, ..template }];
-            controller.update_limit(reports, &Timing::new(INTERVAL));
+            controller.update_limit(reports, Vec::new(), &Timing::new(INTERVAL));
             let service_time = FIXED_TIME + Duration::from_micros(admitted_cost) + get_stall(block);
             let end_time = cut_time.max(end_times[end_times.len() - 1]) + service_time;
             end_times.push(end_time);
@@ -317,7 +329,11 @@ mod tests {
             let loads = if block == 20 { outliers } else { [load; 3] };
             let template = LoadReport { demand: u64::MAX, ..LoadReport::default() };
             let reports = loads.map(|last_block| LoadReport { last_block, ..template });
-            controller.update_limit(reports.into(), &Timing::new(Duration::from_millis(10)));
+            controller.update_limit(
+                reports.into(),
+                Vec::new(),
+                &Timing::new(Duration::from_millis(10)),
+            );
             controller.get_limit()
         };
         (1..40).map(update_limit).max().unwrap()
@@ -338,7 +354,7 @@ mod tests {
         let empty_load = create_load(21, 0, INTERVAL / 100);
         let reports = [create_load(20, 50_000, INTERVAL), empty_load, empty_load]
             .map(|last_block| LoadReport { last_block, ..LoadReport::default() });
-        let load = merge_loads(&reports).unwrap().load;
+        let load = merge_loads(&reports, &reports).unwrap().load;
         assert_eq!((load.admitted_cost, load.latency), (500, INTERVAL / 100));
     }
 
@@ -349,9 +365,24 @@ mod tests {
             let last_block = create_load(block, CAPACITY, INTERVAL / 10);
             let reports = [LagState::Current, LagState::Lagging, LagState::Lagging]
                 .map(|lag| LoadReport { lag, last_block, ..LoadReport::default() });
-            controller.update_limit(reports.into(), &Timing::new(INTERVAL));
+            controller.update_limit(reports.into(), Vec::new(), &Timing::new(INTERVAL));
             assert!(controller.get_limit() <= CAPACITY, "limit {}", controller.get_limit());
         }
+    }
+
+    #[test]
+    fn service_time_of_a_follower_does_not_lower_the_limit() {
+        let mut controller = AdmissionController::new(CAPACITY, CAPACITY);
+        for block in 3..200 {
+            let cost = controller.get_limit().min(CAPACITY / 2) / 5;
+            let last_block = create_load(block, cost, FIXED_TIME + Duration::from_micros(cost));
+            let executor =
+                LoadReport { last_block, demand: CAPACITY / 10, ..LoadReport::default() };
+            let last_block = create_load(block - 2, 0, INTERVAL + Duration::from_millis(1));
+            let follower = LoadReport { last_block, ..LoadReport::default() };
+            controller.update_limit(vec![executor], vec![follower], &Timing::new(INTERVAL));
+        }
+        assert!(controller.get_limit() >= CAPACITY / 2, "limit {}", controller.get_limit());
     }
 
     #[test]
@@ -369,7 +400,7 @@ mod tests {
                     last_block,
                     ..LoadReport::default()
                 });
-                controller.update_limit(reports.into(), &Timing::new(INTERVAL));
+                controller.update_limit(reports.into(), Vec::new(), &Timing::new(INTERVAL));
             }
             limit = controller.get_limit();
         }
@@ -389,7 +420,7 @@ mod tests {
                     last_block,
                     ..LoadReport::default()
                 });
-                controller.update_limit(reports.into(), &Timing::new(INTERVAL));
+                controller.update_limit(reports.into(), Vec::new(), &Timing::new(INTERVAL));
             }
             limit = controller.get_limit();
         }
@@ -424,7 +455,7 @@ mod tests {
             controller.record_recovery_state(now, (20..80).contains(&block));
             let last_block = create_load(block.into(), CAPACITY / 5, INTERVAL);
             let report = LoadReport { last_block, demand: u64::MAX, ..LoadReport::default() };
-            controller.update_limit(vec![report], &Timing::new(INTERVAL));
+            controller.update_limit(vec![report], Vec::new(), &Timing::new(INTERVAL));
             (controller.get_limit() as f64 / CAPACITY as f64 * 100.0).round() as u64
         };
         let percentages = Vec::from_iter((1..100).map(update_limit));
@@ -447,7 +478,7 @@ mod tests {
                 demand: CAPACITY * 2 / 15,
                 ..LoadReport::default()
             };
-            controller.update_limit(vec![report], &Timing::new(INTERVAL));
+            controller.update_limit(vec![report], Vec::new(), &Timing::new(INTERVAL));
         }
         controller.get_limit()
     }
@@ -483,7 +514,7 @@ mod tests {
                 demand: CAPACITY / 5,
                 ..template
             };
-            controller.update_limit(vec![report], &Timing::new(INTERVAL));
+            controller.update_limit(vec![report], Vec::new(), &Timing::new(INTERVAL));
         }
         compute_rate(controller.get_limit())
     }

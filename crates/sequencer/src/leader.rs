@@ -241,10 +241,16 @@ impl Leader {
                 self.propose_entry(Entry::ArchiveVotes(votes));
             }
             self.propose_entry(entry);
-            let loads = self.reports.list_recent_loads(context);
+            let is_follower = |node| self.routes.get_routes().is_substituted(node);
+            let executor_loads = self.reports.list_recent_loads(context, |node| !is_follower(node));
+            let follower_loads = self.reports.list_recent_loads(context, is_follower);
             let has_recovering_node = self.reports.has_recovering_node(context, &self.state);
             self.admission.record_recovery_state(context.now, has_recovering_node);
-            self.admission.update_limit(loads, &self.state.config.get_timing());
+            self.admission.update_limit(
+                executor_loads,
+                follower_loads,
+                &self.state.config.get_timing(),
+            );
             self.distributor.admission_limit = self.admission.get_limit();
             self.routes.update_routes(context, &self.state, &self.reports);
             self.distributor.routes = Arc::clone(self.routes.get_routes());

@@ -103,8 +103,13 @@ impl ReportTable {
         self.nodes.get(&node)?.report.as_ref().filter(|_| !self.is_overdue(context, node))
     }
 
-    pub fn list_recent_loads(&self, context: &Context) -> Vec<LoadReport> {
-        let reports = self.nodes.keys().filter_map(|&node| self.find_recent_report(context, node));
+    pub fn list_recent_loads(
+        &self,
+        context: &Context,
+        is_selected: impl Fn(NodeId) -> bool,
+    ) -> Vec<LoadReport> {
+        let nodes = self.nodes.keys().filter(|&&node| is_selected(node));
+        let reports = nodes.filter_map(|&node| self.find_recent_report(context, node));
         reports.map(|report| report.load).collect()
     }
 
