@@ -51,6 +51,8 @@ pub(crate) struct AdmissionController {
     max_inferred_limit: u64,
     /// The newest is first.
     samples: VecDeque<Sample>,
+    /// The lowest latency of a block with operations, when the load was last below `min_limit`.
+    fixed_latency: Duration,
     /// Since then, some node has had a replica that does not vote yet.
     recovery_start_time: Option<MonotonicTime>,
     is_recovery_slow: bool,
@@ -73,6 +75,7 @@ impl AdmissionController {
             capacity: None,
             max_inferred_limit: limit.max((initial_limit as f64 * MAX_NODE_SHARE_COUNT) as u64),
             samples: VecDeque::new(),
+            fixed_latency: Duration::ZERO,
             recovery_start_time: None,
             is_recovery_slow: false,
         }
@@ -116,6 +119,7 @@ impl AdmissionController {
         if self.samples.len() < MIN_SAMPLE_COUNT {
             return;
         }
+        self.update_fixed_latency(self.min_limit as f64 * node_count, timing);
         let previous = self.capacity.unwrap_or_else(|| {
             infer_budget(self.limit, &reports, timing.control_period) / budget_ratio
         });
@@ -141,6 +145,16 @@ impl AdmissionController {
             .min(max_limit.ceil() as u64)
             .min(if has_lagging_majority { self.limit } else { u64::MAX });
         tracing::trace!(self.limit, budget, capacity, load = ?sample.load, "updated the admission limit");
+    }
+
+    /// Above `min_capacity`, saturated links could cause the same latency as round trips.
+    fn update_fixed_latency(&mut self, min_capacity: f64, timing: &Timing) {
+        let loads = self.samples.iter().map(|it| it.load).filter(|load| load.admitted_cost > 0);
+        let max_cost = min_capacity * timing.block_interval.as_secs_f64();
+        let median_cost = find_median(loads.clone().map(|load| load.admitted_cost));
+        if median_cost.is_some_and(|cost| cost as f64 <= max_cost) {
+            self.fixed_latency = loads.map(|load| load.latency).min().unwrap_or_default();
+        }
     }
 
     /// Returns the rate at `LIGHT_UTILIZATION`. Where round trips take most of a block's service time,
@@ -195,7 +209,12 @@ impl AdmissionController {
         let load = max_cost as f64 / timing.block_interval.as_secs_f64();
         // Where round trips take most of the service time, `rate` only follows the load, and the nodes'
         // windows keep that below the budget. `light_rate` is a lower bound that depends on neither.
-        let rate = rate.max(light_rate.min(load * MAX_LOAD_RATIO));
+        let has_long_round_trips = self.fixed_latency > timing.control_period / 2;
+        let rate = if has_long_round_trips {
+            rate.max(light_rate.min(load * MAX_LOAD_RATIO))
+        } else {
+            rate
+        };
         if is_saturated { rate } else { capacity.max(rate.min(load * MAX_LOAD_RATIO)) }
     }
 }
