@@ -128,7 +128,9 @@ impl AdmissionController {
         // The nodes that remain say nothing about the pace of a majority.
         let has_lagging_majority = reports.len() as f64 <= node_count / 2.0;
         let light_rate = self.compute_light_rate(&reports);
-        let capacity = (self.measure_capacity(previous, light_rate, target_latency, timing))
+        let has_long_round_trips = self.fixed_latency > timing.control_period / 2;
+        let min_rate = if has_long_round_trips { light_rate } else { 0.0 };
+        let capacity = (self.measure_capacity(previous, min_rate, target_latency, timing))
             .max(self.find_safe_rate(|sample| sample.load.admitted_cost, timing))
             .min(if has_lagging_majority { previous } else { f64::INFINITY })
             .max(self.min_limit as f64 * node_count);
@@ -136,7 +138,10 @@ impl AdmissionController {
         if capacity != previous {
             self.max_inferred_limit = u64::MAX;
         }
-        let budget = (capacity * budget_ratio).max(light_rate.min(capacity * BUDGET_RATIO));
+        let mut budget = capacity * budget_ratio;
+        if has_long_round_trips || self.is_recovery_slow {
+            budget = budget.max(light_rate.min(capacity * BUDGET_RATIO));
+        }
         // Callers may all use a few nodes. Those can take more for as long as blocks stay short.
         let safe_limit = 2.0 * self.find_safe_rate(|sample| sample.max_node_cost, timing);
         let max_share = budget / reports.len() as f64 * MAX_NODE_SHARE_COUNT;
@@ -179,7 +184,7 @@ impl AdmissionController {
     fn measure_capacity(
         &self,
         capacity: f64,
-        light_rate: f64,
+        min_rate: f64,
         target_latency: Duration,
         timing: &Timing,
     ) -> f64 {
@@ -208,13 +213,8 @@ impl AdmissionController {
         let max_cost = samples.iter().map(|sample| sample.admitted_cost).max().unwrap_or(0);
         let load = max_cost as f64 / timing.block_interval.as_secs_f64();
         // Where round trips take most of the service time, `rate` only follows the load, and the nodes'
-        // windows keep that below the budget. `light_rate` is a lower bound that depends on neither.
-        let has_long_round_trips = self.fixed_latency > timing.control_period / 2;
-        let rate = if has_long_round_trips {
-            rate.max(light_rate.min(load * MAX_LOAD_RATIO))
-        } else {
-            rate
-        };
+        // windows keep that below the budget. `min_rate` is a lower bound that depends on neither.
+        let rate = rate.max(min_rate.min(load * MAX_LOAD_RATIO));
         if is_saturated { rate } else { capacity.max(rate.min(load * MAX_LOAD_RATIO)) }
     }
 }
