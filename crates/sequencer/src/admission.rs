@@ -1,6 +1,6 @@
 //! The leader's controller of the admission limit: the cost per second that a node may accept.
 //!
-//! A block's cost over its service time, at the median executor, measures the cluster's *capacity*. The
+//! A block's cost over its service time, at the median node, measures the cluster's *capacity*. The
 //! *budget* is somewhat more, so it does not regulate an overload: each node's window on the cost
 //! above the watermark does. Each block, the budget is divided by the nodes' demands, which a
 //! failover shifts at once. See `journal/admission-window.md`.
@@ -259,13 +259,14 @@ fn select_budget_ratio(reports: &[LoadReport], timing: &Timing) -> f64 {
 /// Nodes may report different blocks. The cost of another block than the median node's counts at its
 /// own node's rate, so that a large block's cost does not meet an empty block's time.
 ///
-/// Only `executor_reports` give the time. A follower waits for the watermark, so its service time is
-/// one block interval at any load.
+/// The time is at most the longest in `executor_reports`. A follower waits for the watermark, so its
+/// service time is one block interval at any load.
 fn merge_loads(reports: &[LoadReport], executor_reports: &[LoadReport]) -> Option<Sample> {
     let loads = reports.iter().map(|report| report.last_block);
-    let executor_loads = executor_reports.iter().map(|report| report.last_block);
+    let get_times = |load: BlockLoad| (load.service_time, load.latency, load.block);
+    let max_times = executor_reports.iter().map(|report| get_times(report.last_block)).max()?;
     let (service_time, latency, timed_block) =
-        find_median(executor_loads.map(|load| (load.service_time, load.latency, load.block)))?;
+        find_median(loads.clone().map(get_times))?.min(max_times);
     let costs = loads.clone().map(|load| {
         if load.block == timed_block || load.service_time <= service_time {
             return load.admitted_cost;

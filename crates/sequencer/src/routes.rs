@@ -411,7 +411,10 @@ mod tests {
     fn backlog_makes_a_slow_executor_a_candidate_at_once() {
         let mut state = State::new(create_config(Duration::from_millis(200)));
         let (node, delay) = (NodeId(0), Some(Duration::from_secs(1)));
-        let members = Members::from([(node, Member { row: 0, shards: vec![ShardId(0)], delay })]);
+        let members = Members::from([(
+            node,
+            Member { row: 0, shards: vec![ShardId(0)], delay, is_recovering: false },
+        )]);
         let mut planner = RoutePlanner::new(MonotonicTime::default(), Arc::default());
         planner.slow_nodes.insert(node);
         for (block_count, expected) in [(6, None), (7, Some(&MIN_SLOW_DURATION))] {
