@@ -10,13 +10,17 @@ be566a7 kept 170,000/s, and fell to the same floor from 300,000/s.
 **Cause.** The capacity is cost over service time. With a fixed time it only follows the load, so a budget of 0.6 times the capacity lowered the next capacity, as in [throttle-2](bug-throttle-2-recovery-budget-falls-to-its-floor.md).
 At this latency the nodes also admit only about 60% of the budget, so even the normal budget did not raise the capacity again.
 
-**Fix.** The *light rate* of throttle-2 is the load whose processing takes a quarter of the time. It now bounds every reduced budget from below (`sequencer/src/admission.rs`).
-While blocks end within a control period, it is also a lower bound of the capacity, up to twice the load.
+**Fix.** The *light rate* of throttle-2 is the load whose processing takes a quarter of the time. If even small blocks take over half a control period, it now bounds every budget from below (`sequencer/src/admission.rs`).
+While blocks end within a control period, it is then also a lower bound of the capacity, up to twice the load.
 
-**Failed attempt.** With only the bound on the budget, the capacity stayed at its floor, and the script committed about 150,000 of 300,000/s.
+| Failed attempt | Result |
+| --- | --- |
+| Only the bound on the budget | The capacity stayed at its floor: about 150,000 of 300,000/s. |
+| The bound on the capacity at any latency | Saturated links also leave the CPU idle: `congestion_of_rounds_ends_after_a_burst` failed. |
+| The bound on the budget at any latency | `commits_continue_when_the_sibling_of_an_overloaded_follower_fails` had a gap of 845 ms. After a step in the load, the processing time is outdated. |
 
 **Tests.** `fixed_block_time_does_not_lower_the_budget_of_two_credentials` and `limit_rises_from_its_floor_despite_long_round_trips`.
-On four busy cores, the tester's script committed 168,000 of 170,000/s, and 240,000 and 260,000 of 300,000/s.
+On four busy cores, the tester's script committed about 260,000 of 300,000/s.
 
-**Cost.** One credential's excess can always add a quarter of a control period (50 ms) of processing to another's blocks. Where links or disks take most of a block's time, its blocks can take a whole period.
-Beside a greedy credential on loopback, the sampled light rate was 0.14 to 0.53 times the capacity, so that budget is unchanged.
+**Cost.** At such round trips, one credential's excess can lengthen another's blocks to a whole control period.
+Two blocks that exceed a period still lower the limit for some seconds: the script's worst 4 s had 145,000/s.
