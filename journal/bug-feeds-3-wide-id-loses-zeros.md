@@ -13,3 +13,6 @@ Status: fixed
 **Tests.** `respelled_id_is_found_in_any_row_and_in_another_case` has an ID of 255 digits. The tester's script fails without the fix, and passes with it.
 
 **Cost.** Up to about 2 million lookups per file with numeric IDs, and 65,000 more than before per 262,144 payments. Each width that is found adds one per row.
+
+It also costs availability (a lead of the tester `lineages`, a model; checked by reading, not reproduced). Each spelling is a random 128-bit ID, of which about one in 3 million per day of deleted history needs the archive.
+That is about 0.7 reads per such day for 8,000 new numeric IDs, against 0.003 in 0.3.0. So an archive outage can now fail the check of an import that 0.3.0 ran. The import then applies nothing.

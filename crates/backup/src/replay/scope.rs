@@ -23,7 +23,8 @@ pub struct ReplayScope {
     pub origin: RestoreRecord,
     /// Empty unless this ledger continues the replay of another. This ledger's own is then the last.
     later_restores: Vec<RestoreRecord>,
-    /// Of the ledger that decided the restored block of `origin`, if it is known.
+    /// Of the ledger that decided the restored block of `origin`, if it is known and may
+    /// have decided an operation.
     restored_lineage: Option<Lineage>,
     /// The shard count and the declared losses of this ledger's own restore.
     losses: Option<(ShardCount, Vec<ShardBlocks>)>,
@@ -38,7 +39,7 @@ pub struct RowHistory {
     pub earlier_rows: Vec<(PaymentId, BlockNumber)>,
     /// The block and the time of each row of another ledger than this one, if it has a time.
     pub block_times: BTreeSet<(BlockNumber, u64)>,
-    /// The block and the [`Lineage`] of each pending row that has one.
+    /// The block and the [`Lineage`] of each row that has one, and is pending or was replayed.
     pub block_lineages: BTreeSet<(BlockNumber, u64)>,
     /// A result of [`Suspension::list_saved`], which includes the rows before `--from-block`.
     pub suspensions: BTreeSet<Suspension>,
@@ -154,6 +155,23 @@ impl ReplayScope {
             && losses.any(|it| (it.first_block..=it.last_block).contains(&block))
     }
 
+    /// If no restore can explain the lineages of `history`, returns the first and the last restored
+    /// block that the backup's ledger decided itself.
+    pub fn find_conflicting_blocks(
+        &self,
+        history: &RowHistory,
+    ) -> Option<(BlockNumber, BlockNumber)> {
+        let base_block = self.restored_lineage.and(self.origin.replay_start_block)?;
+        let has_conflict = self.list_lineage_starts(history).is_err();
+        has_conflict.then_some((base_block + 1, self.origin.restored_block))
+    }
+
+    /// Requires that the blocks of [`Self::find_conflicting_blocks`] have no operation. The rows are
+    /// then of another restore, whose updates the backup's shard count does not order.
+    pub fn ignore_restored_lineage(&mut self) {
+        (self.restored_lineage, self.origin.shard_count) = (None, None);
+    }
+
     /// Returns the blocks at which the lineage changes. Fails if no restore can explain a change.
     fn list_lineage_starts(&self, history: &RowHistory) -> anyhow::Result<BTreeSet<BlockNumber>> {
         let (mut rows, mut starts) = (history.block_lineages.clone(), BTreeSet::new());
@@ -166,7 +184,8 @@ impl ReplayScope {
                     previous_block <= compute_previous_base(block),
                     "block {previous_block} is of lineage {previous} and block {block} of lineage \
                      {lineage}, which used the same block numbers; pass the rows of at most one of \
-                     these ledgers, and of the restored one if it is among them"
+                     these ledgers, and of the restored one if it is among them. To keep the other one \
+                     instead, restore their origin with --lineage"
                 );
                 // Earlier rows of that ledger may lack the lineage.
                 starts.extend(history.blocks.range(compute_previous_base(block) + 1..).next());

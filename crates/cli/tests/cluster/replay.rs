@@ -298,19 +298,36 @@ fn find_suspension_block(cluster: &TestCluster) -> String {
     serde_json::from_str::<Value>(row).unwrap()["block"].to_string().replace('"', "")
 }
 
-#[test]
-fn backup_of_stopped_nodes_within_a_replay_accepts_the_rows_of_an_earlier_restore() {
+/// Returns a ledger that is restored within the replay of `rows.csv`, which has the rows of an earlier
+/// restore. `later.jsonl` is the feed of the ledger that ran that replay, and ends with a new mint.
+fn restore_within_replay_of_earlier_restore() -> TestCluster {
     let (_origin, copy) = create_origin_and_copy(SMALL_CLUSTER, SMALL_CLUSTER);
     let rows = create_deadlocking_rows().concat().replace(",9000,", ",1000001,");
     copy.write_file("rows.csv", CSV_HEADER.to_owned() + &rows);
-    let replay = "backup replay rows.csv --to-block 1000001 --include-discarded";
-    copy.run_json(replay);
+    copy.run_json("backup replay rows.csv --to-block 1000001 --include-discarded");
+    copy.run_json("mint --to 3 --amount 1 --asset 1");
+    save_export(&copy, &copy, "later.jsonl", "--format jsonl");
     let arguments = format!("{SMALL_CLUSTER} --to-block {}", find_suspension_block(&copy));
     copy.run_json("local stop --directory .");
     copy.run_json("backup create --archive archive --data-directory node-1/data");
     let (restored, _) = restore_cluster(&get_archive_path(&copy), &arguments);
     restored.write_file("rows.csv", copy.read_file("rows.csv"));
-    restored.run_json(replay);
+    restored.write_file("later.jsonl", copy.read_file("later.jsonl"));
+    restored
+}
+
+#[test]
+fn backup_of_stopped_nodes_within_a_replay_accepts_the_rows_of_an_earlier_restore() {
+    let restored = restore_within_replay_of_earlier_restore();
+    restored.run_json("backup replay rows.csv --to-block 1000001 --include-discarded");
+    assert_eq!(restored.run_json("backup replay later.jsonl --include-discarded")["committed"], 1);
+}
+
+#[test]
+#[should_panic(expected = "an interrupted replay of other rows")]
+fn known_bug_repeat_with_the_rows_of_an_earlier_restore_refuses_the_later_feed() {
+    restore_within_replay_of_earlier_restore()
+        .run_json("backup replay rows.csv later.jsonl --to-block 1999999 --include-discarded");
 }
 
 /// Each ledger has another shard count, so each orders the updates of a block differently.

@@ -201,6 +201,76 @@ fn consecutive_rows_of_two_restores_of_a_backup_are_not_replayed() {
 }
 
 #[test]
+fn duplicate_row_does_not_hide_a_lineage_or_a_timestamp() {
+    let (cluster, [first_row, mut second_row]) = create_consecutive_rows_of_two_restores();
+    second_row["block"] = first_row["block"].clone();
+    for (field, ignored_field) in [("lineage", "timestamp"), ("timestamp", "lineage")] {
+        for value in [serde_json::Value::Null, second_row[field].clone()] {
+            let mut duplicate = first_row.clone();
+            duplicate[field] = value;
+            for rows in [format!("{duplicate}\n{first_row}"), format!("{first_row}\n{duplicate}")] {
+                cluster.write_file("feed.jsonl", format!("{rows}\n{second_row}\n"));
+                let arguments = format!("--ignore-column {ignored_field}");
+                assert_replay_fails(&cluster, &arguments, "the same block numbers");
+            }
+        }
+    }
+}
+
+#[test]
+fn lineage_of_a_replayed_row_is_compared() {
+    let (cluster, [mut first_row, second_row]) = create_consecutive_rows_of_two_restores();
+    cluster.write_file("feed.jsonl", first_row.to_string());
+    cluster.run_json("backup replay feed.jsonl");
+    let own_row = cluster.run_json_lines("export payments", 0).pop().unwrap();
+    // A replay can store an operation in a block with the number of its saved block.
+    for block in [first_row["block"].clone(), own_row["block"].clone()] {
+        first_row["block"] = block;
+        cluster.write_file("feed.jsonl", format!("{first_row}\n{second_row}\n"));
+        assert_replay_fails(&cluster, "--ignore-column timestamp", "the same block numbers");
+        cluster.write_file("feed.jsonl", format!("{first_row}\n{own_row}\n"));
+        assert_eq!(cluster.run_json("backup replay feed.jsonl")["already_stored"], 1);
+    }
+}
+
+#[test]
+#[should_panic(expected = "lineages-1: the rows of two ledgers were replayed")]
+fn known_bug_separate_replays_accept_the_rows_of_two_restores() {
+    let (cluster, [first_row, second_row]) = create_consecutive_rows_of_two_restores();
+    cluster.write_file("feed.jsonl", first_row.to_string());
+    cluster.run_json("backup replay feed.jsonl");
+    cluster.write_file("feed.jsonl", second_row.to_string());
+    let output = cluster.run_command("backup replay feed.jsonl");
+    assert!(!output.status.success(), "lineages-1: the rows of two ledgers were replayed");
+}
+
+#[test]
+fn rows_of_one_restore_continue_the_backup_of_another_that_decided_nothing() {
+    let (cluster, [mut row, _]) = create_consecutive_rows_of_two_restores();
+    wait_until("the ledger passes its base block", || {
+        cluster.get_health()["block"].as_u64() > Some(1_000_010)
+    });
+    cluster.run_json("local stop --directory .");
+    cluster.run_json("backup create --archive archive --data-directory node-1/data");
+    let (restored, block) = restore_cluster(&get_archive_path(&cluster), SMALL_CLUSTER);
+    assert!(block.0 > 1_000_000, "the restored block is {block}");
+    row["block"] = (block.0 + 1).into();
+
+    // The shard count of the backup does not order the updates of another ledger.
+    let updates = [1000, 1001].map(|ceiling| {
+        serde_json::json!({
+            "id": mergeledger_client::generate_payment_id().to_string(), "type": "update_account",
+            "status": "committed", "block": row["block"], "lineage": row["lineage"],
+            "account": "2", "limits": {"ceiling": ceiling.to_string()},
+        })
+    });
+    restored.write_file("feed.jsonl", format!("{}\n{}\n", updates[0], updates[1]));
+    assert_replay_fails(&restored, "", "has not recorded their order");
+    restored.write_file("feed.jsonl", row.to_string());
+    assert_eq!(restored.run_json("backup replay feed.jsonl")["committed"], 1);
+}
+
+#[test]
 fn rows_of_one_restore_do_not_continue_the_backup_of_another() {
     let (cluster, [mut row, _]) = create_consecutive_rows_of_two_restores();
     cluster.run_json("mint --to 3 --amount 1 --asset 1");

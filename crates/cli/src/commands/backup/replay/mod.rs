@@ -164,7 +164,7 @@ async fn create_plan(
     let (rows, saved_suspensions) = block_in_place(|| read_distinct_rows(arguments))?;
     let config = client.get_current_config().await?;
     let details = get_statuses(client).await.into_iter().find_map(|status| status.origin_details);
-    let scope =
+    let mut scope =
         ReplayScope::new(&config, details).context("this ledger was not restored from a backup")?;
     let input_hash = compute_input_hash(&rows, &scope, BlockNumber(u64::MAX));
     // The ledger in which the replay began may have finished it, and then taken new payments.
@@ -203,6 +203,11 @@ async fn create_plan(
     let Comparison { pending, stored_count: already_stored, stored_updates, mut history } =
         compare_rows(client, rows, &scope).await?;
     history.suspensions = saved_suspensions;
+    if let Some((first_block, last_block)) = scope.find_conflicting_blocks(&history)
+        && !has_operations(client, first_block, last_block).await?
+    {
+        scope.ignore_restored_lineage();
+    }
     scope.check_rows(&pending, &history, arguments.include_discarded)?;
     let update_order = scope.find_update_order(&history.blocks);
     let stored_updates = stored_updates.iter().map(|(stored, block)| (stored, Some(*block)));
@@ -236,6 +241,21 @@ async fn create_plan(
         Report { dry_run, already_stored, committed, refused, cancelled_refusals, suspensions };
     let has_suspensions = has_other_suspensions || suspensions > 0;
     Ok(Replay { input_hash: has_suspensions.then_some(input_hash), plan, report })
+}
+
+async fn has_operations(
+    client: &Client,
+    first_block: BlockNumber,
+    last_block: BlockNumber,
+) -> anyhow::Result<bool> {
+    let mut feed = client.export_payments(first_block, Some(last_block));
+    let message = "cannot read the restored blocks, whose lineage differs from that of the rows";
+    while let Some(blocks) = feed.next_range().await.context(message)? {
+        if blocks.into_iter().any(|block| !block.operations.is_empty()) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Returns the ledger's updates of accounts since the start of its open suspension period, if any.

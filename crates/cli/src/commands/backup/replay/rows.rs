@@ -22,7 +22,7 @@ pub struct Comparison {
     pub history: RowHistory,
 }
 
-/// Returns one row per ID and block, in that order. An ID has a block in each ledger that decided it.
+/// Returns the rows by ID and block. An ID has one row for each ledger that decided it.
 /// Also returns the suspensions of earlier replays that the files show.
 pub fn read_distinct_rows(
     arguments: &Arguments,
@@ -47,7 +47,7 @@ pub fn read_distinct_rows(
     let get_key = |row: &SavedOutcome| (row.stored.operation.id, row.stored.outcome.get_block());
     // The first row of a key is complete if any is.
     saved.sort_unstable_by_key(|row| (get_key(row), row.omission));
-    for rows in saved.chunk_by(|left, right| get_key(left) == get_key(right)) {
+    for rows in saved.chunk_by_mut(|left, right| get_key(left) == get_key(right)) {
         let first = &rows[0].stored;
         let is_consistent = |row: &SavedOutcome| {
             row.stored == *first || (row.omission.is_some() && row.stored.outcome == first.outcome)
@@ -57,9 +57,27 @@ pub fn read_distinct_rows(
             "the rows of operation {} differ",
             first.operation.id
         );
+        let (first, others) = rows.split_first_mut().expect("a chunk is not empty");
+        for row in others.iter_mut().filter(|row| row.omission.is_some()) {
+            (row.stored, row.omission) = (first.stored.clone(), first.omission);
+        }
+        rows.sort_unstable_by_key(|row| (row.timestamp_micros, row.lineage.map(|it| it.0)));
     }
-    saved.dedup_by_key(|row| get_key(row));
+    saved.dedup_by(|row, kept| get_key(row) == get_key(kept) && try_merge_row(kept, row));
     Ok((saved, suspensions))
+}
+
+/// Gives `kept` the lineage and the timestamp of `duplicate`, unless these show another ledger.
+fn try_merge_row(kept: &mut SavedOutcome, duplicate: &SavedOutcome) -> bool {
+    let merge_fields = |first: &SavedOutcome, second: &SavedOutcome| {
+        (first.lineage.or(second.lineage), first.timestamp_micros.or(second.timestamp_micros))
+    };
+    let fields = merge_fields(kept, duplicate);
+    let is_compatible = fields == merge_fields(duplicate, kept);
+    if is_compatible {
+        (kept.lineage, kept.timestamp_micros) = fields;
+    }
+    is_compatible
 }
 
 /// Identifies the lost payments, whose blocks and accounts locate every suspension. The rows that a
@@ -89,6 +107,7 @@ pub async fn compare_rows(
     mut rows: Vec<SavedOutcome>,
     scope: &ReplayScope,
 ) -> anyhow::Result<Comparison> {
+    let own_lineage = client.get_lineage().await?;
     let operation_count = rows.chunk_by(has_same_id).count();
     let lost_rows = rows.iter().filter(|row| scope.is_declared_lost(&row.stored));
     let lost_ids = BTreeSet::from_iter(lost_rows.map(|row| row.stored.operation.id));
@@ -101,6 +120,7 @@ pub async fn compare_rows(
             let is_own_row = |row: &SavedOutcome| {
                 row.stored.outcome.get_block() > scope.origin.base_block
                     && found_outcome == Some(row.stored.outcome)
+                    && (scope.is_inherited() || row.lineage.is_none_or(|it| it == own_lineage))
             };
             // The last ledger that decided the ID before this one is the lost one.
             let id_rows = std::iter::from_fn(|| rows.next_if(|row| row.stored.operation.id == id));
@@ -118,6 +138,10 @@ pub async fn compare_rows(
             }
         }
     }
+    // A repeat that submits no row cannot mix ledgers, and must succeed as the first run did.
+    if comparison.pending.is_empty() {
+        comparison.history.block_lineages.clear();
+    }
     comparison.stored_count = operation_count - comparison.pending.len();
     Ok(comparison)
 }
@@ -132,11 +156,11 @@ impl Comparison {
         let (id, outcome) = (row.stored.operation.id, row.stored.outcome);
         let block = outcome.get_block();
         self.history.blocks.insert(block);
+        if found.as_ref().is_none_or(|found| found.outcome.get_block() > scope.origin.base_block) {
+            self.history.block_lineages.extend(row.lineage.map(|lineage| (block, lineage.0)));
+        }
         match (found, row.omission) {
-            (None, None) => {
-                self.history.block_lineages.extend(row.lineage.map(|lineage| (block, lineage.0)));
-                self.pending.push(row.stored);
-            }
+            (None, None) => self.pending.push(row.stored),
             (None, Some(omission)) => {
                 bail!("operation {id} of block {block} has no complete JSON row, and {omission}")
             }

@@ -1,0 +1,15 @@
+# lineages-2: A repeated replay of an earlier restore's rows refuses the later feed
+
+Status: not reached
+
+**Found by** the tester `lineages`, a model acting as a tester. **Promise:** K9.
+
+**How it showed.** Restore B replayed the rows of restore A of the same backup, and then paid. A ledger was restored from a block within that replay.
+The documented repeat, with A's rows, B's feed and `--include-discarded`, was refused as "an interrupted replay of other rows". It submitted nothing, and the ledger stayed locked.
+
+**Cause.** The fix of [replays-3](bug-replays-3-advised-repeat-cannot-unlock.md) separates the replayed rows from the later feed at B's base block. A's rows are above that block too, and share B's block numbers.
+
+**Test.** `known_bug_repeat_with_the_rows_of_an_earlier_restore_refuses_the_later_feed` is the expected failure.
+
+**What remains.** Two runs reproduce all outcomes, the first with A's rows and the second with B's feed: `backup_of_stopped_nodes_within_a_replay_accepts_the_rows_of_an_earlier_restore`.
+The ledger is unlocked between them, so the operator must keep callers stopped. The manual now says so.
