@@ -1,6 +1,6 @@
 # lineages-2: A repeated replay of an earlier restore's rows refuses the later feed
 
-Status: not reached
+Status: tried and failed
 
 **Found by** the tester `lineages`, a model acting as a tester. **Promise:** K9.
 
@@ -8,6 +8,10 @@ Status: not reached
 The documented repeat, with A's rows, B's feed and `--include-discarded`, was refused as "an interrupted replay of other rows". It submitted nothing, and the ledger stayed locked.
 
 **Cause.** The fix of [replays-3](bug-replays-3-advised-repeat-cannot-unlock.md) separates the replayed rows from the later feed at B's base block. A's rows are above that block too, and share B's block numbers.
+
+**Failed attempt.** The hash omitted the rows with B's lineage. It then matched, but the checks for two ledgers with the same block numbers refused the tester's files.
+They cannot be skipped: the plan orders rows by block, so it would interleave both ledgers. B's rows cannot simply be renumbered either, because the order of updates and the IDs of suspensions derive from the block.
+A fix must order rows by ledger and block throughout the plan.
 
 **Test.** `known_bug_repeat_with_the_rows_of_an_earlier_restore_refuses_the_later_feed` is the expected failure.
 
