@@ -2,8 +2,9 @@
 //! 0.3.0 wrote it or the manifest was lost.
 //!
 //! A caller's bytes at any page end can pass for a trailer with a list of parts. So a trailer counts
-//! only if its parts account for the file from offset 0, under their checksums. A forger would have
-//! to know those bytes, and even then only makes the file ambiguous, which is corruption.
+//! only if its parts account for the file from offset 0, under their checksums. A caller can forge
+//! that for a prefix of its own bytes, so a trailer that accounts for every byte takes precedence.
+//! Any other file with several trailers is ambiguous, which is corruption.
 
 use super::container::{ContainerReader, Extent, Trailer};
 use super::container::{compute_directory_checksum, find_contiguous_end};
@@ -33,9 +34,14 @@ pub(super) fn search_trailer(
     }
     let mut trailers = Vec::new();
     for end in (PAGE_BYTES as u64..=file_bytes).step_by(PAGE_BYTES) {
-        let verify_candidate =
-            |(trailer, parts): (Trailer, Vec<Part>)| search.verify_parts(&parts).map(|()| trailer);
-        trailers.extend(discard_corruption(search.read_candidate(end).and_then(verify_candidate))?);
+        let verify_candidate = |(trailer, parts): (Trailer, Vec<Part>)| {
+            Ok((trailer, search.count_corrupt_bytes(&parts)?))
+        };
+        match discard_corruption(search.read_candidate(end).and_then(verify_candidate))? {
+            Some((trailer, 0)) if end == file_bytes => return Ok(trailer),
+            Some((trailer, _)) => trailers.push(trailer),
+            None => {}
+        }
     }
     match trailers[..] {
         [trailer] => Ok(trailer),
@@ -79,8 +85,8 @@ impl TrailerSearch<'_> {
         is_adjacent.then_some((trailer, parts)).ok_or_else(|| self.create_layout_error())
     }
 
-    /// Tolerates corruption of less than half of the bytes, so that a repair can use the others.
-    fn verify_parts(&self, parts: &[Part]) -> Result<(), StorageError> {
+    /// Fails unless they are fewer than half of the bytes. A repair can then use the others.
+    fn count_corrupt_bytes(&self, parts: &[Part]) -> Result<u64, StorageError> {
         let (mut intact_bytes, mut end, mut previous_part) = (0, 0, None);
         for part in parts {
             if let Some(directory) = discard_corruption(read_directory(self.reader, part))? {
@@ -104,7 +110,9 @@ impl TrailerSearch<'_> {
             }
             (end, previous_part) = (part.directory.get_end(), Some(part));
         }
-        (intact_bytes > end / 2).then_some(()).ok_or_else(|| self.create_layout_error())
+        (intact_bytes > end / 2)
+            .then_some(end - intact_bytes)
+            .ok_or_else(|| self.create_layout_error())
     }
 
     /// Checks that an earlier append ended with `part`, at `file_bytes`.

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use mergeledger_storage::*;
-use mergeledger_types::BlockNumber;
+use mergeledger_types::{AccountId, AssetId, BlockNumber, Leg, Operation, PaymentId};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::chain::{Chain, IdKind, list_ids};
@@ -105,6 +106,49 @@ fn well_formed_segment_with_another_trailer_than_the_manifest_is_corrupt() {
     let (mut replica, name) = create_replica(&chain, true);
     let (other, _) = create_replica(&generate_chain(2, IdKind::TimeOrdered), true);
     write_file(&replica, &name, &other.read_file(&name));
+    assert_repair_is_needed(&mut replica, &chain);
+}
+
+/// Block 1 has one transfer for each 32 bytes of `rows`, which its page stores unchanged.
+fn create_chain_with_rows(rows: &[u8]) -> Chain {
+    let create_transfer = |row: &[u8]| {
+        let get_account = |bytes: &[u8]| AccountId(u64::from_le_bytes(bytes.try_into().unwrap()));
+        let (from, to) = (get_account(&row[16..24]), get_account(&row[24..]));
+        let id = PaymentId(u128::from_le_bytes(row[..16].try_into().unwrap()));
+        Operation { id, body: Leg { from, to, amount: 1, asset: AssetId(1) }.into() }
+    };
+    let mut chain = generate_chain(1, IdKind::Random);
+    chain.blocks[0].operations = rows.chunks(32).map(create_transfer).collect();
+    chain.blocks[0].refusals.clear();
+    chain
+}
+
+#[test]
+fn intact_segment_opens_although_its_first_page_is_a_forged_segment() {
+    let mut rows = vec![0; PAGE_BYTES];
+    // The first row gives each field the minimum 0.
+    SmallRng::seed_from_u64(2).fill(&mut rows[32..]);
+    let (replica, name) = create_replica(&create_chain_with_rows(&rows), false);
+    let mut bytes = replica.read_file(&name);
+    let rows_offset = bytes.windows(rows.len()).position(|window| window == rows).unwrap();
+    // One block with 17 unchecked fields, no filter, one page from offset 0, and the body offset 0.
+    let encode_directory = |page: &[u8]| {
+        let get_extent = |bytes: &[u8]| (0_u8, bytes.len(), xxh3_64(bytes).to_le_bytes());
+        mergeledger_protocol::encode(&([1_u8; 19], get_extent(&[]), 1_u8, get_extent(page), 0_u8))
+    };
+    let directory_offset = PAGE_BYTES - 32 - encode_directory(&rows).len();
+    let directory = encode_directory(&bytes[..directory_offset]);
+    forge_trailer(&mut bytes[..PAGE_BYTES], &name, 1, &directory);
+    let chain = create_chain_with_rows(&bytes[rows_offset..][..rows.len()]);
+
+    let (mut replica, _) = create_replica(&chain, false);
+    restart_with_version_check(&mut replica);
+    assert_eq!(replica.history.get_last_block(), chain.get_last_block());
+    replica.verify_history(&chain).unwrap();
+
+    // With a corrupt section, the longer candidate may be the forgery.
+    let (mut replica, _) = create_replica(&chain, false);
+    replica.disk.corrupt_byte(&name, PAGE_BYTES as _);
     assert_repair_is_needed(&mut replica, &chain);
 }
 
