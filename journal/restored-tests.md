@@ -47,3 +47,13 @@ and reviewed the later changes to existing tests. Results are of single runs. Ea
 | `check_archive_queue_expiry` | First occupies the other 15 read jobs | Justified: it relied on known-22. Its limits are unchanged. |
 | `run_restore_chain` | Waits until `status` has a restorable block | Justified: a leader reports none before its first audit. That block must still restore. |
 | `no_object_is_recorded_if_the_nodes_do_not_share_the_archive` | Accepts a missing marker too | Justified: it still requires that no block is archived. |
+
+The tester `versions`, a model that wrote none of these changes, reviewed them by reading.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `corrupt_segment_that_no_client_reads_is_repaired` | See above | It was slightly weaker, and now also requires the segment's first block in both file names. |
+| The divergence scenarios | Inject their faults for a digest after every block | As strict. The exception in `run_divergence` applies only to an added case. The expected failures of known-3 became stricter tests. |
+| Two import tests | Their files end with a line break | As strict, but the import now refuses their former files ([known-10](bug-known-10-import-reason-spelling-truncation.md)). |
+| `restore_point_of_an_abandoned_restore_discards_no_lost_row` | Its synthetic row has no lineage | Justified: the first ledger's rows have none. |
+| `retries_of_archived_ids_take_bounded_memory_while_the_archive_hangs` | Reads the responses | It failed once: after 30 s the archive's timeout answered its batches, and the node closed a connection that read nothing. A slower sender repeated that, and passed with the change. |

@@ -139,9 +139,16 @@ async fn send_large_retries(node: &LimitedNode, content: &LedgerContent) {
     let mut batch = Vec::new();
     encode_batches(&operations.collect(), &mut batch);
     let frame = encode_requests(Request::Submit { shard: ShardId(0), batch: batch.into() }, 1);
-    let mut connections = node.send_frames("admin", Purpose::Client, 16, &[]).await;
+    let mut writers = Vec::new();
+    for Connection { mut reader, writer, .. } in
+        node.send_frames("admin", Purpose::Client, 16, &[]).await
+    {
+        // A node closes a connection whose responses stay unread.
+        tokio::spawn(async move { while let Ok(Some(_)) = reader.read_frame().await {} });
+        writers.push(writer);
+    }
     for index in 0..(2 << 30) / frame.len() {
-        connections[index % 16].writer.write_frames(&[&frame[..]]).await.unwrap();
+        writers[index % 16].write_frames(&[&frame[..]]).await.unwrap();
         tokio::time::sleep(Duration::from_millis(4)).await;
     }
 }
