@@ -64,7 +64,8 @@ impl RoundDigests {
         self.send_digest(id, outbox, requesters, false, context);
     }
 
-    /// Asks the siblings outside `waiting_rows`, whose own replicas are late, or else all siblings.
+    /// Asks the siblings outside `waiting_rows`, whose own replicas are late. A substituted sibling
+    /// may compute no rounds, so if all of those are substituted, it asks all siblings.
     /// The request has no timeout, because a node that waits for `outbox` repeats its subscription.
     pub fn request_digests(
         &mut self,
@@ -76,9 +77,12 @@ impl RoundDigests {
         let replicas = context.feed.config.get_placement(id.1).replicas.iter().copied();
         let is_late =
             |&node: &NodeId| find_row(node, context).is_some_and(|row| waiting_rows.contains(&row));
-        let (late, others): (BTreeSet<_>, _) =
+        let (late, mut others): (BTreeSet<_>, _) =
             replicas.filter(|&replica| is_in_other_row(replica, context)).partition(is_late);
-        self.send_digest(id, outbox, if others.is_empty() { late } else { others }, true, context);
+        if others.iter().all(|&node| context.feed.routes.is_substituted(node)) {
+            others.extend(late);
+        }
+        self.send_digest(id, outbox, others, true, context);
     }
 
     /// Returns whether other rows may use `outbox`.

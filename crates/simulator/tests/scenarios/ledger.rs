@@ -123,9 +123,20 @@ impl Ledger {
 
     /// Returns the longest latency among the calls from `first_call` on.
     pub fn measure_max_latency(&mut self, first_call: usize) -> Duration {
+        self.measure_latencies(first_call).into_iter().max().unwrap()
+    }
+
+    /// Returns the median latency of the calls from `first_call` on.
+    pub fn measure_median_latency(&mut self, first_call: usize) -> Duration {
+        let mut latencies = self.measure_latencies(first_call);
+        latencies.sort_unstable();
+        latencies[latencies.len() / 2]
+    }
+
+    fn measure_latencies(&mut self, first_call: usize) -> Vec<Duration> {
         self.cluster.wait_for_all_calls();
         let calls = self.cluster.get_calls()[first_call..].iter();
-        calls.map(|record| record.end_time.unwrap() - record.start_time).max().unwrap()
+        calls.map(|record| record.end_time.unwrap() - record.start_time).collect()
     }
 
     pub fn read_balance(&mut self, account_index: usize) -> u64 {

@@ -129,6 +129,27 @@ fn every_node_of_a_failed_row_is_substituted() {
 }
 
 #[test]
+fn bypass_does_not_wait_for_the_round_digests_of_a_failed_row() {
+    let create_parameters = |seed| {
+        let mut parameters = ClusterParameters::new(6, 3, 6, seed);
+        parameters.genesis.block_interval = Duration::from_millis(50);
+        parameters
+    };
+    run_custom_scenario(create_parameters, |ledger| {
+        let failed_nodes = [1, 4].map(NodeId);
+        failed_nodes.iter().for_each(|&node| ledger.cluster.apply_to_node(node, NodeAction::Kill));
+        wait_for_substitution(ledger, &failed_nodes, Duration::from_secs(2));
+        let links = vec![(NodeId(3), NodeId(6)), (NodeId(6), NodeId(3))];
+        ledger.cluster.apply_action(Action::BlockLinks(links));
+        ledger.run_load(Duration::from_secs(3));
+        let first_call = ledger.cluster.get_calls().len();
+        ledger.run_load(Duration::from_secs(3));
+        let latency = ledger.measure_median_latency(first_call);
+        assert!(latency < Duration::from_millis(150), "the median latency is {latency:?}");
+    });
+}
+
+#[test]
 fn node_and_its_sibling_fail_together() {
     run_routes_scenario(5, |ledger| {
         let first_call = ledger.cluster.get_calls().len();

@@ -1,0 +1,16 @@
+# rounds-1: The first request for a round's digest goes only to a failed sibling
+
+Status: fixed
+
+**Found by** the tester `rounds`, a model, on real processes. It is a regression of the [comparison of rounds](bug-known-3-tied-replicas-answer.md#rounds-need-two-replicas-to-leave-their-row).
+
+**How it showed.** Of six nodes, one row was down, and the link within another row was cut. At block intervals of 10 and 50 ms, the median latency was 0.30 s, against 0.03 and 0.05 s before the comparison.
+
+**Cause.** The first request skipped the waiting row, so it went only to the failed one. Each round then waited for the bypass timeout of 90 ms, after which the request goes to all siblings.
+
+**Fix.** If all siblings outside the waiting rows are substituted, the first request goes to all siblings (`request_digests` in `node/src/exchange/round_digests.rs`). That includes followers, which compute no rounds either.
+Only the recipients change. The condition on which a round leaves its row does not.
+
+**Test.** `bypass_does_not_wait_for_the_round_digests_of_a_failed_row` fails without the fix, with a median of 285 ms in its first seed. With the fix, its eight seeds have 26 to 59 ms.
+
+**Cost.** In that state, a sibling in the waiting row gets a request for each round. Until the routes list a failed node, rounds still wait for the timeout.
