@@ -100,3 +100,5 @@ Several scenarios depend on their seeds, with and without this fix, and of the v
 ## What remains
 
 A shard's only executor beside a follower is unchecked, and so are its rounds: see [known-4](bug-known-4-follower-votes-unchecked.md).
+
+The comparison of rounds caused two latency regressions: [rounds-1](bug-rounds-1-digest-request-to-failed-sibling.md), which is fixed, and [rounds-2](bug-rounds-2-three-hops-per-round.md), which is open.
