@@ -1,8 +1,10 @@
 """The sequencer: recovery, leadership, routes and block time."""
 
 import contextlib
+import json
 import signal
 import socket
+import subprocess
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -25,14 +27,15 @@ def check_commits_resume(cluster, nodes, timeout):
     check_promise(has_commit, f"no commit within {timeout} s; status waits for {reasons}")
 
 
-@pytest.mark.timing_dependent
-@pytest.mark.resources(seconds=40, core_share=0.75, memory_gib=3)
-def test_failed_row_is_substituted_beside_a_slow_follower():
-    """Node 2 runs for 9% of the time, so it can follow, but can barely execute."""
+def kill_row_beside_slow_follower():
+    """Returns the cluster, the `bench` process, and the last block before the kill of node 3.
+
+    Node 2 runs for 9% of the time, so it can follow, but can barely execute.
+    """
     cluster = create_row_deployment([0, 1, 2], shard_count=12)
     cluster.bootstrap_ledger()
     load = ["--accounts", "100k", "--rate", "300k", "--duration", "30s", "--clients", 2]
-    cluster.start_command("bench", *load)
+    bench = cluster.start_command("bench", "--json", *load, stdout=subprocess.PIPE)
 
     def throttle_node():
         while True:
@@ -47,9 +50,25 @@ def test_failed_row_is_substituted_beside_a_slow_follower():
     status = cluster.get_status()
     require_condition(status["substituted_nodes"] == [2], "node 2 is not substituted")
     cluster.kill_nodes(3)
+    return cluster, bench, status["block"]
+
+
+@pytest.mark.timing_dependent
+@pytest.mark.resources(seconds=40, core_share=0.75, memory_gib=3)
+def test_failed_row_is_substituted_beside_a_slow_follower():
+    cluster, _, initial_block = kill_row_beside_slow_follower()
     time.sleep(20)
-    block_count = cluster.get_status()["block"] - status["block"]
+    block_count = cluster.get_status()["block"] - initial_block
     check_promise(block_count >= 80, f"{block_count} of 100 blocks were cut after the kill")
+
+
+@pytest.mark.known_bug("runner-1")
+@pytest.mark.timing_dependent
+@pytest.mark.resources(seconds=40, core_share=0.75, memory_gib=3)
+def test_failed_row_beside_a_slow_follower_keeps_the_latency():
+    _, bench, _ = kill_row_beside_slow_follower()
+    p99_millis = json.loads(bench.communicate(timeout=120)[0])["latency_ms"]["p99"]
+    check_promise(p99_millis <= 1300, f"p99 is {p99_millis:.0f} ms, expected at most 1300 ms")
 
 
 @pytest.mark.timing_dependent
