@@ -8,9 +8,15 @@ Status: fixed
 
 **Cause.** The first request skipped the waiting row, so it went only to the failed one. Each round then waited for the bypass timeout of 90 ms, after which the request goes to all siblings.
 
-**Fix.** If all siblings outside the waiting rows are substituted, the first request goes to all siblings (`request_digests` in `node/src/exchange/round_digests.rs`). That includes followers, which compute no rounds either.
+**Fix.** If all siblings outside the waiting rows are substituted and silent, the first request goes to all siblings (`request_digests` in `node/src/exchange/round_digests.rs`).
 Only the recipients change. The condition on which a round leaves its row does not.
+
+**Failed attempt.** The same rule for every substituted sibling also covers followers, which compute no rounds either.
+`commits_continue_when_the_sibling_of_an_overloaded_follower_fails` then had a commit gap of 518 ms, above its limit of 500 ms.
 
 **Test.** `bypass_does_not_wait_for_the_round_digests_of_a_failed_row` fails without the fix, with a median of 285 ms in its first seed. With the fix, its eight seeds have 26 to 59 ms.
 
-**Cost.** In that state, a sibling in the waiting row gets a request for each round. Until the routes list a failed node, rounds still wait for the timeout.
+**Cost.** In that state, a sibling in the waiting row gets a request for each round.
+
+**What remains.** Rounds still wait for the timeout until a failed node is substituted and has been silent for `certification_timeout`.
+By the code, so do those whose only sibling outside the waiting row is a running follower. That case was not measured.

@@ -64,8 +64,8 @@ impl RoundDigests {
         self.send_digest(id, outbox, requesters, false, context);
     }
 
-    /// Asks the siblings outside `waiting_rows`, whose own replicas are late. A substituted sibling
-    /// may compute no rounds, so if all of those are substituted, it asks all siblings.
+    /// Asks the siblings outside `waiting_rows`, whose own replicas are late. If all of those
+    /// siblings are substituted and silent, it also asks the ones in `waiting_rows`.
     /// The request has no timeout, because a node that waits for `outbox` repeats its subscription.
     pub fn request_digests(
         &mut self,
@@ -79,7 +79,11 @@ impl RoundDigests {
             |&node: &NodeId| find_row(node, context).is_some_and(|row| waiting_rows.contains(&row));
         let (late, mut others): (BTreeSet<_>, _) =
             replicas.filter(|&replica| is_in_other_row(replica, context)).partition(is_late);
-        if others.iter().all(|&node| context.feed.routes.is_substituted(node)) {
+        let has_failed = |&node: &NodeId| {
+            context.feed.routes.is_substituted(node)
+                && context.is_peer_silent(node, context.feed.timing.certification_timeout)
+        };
+        if others.iter().all(has_failed) {
             others.extend(late);
         }
         self.send_digest(id, outbox, others, true, context);
