@@ -15,6 +15,7 @@ Only the recipients change. The condition on which a round leaves its row does n
 `commits_continue_when_the_sibling_of_an_overloaded_follower_fails` then had a commit gap of 518 ms, above its limit of 500 ms.
 
 **Test.** `bypass_does_not_wait_for_the_round_digests_of_a_failed_row` fails without the fix, with a median of 285 ms in its first seed. With the fix, its eight seeds have 26 to 59 ms.
+The tester's script, on a debug build with the fix, had medians of 0.01 and 0.05 s at intervals of 10 and 50 ms, in one run each. The tester's release build without it had 0.29 s at 50 ms.
 
 **Cost.** In that state, a sibling in the waiting row gets a request for each round.
 
