@@ -1,21 +1,24 @@
 # versions-1: A forged trailer in an old segment's first page halts the upgraded ledger
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the tester `versions`, a model. **Promises:** U3, F2. No release has it: the fix of [storage-3](bug-storage-3-forged-trailer-pays-twice.md) caused it.
 
 **How it showed.** On 0.1.0, 128 refused transfers of a `pay` token formed a second valid trailer in a segment's first page. After a clean stop and the upgrade, every replica called
-that segment corrupt. The ledger was `unavailable`, and 0.1.0 no longer started.
+that segment corrupt. The ledger was `unavailable`, and 0.1.0 no longer started. The same happened from 0.3.0 with all nodes stopped. A row at a time, siblings repaired the segment.
 
-**Cause.** A segment without a manifest entry needed exactly one trailer that accounts for the bytes before it. A caller can own all bytes of a short prefix, and all replicas have the same file.
+**Cause.** A segment without a manifest entry needed exactly one trailer that accounts for half of the bytes before it. A caller can own all bytes of a short prefix, and all replicas have the same file.
 
-**Fix.** A trailer at the file's end takes precedence if every byte before it passes its checksum. Any other file with several trailers is still corrupt.
+**Fix.** If every byte before the last valid trailer passes its checksum, an earlier trailer of the writer would have only intact blocks that decode. Any other earlier trailer is discarded. This never discards the real one.
 
-**Rejected,** by reasoning. Taking the last valid trailer would restore storage-3, because that needs only half of the bytes.
-Decoding both candidates does not separate them, because a caller's rows can also form a page that decodes.
+**Failed attempt.** The first fix let an intact last trailer win in every case. The tester pointed out that a caller can compute a segment's bytes from the feed, and predict where an append tears.
+A forgery after the real end could then pay twice, so that rule was replaced. It also still halted if the file had a torn end.
 
-**Tests.** `intact_segment_opens_although_its_first_page_is_a_forged_segment` fails without the fix. The tester's script failed in two of two runs, and passed in one with the fix.
+**Tests.** `segment_opens_although_its_first_page_is_an_invalid_forged_segment`, whose first case fails without the fix, and `forged_prefix_never_replaces_a_corrupt_segment`.
+The tester's script passes from 0.1.0, and with `--torn` from 0.3.0, once each.
 
-**Cost,** from reading the code. Older segments hold no secret, so a perfect forgery after the real end cannot be told from a real end after a forgery. That case was corrupt, and is now accepted.
-It needs a caller who computes every byte of the segment, and a crash exactly at the forged end, either in an older release's last write or together with a lost manifest.
-The case that this fixes needs no fault. A forged prefix in a segment that also has a torn end or a corrupt byte still needs a sibling's copy.
+**Cost.** A forged prefix is decoded once.
+
+**What remains.** A prefix that is a wholly valid segment still makes the file ambiguous: `known_bug_valid_forged_prefix_makes_an_older_segment_ambiguous`. So does any forged prefix in a file with a corrupt byte.
+Nothing is deleted, and no ID becomes new. An older segment holds no secret, so its bytes cannot tell a forgery before the real end from one after it.
+Not tried: stricter checks of the prefix, such as the exact length of each page. They would make the forgery harder, but not impossible.

@@ -3,8 +3,8 @@
 //!
 //! A caller's bytes at any page end can pass for a trailer with a list of parts. So a trailer counts
 //! only if its parts account for the file from offset 0, under their checksums. A caller can forge
-//! that for a prefix of its own bytes, so a trailer that accounts for every byte takes precedence.
-//! Any other file with several trailers is ambiguous, which is corruption.
+//! that for a prefix of its own bytes. Unless that prefix is provably not the writer's, the file is
+//! ambiguous, which is corruption.
 
 use super::container::{ContainerReader, Extent, Trailer};
 use super::container::{compute_directory_checksum, find_contiguous_end};
@@ -32,24 +32,38 @@ pub(super) fn search_trailer(
     {
         return Ok(trailer);
     }
-    let mut trailers = Vec::new();
+    let mut candidates = Vec::new();
     for end in (PAGE_BYTES as u64..=file_bytes).step_by(PAGE_BYTES) {
         let verify_candidate = |(trailer, parts): (Trailer, Vec<Part>)| {
-            Ok((trailer, search.count_corrupt_bytes(&parts)?))
+            Ok(Candidate { trailer, is_intact: search.count_corrupt_bytes(&parts)? == 0, parts })
         };
-        match discard_corruption(search.read_candidate(end).and_then(verify_candidate))? {
-            Some((trailer, 0)) if end == file_bytes => return Ok(trailer),
-            Some((trailer, _)) => trailers.push(trailer),
-            None => {}
+        candidates
+            .extend(discard_corruption(search.read_candidate(end).and_then(verify_candidate))?);
+    }
+    if let Some(last) = candidates.pop_if(|last| last.is_intact) {
+        // No earlier byte has changed, so an earlier trailer of the writer would have only valid blocks.
+        for candidate in std::mem::replace(&mut candidates, vec![last]) {
+            if candidate.is_intact
+                && discard_corruption(search.decode_blocks(&candidate.parts))?.is_some()
+            {
+                candidates.push(candidate);
+            }
         }
     }
-    match trailers[..] {
-        [trailer] => Ok(trailer),
+    match &candidates[..] {
+        [candidate] => Ok(candidate.trailer),
         _ => Err(reader.create_corruption_error(format!(
             "{} trailers match its name and content, and the manifest has no entry for it",
-            trailers.len()
+            candidates.len()
         ))),
     }
+}
+
+struct Candidate {
+    trailer: Trailer,
+    parts: Vec<Part>,
+    /// Every byte of its parts passes its checksum.
+    is_intact: bool,
 }
 
 /// Returns whether the segment is full, and neither a flush nor a merge can have been appending to it.
@@ -113,6 +127,19 @@ impl TrailerSearch<'_> {
         (intact_bytes > end / 2)
             .then_some(end - intact_bytes)
             .ok_or_else(|| self.create_layout_error())
+    }
+
+    fn decode_blocks(&self, parts: &[Part]) -> Result<(), StorageError> {
+        for part in parts {
+            for stored in read_directory(self.reader, part)? {
+                let decoded = stored.read_block(self.reader)?.decode_operations();
+                let expected_count = stored.header.operation_count as usize;
+                if !decoded.is_ok_and(|block| block.operations.len() == expected_count) {
+                    return Err(self.create_layout_error());
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Checks that an earlier append ended with `part`, at `file_bytes`.

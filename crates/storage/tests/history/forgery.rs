@@ -123,33 +123,60 @@ fn create_chain_with_rows(rows: &[u8]) -> Chain {
     chain
 }
 
-#[test]
-fn intact_segment_opens_although_its_first_page_is_a_forged_segment() {
+/// The segment's first page is a segment of one block that claims `operation_count` of its 128 rows.
+fn create_chain_with_forged_prefix(operation_count: u32) -> Chain {
     let mut rows = vec![0; PAGE_BYTES];
     // The first row gives each field the minimum 0.
     SmallRng::seed_from_u64(2).fill(&mut rows[32..]);
     let (replica, name) = create_replica(&create_chain_with_rows(&rows), false);
     let mut bytes = replica.read_file(&name);
     let rows_offset = bytes.windows(rows.len()).position(|window| window == rows).unwrap();
-    // One block with 17 unchecked fields, no filter, one page from offset 0, and the body offset 0.
+    // The block has 15 further fields, no filter, one page from offset 0, and the body offset 0.
     let encode_directory = |page: &[u8]| {
         let get_extent = |bytes: &[u8]| (0_u8, bytes.len(), xxh3_64(bytes).to_le_bytes());
-        mergeledger_protocol::encode(&([1_u8; 19], get_extent(&[]), 1_u8, get_extent(page), 0_u8))
+        mergeledger_protocol::encode(&(
+            [1_u8; 3],
+            operation_count,
+            [1_u8; 15],
+            get_extent(&[]),
+            1_u8,
+            get_extent(page),
+            0_u8,
+        ))
     };
     let directory_offset = PAGE_BYTES - 32 - encode_directory(&rows).len();
     let directory = encode_directory(&bytes[..directory_offset]);
     forge_trailer(&mut bytes[..PAGE_BYTES], &name, 1, &directory);
-    let chain = create_chain_with_rows(&bytes[rows_offset..][..rows.len()]);
+    create_chain_with_rows(&bytes[rows_offset..][..rows.len()])
+}
 
-    let (mut replica, _) = create_replica(&chain, false);
-    restart_with_version_check(&mut replica);
-    assert_eq!(replica.history.get_last_block(), chain.get_last_block());
-    replica.verify_history(&chain).unwrap();
+#[test]
+fn segment_opens_although_its_first_page_is_an_invalid_forged_segment() {
+    let chain = create_chain_with_forged_prefix(1);
+    for torn_page_count in [0, 1] {
+        let (mut replica, name) = create_replica(&chain, false);
+        let bytes = [replica.read_file(&name), vec![1; torn_page_count * PAGE_BYTES]].concat();
+        write_file(&replica, &name, &bytes);
+        restart_with_version_check(&mut replica);
+        assert_eq!(replica.history.get_last_block(), chain.get_last_block());
+        replica.verify_history(&chain).unwrap();
+    }
+}
 
-    // With a corrupt section, the longer candidate may be the forgery.
-    let (mut replica, _) = create_replica(&chain, false);
+#[test]
+fn forged_prefix_never_replaces_a_corrupt_segment() {
+    let chain = create_chain_with_forged_prefix(128);
+    let (mut replica, name) = create_replica(&chain, false);
     replica.disk.corrupt_byte(&name, PAGE_BYTES as _);
     assert_repair_is_needed(&mut replica, &chain);
+}
+
+#[test]
+#[should_panic(expected = "versions-1: an intact segment needs a repair")]
+fn known_bug_valid_forged_prefix_makes_an_older_segment_ambiguous() {
+    let (mut replica, _) = create_replica(&create_chain_with_forged_prefix(128), false);
+    restart_with_version_check(&mut replica);
+    assert!(!replica.history.is_repair_due(), "versions-1: an intact segment needs a repair");
 }
 
 #[test]
