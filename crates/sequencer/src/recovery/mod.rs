@@ -31,10 +31,16 @@ use crate::context::Context;
 use crate::directory::Directory;
 use crate::membership::is_majority;
 use crate::message::{LogOrigin, Message, ProbeId, Promise, RecoveryStatus};
-use crate::state::{Ballot, State};
+use crate::state::{Ballot, LogPosition, State};
 
 /// A loss declaration applies to one outage. It expires if that outage lasts this long.
 const LOSS_DECLARATION_LIFETIME: Duration = Duration::from_secs(3600);
+
+struct LossDeclaration {
+    expiry_time: MonotonicTime,
+    /// The end of the newest log when it was accepted. A later committed entry ends the outage.
+    log_position: Option<LogPosition>,
+}
 
 /// Everything needed to start a generation.
 pub(crate) struct RecoveredState {
@@ -83,8 +89,7 @@ struct Takeover {
 pub(crate) struct Recovery {
     /// With the time at which each was requested.
     statuses: BTreeMap<NodeId, (MonotonicTime, RecoveryStatus)>,
-    /// With the time at which each declaration expires.
-    lost_nodes: BTreeMap<NodeId, MonotonicTime>,
+    lost_nodes: BTreeMap<NodeId, LossDeclaration>,
     prober: Prober,
     witnesses: Witnesses,
     /// Since when a recovery has been possible without interruption.
@@ -120,7 +125,10 @@ impl Recovery {
     }
 
     pub fn declare_node_lost(&mut self, now: MonotonicTime, node: NodeId) {
-        self.lost_nodes.insert(node, now + LOSS_DECLARATION_LIFETIME);
+        let logs = self.collect_statuses().into_values().filter_map(|status| status.log.as_ref());
+        let log_position = logs.map(|log| log.last_position).max();
+        let expiry_time = now + LOSS_DECLARATION_LIFETIME;
+        self.lost_nodes.insert(node, LossDeclaration { expiry_time, log_position });
         // Declarations reach the plan in probe responses, also this node's own.
         self.prober.start_round();
     }
@@ -160,6 +168,8 @@ impl Recovery {
         if id.boot_nonce != context.boot_nonce || !is_newest {
             return;
         }
+        let committed_position = status.marker.get_position();
+        self.lost_nodes.retain(|_, declaration| committed_position <= declaration.log_position);
         self.attempt.take_if(|attempt| status.is_active || status.promised_ballot > attempt.ballot);
         if let Some(Attempt { promises, .. }) = &mut self.attempt
             && promises.get(&from).is_some_and(|p| p.status.boot_nonce != status.boot_nonce)
@@ -188,7 +198,7 @@ impl Recovery {
         let (now, status_lifetime) =
             (context.now, context.limits.recovery_timeout + get_full_round_delay(context));
         self.statuses.retain(|_, (request_time, _)| now - *request_time < status_lifetime);
-        self.lost_nodes.retain(|_, expiry_time| now < *expiry_time);
+        self.lost_nodes.retain(|_, declaration| now < declaration.expiry_time);
         self.witnesses.advance_time(context);
 
         let statuses = self.collect_statuses();

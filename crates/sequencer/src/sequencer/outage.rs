@@ -29,6 +29,15 @@ impl Sequencer {
         has_all_revocations(&self.recovery.collect_statuses(), self.directory.get_voters())
     }
 
+    /// Returns none unless the voters' statuses show that the outage of the declarations continues.
+    fn list_current_lost_nodes(&self) -> Vec<NodeId> {
+        let (nodes, statuses) = (self.recovery.list_lost_nodes(), self.recovery.collect_statuses());
+        let mut voters = self.directory.get_voters().iter();
+        let is_current = self.has_probed_all_revocations()
+            || voters.all(|voter| statuses.contains_key(voter) || nodes.contains(voter));
+        if is_current { nodes } else { Vec::new() }
+    }
+
     pub(super) fn create_recovery_status(&mut self) -> RecoveryStatus {
         let is_active = self.is_active();
         RecoveryStatus {
@@ -44,7 +53,7 @@ impl Sequencer {
                 .max(self.follower.get_state().map_or(BlockNumber(0), |state| state.last_block)),
             attestations: if is_active { Vec::new() } else { self.voter.list_attestations() },
             permitted_plan_hash: self.founding_permit.as_ref().map(FoundingPermit::get_plan_hash),
-            lost_nodes: self.recovery.list_lost_nodes(),
+            lost_nodes: self.list_current_lost_nodes(),
             waiting_for: self.recovery.get_waiting_for().cloned(),
         }
     }

@@ -383,3 +383,35 @@ fn a_restarted_non_voter_stops_when_all_voters_were_rolled_back() {
     cluster.run_for(from_secs(1));
     assert!(cluster.get_machine(non_voter).stop_reason.as_ref().unwrap().contains("lost data"));
 }
+
+#[test]
+fn declaration_of_an_isolated_node_ends_with_its_outage() {
+    let mut cluster = Cluster::launch(&create_genesis(4, 3, 12));
+    let voters = cluster.list_voters();
+    let holder = cluster.list_nodes().into_iter().find(|node| !voters.contains(node)).unwrap();
+    let replaced = voters[1];
+    let restart_other_voters = |cluster: &mut Cluster| {
+        voters.iter().for_each(|&node| cluster.crash_machine(node));
+        voters
+            .iter()
+            .filter(|&&node| node != replaced)
+            .for_each(|&node| cluster.start_process(node));
+    };
+    restart_other_voters(&mut cluster);
+    cluster.run_for(from_secs(10));
+    cluster.execute_command(holder, AdminCommand::DeclareNodeLost(replaced)).unwrap();
+    voters.iter().for_each(|&node| cluster.get_machine(node).write_delay = from_millis(100));
+    cluster.wait_until("the recovery to start", from_secs(20), |cluster| {
+        cluster.get_status(voters[0]).waiting_for.is_some_and(|text| text.contains("to disk"))
+    });
+    cluster.isolate_node(holder);
+    cluster.run_for(from_secs(3));
+    cluster.start_process(replaced);
+    cluster.run_for(from_secs(10));
+    assert_eq!(cluster.list_voters(), voters);
+
+    restart_other_voters(&mut cluster);
+    cluster.conditions.blocked_links.clear();
+    cluster.run_for(from_secs(20));
+    assert_eq!(cluster.find_leader(), None);
+}
