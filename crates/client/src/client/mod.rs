@@ -6,8 +6,8 @@ mod reads;
 mod submissions;
 mod voter_quorum;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use mergeledger_protocol::client::{Answer, BlockSelector, Query, Request, Response};
@@ -48,6 +48,8 @@ struct Handle {
     next_caller: AtomicU64,
     max_pending_count: usize,
     feed_cache: FeedCache,
+    /// The sequencer's voters in the last status that a quorum read has received.
+    known_voters: Mutex<Vec<NodeId>>,
 }
 
 impl Drop for Handle {
@@ -82,6 +84,7 @@ impl Client {
             next_caller: AtomicU64::new(0),
             max_pending_count,
             feed_cache: FeedCache::new(),
+            known_voters: Mutex::default(),
         };
         Ok(Self::from_handle(Arc::new(handle), role))
     }

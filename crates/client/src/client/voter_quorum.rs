@@ -22,32 +22,42 @@ impl Client {
     #[doc(hidden)]
     pub async fn get_quorum_config(&self) -> Result<Arc<ClusterConfig>, ClientError> {
         self.wait_for_voter_quorum(0).await?;
-        // The voters' frames have announced their versions.
-        self.get_config().await
+        // The cache has the newest of the voters' answers.
+        Ok(self.get_cached_config())
     }
 
     /// Returns once a majority of the voters have answered with a configuration of at least `min_version`.
     pub(super) async fn wait_for_voter_quorum(&self, min_version: u64) -> Result<(), ClientError> {
         let wait_for_quorum = async {
             loop {
-                let Response::Status(status) = self.send_request(Request::GetStatus).await? else {
-                    return Err(ClientError::UnexpectedResponse);
-                };
-                let voters = &status.sequencer.voters;
-                let quorum_size = voters.len() / 2 + 1;
+                // Asking for the voters first would take a round trip of the caller's lease.
+                let voters = self.handle.known_voters.lock().expect("no holder panics").clone();
                 let answers = FuturesUnordered::new();
-                for &voter in voters {
-                    answers.push(self.wait_for_voter(voter, voters, min_version));
+                for &voter in &voters {
+                    answers.push(self.wait_for_voter(voter, &voters, min_version));
                 }
-                if timeout(NODE_TIMEOUT, answers.take(quorum_size).count()).await == Ok(quorum_size)
-                {
-                    return Ok(());
+                tokio::select! {
+                    _ = answers.take(voters.len() / 2 + 1).count(), if !voters.is_empty() => return Ok(()),
+                    result = self.wait_for_other_voters(&voters) => result?,
                 }
-                // The set of voters may have changed.
-                sleep(POLL_INTERVAL).await;
             }
         };
         timeout(self.get_timeout(), wait_for_quorum).await.map_err(|_| ClientError::Timeout)?
+    }
+
+    /// Returns after it has stored another set than `voters` in `known_voters`.
+    async fn wait_for_other_voters(&self, voters: &[NodeId]) -> Result<(), ClientError> {
+        loop {
+            let Response::Status(status) = self.send_request(Request::GetStatus).await? else {
+                return Err(ClientError::UnexpectedResponse);
+            };
+            if status.sequencer.voters != voters {
+                *self.handle.known_voters.lock().expect("no holder panics") =
+                    status.sequencer.voters;
+                return Ok(());
+            }
+            sleep(POLL_INTERVAL).await;
+        }
     }
 
     async fn wait_for_voter(&self, voter: NodeId, voters: &[NodeId], min_version: u64) {
