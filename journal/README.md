@@ -159,6 +159,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [core-1](bug-core-1-row-clock-freezes-block-time.md),
 [core-2](bug-core-2-long-interval-snapshot-never-finishes.md),
 [digests-1](bug-digests-1-five-rows-needed-follower-holds-watermark.md),
+[digests-2](bug-digests-2-returning-row-mixes-tied-rounds.md),
 [digests-3](bug-digests-3-read-returns-corrupt-balance.md),
 [digests-5](bug-digests-5-snapshot-copies-corrupt-balance.md),
 [disks-1](bug-disks-1-wrong-supply-backup-unrestorable.md),
@@ -173,6 +174,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [feeds-2](bug-feeds-2-truncated-index-stops-indexer.md),
 [feeds-3](bug-feeds-3-wide-id-loses-zeros.md),
 [feeds-4](bug-feeds-4-reads-stay-at-paused-indexer.md),
+[feeds-5](bug-feeds-5-partitioned-node-renews-token-lease.md),
 [files-1](bug-files-1-transient-eio-deletes-all-restore-points.md),
 [files-2](bug-files-2-recreate-fails-for-inherited-history.md),
 [files-3](bug-files-3-no-declaration-for-offline-backup-history.md),
@@ -183,6 +185,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [forks-2](bug-forks-2-differing-history-never-tries-other-sibling.md),
 [halts-1](bug-halts-1-import-reattaches-diverged-segments.md),
 [known-2](bug-known-2-resent-patch-undoes-later-change.md),
+[known-3](bug-known-3-tied-replicas-answer.md),
 [known-5](bug-known-5-diverged-after-catch-up-never-stops.md),
 [known-7](bug-known-7-retry-before-replay-refunds-twice.md),
 [known-8](bug-known-8-killed-replay-leaves-limits-lifted.md),
@@ -200,7 +203,11 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [known-25](bug-known-25-indexers-replace-each-other.md),
 [known-28](bug-known-28-clickhouse-password-in-clear.md),
 [known-29](bug-known-29-bootstrap-does-not-wait.md),
+[leaders-1](bug-leaders-1-full-disk-beside-follower-pauses-commits.md),
+[leaders-2](bug-leaders-2-second-credential-holds-limit-at-its-floor.md),
 [leaders-3](bug-leaders-3-vote-goes-to-dead-voter.md),
+[leaders-4](bug-leaders-4-idle-client-stops-pinging.md),
+[leaders-5](bug-leaders-5-loss-declaration-on-one-node.md),
 [leads-1](bug-leads-1-follower-vote-finishes-move-loses-blocks.md),
 [leads-2](bug-leads-2-paused-non-voter-consumes-handover.md),
 [leads-3](bug-leads-3-recovery-outruns-newer-non-voter.md),
@@ -209,6 +216,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [limits-2](bug-limits-2-node-file-exceeds-credential-size.md),
 [limits-7](bug-limits-7-deep-capture-chain-cannot-be-refunded.md),
 [limits-9](bug-limits-9-audit-pauses-commits.md),
+[lineages-3](bug-lineages-3-idle-restore-refuses-rows-of-another.md),
 [losses-1](bug-losses-1-future-loss-declaration-pays-twice.md),
 [losses-2](bug-losses-2-forged-version-stops-all-nodes.md),
 [losses-3](bug-losses-3-lost-mount-becomes-the-archive.md),
@@ -266,6 +274,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [review-4](bug-review-4-needed-node-follows-although-it-keeps-up.md),
 [review-5](bug-review-5-audit-skips-slow-node.md),
 [review-6](bug-review-6-bench-ignores-timeout.md),
+[rounds-1](bug-rounds-1-digest-request-to-failed-sibling.md),
 [simulator-1](bug-simulator-1-gap-beside-distant-node.md),
 [simulator-2](bug-simulator-2-partial-response-cancels-retry.md),
 [spills-1](bug-spills-1-inherited-lock-misses-later-suspensions.md),
@@ -287,9 +296,13 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [stress-6](bug-stress-6-admission-limit-spike-after-restart.md),
 [suspects-1](bug-suspects-1-python-never-tries-second-address.md),
 [tally-1](bug-tally-1-python-raises-on-reset-connection.md),
+[tally-2](bug-tally-2-invalid-capture-commits-later.md),
+[tally-asset](bug-tally-asset-code-equals-another-id.md),
 [throttle-1](bug-throttle-1-latency-spikes-hold-throughput-down.md),
 [throttle-2](bug-throttle-2-recovery-budget-falls-to-its-floor.md),
 [throttle-3](bug-throttle-3-elections-still-raise-admission-limit.md),
+[tokens-1](bug-tokens-1-loss-declaration-outlives-outage.md),
+[tokens-2](bug-tokens-2-distant-gateway-commits-nothing.md),
 [tools-1](bug-tools-1-revocation-impossible-during-shard-halt.md),
 [tools-2](bug-tools-2-timed-out-admin-command-applies.md),
 [tools-3](bug-tools-3-appended-node-setting-is-ignored.md),
@@ -309,8 +322,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 ### Partly fixed
 
 [backup-12](bug-backup-12-second-restore-reuses-block-numbers.md),
+[digests-4](bug-digests-4-reads-wait-for-slow-needed-executor.md),
 [known-1](bug-known-1-outdated-archive-copy-accepted.md),
-[known-3](bug-known-3-tied-replicas-answer.md),
 [known-4](bug-known-4-follower-votes-unchecked.md),
 [known-6](bug-known-6-audit-misses-silent-corruption.md),
 [known-10](bug-known-10-import-reason-spelling-truncation.md),
@@ -321,4 +334,16 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [known-26](bug-known-26-peer-messages-panic-or-expand.md),
 [known-27](bug-known-27-starting-node-gives-status-to-revoked-certificate.md),
 [leads-5](bug-leads-5-token-fetch-timeout-fails-all-http.md),
-[tools-6](bug-tools-6-clean-stop-backup-lacks-confirmed-payments.md).
+[lineages-1](bug-lineages-1-replay-drops-lineage-of-row.md),
+[runner-1](bug-runner-1-follower-lowers-admission-limit.md),
+[tools-6](bug-tools-6-clean-stop-backup-lacks-confirmed-payments.md),
+[versions-1](bug-versions-1-forged-prefix-halts-upgrade.md).
+
+### Tried and failed
+
+[lineages-2](bug-lineages-2-repeat-refuses-later-feed.md).
+
+### Not reached
+
+[rounds-2](bug-rounds-2-three-hops-per-round.md),
+[rounds-3](bug-rounds-3-stalling-follower-delays-payments.md).

@@ -16,9 +16,10 @@ import pytest
 from harness.checks import check_promise, poll_until, require_condition, wait_until
 from harness.deployment import Deployment, create_row_deployment
 from harness.disks import fill_tmpfs, format_fsync_delay_prefix, format_strace_options, mount_tmpfs
+from harness.load import Bench
 from harness.network import Firewall, start_distant_host
 from harness.operations import build_accounts, build_mint
-from harness.programs import start_program, start_thread
+from harness.programs import allocate_port, start_program, start_thread
 
 
 def check_commits_resume(cluster, nodes, timeout):
@@ -69,6 +70,43 @@ def test_failed_row_beside_a_slow_follower_keeps_the_latency():
     _, bench, _ = kill_row_beside_slow_follower()
     p99_millis = json.loads(bench.communicate(timeout=120)[0])["latency_ms"]["p99"]
     check_promise(p99_millis <= 1300, f"p99 is {p99_millis:.0f} ms, expected at most 1300 ms")
+
+
+@pytest.mark.known_bug("rounds-3")
+@pytest.mark.timing_dependent
+@pytest.mark.resources(seconds=55, core_share=0.5)
+def test_stalling_follower_whose_sibling_fails_does_not_delay_payments():
+    cluster = create_row_deployment([0, 1, 2] * 2)
+    cluster.bootstrap_ledger()
+    Bench(cluster, "--rate", "5k", "--duration", "200s", "--timeout", "200s", account_count="10k")
+
+    def stall_node():
+        while True:
+            cluster.signal_nodes(signal.SIGSTOP, 3)
+            time.sleep(0.6)
+            cluster.signal_nodes(signal.SIGCONT, 3)
+            time.sleep(0.03)
+
+    start_thread(stall_node)
+    time.sleep(5)
+    cluster.kill_nodes(2)
+    deadline = time.monotonic() + 35
+    while (start_time := time.monotonic()) < deadline:
+        check_promise(cluster.try_commit(1, 15), "a payment did not commit within 15 s")
+        seconds = time.monotonic() - start_time
+        check_promise(seconds <= 3, f"a payment took {seconds:.1f} s")
+
+
+@pytest.mark.timing_dependent
+@pytest.mark.resources(seconds=30, core_share=0.125)
+def test_distant_gateway_commits():
+    cluster = create_row_deployment([0, 1, 2], shard_count=2)
+    cluster.bootstrap_ledger()
+    port = cluster.http_ports["gateway"] = allocate_port()
+    cluster.client_prefix = start_distant_host(cluster.ports.values(), [port], 0.4)
+    cluster.start_command("gateway", "--listen", f"127.0.0.1:{port}")
+    wait_until(lambda: cluster.is_ok("/v1/assets", "gateway", timeout=10), 60, "a read")
+    check_promise(cluster.try_commit("gateway", 30), "no commit at a round trip of 400 ms")
 
 
 @pytest.mark.timing_dependent
