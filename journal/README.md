@@ -346,4 +346,5 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 ### Not reached
 
 [rounds-2](bug-rounds-2-three-hops-per-round.md),
-[rounds-3](bug-rounds-3-stalling-follower-delays-payments.md).
+[rounds-3](bug-rounds-3-stalling-follower-delays-payments.md),
+[ties-1](bug-ties-1-backlog-drains-slowly.md).

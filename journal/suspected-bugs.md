@@ -52,3 +52,9 @@ Limit 2 was [limits-2](bug-limits-2-node-file-exceeds-credential-size.md), 5 was
 - A caller of 0.3.0 that can predict its log's digests could give a segment's salt the tag of a random one. That matters only for the oldest segment, after an upgrade, and if a group's header is lost too. It was not run.
 - A command of 0.3.0 that restores into nodes of 0.4.0 drops the record of lifted limits. The upgrade steps exclude that.
 - Slow history flushes on all nodes give a commit gap of 12.5 s in the load model.
+
+## Simulator seeds that no longer fail
+
+At `bcb2636`, two of 40,000 seeds with `--archive-loss` exceeded a latency limit during an outage. In 10813, a slow leader was substituted only after 3.2 s, and one call took 2.85 s against a limit of 2.8 s.
+In 21750, 16 of 50 calls exceeded 500 ms while a node had lost some of its links. Their causes were not traced. At `445ce38`, both pass, also with 120 slightly different heartbeat intervals each,
+and so do 8,089 further seeds with an outage. The routes changed in between, but that does not show that either cause is gone.

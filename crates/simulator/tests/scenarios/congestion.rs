@@ -13,10 +13,10 @@ const PAYMENT_SCALE: u64 = 4;
 /// About a third of what the links carry.
 const BASE_RATE: f64 = 200_000.0;
 
-fn create_simulation(row_size: usize, bytes_per_second: u64) -> LoadSimulation {
+fn create_simulation(row_size: usize, bytes_per_second: u64, seed: u64) -> LoadSimulation {
     let mut parameters = create_parameters(row_size, PAYMENT_SCALE as f64, DEFAULT_INTERVAL);
     parameters.hardware.slowdowns.fill(0.5);
-    let mut simulation = LoadSimulation::new(&parameters, 0);
+    let mut simulation = LoadSimulation::new(&parameters, seed);
     simulation.add_caller(&CallerOptions::new(PaymentMix::Peak, BASE_RATE));
     simulation.cluster.apply_action(Action::SetBandwidth(Some(bytes_per_second / PAYMENT_SCALE)));
     simulation.run_step(Duration::from_secs(2));
@@ -46,18 +46,27 @@ fn check_burst(mut simulation: LoadSimulation) {
 
 #[test]
 fn congestion_of_entries_ends_after_a_burst() {
-    check_burst(create_simulation(1, 4_000_000));
+    check_burst(create_simulation(1, 4_000_000, 0));
 }
 
 #[test]
 fn congestion_of_rounds_ends_after_a_burst() {
-    check_burst(create_simulation(2, 2_000_000));
+    check_burst(create_simulation(2, 2_000_000, 0));
+}
+
+/// ties-1
+#[test]
+#[should_panic(expected = "at the base rate")]
+fn known_bug_congestion_of_rounds_ends_after_a_burst_in_every_seed() {
+    for seed in 1..=8 {
+        check_burst(create_simulation(2, 2_000_000, seed));
+    }
 }
 
 #[test]
 fn restarted_node_catches_up_with_the_spare_bandwidth() {
     const NODE: NodeId = NodeId(3);
-    let mut simulation = create_simulation(1, 4_000_000);
+    let mut simulation = create_simulation(1, 4_000_000, 0);
     simulation.cluster.apply_to_node(NODE, NodeAction::Kill);
     simulation.run_step(Duration::from_secs(10));
     simulation.cluster.apply_to_node(NODE, NodeAction::Start);
