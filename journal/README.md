@@ -184,6 +184,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [forks-1](bug-forks-1-snapshot-comparison-needs-archive.md),
 [forks-2](bug-forks-2-differing-history-never-tries-other-sibling.md),
 [halts-1](bug-halts-1-import-reattaches-diverged-segments.md),
+[holders-1](bug-holders-1-old-majority-keeps-stale-declaration.md),
 [known-2](bug-known-2-resent-patch-undoes-later-change.md),
 [known-3](bug-known-3-tied-replicas-answer.md),
 [known-5](bug-known-5-diverged-after-catch-up-never-stops.md),

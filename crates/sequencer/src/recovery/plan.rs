@@ -190,7 +190,14 @@ fn filter_awaited_nodes(
     statuses: &Statuses,
     nodes: impl IntoIterator<Item = NodeId>,
 ) -> impl Iterator<Item = NodeId> {
-    let lost_nodes: BTreeSet<_> = statuses.values().flat_map(|s| &s.lost_nodes).copied().collect();
+    let voter_statuses = statuses.values().filter(|status| status.log.is_some());
+    let newest_commit = voter_statuses.filter_map(|status| status.marker.get_position()).max();
+    // A node that has not followed a generation may hold the declarations of the outage before it.
+    let current_statuses = statuses.values().filter(|status| {
+        let positions = status.marker.get_position().zip(newest_commit);
+        positions.is_none_or(|(own, commit)| own.generation >= commit.generation)
+    });
+    let lost_nodes: BTreeSet<_> = current_statuses.flat_map(|s| &s.lost_nodes).copied().collect();
     nodes.into_iter().filter(move |node| !statuses.contains_key(node) && !lost_nodes.contains(node))
 }
 
@@ -353,6 +360,20 @@ mod tests {
     use super::*;
     use crate::fixtures::{create_final_state, create_recovery_status};
     use crate::state::Ballot;
+
+    #[test]
+    fn declaration_of_a_node_that_missed_a_generation_is_ignored() {
+        let (holder, lost_node) = (create_recovery_status(), NodeId(3));
+        let Marker::Present { lineage, .. } = holder.marker else { panic!("expected a marker") };
+        for (round_offset, expected) in [(0, None), (1, Some(lost_node))] {
+            let mut position = holder.marker.get_position().unwrap();
+            position.generation.round += round_offset;
+            let marker = Marker::Present { lineage, position };
+            let other = RecoveryStatus { marker, lost_nodes: Vec::new(), ..holder.clone() };
+            let statuses = [(NodeId(1), &holder), (NodeId(2), &other)].into();
+            assert_eq!(filter_awaited_nodes(&statuses, [lost_node]).next(), expected);
+        }
+    }
 
     #[test]
     fn only_a_peer_of_protocol_4_coordinates_because_of_its_unfinished_attempt() {
