@@ -80,6 +80,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [restored-tests](restored-tests.md) | Which weakened tests are back, and which later changes were justified? |
 | | [suspected-bugs](suspected-bugs.md) | What became of the suspicions that nobody had reproduced? |
 | | [stated-limits](stated-limits.md) | Which stated limits break a promise? |
+| | [reproduction-runs](reproduction-runs.md) | Which of the testers' scripts still fail? |
 | | [cost-of-fixes](cost-of-fixes.md) | What did the fixes of 0.4.0 cost? |
 
 ## Bugs
@@ -348,4 +349,5 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 
 [rounds-2](bug-rounds-2-three-hops-per-round.md),
 [rounds-3](bug-rounds-3-stalling-follower-delays-payments.md),
+[runner-2](bug-runner-2-outvoted-node-keeps-running.md),
 [ties-1](bug-ties-1-backlog-drains-slowly.md).
