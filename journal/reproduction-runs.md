@@ -12,5 +12,5 @@ At `40712f4`, the 161 current entries ran beside the CI, at a load average of up
 | The replacement of replication-1 | 2 of 3 | [runner-1](bug-runner-1-follower-lowers-admission-limit.md) |
 | The replacement of operator-5 | 1 of 3 | [runner-2](bug-runner-2-outvoted-node-keeps-running.md) |
 | known-14 | 0 of 3 | The three runs shared one disk, and had gaps of 4.6 to 6.5 s. One at a time, at a raised priority, `63500c7` had 0.8, 1.2 and 0.7 s. |
-| known-15 | 0 of 3 | The node was still copying snapshots after 60 s. It passed once at `89d3343`. |
-| known-18 | 2 of 3 | One run committed 69% of the offered rate. |
+| known-15 | 0 of 3 | The node was still copying snapshots after 60 s. At a raised priority, `63500c7` passed three of three. |
+| known-18 | 2 of 3 | One run committed 69% of the offered rate, against a limit of 70%. At a raised priority, beside the CI, `63500c7` had 57%, 109% and 94%. |
