@@ -57,3 +57,6 @@ The tester `versions`, a model that wrote none of these changes, reviewed them b
 | Two import tests | Their files end with a line break | As strict, but the import now refuses their former files ([known-10](bug-known-10-import-reason-spelling-truncation.md)). |
 | `restore_point_of_an_abandoned_restore_discards_no_lost_row` | Its synthetic row has no lineage | Justified: the first ledger's rows have none. |
 | `retries_of_archived_ids_take_bounded_memory_while_the_archive_hangs` | Reads the responses | It failed once: after 30 s the archive's timeout answered its batches, and the node closed a connection that read nothing. A slower sender repeated that, and passed with the change. |
+
+`test_status_without_a_quorum_does_not_show_block_0` failed once, and then passed 48 runs. By the code, `status` shows the last logged block, and the test killed the nodes
+before one had to be logged. It now first waits for ten blocks. Its assertion is unchanged, it passed 96 runs, and it still fails on be566a7. Nobody has reviewed this change.

@@ -134,6 +134,10 @@ def test_status_is_not_unavailable_while_the_ledger_commits():
 def test_status_without_a_quorum_does_not_show_block_0():
     cluster = Deployment([{}] * 3, shard_count=6)
     cluster.bootstrap_ledger()
+    # Right after `bootstrap`, node 1 may have stored no block, and then 0 is correct.
+    cluster.create_accounts(7)
+    block = cluster.get_status()["block"] + 10
+    wait_until(lambda: cluster.get_node_status(1)["finished_block"] >= block, 60, "ten blocks")
     cluster.kill_nodes(1, 2, 3)
     cluster.start_nodes(1)
     wait_until(lambda: cluster.get_node_status(1), 60, "the status of node 1")
