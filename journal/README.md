@@ -218,6 +218,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [limits-2](bug-limits-2-node-file-exceeds-credential-size.md),
 [limits-7](bug-limits-7-deep-capture-chain-cannot-be-refunded.md),
 [limits-9](bug-limits-9-audit-pauses-commits.md),
+[lineages-1](bug-lineages-1-replay-drops-lineage-of-row.md),
 [lineages-3](bug-lineages-3-idle-restore-refuses-rows-of-another.md),
 [losses-1](bug-losses-1-future-loss-declaration-pays-twice.md),
 [losses-2](bug-losses-2-forged-version-stops-all-nodes.md),
@@ -336,7 +337,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [known-26](bug-known-26-peer-messages-panic-or-expand.md),
 [known-27](bug-known-27-starting-node-gives-status-to-revoked-certificate.md),
 [leads-5](bug-leads-5-token-fetch-timeout-fails-all-http.md),
-[lineages-1](bug-lineages-1-replay-drops-lineage-of-row.md),
 [runner-1](bug-runner-1-follower-lowers-admission-limit.md),
 [tools-6](bug-tools-6-clean-stop-backup-lacks-confirmed-payments.md),
 [versions-1](bug-versions-1-forged-prefix-halts-upgrade.md).

@@ -1,6 +1,6 @@
 # lineages-1: A replay mixes two restores of one backup, although the rows show both lineages
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the tester `lineages`, a model acting as a tester. **Promise:** K9.
 
@@ -17,5 +17,15 @@ That includes a row of another lineage that the replay happened to store under i
 
 **Cost.** If a consumer has rounded the timestamps in only one copy of a row, and kept their format, the replay needs `--ignore-column timestamp`.
 
-**What remains.** The ledger does not record which lineage it has replayed, so `a.jsonl`, followed by `b.jsonl` alone, applies both: `known_bug_separate_replays_accept_the_rows_of_two_restores`.
-The manual requires all files in one run. A fix needs a new record in the configuration, and was not attempted.
+## Separate runs
+
+That fix still applied `a.jsonl`, followed by `b.jsonl` alone, because the ledger did not record what it had replayed. The same held for the lost rows of a ledger, and those of a successor that never replayed them.
+
+**Fix.** Before it submits anything, a run stores the block, lineage and timestamp of its last pending row in the configuration, with the command that sets the lock.
+A later run applies the checks of a single run to that row and its own pending ones. Shared block numbers are always an error. Any other change of ledger needs `--include-discarded`, unless the files show that the later ledger replayed the earlier rows.
+
+The record is not inherited by a restore, which compares rows with the restored lineage instead. A run that continues its origin's replay records nothing, so that the origin's feed can follow ([lineages-2](bug-lineages-2-repeat-refuses-later-feed.md)).
+
+**Tests.** `separate_replays_reject_the_rows_of_two_restores` and `separate_replays_reject_a_successor_that_did_not_replay_its_origin` fail without the comparison.
+
+**Cost.** One more command per replay. A run that is killed before its first submission also binds the ledger to its rows' ledger.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Context;
 use mergeledger_client::{Client, Consistency};
 use mergeledger_protocol::config::{AdminCommand, ClusterConfig};
-use mergeledger_protocol::replay_lock::ReplayLock;
+use mergeledger_protocol::replay_lock::{ReplayLock, RowSource};
 use mergeledger_protocol::rules::{MAX_DEFERRAL_COUNT, RulesVersion};
 use mergeledger_types::AccountId;
 
@@ -26,13 +26,24 @@ impl<'a> LockState<'a> {
 
     /// Fails if another run has changed the lock.
     pub async fn set_lock(&mut self, lock: Option<ReplayLock>) -> anyhow::Result<()> {
-        if lock == self.lock {
+        self.set_lock_with_row(lock, None).await
+    }
+
+    /// Also records `last_row`, the last row that the holder of `lock` will submit.
+    pub async fn set_lock_with_row(
+        &mut self,
+        lock: Option<ReplayLock>,
+        last_row: Option<RowSource>,
+    ) -> anyhow::Result<()> {
+        if lock == self.lock && last_row.is_none() {
             return Ok(());
         }
         tokio::time::timeout(RULES_TIMEOUT, self.wait_for_rules()).await.context(
             "the lock for a replay needs rules version 4; upgrade and start all nodes",
         )??;
-        self.client.administer(AdminCommand::SetReplayLock { expected: self.lock, lock }).await?;
+        self.client
+            .administer(AdminCommand::SetReplayLock { expected: self.lock, lock, last_row })
+            .await?;
         self.lock = lock;
         if lock.is_none() {
             // The lock is released even if a node is late to learn of that.

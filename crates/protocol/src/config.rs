@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::backup::Origin;
 use crate::placement::order_shards;
-use crate::replay_lock::ReplayLock;
+use crate::replay_lock::{ReplayLock, RowSource};
 use crate::rules::{RulesActivation, RulesVersion};
 use crate::timing::Timing;
 
@@ -135,6 +135,8 @@ pub enum AdminCommand {
     SetReplayLock {
         expected: Option<ReplayLock>,
         lock: Option<ReplayLock>,
+        /// The last row that the holder will submit.
+        last_row: Option<RowSource>,
     },
 }
 

@@ -1,8 +1,8 @@
 //! The lock that keeps callers out of a restored ledger until `backup replay` has ended.
 //!
-//! The configuration is encoded by position, so the lock, the suspension periods and the restores are
-//! stored as its first certificate records. No command accepts a name with a control character, so no
-//! certificate has such a name.
+//! The configuration is encoded by position, so the lock, the suspension periods, the restores and the
+//! last replayed row are stored as its first certificate records. No command accepts a name with a
+//! control character, so no certificate has such a name.
 
 use mergeledger_types::{BlockNumber, Role, ShardCount};
 use serde::{Deserialize, Serialize};
@@ -13,6 +13,7 @@ use crate::config::{CertificateRecord, ClusterConfig};
 const LOCK_PREFIX: &str = "\0replay lock ";
 const PERIOD_PREFIX: &str = "\0suspension period ";
 const RESTORE_PREFIX: &str = "\0restore ";
+const REPLAYED_ROW_PREFIX: &str = "\0replayed row ";
 
 /// While a ledger has one, nodes append only the operations that its holder has submitted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +39,30 @@ impl SuspensionPeriod {
     pub fn truncate_to_block(self, block: BlockNumber) -> Option<Self> {
         let end_block = self.end_block.filter(|&end_block| end_block <= block);
         (self.first_block <= block).then_some(Self { end_block, ..self })
+    }
+}
+
+/// The fields of a saved row that identify the ledger that decided it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RowSource {
+    pub block: BlockNumber,
+    pub lineage: Option<u64>,
+    pub timestamp_micros: Option<u64>,
+}
+
+impl RowSource {
+    fn format_name(self) -> String {
+        let fields = [Some(self.block.0), self.lineage, self.timestamp_micros].map(format_field);
+        format!("{REPLAYED_ROW_PREFIX}{}", fields.join(" "))
+    }
+
+    fn parse_name(name: &str) -> Option<Self> {
+        let mut fields = name.strip_prefix(REPLAYED_ROW_PREFIX)?.split(' ');
+        Some(Self {
+            block: fields.next()?.parse().ok()?,
+            lineage: fields.next()?.parse().ok(),
+            timestamp_micros: fields.next()?.parse().ok(),
+        })
     }
 }
 
@@ -109,6 +134,18 @@ impl ClusterConfig {
         records.iter().filter_map(|record| RestoreRecord::parse_name(&record.name)).collect()
     }
 
+    /// Returns the row with the highest block that a replay has begun to submit to this ledger.
+    pub fn find_last_replayed_row(&self) -> Option<RowSource> {
+        let records = &self.certificates[..self.count_replay_records()];
+        records.iter().find_map(|record| RowSource::parse_name(&record.name))
+    }
+
+    pub fn record_replayed_row(&mut self, row: RowSource) {
+        let (periods, restores) = (self.list_suspension_periods(), self.list_restores());
+        let last_row = self.find_last_replayed_row().max(Some(row));
+        self.set_replay_records(self.find_replay_lock(), &periods, &restores, last_row);
+    }
+
     /// `last_block` is the last one that was cut before the change.
     pub fn set_replay_lock(&mut self, lock: Option<ReplayLock>, last_block: BlockNumber) {
         let (mut periods, input_hash) =
@@ -123,7 +160,12 @@ impl ClusterConfig {
                 input_hash,
             }));
         }
-        self.set_replay_records(lock, &periods, &self.list_restores());
+        self.set_replay_records(
+            lock,
+            &periods,
+            &self.list_restores(),
+            self.find_last_replayed_row(),
+        );
     }
 
     /// Gives a new ledger a lock without a holder, which has the hash of the period that is open.
@@ -132,7 +174,7 @@ impl ClusterConfig {
         inherited_periods: &[SuspensionPeriod],
         restores: &[RestoreRecord],
     ) {
-        self.set_replay_records(Some(ReplayLock::default()), inherited_periods, restores);
+        self.set_replay_records(Some(ReplayLock::default()), inherited_periods, restores, None);
     }
 
     /// Returns the records of `certificates` without those of this module.
@@ -149,6 +191,7 @@ impl ClusterConfig {
         lock: Option<ReplayLock>,
         periods: &[SuspensionPeriod],
         restores: &[RestoreRecord],
+        last_row: Option<RowSource>,
     ) {
         let format_period = |SuspensionPeriod { first_block, end_block, input_hash }: &_| {
             let end_block = format_field(end_block.map(|block| block.0));
@@ -157,6 +200,7 @@ impl ClusterConfig {
         let lock_name = lock.map(|lock| format!("{LOCK_PREFIX}{}", format_field(lock.holder)));
         let names = lock_name.into_iter().chain(periods.iter().map(format_period));
         let names = names.chain(restores.iter().map(RestoreRecord::format_name));
+        let names = names.chain(last_row.map(RowSource::format_name));
         let records = names.map(|name| CertificateRecord { name, role: Role::Admin });
         self.certificates.splice(..self.count_replay_records(), records);
     }

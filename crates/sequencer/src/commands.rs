@@ -104,7 +104,13 @@ pub(crate) fn execute_command(state: &mut State, command: &AdminCommand) -> Resu
             *requested_block = state.last_block.min(*block).max(*requested_block);
             Ok(())
         }
-        AdminCommand::SetReplayLock { expected, lock } => set_replay_lock(state, *expected, *lock),
+        AdminCommand::SetReplayLock { expected, lock, last_row } => {
+            set_replay_lock(state, *expected, *lock)?;
+            if let Some(row) = *last_row {
+                state.edit_config().record_replayed_row(row);
+            }
+            Ok(())
+        }
         AdminCommand::AddNode(record) => add_node(state, record),
         AdminCommand::RemoveNode(node) => start_node_removal(state, *node),
         AdminCommand::DeclareNodeLost(node) => {

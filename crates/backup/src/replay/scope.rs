@@ -5,10 +5,11 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use mergeledger_protocol::archive::ShardBlocks;
 use mergeledger_protocol::backup::{OriginDetails, RestoreRecord};
 use mergeledger_protocol::config::ClusterConfig;
+use mergeledger_protocol::replay_lock::RowSource;
 use mergeledger_types::{BlockNumber, Lineage, PaymentId, ShardCount, StoredOperation};
 
 use super::suspension::SUSPENSION_PHASES;
@@ -28,6 +29,8 @@ pub struct ReplayScope {
     restored_lineage: Option<Lineage>,
     /// The shard count and the declared losses of this ledger's own restore.
     losses: Option<(ShardCount, Vec<ShardBlocks>)>,
+    /// Of the earlier runs in this ledger.
+    last_replayed_row: Option<RowSource>,
 }
 
 /// What the files show of the ledgers before this one.
@@ -41,6 +44,8 @@ pub struct RowHistory {
     pub block_times: BTreeSet<(BlockNumber, u64)>,
     /// The block and the [`Lineage`] of each row that has one, and is pending or was replayed.
     pub block_lineages: BTreeSet<(BlockNumber, u64)>,
+    /// Of the rows whose IDs are unused.
+    pub pending_sources: BTreeSet<RowSource>,
     /// A result of [`Suspension::list_saved`], which includes the rows before `--from-block`.
     pub suspensions: BTreeSet<Suspension>,
 }
@@ -123,7 +128,8 @@ impl ReplayScope {
         let is_decided_by_origin = later_restores.is_empty()
             && origin.replay_start_block.is_some_and(|block| block < origin.restored_block);
         let restored_lineage = config.origin.filter(|_| is_decided_by_origin).map(|it| it.lineage);
-        Some(Self { origin, later_restores, restored_lineage, losses })
+        let last_replayed_row = config.find_last_replayed_row();
+        Some(Self { origin, later_restores, restored_lineage, losses, last_replayed_row })
     }
 
     /// Returns whether this ledger was restored within a replay, and continues it.
@@ -253,7 +259,7 @@ impl ReplayScope {
         let open_block = history.find_open_suspension_block(pending);
         let incomplete_block = reordered_block.or(open_block);
         if incomplete_block.is_none() && (includes_discarded || discarded.is_empty()) {
-            return Ok(());
+            return self.check_earlier_runs(history, includes_discarded);
         }
 
         let mut message = if let Some((&first, last)) = discarded.first().zip(discarded.last()) {
@@ -308,6 +314,48 @@ impl ReplayScope {
             message += ". To apply all rows, pass --include-discarded";
         }
         bail!(message)
+    }
+
+    /// Fails if a pending row is of another ledger than the one that earlier runs have reproduced.
+    fn check_earlier_runs(
+        &self,
+        history: &RowHistory,
+        includes_discarded: bool,
+    ) -> anyhow::Result<()> {
+        let Some(replayed) = self.last_replayed_row else { return Ok(()) };
+        let context = format!(
+            "an earlier replay had rows through block {}; to replace them, restore into a new cluster",
+            replayed.block
+        );
+        let mut combined = RowHistory::default();
+        for &RowSource { block, lineage, timestamp_micros } in
+            history.pending_sources.iter().chain([&replayed])
+        {
+            combined.blocks.insert(block);
+            combined.block_lineages.extend(lineage.map(|lineage| (block, lineage)));
+            combined.block_times.extend(timestamp_micros.map(|micros| (block, micros)));
+        }
+        let Some((first, last)) =
+            history.pending_sources.first().zip(history.pending_sources.last())
+        else {
+            return Ok(());
+        };
+        let first_block = first.block.min(replayed.block);
+        combined.blocks.extend(history.blocks.range(first_block..last.block.max(replayed.block)));
+        combined.check_block_times().context(context.clone())?;
+        let mut starts = self.list_lineage_starts(&combined).context(context.clone())?;
+        starts.extend(iter_ledger_starts(&self.origin, first_block, &combined.blocks));
+        let Some(start) = starts.range(first_block + 1..).next() else { return Ok(()) };
+
+        let first_lost_block = history.blocks.range(self.origin.restored_block + 1..).next();
+        let is_replayed_by_later_ledger = first_lost_block >= Some(start)
+            && history.earlier_rows.iter().any(|&(_, block)| block == replayed.block);
+        ensure!(
+            includes_discarded || is_replayed_by_later_ledger,
+            "{context}. The rows from block {start} are of another restored ledger than those before, \
+             and the files do not show that it replayed those. To apply all rows, pass --include-discarded"
+        );
+        Ok(())
     }
 
     /// `blocks` is [`RowHistory::blocks`].

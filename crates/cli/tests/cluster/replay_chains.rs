@@ -234,14 +234,54 @@ fn lineage_of_a_replayed_row_is_compared() {
 }
 
 #[test]
-#[should_panic(expected = "lineages-1: the rows of two ledgers were replayed")]
-fn known_bug_separate_replays_accept_the_rows_of_two_restores() {
-    let (cluster, [first_row, second_row]) = create_consecutive_rows_of_two_restores();
-    cluster.write_file("feed.jsonl", first_row.to_string());
-    cluster.run_json("backup replay feed.jsonl");
+fn separate_replays_reject_the_rows_of_two_restores() {
+    let (cluster, [first_row, mut second_row]) = create_consecutive_rows_of_two_restores();
+    cluster.write_file("first.jsonl", first_row.to_string());
     cluster.write_file("feed.jsonl", second_row.to_string());
-    let output = cluster.run_command("backup replay feed.jsonl");
-    assert!(!output.status.success(), "lineages-1: the rows of two ledgers were replayed");
+    cluster.run_json("backup replay feed.jsonl --dry-run");
+    cluster.run_json("backup replay first.jsonl");
+    for arguments in ["", "--include-discarded", "--dry-run"] {
+        assert_replay_fails(&cluster, arguments, "the same block numbers");
+    }
+    second_row["block"] = first_row["block"].clone();
+    cluster.write_file("feed.jsonl", second_row.to_string());
+    assert_replay_fails(&cluster, "--ignore-column lineage", "the same block numbers");
+
+    assert_eq!(cluster.run_json("backup replay first.jsonl")["already_stored"], 1);
+    second_row["block"] = (first_row["block"].as_u64().unwrap() + 1).into();
+    second_row["lineage"] = first_row["lineage"].clone();
+    cluster.write_file("feed.jsonl", second_row.to_string());
+    assert_eq!(cluster.run_json("backup replay feed.jsonl")["committed"], 1);
+}
+
+#[test]
+fn separate_replays_reject_a_successor_that_did_not_replay_its_origin() {
+    let (first, second) = create_origin_and_copy(SMALL_CLUSTER, SMALL_CLUSTER);
+    first.run_json("pay --from 2 --to 1 --amount 4 --asset 1");
+    second.run_json("mint --to 3 --amount 1000 --asset 1");
+    let feeds = [&first, &second].map(export_feed);
+    let restore_and_replay = |feed: &str| {
+        let archive = format!("{}/copy", first.get_directory().display());
+        let (cluster, _) = restore_cluster(&archive, SMALL_CLUSTER);
+        cluster.write_file("first.jsonl", feed);
+        assert_eq!(cluster.run_json("backup replay first.jsonl")["committed"], 1);
+        cluster
+    };
+    for index in [0, 1] {
+        let third = restore_and_replay(&feeds[index]);
+        third.write_file("feed.jsonl", &feeds[1 - index]);
+        for arguments in ["", "first.jsonl"] {
+            assert_replay_fails(&third, arguments, "another restored ledger");
+        }
+        assert_eq!(third.run_json("backup replay feed.jsonl --include-discarded")["committed"], 1);
+    }
+
+    second.write_file("feed.jsonl", &feeds[0]);
+    second.run_json("backup replay feed.jsonl");
+    let third = restore_and_replay(&feeds[0]);
+    third.write_file("feed.jsonl", export_feed(&second));
+    third.run_json("backup replay first.jsonl feed.jsonl");
+    assert_eq!(third.export_balances(), second.export_balances());
 }
 
 #[test]

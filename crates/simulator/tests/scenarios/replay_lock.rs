@@ -12,7 +12,9 @@ use crate::ledger::{Ledger, OPENING_BALANCE, run_scenario};
 fn set_holder(ledger: &mut Ledger, expected: Option<u64>, holder: Option<u64>) {
     let [expected, lock] = [expected, holder]
         .map(|holder| holder.is_some().then_some(ReplayLock { holder, input_hash: None }));
-    ledger.cluster.run_command(ledger.client, AdminCommand::SetReplayLock { expected, lock });
+    ledger
+        .cluster
+        .run_command(ledger.client, AdminCommand::SetReplayLock { expected, lock, last_row: None });
 }
 
 fn try_payment(ledger: &mut Ledger, replay_lock_holder: Option<u64>) -> bool {

@@ -13,7 +13,7 @@ use mergeledger_backup::{
 use mergeledger_client::{
     Client, ClientOptions, ClusterConfig, Consistency, SettlementReplayError, SubmitResult,
 };
-use mergeledger_protocol::replay_lock::ReplayLock;
+use mergeledger_protocol::replay_lock::{ReplayLock, RowSource};
 use mergeledger_types::{BlockNumber, Body, Principal, Role, StoredOperation};
 use serde::Serialize;
 use tokio::task::block_in_place;
@@ -78,6 +78,8 @@ struct Replay {
     report: Report,
     /// Present if limits are suspended during any step.
     input_hash: Option<u64>,
+    /// The row with which later runs compare theirs.
+    last_row: Option<RowSource>,
 }
 
 pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> CommandResult {
@@ -150,9 +152,8 @@ async fn prepare_replay(
             Err(error) => return state.set_lock(initial_lock).await.and(Err(error)),
         };
     }
-    state
-        .set_lock(Some(ReplayLock { holder, input_hash: input_hash.or(replay.input_hash) }))
-        .await?;
+    let lock = ReplayLock { holder, input_hash: input_hash.or(replay.input_hash) };
+    state.set_lock_with_row(Some(lock), replay.last_row).await?;
     Ok(replay)
 }
 
@@ -240,7 +241,9 @@ async fn create_plan(
     let report =
         Report { dry_run, already_stored, committed, refused, cancelled_refusals, suspensions };
     let has_suspensions = has_other_suspensions || suspensions > 0;
-    Ok(Replay { input_hash: has_suspensions.then_some(input_hash), plan, report })
+    // The origin has replayed the rows of an inherited replay, so its feed may follow them.
+    let last_row = history.pending_sources.last().copied().filter(|_| !scope.is_inherited());
+    Ok(Replay { input_hash: has_suspensions.then_some(input_hash), last_row, plan, report })
 }
 
 async fn has_operations(

@@ -6,6 +6,7 @@ use anyhow::{Context, bail, ensure};
 use mergeledger_backup::{ReplayScope, RowHistory, Suspension};
 use mergeledger_bulk::saved_outcomes::{Omission, SavedOutcome, read_saved_outcomes};
 use mergeledger_client::{Client, Consistency};
+use mergeledger_protocol::replay_lock::RowSource;
 use mergeledger_types::{BlockNumber, Body, StoredOperation};
 use xxhash_rust::xxh3::Xxh3;
 
@@ -160,7 +161,14 @@ impl Comparison {
             self.history.block_lineages.extend(row.lineage.map(|lineage| (block, lineage.0)));
         }
         match (found, row.omission) {
-            (None, None) => self.pending.push(row.stored),
+            (None, None) => {
+                self.history.pending_sources.insert(RowSource {
+                    block,
+                    lineage: row.lineage.map(|lineage| lineage.0),
+                    timestamp_micros: row.timestamp_micros,
+                });
+                self.pending.push(row.stored);
+            }
             (None, Some(omission)) => {
                 bail!("operation {id} of block {block} has no complete JSON row, and {omission}")
             }
