@@ -13,6 +13,6 @@ A confirmed mint and a revocation were lost, in three of three runs.
 
 **Failed attempt.** Comparing the newer of the holder's log and its marker still lost the mint in two of two runs, probably because the holder had stored the new generation's log.
 
-**Tests.** `declaration_of_a_node_that_missed_a_generation_is_ignored` fails without the comparison. The tester's script passes in two of two runs. No tester has examined this fix.
+**Tests.** `declaration_of_a_node_that_missed_a_generation_is_ignored` fails without the comparison. The tester's script passes in two of two runs.
 
-**Cost.** A declaration has no effect at a node that has missed a recovery. The command sends it to every voter, but that of 0.3.0 reaches only one node.
+**Cost.** A new declaration had no effect at a node that had missed a recovery. The fix of [forgery-1](bug-forgery-1-new-loss-declaration-is-ignored.md) keeps this rule only for nodes of 0.3.0.

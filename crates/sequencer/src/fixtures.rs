@@ -92,6 +92,7 @@ pub(crate) fn create_recovery_status() -> RecoveryStatus {
         attestations: vec![create_attestation()],
         permitted_plan_hash: Some(0),
         lost_nodes: vec![NodeId(3)],
+        declaration_position: None,
         waiting_for: Some("node 3".into()),
     }
 }
@@ -191,12 +192,13 @@ fn messages_match_fixtures() {
         Message::ProbeResponseWithOrigin(
             ProbeId::new(7, MonotonicTime(probe.send_time)),
             Box::new(create_recovery_status()),
-            LogOrigin {
+            Some(LogOrigin {
                 start: LogPosition { generation: LATER_BALLOT, index: 7 },
                 ancestry: Ancestry { generation_ends: vec![POSITION], stalled_voters: vec![NODE] },
                 promised_ballots,
                 block_time_micros: Some(1_800_000_000_000_000),
-            },
+            }),
+            Some(POSITION),
         ),
         Message::CommandRequest(
             REQUEST,

@@ -71,8 +71,9 @@ pub(crate) enum Message {
     },
     /// From a node to the leader.
     ArchiveVotes(Vec<ArchiveVote>),
-    /// Replaces `ProbeResponse` if the sender has a log, and the probe accepts its origin.
-    ProbeResponseWithOrigin(ProbeId, Box<RecoveryStatus>, LogOrigin),
+    /// Replaces `ProbeResponse` if the probe accepts it. The last field is
+    /// [`RecoveryStatus::declaration_position`].
+    ProbeResponseWithOrigin(ProbeId, Box<RecoveryStatus>, Option<LogOrigin>, Option<LogPosition>),
     CommandRequest(RequestId, CommandRequest),
     CommandOutdated(RequestId),
     /// Replaces `CurrentBlock` from rules version 4 on.
@@ -253,6 +254,10 @@ pub(crate) struct RecoveryStatus {
     pub permitted_plan_hash: Option<u64>,
     /// Declared by an operator through this node.
     pub lost_nodes: Vec<NodeId>,
+    /// The end of the newest log when the first of `lost_nodes` was declared. The encoding of this
+    /// struct is fixed, so it is sent separately, and not by a peer of protocol 3.
+    #[serde(skip)]
+    pub declaration_position: Option<LogPosition>,
     pub waiting_for: Option<String>,
 }
 

@@ -137,6 +137,10 @@ impl Recovery {
         self.lost_nodes.keys().copied().collect()
     }
 
+    pub fn find_declaration_position(&self) -> Option<LogPosition> {
+        self.lost_nodes.values().map(|declaration| declaration.log_position).min()?
+    }
+
     /// Yields the addresses of voters that other nodes have named.
     pub fn iter_voter_records(&self) -> impl Iterator<Item = &NodeRecord> {
         let logs = self.statuses.values().filter_map(|(_, status)| status.log.as_ref());
@@ -183,7 +187,12 @@ impl Recovery {
         self.statuses.insert(from, (request_time, status));
     }
 
-    pub fn handle_promise(&mut self, from: NodeId, promise: Promise) {
+    pub fn handle_promise(&mut self, from: NodeId, mut promise: Promise) {
+        if let Some((_, status)) = self.statuses.get(&from)
+            && status.lost_nodes == promise.status.lost_nodes
+        {
+            promise.status.declaration_position = status.declaration_position;
+        }
         if let Some(attempt) = self.attempt.as_mut().filter(|a| a.ballot == promise.ballot) {
             attempt.promises.insert(from, promise);
         }

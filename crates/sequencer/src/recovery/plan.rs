@@ -192,10 +192,11 @@ fn filter_awaited_nodes(
 ) -> impl Iterator<Item = NodeId> {
     let voter_statuses = statuses.values().filter(|status| status.log.is_some());
     let newest_commit = voter_statuses.filter_map(|status| status.marker.get_position()).max();
-    // A node that has not followed a generation may hold the declarations of the outage before it.
-    let current_statuses = statuses.values().filter(|status| {
-        let positions = status.marker.get_position().zip(newest_commit);
-        positions.is_none_or(|(own, commit)| own.generation >= commit.generation)
+    let current_statuses = statuses.values().filter(|status| match status.declaration_position {
+        Some(position) => newest_commit <= Some(position),
+        // A node that has not followed a generation may hold the declarations of the outage before it.
+        None => (status.marker.get_position().zip(newest_commit))
+            .is_none_or(|(own, commit)| own.generation >= commit.generation),
     });
     let lost_nodes: BTreeSet<_> = current_statuses.flat_map(|s| &s.lost_nodes).copied().collect();
     nodes.into_iter().filter(move |node| !statuses.contains_key(node) && !lost_nodes.contains(node))
@@ -370,6 +371,26 @@ mod tests {
             position.generation.round += round_offset;
             let marker = Marker::Present { lineage, position };
             let other = RecoveryStatus { marker, lost_nodes: Vec::new(), ..holder.clone() };
+            let statuses = [(NodeId(1), &holder), (NodeId(2), &other)].into();
+            assert_eq!(filter_awaited_nodes(&statuses, [lost_node]).next(), expected);
+        }
+    }
+
+    #[test]
+    fn declaration_that_precedes_a_commit_is_ignored() {
+        let (status, lost_node) = (create_recovery_status(), NodeId(3));
+        let Marker::Present { lineage, position } = status.marker else {
+            panic!("expected a marker")
+        };
+        let holder = RecoveryStatus { declaration_position: Some(position), ..status.clone() };
+        for (round_offset, index_offset, expected) in
+            [(0, 0, None), (1, 0, Some(lost_node)), (0, 1, Some(lost_node))]
+        {
+            let mut position = position;
+            position.generation.round += round_offset;
+            position.index += index_offset;
+            let marker = Marker::Present { lineage, position };
+            let other = RecoveryStatus { marker, lost_nodes: Vec::new(), ..status.clone() };
             let statuses = [(NodeId(1), &holder), (NodeId(2), &other)].into();
             assert_eq!(filter_awaited_nodes(&statuses, [lost_node]).next(), expected);
         }

@@ -5,7 +5,7 @@ use mergeledger_types::NodeId;
 
 use super::Sequencer;
 use crate::follower::stop_removed_node;
-use crate::message::{Feed, Message};
+use crate::message::{Feed, Message, RecoveryStatus};
 
 impl Sequencer {
     pub(super) fn dispatch_encoded_message(
@@ -68,18 +68,20 @@ impl Sequencer {
                     self.recovery.handle_probe(context, &self.directory, from, has_log);
                 }
                 let status = Box::new(self.create_recovery_status());
-                let is_origin_due = status.log.is_some() && id.accepts_origin();
-                let response =
-                    match is_origin_due.then(|| self.voter.get_log_origin(&self.context)).flatten()
-                    {
-                        Some(origin) => Message::ProbeResponseWithOrigin(id, status, origin),
-                        None => Message::ProbeResponse(id, status),
-                    };
+                let origin =
+                    status.log.as_ref().and_then(|_| self.voter.get_log_origin(&self.context));
+                let position = status.declaration_position;
+                let response = if id.accepts_origin() && (origin.is_some() || position.is_some()) {
+                    Message::ProbeResponseWithOrigin(id, status, origin, position)
+                } else {
+                    Message::ProbeResponse(id, status)
+                };
                 self.context.send_message(from, response);
             }
             Message::ProbeResponse(id, status) => self.handle_status(from, id, *status, None),
-            Message::ProbeResponseWithOrigin(id, status, origin) => {
-                self.handle_status(from, id, *status, Some(origin))
+            Message::ProbeResponseWithOrigin(id, status, origin, declaration_position) => {
+                let status = RecoveryStatus { declaration_position, ..*status };
+                self.handle_status(from, id, status, origin)
             }
             Message::Fence { ballot, boot_nonce, is_founding } => {
                 if boot_nonce == context.boot_nonce && !is_active {

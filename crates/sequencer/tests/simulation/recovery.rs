@@ -415,3 +415,23 @@ fn declaration_of_an_isolated_node_ends_with_its_outage() {
     cluster.run_for(from_secs(20));
     assert_eq!(cluster.find_leader(), None);
 }
+
+#[test]
+fn new_declaration_of_a_voter_that_missed_a_recovery_takes_effect() {
+    let mut cluster = Cluster::launch(&create_genesis(3, 3, 12));
+    let (holder, lost_node) = (NodeId(0), NodeId(2));
+    cluster.crash_machine(holder);
+    cluster.run_for(from_secs(5));
+    cluster.stop_machine(lost_node);
+    cluster.start_process(lost_node);
+    cluster.run_for(from_secs(10));
+    cluster.wait_for_progress(from_secs(20));
+    cluster.crash_machine(lost_node);
+    cluster.run_for(from_secs(5));
+    cluster.start_process(holder);
+    cluster.run_for(from_secs(10));
+    assert_eq!(cluster.find_leader(), None);
+
+    cluster.execute_command(holder, AdminCommand::DeclareNodeLost(lost_node)).unwrap();
+    cluster.wait_for_progress(from_secs(20));
+}
