@@ -183,6 +183,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [files-5](bug-files-5-transient-eio-overwrites-id-list.md),
 [files-6](bug-files-6-failed-lchown-fails-archive-write.md),
 [forgery-1](bug-forgery-1-new-loss-declaration-is-ignored.md),
+[forgery-2](bug-forgery-2-forged-index-trailer-pays-twice.md),
+[forgery-3](bug-forgery-3-declaration-outlives-election.md),
 [forks-1](bug-forks-1-snapshot-comparison-needs-archive.md),
 [forks-2](bug-forks-2-differing-history-never-tries-other-sibling.md),
 [halts-1](bug-halts-1-import-reattaches-diverged-segments.md),

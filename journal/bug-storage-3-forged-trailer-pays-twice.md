@@ -43,4 +43,4 @@ erased history in a snapshot, because it does not open such a segment. A copy th
 - Without an entry, a full segment that is followed by a large one is accepted after a check of its list of parts, because reading all history would take as long as a scrub.
   A forgery there needs a whole list in consecutive stored bytes, and a truncation at that page, before the entry is written.
 - [versions-1](bug-versions-1-forged-prefix-halts-upgrade.md) has the limits of a file with several valid trailers.
-- Index runs have no entry, and opening one does not read its pages. A forgery needs a truncation at a page whose sorted entries form a consistent directory and trailer.
+- Index runs had no entry until [forgery-2](bug-forgery-2-forged-index-trailer-pays-twice.md).

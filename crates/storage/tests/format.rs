@@ -99,7 +99,7 @@ fn files_have_fixed_bytes() {
         (INDEX_NAME, 0x54c3_a3d4_80d4_acf6),
         (SEGMENT_NAME, 0xff35_f99d_de82_479b),
         (CHECKPOINT_NAME, 0x5a79_1ed6_5c56_f4a3),
-        (MANIFEST_NAME, 0xc20f_22d0_f862_359d),
+        (MANIFEST_NAME, 0x5310_91e0_aeac_3b22),
         ("state", 0xc136_38f0_2cd1_24a0),
     ];
     assert_eq!(digests, BTreeMap::from(expected));

@@ -9,8 +9,8 @@
 //! and its block range.
 //!
 //! Sections hold callers' bytes, and all checksums are predictable. So the end of a torn or truncated
-//! file can imitate a trailer. A segment's end is therefore in the [`manifest`](super::manifest), and
-//! the [`Directory`] of another file must account for the bytes before it.
+//! file can imitate a trailer. The end of a segment or run is therefore in the
+//! [`manifest`](super::manifest), and the [`Directory`] of another file must account for the bytes before it.
 
 use std::{cell::OnceCell, io, sync::Arc};
 
@@ -194,6 +194,19 @@ impl<'a> ContainerReader<'a> {
 
     pub fn read_directory<T: Directory>(&self) -> Result<T, StorageError> {
         let trailer = self.read_last_trailer()?;
+        let (directory, sections) = self.decode_directory(trailer)?;
+        if let Err(error) = self.check_version(trailer) {
+            sections.iter().try_for_each(|&section| self.read_section(section).map(drop))?;
+            return Err(error);
+        }
+        Ok(directory)
+    }
+
+    /// Also returns its sections. Does not check the format version.
+    pub fn decode_directory<T: Directory>(
+        &self,
+        trailer: Trailer,
+    ) -> Result<(T, Vec<Extent>), StorageError> {
         let directory: T = decode(&self.read_directory_bytes(trailer)?.1)
             .map_err(|error| self.create_corruption_error(error))?;
         // A merge of runs pads the output of each step to a whole page.
@@ -205,11 +218,7 @@ impl<'a> ContainerReader<'a> {
         let Some(sections) = directory.list_sections().filter(ends_at_directory) else {
             return Err(self.create_corruption_error("the sections do not cover the file"));
         };
-        if let Err(error) = self.check_version(trailer) {
-            sections.iter().try_for_each(|&section| self.read_section(section).map(drop))?;
-            return Err(error);
-        }
-        Ok(directory)
+        Ok((directory, sections))
     }
 
     /// Also returns an extent with which the directory can be read as a section.

@@ -1,8 +1,9 @@
-//! The manifest: where each segment of a shard ends, in a file that holds no caller's bytes.
+//! The manifest: where each segment and run of a shard ends, in a file that holds no caller's bytes.
 //!
-//! An entry is durable before any file has the name of its range. So recovery reads a segment's
+//! An entry is durable before any file has its name. So recovery reads such a file's
 //! trailer only at a recorded location, whatever an interrupted append or a truncation has left at
-//! the end of the file. A segment without an entry needs a [`trailer_search`](super::trailer_search).
+//! the end of the file. A segment without an entry needs a [`trailer_search`](super::trailer_search),
+//! and a run without one a check of its layout.
 
 use std::{collections::BTreeMap, sync::atomic::Ordering};
 
@@ -10,7 +11,7 @@ use mergeledger_protocol::{decode, encode};
 use parking_lot::Mutex;
 
 use super::container::{ContainerReader, Trailer, TrailerLocation};
-use super::files::{BlockRange, ShardFiles};
+use super::files::{FileKind, ShardFiles};
 use crate::atomic_file::read_atomic_content;
 use crate::{StorageError, read_atomic_file, write_atomic_file};
 
@@ -20,17 +21,17 @@ pub(super) struct Manifest(Mutex<ManifestState>);
 
 #[derive(Default)]
 struct ManifestState {
-    /// A range has several locations if a repair has replaced its file, or was interrupted.
-    entries: BTreeMap<BlockRange, Vec<TrailerLocation>>,
+    /// A file has several locations if a repair has replaced it, or was interrupted.
+    entries: BTreeMap<FileKind, Vec<TrailerLocation>>,
     is_write_due: bool,
 }
 
 impl Manifest {
-    /// Loads the entries of the ranges for which `has_segment` is true.
+    /// Loads the entries of the files for which `has_file` is true.
     pub fn read_file(
         &self,
         files: &ShardFiles,
-        has_segment: impl Fn(BlockRange) -> bool,
+        has_file: impl Fn(FileKind) -> bool,
     ) -> Result<(), StorageError> {
         let name = format_manifest_name(files);
         let decode_entries = |bytes: Vec<u8>| {
@@ -47,7 +48,7 @@ impl Manifest {
             }
             Err(error) => return Err(error),
         }
-        state.entries.retain(|&range, _| has_segment(range));
+        state.entries.retain(|&kind, _| has_file(kind));
         *self.0.lock() = state;
         Ok(())
     }
@@ -83,9 +84,9 @@ impl Manifest {
         Ok(())
     }
 
-    pub fn insert_entry(&self, range: BlockRange, location: TrailerLocation) {
+    pub fn insert_entry(&self, kind: FileKind, location: TrailerLocation) {
         let state = &mut *self.0.lock();
-        let locations = state.entries.entry(range).or_default();
+        let locations = state.entries.entry(get_manifest_key(kind)).or_default();
         if !locations.contains(&location) {
             locations.push(location);
             state.is_write_due = true;
@@ -93,18 +94,18 @@ impl Manifest {
     }
 
     /// The file keeps them until its next write.
-    pub fn remove_entries(&self, range: BlockRange) {
-        self.0.lock().entries.remove(&range);
+    pub fn remove_entries(&self, kind: FileKind) {
+        self.0.lock().entries.remove(&get_manifest_key(kind));
     }
 
-    /// Returns the recorded trailer of the segment of `range`; `None` if it has no entry.
+    /// Returns the recorded trailer of the file `kind`; `None` if it has no entry.
     pub fn read_trailer(
         &self,
         reader: &ContainerReader,
-        range: BlockRange,
+        kind: FileKind,
     ) -> Result<Option<Trailer>, StorageError> {
         let mut result = Ok(None);
-        for &location in self.0.lock().entries.get(&range).into_iter().flatten() {
+        for &location in self.0.lock().entries.get(&get_manifest_key(kind)).into_iter().flatten() {
             result = match reader.read_trailer(location.file_bytes) {
                 Ok(trailer) if trailer.location == location => return Ok(Some(trailer)),
                 Ok(_) => Err(reader.create_corruption_error("the manifest has another trailer")),
@@ -114,6 +115,11 @@ impl Manifest {
         }
         result
     }
+}
+
+/// A segment keeps its entry when it is retained.
+pub(super) fn get_manifest_key(kind: FileKind) -> FileKind {
+    kind.get_segment_range().map_or(kind, FileKind::Segment)
 }
 
 fn format_manifest_name(files: &ShardFiles) -> String {

@@ -140,7 +140,7 @@ impl ShardFiles {
             self.create_quarantine_link(&name)?;
         }
         self.disk.remove_file(&name)?;
-        kind.get_segment_range().inspect(|&range| self.manifest.remove_entries(range));
+        self.manifest.remove_entries(kind);
         if let FileKind::Segment(BlockRange { first, last }) = kind {
             self.grown_segments.lock().extract_if(first..=first, |_, end| *end == last).count();
         }

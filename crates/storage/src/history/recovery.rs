@@ -18,6 +18,7 @@ use super::checkpoint::{Checkpoint, LoadedCheckpoint, read_checkpoint_file};
 use super::files::{BlockRange, FileKind, ShardFiles};
 use super::index::Run;
 use super::maintenance::{Maintenance, index_outliers, remove_superseded_segments};
+use super::manifest::get_manifest_key;
 use super::segment::Segment;
 use super::segment_merge::{choose_segments, contains_copy};
 use super::state::{HistoryState, UnusableCheckpoint};
@@ -69,7 +70,9 @@ impl FoundFiles {
         let names = files.list_files()?;
         let ranges = names.iter().filter_map(|(_, kind)| (*kind)?.get_segment_range());
         let segment_ranges = BTreeSet::from_iter(ranges);
-        files.manifest.read_file(files, |range| segment_ranges.contains(&range))?;
+        let keys =
+            BTreeSet::from_iter(names.iter().filter_map(|(_, kind)| kind.map(get_manifest_key)));
+        files.manifest.read_file(files, |kind| keys.contains(&kind))?;
         let mut later_names = names.iter().skip(1);
         later_names
             .by_ref()

@@ -79,13 +79,13 @@ impl Segment {
         next_range: Option<BlockRange>,
     ) -> Result<Self, StorageError> {
         let reader = files.create_reader(kind);
-        let trailer = match files.manifest.read_trailer(&reader, range)? {
+        let trailer = match files.manifest.read_trailer(&reader, kind)? {
             Some(trailer) => trailer,
             None => search_trailer(files, &reader, range, next_range)?,
         };
         reader.check_version(trailer)?;
         let parts = read_part_list(&reader, range, trailer)?;
-        files.manifest.insert_entry(range, trailer.location);
+        files.manifest.insert_entry(kind, trailer.location);
         let (file_bytes, file_id) = (trailer.location.file_bytes, files.cache.allocate_file_id());
         let is_retained = kind == FileKind::RetainedSegment(range);
         Ok(Self { is_retained, ..Self::summarize_parts(range, &parts, file_bytes, file_id) })
@@ -120,7 +120,7 @@ impl Segment {
         match append_and_rename() {
             Ok(segment) => {
                 files.disk.sync_directory()?;
-                files.manifest.remove_entries(self.blocks);
+                files.manifest.remove_entries(FileKind::Segment(self.blocks));
                 Ok(segment)
             }
             // The file may have either name, and the node stops.
@@ -294,7 +294,7 @@ fn write_part_list(
 ) -> Result<u64, StorageError> {
     let name = files.format_name(FileKind::Segment(range));
     let location = write_directory(writer, &name, &(PART_LIST_MARKER, parts))?;
-    files.manifest.insert_entry(range, location);
+    files.manifest.insert_entry(FileKind::Segment(range), location);
     files.manifest.write_file(files)?;
     Ok(location.file_bytes)
 }

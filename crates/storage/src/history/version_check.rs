@@ -6,7 +6,7 @@ use super::archive::CatalogDirectory;
 use super::checkpoint::CheckpointDirectory;
 use super::container::Extent;
 use super::files::{FileKind, ShardFiles};
-use super::index::Partition;
+use super::index::Run;
 use super::segment::Segment;
 use crate::StorageError;
 
@@ -39,7 +39,7 @@ fn check_file_version(files: &ShardFiles, kind: FileKind) -> Result<(), StorageE
             Segment::open_file(files, kind, range).map(drop)
         }
         FileKind::Checkpoint => reader.read_directory::<CheckpointDirectory>().map(drop),
-        FileKind::IndexRun(_) => reader.read_directory::<Vec<Partition>>().map(drop),
+        FileKind::IndexRun(range) => Run::open(files, range).map(drop),
         FileKind::Catalog(_) => reader.read_directory::<CatalogDirectory>().map(drop),
         FileKind::IdFilter(_) => reader.read_directory::<Extent>().map(drop),
     }

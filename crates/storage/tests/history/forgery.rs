@@ -211,3 +211,54 @@ fn checkpoint_or_run_that_ends_with_a_forged_trailer_is_corrupt() {
         replica.verify_history(&chain).unwrap();
     }
 }
+
+#[test]
+fn well_formed_run_with_another_trailer_than_the_manifest_is_rebuilt() {
+    let chain = generate_chain(1, IdKind::Random);
+    let (mut replica, _) = create_replica(&chain, true);
+    let (other, _) = create_replica(&generate_chain(2, IdKind::Random), true);
+    let name = replica.list_files(".index").remove(0);
+    write_file(&replica, &name, &other.read_file(&name));
+    restart_with_version_check(&mut replica);
+    replica.verify_history(&chain).unwrap();
+}
+
+#[test]
+fn run_that_is_truncated_after_a_forged_partition_is_rebuilt() {
+    let chain = generate_chain(1, IdKind::Random);
+    for (has_manifest, version) in [(true, 2), (true, 99), (false, 2), (false, 99)] {
+        let (mut replica, _) = create_replica(&chain, has_manifest);
+        let name = replica.list_files(".index").remove(0);
+        let bytes = &mut replica.read_file(&name)[..PAGE_BYTES];
+        let get_extent =
+            |offset: usize, bytes: &[u8]| (offset, bytes.len(), xxh3_64(bytes).to_le_bytes());
+        // One fence has the keys 0 to 0, and one page that extends from offset 0 to the fences.
+        let encode_sections = |page: &[u8]| {
+            let fences = mergeledger_protocol::encode(&([1_u8, 0, 0], get_extent(0, page)));
+            let filter = vec![0; 32];
+            let extents =
+                [get_extent(page.len(), &fences), get_extent(page.len() + fences.len(), &filter)];
+            [fences, filter, mergeledger_protocol::encode(&([1_u8, 0, 0, 1], extents))]
+        };
+        let page_bytes = PAGE_BYTES - 32 - encode_sections(bytes).concat().len();
+        let sections = encode_sections(&bytes[..page_bytes]);
+        bytes[page_bytes..PAGE_BYTES - 32].copy_from_slice(&sections.concat());
+        forge_trailer(bytes, &name, version, &sections[2]);
+        write_file(&replica, &name, bytes);
+        restart_with_version_check(&mut replica);
+        replica.verify_history(&chain).unwrap();
+    }
+}
+
+#[test]
+fn merged_runs_without_a_manifest_entry_are_intact() {
+    let mut chain = Chain::new(1);
+    (0..40).for_each(|_| _ = chain.push_block(200, &[IdKind::Random]));
+    let mut replica = Replica::create_at_block(&chain, 40, TINY_OPTIONS);
+    replica.disk.remove_file(MANIFEST_NAME).unwrap();
+    let names = replica.list_files(".index");
+    assert!(names.iter().any(|name| replica.read_file(name).len() > 8 * PAGE_BYTES));
+    restart_with_version_check(&mut replica);
+    assert_eq!(replica.disk.list_files("quarantine-").unwrap(), [""; 0]);
+    replica.verify_history(&chain).unwrap();
+}

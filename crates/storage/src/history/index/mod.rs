@@ -8,6 +8,7 @@ mod bucket_filter;
 mod copy;
 mod fences;
 mod filter;
+mod layout;
 mod memory;
 mod merge;
 mod page;

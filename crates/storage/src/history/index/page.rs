@@ -22,7 +22,17 @@ pub(super) struct IndexPage<'a> {
 
 impl<'a> IndexPage<'a> {
     pub fn parse(mut bytes: &'a [u8]) -> Result<Self, DecodeError> {
-        let entry_count: usize = decode_prefix(&mut bytes)?;
+        Self::parse_prefix(&mut bytes)
+    }
+
+    /// Returns `None` unless `bytes` is exactly one page.
+    pub fn count_entries(mut bytes: &'a [u8]) -> Option<usize> {
+        let page = Self::parse_prefix(&mut bytes).ok()?;
+        bytes.is_empty().then_some(page.entry_count)
+    }
+
+    fn parse_prefix(bytes: &mut &'a [u8]) -> Result<Self, DecodeError> {
+        let entry_count: usize = decode_prefix(bytes)?;
         if entry_count > PAGE_ENTRY_COUNT {
             return Err(DecodeError::from_value(
                 "entry count of an index page",
@@ -30,7 +40,7 @@ impl<'a> IndexPage<'a> {
                 0..=PAGE_ENTRY_COUNT,
             ));
         }
-        let mut decode_column = || Column::decode(&mut bytes, entry_count);
+        let mut decode_column = || Column::decode(bytes, entry_count);
         Ok(Self { entry_count, columns: [decode_column()?, decode_column()?, decode_column()?] })
     }
 

@@ -132,11 +132,13 @@ impl RunBuilder {
         files: &ShardFiles,
         writer: &mut SequentialWriter,
     ) -> Result<Run, StorageError> {
-        let name = files.format_name(FileKind::IndexRun(self.blocks));
-        let file_bytes = write_directory(writer, &name, &self.partitions)?.file_bytes;
+        let kind = FileKind::IndexRun(self.blocks);
+        let location = write_directory(writer, &files.format_name(kind), &self.partitions)?;
+        files.manifest.insert_entry(kind, location);
+        files.manifest.write_file(files)?;
         let (partitions, sections) =
             (std::mem::take(&mut self.partitions), std::mem::take(&mut self.sections));
-        Ok(Run::new(files, self.blocks, file_bytes, partitions, sections))
+        Ok(Run::new(files, self.blocks, location.file_bytes, partitions, sections))
     }
 
     fn write_partition(

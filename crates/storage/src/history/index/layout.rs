@@ -1,0 +1,56 @@
+//! Checks a run that the manifest lacks, because a release up to 0.3.0 wrote it or the manifest was lost.
+//!
+//! A truncated run can end with a directory that consists of a caller's IDs. Its last partition then
+//! lies within a page of the writer, whose header fixes the page's length.
+
+use mergeledger_protocol::decode;
+
+use super::fences::Fence;
+use super::page::IndexPage;
+use super::run::Partition;
+use crate::history::container::{ContainerReader, find_contiguous_end};
+use crate::{PAGE_BYTES, StorageError};
+
+/// Bounds the read at the end of each run, so that a start does not read the whole index.
+const MAX_VERIFIED_BYTES: u64 = 16 << 20;
+
+/// Fails unless the last `partitions` consist of whole pages, and leave no gap up to `end_offset`.
+pub(super) fn verify_layout(
+    reader: &ContainerReader,
+    partitions: &[Partition],
+    end_offset: u64,
+) -> Result<(), StorageError> {
+    let create_error = || reader.create_corruption_error("the partitions do not cover the file");
+    let mut offset = end_offset;
+    for partition in partitions.iter().rev() {
+        if end_offset - offset >= MAX_VERIFIED_BYTES {
+            return Ok(());
+        }
+        if !is_padding(reader, partition.filter.get_end(), offset)? {
+            return Err(create_error());
+        }
+        let fences: Vec<Fence> = decode(&reader.read_section(partition.fences)?)
+            .map_err(|error| reader.create_corruption_error(error))?;
+        let pages = Vec::from_iter(fences.iter().map(|fence| fence.page));
+        offset = pages.first().ok_or_else(create_error)?.offset;
+        if find_contiguous_end(offset, &pages) != Some(partition.fences.offset) {
+            return Err(create_error());
+        }
+        let mut entry_count = 0;
+        reader.visit_sections(&pages, |_, page| {
+            entry_count += IndexPage::count_entries(page).ok_or_else(create_error)?;
+            Ok(())
+        })?;
+        if entry_count != partition.entry_count as usize {
+            return Err(create_error());
+        }
+    }
+    (offset == 0).then_some(()).ok_or_else(create_error)
+}
+
+/// A merge pads the output of each step with zeros to a whole page.
+fn is_padding(reader: &ContainerReader, start: u64, end: u64) -> Result<bool, StorageError> {
+    Ok(start == end
+        || Some(end) == start.checked_next_multiple_of(PAGE_BYTES as u64)
+            && reader.read_span(start, end - start)?.iter().all(|&byte| byte == 0))
+}

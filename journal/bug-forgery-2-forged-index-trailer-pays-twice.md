@@ -1,0 +1,25 @@
+# forgery-2: Chosen IDs forge the end of an index run, and its truncation pays twice
+
+Status: fixed
+
+**Found by** the tester `forgery`, a model. **Promises:** B6, F15, U4. The fix of [storage-3](bug-storage-3-forged-trailer-pays-twice.md) had listed it as a limit.
+
+**How it showed.** 512 IDs of a `pay` token formed a directory and a trailer in a run's first page. The run was truncated to that page. The node accepted it, the scrub passed, and 20 confirmed payments committed again.
+With a forged format version, the node did not start.
+
+**Cause.** Only segments had a manifest entry, and opening a run read none of its pages.
+
+**Fix.** The manifest also has the length and the directory checksum of each run, before the file has its name. A run with another end is corrupt, and is rebuilt.
+A run without an entry is checked once: its last 16 MiB must consist of whole pages, fences and filters without a gap.
+
+**Rejected.** Reading or rebuilding every older run would make the first start take time in proportion to all history. A salt needs a source of secrets in storage, and still leaves the older runs.
+
+**Tests.** `run_that_is_truncated_after_a_forged_partition_is_rebuilt` and `well_formed_run_with_another_trailer_than_the_manifest_is_rebuilt` get wrong lookups without the fix.
+The tester's script passes, also with `version`, once each.
+
+**Cost.** One more write of the manifest per run, on the background lane. The first start after an upgrade reads up to 16 MiB per run. Neither was timed.
+
+**Limits,** from reading the code; no script shows them.
+
+- A run without an entry could still be forged by a caller who owns over 16 MiB of consecutive entries, if it is truncated exactly there before the entry is written.
+- Checkpoints, catalogs and ID filters have no entry. Their sections must cover the file from offset 0 under their checksums. An entry for the checkpoint would reject one that 0.3.0 has written after a rollback.
