@@ -214,6 +214,7 @@ mod tests {
     #[test]
     fn malformed_operation_is_invalid_alone() {
         let json = r#"{"operations": [7, {"id": "a", "type": "cancel"}, {"id": "b", "type": 3}]}"#;
+        assert_eq!(parse_batch(json, Role::Pay).unwrap().0.len(), 1);
         let results = create_results(json);
         let actual: Vec<_> = results
             .iter()

@@ -202,9 +202,10 @@ fn unstarted_node_does_not_block_the_replacement_of_a_voter() {
     assert_eq!(cluster.list_voters(), [1, 2, 3].map(NodeId));
 }
 
+/// The holder of the handover is fenced last, so only its slow disk puts the abort after its fence.
 #[test]
 fn resumed_non_voter_does_not_invalidate_a_handover() {
-    for restarted in [0, 1].map(NodeId) {
+    for [restarted, slow] in [[0, 0], [1, 1], [0, 1], [1, 0]].map(|ids| ids.map(NodeId)) {
         let mut cluster = Cluster::launch(&create_genesis(4, 3, 12));
         cluster.crash_machine(NodeId(2));
         cluster.run_for(from_secs(2));
@@ -212,12 +213,12 @@ fn resumed_non_voter_does_not_invalidate_a_handover() {
         cluster.run_for(from_millis(300));
         cluster.stop_machine(restarted);
         cluster.run_for(from_secs(2));
-        cluster.get_machine(restarted).write_delay = from_millis(300);
+        cluster.get_machine(slow).write_delay = from_millis(300);
         cluster.start_process(restarted);
         cluster.wait_until("the fence", from_secs(2), |cluster| {
             cluster.get_status(NodeId(0)).waiting_for.unwrap().contains("to write a recovery")
         });
-        cluster.run_for(from_millis(5));
+        cluster.run_for(from_millis(if slow == restarted { 5 } else { 50 }));
         cluster.resume_process(NodeId(3));
         cluster.wait_for_progress(from_secs(8));
     }
