@@ -3,7 +3,7 @@
 use std::{fs, os::unix::fs::MetadataExt};
 
 use mergeledger_client::index::IndexClient;
-use mergeledger_client::{OperationTable, generate_payment_id};
+use mergeledger_client::{Client, OperationTable, generate_payment_id};
 use mergeledger_indexer::compute_checksum;
 use mergeledger_indexer::store::{SqliteStore, Store};
 use mergeledger_types::{AccountId, AssetId, BlockNumber, BodyView, Leg};
@@ -141,6 +141,19 @@ fn file_of_another_program_is_rejected_unchanged() {
     }
 }
 
+async fn get_indexer_address(client: &Client) -> String {
+    client.get_current_config().await.unwrap().indexer_address.clone().unwrap()
+}
+
+async fn wait_for_indexer_address(client: &Client, expected: &str) {
+    let poll_config = async {
+        while get_indexer_address(client).await != expected {
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, poll_config).await.expect(expected);
+}
+
 #[tokio::test]
 async fn second_indexer_gets_queries_only_while_it_is_caught_up() {
     let cluster = TestCluster::start(CLUSTER_OPTIONS);
@@ -151,16 +164,7 @@ async fn second_indexer_gets_queries_only_while_it_is_caught_up() {
     second_store.execute_batch(FAILING_WRITE_TRIGGER).unwrap();
     cluster.import_accounts([(1, 100)]);
     let client = cluster.connect_client().await;
-    let get_address = async || client.get_current_config().await.unwrap().indexer_address.clone();
-    let wait_for_address = async |expected: &str| {
-        let poll_config = async {
-            while get_address().await.unwrap() != expected {
-                tokio::time::sleep(std::time::Duration::from_millis(100)).await;
-            }
-        };
-        tokio::time::timeout(TIMEOUT, poll_config).await.expect(expected);
-    };
-    let first_address = get_address().await.unwrap();
+    let first_address = get_indexer_address(&client).await;
     let second_address = format!("127.0.0.1:{}", find_free_port());
     let log_path = cluster.get_directory().join("second.log");
     let mut command = cluster.create_command(&format!(
@@ -170,14 +174,14 @@ async fn second_indexer_gets_queries_only_while_it_is_caught_up() {
     wait_until("the second indexer has retried twice", || {
         fs::read_to_string(&log_path).unwrap().matches("indexing failed").count() > 2
     });
-    assert_eq!(get_address().await.unwrap(), first_address);
+    assert_eq!(get_indexer_address(&client).await, first_address);
     assert_statement_amounts(&cluster, &[100]);
 
     second_store.execute_batch("DROP TRIGGER failure").unwrap();
-    wait_for_address(&second_address).await;
+    wait_for_indexer_address(&client, &second_address).await;
     assert_statement_amounts(&cluster, &[100]);
     drop(second);
-    wait_for_address(&first_address).await;
+    wait_for_indexer_address(&client, &first_address).await;
     assert_statement_amounts(&cluster, &[100]);
 }
 
@@ -227,4 +231,26 @@ async fn backlog_of_sixteen_leg_payments_takes_bounded_memory() {
     wait_until("the first batches are written", || http.get_path(&path).status == 200);
     let peak_kib = read_peak_resident_kib(&cluster.read_manifest()["indexer"]["pid"]);
     assert!(peak_kib < 1 << 20, "the indexer used {peak_kib} KiB");
+}
+
+#[tokio::test]
+async fn lagging_indexer_replaces_a_failed_one_only_after_its_catch_up() {
+    let cluster = TestCluster::start(CLUSTER_OPTIONS);
+    let client = cluster.connect_client().await;
+    let first_address = get_indexer_address(&client).await;
+    let second_address = format!("127.0.0.1:{}", find_free_port());
+    let second = BackgroundProcess::spawn(&mut cluster.create_command(&format!(
+        "indexer --profile indexer.toml --sqlite second.sqlite --listen {second_address}"
+    )));
+    wait_for_indexer_address(&client, &second_address).await;
+    // The first indexer waits for this write lock without an error, as during a long rebuild.
+    let first_store = open_file(&cluster, "index.sqlite");
+    first_store.busy_timeout(TIMEOUT).unwrap();
+    first_store.execute_batch("BEGIN IMMEDIATE").unwrap();
+    cluster.import_accounts([(1, 100)]);
+    drop(second);
+    tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+    assert_eq!(get_indexer_address(&client).await, second_address);
+    drop(first_store);
+    wait_for_indexer_address(&client, &first_address).await;
 }

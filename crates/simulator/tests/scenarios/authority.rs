@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use mergeledger_protocol::batch::encode_batches;
 use mergeledger_protocol::client::{
     BlockSelector, Query, REVOCATION_LEASE, Rejection, Request, Response,
 };
@@ -23,9 +24,15 @@ fn revoke_certificate(ledger: &mut Ledger) {
     ledger.cluster.run_for(REVOCATION_LEASE);
 }
 
+fn create_leaked_principal() -> Principal {
+    Principal::Client { name: "leaked".into(), role: Role::Admin }
+}
+
 fn send_leaked_request(ledger: &mut Ledger, request: Request) -> Option<Response> {
-    let principal = Principal::Client { name: "leaked".into(), role: Role::Admin };
-    ledger.cluster.send_requests_as(&principal, vec![(STALE_NODE, request)]).remove(0)
+    ledger
+        .cluster
+        .send_requests_as(&create_leaked_principal(), vec![(STALE_NODE, request)])
+        .remove(0)
 }
 
 fn send_request(ledger: &mut Ledger, node: NodeId, request: &Request) -> Option<Response> {
@@ -170,5 +177,33 @@ fn node_holds_a_batch_between_slow_cuts_but_not_once_they_halt() {
         ledger.cluster.apply_to_node(NodeId(1), NodeAction::Pause);
         ledger.cluster.run_for(Duration::from_secs(15));
         assert_eq!(send_request(ledger, OTHER_NODE, &request), UNAVAILABLE);
+    });
+}
+
+/// The node reads the cuts from before its partition when it resumes, so they seem recent.
+#[test]
+fn resumed_node_takes_no_batch_of_a_revoked_certificate() {
+    run_scenario(3, |ledger| {
+        let payments = [ledger.create_payment(), ledger.create_payment()];
+        ledger.decide_operations(payments[..1].to_vec());
+        let expected_balance = ledger.read_balance(0);
+        ledger.cluster.run_for(Duration::from_secs(2));
+        ledger.cluster.apply_to_node(STALE_NODE, NodeAction::Pause);
+        ledger.cluster.run_for(Duration::from_secs(1));
+        ledger.isolate_node(STALE_NODE);
+        revoke_certificate(ledger);
+        ledger.cluster.apply_to_node(STALE_NODE, NodeAction::Resume);
+        ledger.cluster.run_for(Duration::from_millis(20));
+        let requests = payments.map(|payment| {
+            let shard = ledger.cluster.get_config().get_shard_count().get_payment_shard(payment.id);
+            let mut batch = Vec::new();
+            encode_batches(&[payment].into_iter().collect(), &mut batch);
+            (STALE_NODE, Request::Submit { shard, batch: batch.into() })
+        });
+        let responses =
+            ledger.cluster.send_requests_as(&create_leaked_principal(), requests.into());
+        assert_eq!(responses, [UNAVAILABLE; 2]);
+        heal_faults(ledger);
+        assert_eq!(ledger.read_balance(0), expected_balance);
     });
 }
