@@ -15,3 +15,5 @@ the restore point only if that reaches the block. `backup verify` now names the 
 
 **Cost.** The command reads its backup again, with all accounts in memory. Effects lack previous limits, so a later block that updates one of the shard's accounts cannot
 be undone. If the shard then also has unordered updates, the command fails, and asks for the directories of the nodes that stopped last.
+
+**Without the fix.** If the later checkpoint is omitted, the first test fails on the order of two updates.

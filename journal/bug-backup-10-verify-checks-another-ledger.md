@@ -21,3 +21,7 @@ Without `--archive` and `--lineage`, it verifies the cluster's lineage.
 ## Cost
 
 None.
+
+## Without the fix
+
+The test's `backup verify` succeeds with the origin's lineage.

@@ -13,3 +13,5 @@ Status: fixed
 **Tests.** `backup_ends_with_the_sequencer_log_although_checkpoints_are_later`. The script exits with 1 on be566a7, and with 0 now; one run each.
 
 **Cost.** None.
+
+**Without the fix.** The test fails if the sequencer's log must reach the shards' last block.

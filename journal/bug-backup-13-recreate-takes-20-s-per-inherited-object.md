@@ -13,3 +13,5 @@ Status: fixed
 **Tests.** `lost_inherited_objects_need_one_declaration`. The script exits with 1 on be566a7, and with 0 now; one run each.
 
 **Cost.** A binary search of the catalog per inherited gap.
+
+**Without the fix.** On be566a7, the test finds three declarations instead of one.

@@ -13,3 +13,5 @@ Status: fixed
 **Tests.** `stopped_nodes_give_a_backup_without_an_index_and_beside_a_corrupt_replica` now also corrupts the index. The script exits with 1 on be566a7, and with 0 now; one run each.
 
 **Cost.** None.
+
+**Without the fix.** The test fails with "the disk is full".

@@ -21,3 +21,7 @@ The replay in `archive_with_the_only_copy_is_started_again_after_a_declaration`.
 ## Cost
 
 None. A lost settlement of a payment in such a block still fails the plan, because its payment cannot be read.
+
+## Without the fix
+
+The test's replay times out.

@@ -26,3 +26,7 @@ The script exits with 1 on be566a7 and with 0 now, also with `--corrupt-checkpoi
 
 If a shard lacks a checkpoint, every node reads the whole history. For a ledger whose supply is already wrong, see
 [disks-1](bug-disks-1-wrong-supply-backup-unrestorable.md).
+
+## Without the fix
+
+The first test has a supply that is wrong by 50.

@@ -25,3 +25,7 @@ account must commute, or nothing is submitted.
 ## Cost
 
 Such a block needs a restore of the backup of the ledger that decided it. So does one in a ledger that 0.3.0 restored.
+
+## Without the fix
+
+The test's replay succeeds, so the test fails.

@@ -17,3 +17,5 @@ The audit uses that function too. Before, it did not check the checkpoints again
 **Tests.** The three `test_verified_block_*` tests, `archive_with_the_only_copy_is_started_again_after_a_declaration`, and the seeded chains in `restore_chains.rs`. The script exits with 1 on be566a7, and with 0 now; one run each.
 
 **Cost.** An inheriting restore lists each shard once more.
+
+**Without the fix.** All three Python tests show the bug on be566a7.

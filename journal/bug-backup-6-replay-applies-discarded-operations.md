@@ -28,3 +28,7 @@ The script exits with 1 on be566a7, and with 0 now: the replay names the cause a
 
 A replay after a `--to-block` that only avoided a corrupt object needs `--include-discarded`. `OriginDetails` has more fields, which are encoded by name.
 A ledger that 0.3.0 restored lacks them, so only its earlier gaps count as discarded.
+
+## Without the fix
+
+The first test's replay commits the discarded operation.

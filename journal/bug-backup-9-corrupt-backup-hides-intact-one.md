@@ -14,3 +14,5 @@ that any of them reaches. A restore that inherits a backup of stopped nodes name
 **Tests.** `test_corrupt_backup_leaves_an_earlier_one_restorable`. The script exits with 1 on be566a7, and with 0 now; one run each.
 
 **Cost.** With several such backups, the command reads at least one of them whole, with all accounts in memory, also before an inheriting restore.
+
+**Without the fix.** The test shows the bug on be566a7.

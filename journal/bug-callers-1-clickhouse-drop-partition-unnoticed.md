@@ -16,3 +16,5 @@ until merges have removed enough duplicates, or something else causes an audit.
 Also `clickhouse::duplicates_and_missing_checksums_hide_no_loss`, which drops a partition but has no surplus of duplicates.
 
 **Scripts.** There is no script.
+
+**Without the fix.** On be566a7, the Python test gets a balance of 5,000 instead of 16,000 with status 200.

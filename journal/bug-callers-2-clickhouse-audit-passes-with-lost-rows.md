@@ -16,3 +16,5 @@ A sum of a hash of `row_index` would not cancel. The audit does run here, so a f
 Also `clickhouse::duplicates_and_missing_checksums_hide_no_loss`.
 
 **Scripts.** There is no script.
+
+**Without the fix.** On be566a7, the Python test gets a balance of 0 instead of 2,910 with status 200, and the Rust test fails too.

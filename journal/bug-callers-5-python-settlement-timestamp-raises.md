@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `test_listed_settlement_has_its_timestamp`. The script fails on be566a7 and passes now.
 
 **Cost.** A listing makes one more query per settlement.
+
+**Without the fix.** The test finds no `timestamp` on be566a7.

@@ -14,3 +14,5 @@ restarts the shard at another replica, while the abandoned page still occupies t
 **Tests.** `connection_stays_open_only_while_a_frame_arrives`, and the former expected failure `test_export_of_balances_finishes_over_a_slow_link`.
 
 **Cost.** A replica that answers probes but no page delays the scan by the client's timeout instead of 5 s.
+
+**Without the fix.** The client's test fails if arriving bytes do not keep the connection.

@@ -22,3 +22,7 @@ A repeat tries every order of up to 7 portions, so the hashes that any release h
 ## Cost
 
 Up to 5,040 hashes, only if the legs match and the first hash does not.
+
+## Without the fix
+
+The test fails with `KeyConflict`.

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `page_from_a_future_block_reports_an_existing_block`, for `from_block` and for the cursor of such a page. The script fails on be566a7 and passes now.
 
 **Cost.** None.
+
+**Without the fix.** The test fails on be566a7.

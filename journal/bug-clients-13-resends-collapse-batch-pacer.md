@@ -18,3 +18,5 @@ serves its oldest and its newest batch alternately (`AlternatingLock`). A 429 wa
 **Runs.** `reproduce`, once each: 176 of 400 batches committed on 0.3.0, and a later payment took 18.9 s. Now all commit within 15 s, and that payment takes 0.2 s.
 
 **Cost.** Under a sustained backlog, a batch can wait twice as long as in arrival order.
+
+**Without the fix.** The first test fails if a waiting slice counts against the rate.

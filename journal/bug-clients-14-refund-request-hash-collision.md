@@ -21,3 +21,7 @@ Each amount, leg index and payee that the request states must also equal the sto
 ## Cost
 
 None.
+
+## Without the fix
+
+The test gets the first refund as the second's result.

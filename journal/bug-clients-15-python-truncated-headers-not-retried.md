@@ -13,3 +13,5 @@ Status: fixed
 **Tests.** `test_reply_that_ends_at_any_byte_is_retried` and `test_complete_reply_that_is_no_json_is_no_refusal`. The script fails on be566a7 and passes now.
 
 **Cost.** A proxy's error page without a length is retried until the timeout.
+
+**Without the fix.** Both tests fail with the client of be566a7.

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `abandoned_write_keeps_its_permit_until_it_has_a_result`. In the script, the peak RSS fell from 1,966 to 728 MiB, and 40 of 61 requests got 429.
 
 **Cost.** One more task per write. A paced batch or a settlement now continues after its caller has left; its outcome was unknown to that caller before too.
+
+**Without the fix.** The test fails: the permit is released when the connection closes.

@@ -20,3 +20,5 @@ window. Its keys are sent only when the block exists, so they do not fill the no
 **Cost.** One more round trip to a node for a `min_block` that the client has not seen.
 
 **What remains.** From the code: a Rust client of 0.3.0 can still fill a node's queue with waiting keys, and reads that can run are sent in arrival order, not by caller.
+
+**Without the fix.** The client's test fails.

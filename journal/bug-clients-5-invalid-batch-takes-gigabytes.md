@@ -21,3 +21,5 @@ The script's peak RSS fell from 1,620 to 177 MiB, and is 676 MiB with seven conc
 
 **Cost.** A batch of valid transfers is scanned twice instead of once; the effect on throughput was not measured. A batch's reply must be read within 30 s.
 The budget is an estimate: while a body is parsed, its text and its operations are both in memory.
+
+**Without the fix.** The first test fails if messages are not shortened, and the other two without their reservations. The first does not need the limit of 64 KiB.

@@ -15,3 +15,5 @@ before it waits for the index, and `PageBudget` is one FIFO semaphore without a 
 Also `reads_of_a_future_block_delay_no_other_read`.
 
 **Scripts.** The script fails on be566a7, and passes with the fix (one run each).
+
+**Without the fix.** The second test gets 503 on be566a7.

@@ -13,3 +13,5 @@ Status: fixed
 **Tests.** `test_id_that_is_no_string_gets_its_result`, and `test_committed_payment_with_a_non_string_id_raises_no_error` on a real cluster. The script fails on be566a7 and passes now.
 
 **Cost.** None.
+
+**Without the fix.** The first test raises `ApiError` with the client of be566a7.

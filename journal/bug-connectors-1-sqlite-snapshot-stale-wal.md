@@ -22,3 +22,5 @@ among them, so the indexer's checkpoint looks current, while the other pages of 
 Also `indexer::lost_rows_are_indexed_again`.
 
 **Scripts.** The script fails on be566a7, and passes with the fix (one run each). So does `--while-running`. `--remove-wal` passes on both.
+
+**Without the fix.** On be566a7, the Python test gets a balance of 0 instead of 104 with status 200, and the Rust test fails too.

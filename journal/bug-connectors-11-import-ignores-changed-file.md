@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `change_of_the_file_stops_the_later_stages`. **Script.** 0.3.0 pays 50 rows. The fix pays 2, the second of which was in flight.
 
 **Cost.** One `stat` per stage.
+
+**Without the fix.** On be566a7, the test's import pays all 2,000 rows, and exits with 0.

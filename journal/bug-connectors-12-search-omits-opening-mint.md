@@ -14,3 +14,5 @@ Status: fixed
 **Test.** [`test_index_has_the_reference_of_an_opening_balance`](../tests/known_bugs/test_index.py).
 
 **Scripts.** The script fails on be566a7, and passes with the fix (one run each).
+
+**Without the fix.** The test shows the bug on be566a7.

@@ -15,3 +15,5 @@ Status: fixed
 Also `clickhouse::duplicates_and_missing_checksums_hide_no_loss`.
 
 **Scripts.** The script fails on be566a7, and passes with the fix (one run each).
+
+**Without the fix.** On be566a7, the Python test gets a balance of 905 instead of 1,005 with status 200.

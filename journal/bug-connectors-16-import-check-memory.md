@@ -27,3 +27,5 @@ That is 18 bytes per further payment instead of 165. The key takes 16.
 
 **Cost.** Beyond those counts, the check is slower, and fails before it applies anything if the temporary directory is full. With lookups in hash order, 8M rows took 81 s, so a window's accounts are now sorted.
 A file with repeated IDs also keeps each repeated key.
+
+**Without the fix.** `memory_does_not_grow_with_the_changed_accounts` fails if the map never spills.

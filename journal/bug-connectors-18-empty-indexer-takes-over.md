@@ -14,3 +14,5 @@ needs `MAX_LAG` to take the registration back, and reads that already wait at th
 **Test.** [`test_empty_indexer_does_not_replace_one_that_restarts`](../tests/known_bugs/test_index.py).
 
 **Scripts.** The script fails on be566a7, and passes with the fix (one run each).
+
+**Without the fix.** The Python test shows the bug on be566a7, but cannot fail CI. The new `lagging_indexer_replaces_a_failed_one_only_after_its_catch_up` fails without the comparison of blocks.

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `row_above_the_role_is_invalid_before_any_row_is_applied`. **Script.** It shows the bug on 0.3.0, and not with the fix.
 
 **Cost.** A dry run needs the role of the real run.
+
+**Without the fix.** On be566a7, the test's dry run calls the row valid.

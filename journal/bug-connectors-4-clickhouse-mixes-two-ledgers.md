@@ -16,3 +16,5 @@ row's lineage, so one of the indexers accepts the mixed store after a restart.
 Also `clickhouse::empty_database_of_another_ledger_is_rejected`.
 
 **Scripts.** The script fails on be566a7, and passes with the fix (one run each).
+
+**Without the fix.** On be566a7, the Python test gets a balance of 5,100 instead of 100, and the Rust test's second indexer keeps running.

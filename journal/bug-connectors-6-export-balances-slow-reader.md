@@ -15,3 +15,5 @@ for the whole timeout, and reports `ShardUnavailable`.
 **Tests.** `balances_in_a_pipe_do_not_depend_on_the_cluster_while_they_are_read`. The script fails on be566a7 and passes now.
 
 **Cost.** An export of over 64 MiB into a pipe needs that much space in `TMPDIR`. With short blocks, a pin can hold more memory than before.
+
+**Without the fix.** On be566a7, the test's export fails after 9,942 of 49,999 rows.

@@ -14,3 +14,5 @@ Status: fixed
 **Test.** [`test_rust_index_client_follows_a_failover`](../tests/known_bugs/test_index.py).
 
 **Scripts.** The script was not rerun.
+
+**Without the fix.** The test shows the bug if the client neither refreshes, polls nor pings. It depends on timing, so it cannot fail CI.

@@ -15,3 +15,5 @@ TCP keepalive; `ss -o` shows a keepalive timer on the indexer's other connection
 Also `long_query_without_a_reply_times_out_and_gets_a_longer_retry`.
 
 **Scripts.** The script fails on be566a7. With the fix, reads resume 123 s after the lost reply (one run each).
+
+**Without the fix.** With a timeout of 3,600 s, the unit test was still waiting after 100 s.

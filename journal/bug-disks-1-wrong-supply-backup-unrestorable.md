@@ -24,3 +24,5 @@ a restore plan, so they need no old binary. The executor's replay property cover
 
 **Cost.** One option. Such a restore takes two or three times as long, and after an interruption it starts again. A new leader of a restored ledger with a declared loss reads the
 checkpoints, and the history between the oldest and the newest, before it reports a restorable block.
+
+**Without the fix.** The first test's restore fails, and the second's backup is called restorable.

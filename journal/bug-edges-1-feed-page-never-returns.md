@@ -13,3 +13,5 @@ Status: fixed
 **Tests.** `prefetch_of_a_feed_page_ends_although_one_shard_answers_late`. The script passes.
 
 **Cost.** None.
+
+**Without the fix.** The test's prefetch does not end.

@@ -13,3 +13,5 @@ Status: fixed
 **Tests.** `test_node_whose_own_name_is_a_loopback_address_listens_like_its_peers`. The script passes.
 
 **Cost.** One more lookup at such a start.
+
+**Without the fix.** The test shows the bug on be566a7.

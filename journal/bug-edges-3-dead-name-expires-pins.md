@@ -13,3 +13,5 @@ Status: fixed
 **Tests.** `test_export_finishes_while_the_name_of_a_stopped_node_gets_no_answer`. The script passes, also with `--silent-server`.
 
 **Cost.** Such a command still waits for one lookup, because a slow name may be that of a running node.
+
+**Without the fix.** The test's export ends with an unreadable block.

@@ -13,3 +13,5 @@ Status: fixed
 **Tests.** `test_lookup_that_outlasts_an_attempt_serves_the_next_one`. The script passes.
 
 **Cost.** One short thread per new connection.
+
+**Without the fix.** The test gets `unknown` with the client from before the fix.

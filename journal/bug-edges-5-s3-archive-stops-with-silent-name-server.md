@@ -13,3 +13,5 @@ Status: fixed
 **Tests.** `test_s3_client_connects_while_one_of_two_name_servers_is_silent`.
 
 **Cost.** None.
+
+**Without the fix.** The test shows the bug on be566a7.

@@ -15,3 +15,5 @@ Status: fixed
 **Tests.** `switches_wait_for_a_stalled_watermark_but_not_for_good`. The script passes.
 
 **Cost.** A switch can wait one block longer.
+
+**Without the fix.** The test fails with 8 switches.

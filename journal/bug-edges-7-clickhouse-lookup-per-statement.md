@@ -13,3 +13,5 @@ Status: fixed
 **Tests.** `test_clickhouse_index_answers_while_one_of_two_name_servers_is_silent`, which depends on timing. The script passes.
 
 **Cost.** While lookups are slow, each statement waits 100 ms.
+
+**Without the fix.** The test shows the bug on be566a7.

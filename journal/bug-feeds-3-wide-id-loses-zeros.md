@@ -16,3 +16,5 @@ Status: fixed
 
 It also costs availability (a lead of the tester `lineages`, a model; checked by reading, not reproduced). Each spelling is a random 128-bit ID, of which about one in 3 million per day of deleted history needs the archive.
 That is about 0.7 reads per such day for 8,000 new numeric IDs, against 0.003 in 0.3.0. So an archive outage can now fail the check of an import that 0.3.0 ran. The import then applies nothing.
+
+**Without the fix.** The test fails with widths of up to 20 digits.

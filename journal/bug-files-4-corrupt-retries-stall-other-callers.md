@@ -18,3 +18,5 @@ Beside the last three, on the same cores, 0.3.0 had 1.4, 1.7 and 3.4 s. The fixe
 
 **Cost.** A failed part takes about three lookups, where 0.3.0 took one and failed its intact IDs too. In the script, the median latency was 1.5 to 1.9 s, against 0.4 to 0.6 s.
 A corrupt index run fails all IDs of a part that need the index, until its rebuild, and a corrupt filter all IDs in its block's dense range. Both are as in 0.3.0.
+
+**Without the fix.** With the halving, the test has 10 failed parts instead of one.

@@ -14,3 +14,5 @@ It compared its history with one sibling's, and then stayed `disputed`.
 **Test.** `replica_whose_history_differs_from_both_siblings_stops_without_a_snapshot`, in the simulator.
 
 **Cost.** None.
+
+**Without the fix.** The scenario fails: the node never stops.

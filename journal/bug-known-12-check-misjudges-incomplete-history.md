@@ -15,3 +15,5 @@ Status: fixed
 **Tests.** `incomplete_file_gives_only_violations_that_no_missing_operation_explains`, and `test_check_reports_no_violation_for_an_incomplete_history`, which was an expected failure.
 
 **Cost.** `check` of 0.3.0 rejects the new files. Files of version 1 are still read, and assumed to be complete.
+
+**Without the fix.** If every file counts as complete, the unit test gets a false `SupplyMismatch`.

@@ -14,3 +14,5 @@ so it is not proven that the run took the same one.
 **Test.** `late_reads_of_a_removed_shard_report_no_corruption` in `storage/tests/history/scrub.rs`. The bug has no script.
 
 **Cost.** None.
+
+**Without the fix.** The test finds a file marked as corrupt.

@@ -23,3 +23,5 @@ A failed row now counts too ([replication-1](bug-replication-1-failed-row-never-
   After two resends of an entry, the next one now keeps its timer. Doing so after one resend lowered the rate under a CPU overload from 3.17M/s to 2.53M/s in one seed.
 - The scenarios of the routes require a substitution within 3 s again.
 - Their exact check at a job delay of 60 ms showed [review-4](bug-review-4-needed-node-follows-although-it-keeps-up.md).
+
+**Without the fix.** The unit test fails if a follower counts as a faster sibling.

@@ -18,3 +18,5 @@ The script expects 503 for a `PATCH` without a key, so it is obsolete. Its repla
 
 **Cost.** Programs must add the header to each `PATCH`. Two callers that create the same account with the same values and no key both get its commit, where the second used to get `account_exists`.
 Derived IDs are not time-ordered, so their duplicate check costs as much as that of a text key.
+
+**Without the fix.** Both tests fail on be566a7.

@@ -16,3 +16,5 @@ Status: fixed
 **Tests.** `idle_client_learns_of_added_nodes`. The script fails on be566a7 and passes now.
 
 **Cost.** One connection and one frame every 3 s per client. At first a probe suppressed the ping: see [leaders-4](bug-leaders-4-idle-client-stops-pinging.md).
+
+**Without the fix.** Without the pings, the test's client keeps its old configuration.

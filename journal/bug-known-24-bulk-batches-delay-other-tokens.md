@@ -18,3 +18,5 @@ single-leg payments instead, it passes in two of two.
 **Cost.** Through one separate gateway, a token submits at most 250,000 extra legs per second and node of a row, however many cores the nodes have.
 
 **What remains.** Single-leg payments are not paced, and the rate is per token and gateway. So several bulk tokens together can still delay others; that was not measured.
+
+**Without the fix.** The unit test fails if a separate gateway has no rate.

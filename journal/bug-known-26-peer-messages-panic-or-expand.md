@@ -25,3 +25,5 @@ Dropping messages also hid the planted bug of a restarted voter, which the simul
 Only a node with a valid certificate and faulty code can send one. Skipping it would let replicas continue from an input that is known to be wrong, so stopping is the safe result.
 A second review found no safe change: the leader applies each entry to its own state before it proposes it, so this code cannot send one.
 The expected failure is `known_bug_committed_entry_that_contradicts_the_state_panics_a_member`.
+
+**Without the fix.** The first test panics in raft-rs, and `concatenated_batches_have_a_total_bound` fails.

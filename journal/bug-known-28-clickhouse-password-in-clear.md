@@ -14,3 +14,5 @@ The Python client and `bench --http-url` sent their token to any `http://` host 
 **Tests.** `plain_http_is_limited_to_loopback` in the indexer, and its namesakes in the archive and in Python.
 
 **Cost.** A remote ClickHouse, gateway or S3 server needs `https://`, or a tunnel that starts on the calling machine.
+
+**Without the fix.** All three tests fail. None opens a connection.

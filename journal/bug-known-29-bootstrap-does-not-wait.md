@@ -13,3 +13,5 @@ Status: fixed
 **Tests.** `bootstrap_waits_for_a_node_that_starts_late`, and the former expected failure `test_bootstrap_waits_for_live_nodes_that_are_starting`.
 
 **Cost.** A node that never starts is reported after the timeout instead of at once.
+
+**Without the fix.** On be566a7, the first test's `bootstrap` exits with "node 3 must be running".

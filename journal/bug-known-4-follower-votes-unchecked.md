@@ -34,3 +34,6 @@ The expected failure then no longer occurred, but all seven scenarios that were 
 With one replica down, only the follower can give it, and only after it has applied every earlier block. That takes as long as its lag, which has no bound. F6 promises that commits do not wait for it.
 So in this state a ledger can keep F6 or check its executor, and not both. A later check is impossible too: the watermark has released the block's rounds, and the outcomes are final.
 The rule therefore applies in every state but this one, which ends when either sibling executes again.
+
+**Without the fix.** The first test fails if the executor ignores the message, and the second if a rejection is no disagreement. The second passed if the message was never sent, because a stopping node announces itself anyway.
+The new `replica_that_rejects_effects_alerts_their_source` fails then.

@@ -24,4 +24,4 @@ The scrub reads only history, so without a request a corrupt checkpoint was neve
 so `status` is too, and K1 requires a restorable block in the intact run. That holds for any schedule of reads, even one that reads the whole archive for each `status`.
 A replacement is outside the hash chain, but the same reads verify its checksums, which are seeded with its name. Only a node that lies could write a wrong one that passes, and the promises exclude that.
 
-**Without the fix.** The unit test fails if a reread is due only in the requested audit. The limit of 5 s was not put back; only the Python test covers it.
+**Without the fix.** The unit test fails if a reread is due only in the requested audit. The limit of 5 s was not put back; only the Python test covers it, which shows the bug on be566a7.

@@ -32,3 +32,7 @@ The end of `bootstrap_continues_an_interrupted_restore`, `settlement_that_was_re
 ## Cost
 
 A restore by `bootstrap` without a saved feed needs one more command. A replay makes one more lookup for each transfer whose code could be that of a settlement.
+
+## Without the fix
+
+The first test fails without the initial lock. The other four fail without the replay's checks and cancels.

@@ -48,3 +48,7 @@ Each replay that suspends limits adds about 60 bytes to the configuration for go
 
 Refusals that depended on the other payments of their block still need `--cancel-refusals`, and memory still grows with the rows. Both are stated
 limits, and neither gives a wrong result. A replay that 0.3.0 ran has no period, and a suspension's IDs can be recognized only with the replayed rows.
+
+## Without the fix
+
+If writers ignore the lock, the overdraft of `interrupted_suspension_is_ended_by_the_next_run` commits, and `only_the_current_holder_submits_new_ids` fails.

@@ -14,3 +14,5 @@ Status: fixed
 Also `clickhouse::duplicates_and_missing_checksums_hide_no_loss`.
 
 **Scripts.** There is no script.
+
+**Without the fix.** On be566a7, the Python test gets a balance of 900 instead of 1,000 with status 200.

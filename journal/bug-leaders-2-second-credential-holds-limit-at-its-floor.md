@@ -24,3 +24,5 @@ On four busy cores, the tester's script committed about 260,000 of 300,000/s.
 
 **Cost.** At such round trips, one credential's excess can lengthen another's blocks to a whole control period.
 Two blocks that exceed a period still lower the limit for some seconds: the script's worst 4 s had 145,000/s.
+
+**Without the fix.** Both tests fail, the first with 37,500 instead of 800,000.

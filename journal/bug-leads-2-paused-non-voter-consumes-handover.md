@@ -22,3 +22,6 @@ To the voters, the second attempt is a repeated fence of the first. If the old g
 **Test.** `resumed_non_voter_does_not_invalidate_a_handover` in [restarts.rs](../crates/sequencer/tests/simulation/restarts.rs).
 
 **Script.** It showed the bug on be566a7, and passed with the fix, in one run each. Its variants were not run.
+
+**Without the fix.** The test passed: since [voters-1](bug-voters-1-full-disks-fence-running-majority.md), its abort precedes the fence of the voter that holds the handover.
+It now also gives that voter the slow disk, and then stays halted if each attempt has a new ballot.

@@ -23,3 +23,5 @@ test has that race. All three pass 3 of 3 now.
 **Cost.** A recovery after a crash takes 0.5 s longer, or 5 s while a non-voter is down. Above 125 nodes, add one round of probes to the 5 s.
 
 **Limit.** A node that is silent for 5 s is unreachable, and one that the coordinator's data does not name is so after 0.5 s.
+
+**Without the fix.** Without the wait, the first test has two cuts of one block, and the second starts from an old state.

@@ -13,3 +13,5 @@ Status: fixed
 **Tests.** `test_file_of_an_added_node_does_not_grow_with_the_tokens`.
 
 **Cost.** None. Certificates stay in the file, because a starting node needs their revocations.
+
+**Without the fix.** The test shows the bug on be566a7.

@@ -15,3 +15,5 @@ An ancestor is read at its child's block, without a barrier. Only a miss is repe
 On the same node, capture 101 now gets 422, and the refund of capture 100 commits in 1.8 s.
 
 **Cost.** A caller that needs a longer chain must continue it with a plain transfer. `SettlementError` has the new variant `CaptureTooDeep`. An existing chain of many thousands can still need a longer `--timeout`.
+
+**Without the fix.** The first test fails without the limit, and the second has 22 barriers instead of 2.

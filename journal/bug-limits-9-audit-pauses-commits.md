@@ -14,3 +14,5 @@ Asking the replicas in turn was rejected: it helps neither with one row, nor whi
 **Tests.** `summary_releases_the_ledger_for_a_later_read` and `summary_in_steps_ignores_the_blocks_between_them`. In three audits of the same cluster, the slowest payment now took 0.04 to 0.05 s, and the slowest read 0.03 to 0.05 s.
 
 **Cost.** Each task undoes the blocks since the audited one, as a page of an export does. The whole command, which also compares history, took 20 to 23 s, against 15 to 23 s before, on a busy machine and with a development build against a release build.
+
+**Without the fix.** With one task per summary, the first test fails.

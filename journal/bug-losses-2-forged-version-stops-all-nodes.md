@@ -15,3 +15,5 @@ at the end of another history file counts only if its directory and the sections
 The script showed the bug on be566a7. It passes on the fixed build, also with `--all-nodes`, and with `--all-nodes` when be566a7 tears the files. Each is one run.
 
 **Cost.** A history file of a later release with another layout is recognized through `identity` and the manifest, which that release writes first. Copied alone into an older directory, it counts as corrupt, and is kept.
+
+**Without the fix.** If the last trailer's version is trusted, the three tests with version 99 fail with `NewerFormat`.

@@ -24,3 +24,5 @@ Its replacement, `reproduce-known-salt`, reads the salt from the file name, whic
 
 **Limit,** from reading the code. An older release retries an append on a full disk with more records. A power loss during that retry can keep the first attempt's header, and later pages of the second.
 A forged group directly after the first attempt then has exactly the bytes of a real one, so no reader can reject it. Random salts exclude this for new segments.
+
+**Without the fix.** The first test fails with salt 0. The second recovers the forged record without either rule of the scan.

@@ -13,3 +13,5 @@ Status: fixed
 **Tests.** `test_error_message_does_not_complete_a_partial_row` and `row_that_a_message_completes_is_an_error`. The tester's script fails before the fix and passes now.
 
 **Cost.** A CSV file with reformatted timestamps needs `--ignore-column timestamp`.
+
+**Without the fix.** The Python test's export exits with 0 on be566a7. The unit test fails without the check of the timestamp.

@@ -13,3 +13,5 @@ Status: fixed
 **Tests.** `followed_export_ends_when_its_seed_belongs_to_another_cluster`. The tester's script fails before the fix and passes now.
 
 **Cost.** One connection attempt per timeout.
+
+**Without the fix.** The test's export does not end within 120 s.

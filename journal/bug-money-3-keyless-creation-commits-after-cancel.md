@@ -13,3 +13,5 @@ Status: fixed
 **Tests.** `creation_without_a_key_stays_cancelled`. The tester's script fails before the fix and passes now.
 
 **Cost.** After a cancel, the same account needs a key.
+
+**Without the fix.** The test gets 201.

@@ -20,3 +20,5 @@ before it is registered. `status` works because it uses `Target::Node` for every
 **Tests.** `request_for_any_node_reaches_a_node_that_no_known_placement_names`. The script fails on be566a7 and passes now.
 
 **Cost.** While no seed serves and one is down, a connection takes up to 0.5 s longer.
+
+**Without the fix.** The test's request times out.

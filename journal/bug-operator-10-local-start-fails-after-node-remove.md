@@ -14,3 +14,5 @@ Status: fixed
 **Tests.** `local_cluster_restarts_without_a_removed_node` and `concurrent_local_starts_record_every_process`. The script fails on be566a7 and passes now.
 
 **Cost.** `local stop` waits for a running `local start`.
+
+**Without the fix.** Both tests fail on be566a7.

@@ -17,3 +17,5 @@ Status: fixed
 **Tests.** `voter_is_removed_while_a_non_voter_is_down` and `unstarted_node_does_not_block_the_replacement_of_a_voter` in [restarts.rs](../crates/sequencer/tests/simulation/restarts.rs).
 
 **Script.** It showed the bug on be566a7, and passed with the fix, in one run each. Its variants were not run.
+
+**Without the fix.** Both tests fail.

@@ -17,3 +17,5 @@ That is the `genesis` of its node file, whose placements name only nodes 1 to 3,
 **Tests.** `seeds_are_queried_again_if_no_known_replica_works`. The script fails on be566a7 and passes now.
 
 **Cost.** In an outage, each client with waiting requests opens a connection to the seeds every 0.5 to 8 s.
+
+**Without the fix.** The test's request times out if the seeds are not asked again.

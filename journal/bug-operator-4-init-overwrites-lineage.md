@@ -14,3 +14,5 @@ It then calls `write_lineage_file(None)` (`deployment/bootstrap.rs`), which uses
 **Tests.** `test_repeated_init_keeps_the_lineage_file` and `local_start_replaces_only_the_files_of_its_own_interrupted_creation`. The script fails on be566a7 and passes now.
 
 **Cost.** None. The files of an interrupted `init` must still be deleted by hand, because it overwrites nothing.
+
+**Without the fix.** Both tests fail on be566a7.

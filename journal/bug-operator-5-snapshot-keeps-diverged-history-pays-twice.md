@@ -32,3 +32,5 @@ fault, a replica finishes at most the blocks until the next comparison, the tie 
 and `sibling_retains_no_log_beyond_the_lease_limit` failed. The response now waits, and an answer continues past small segments. Both tests are unchanged.
 
 **What remains.** A node of 0.3.0 may already have a mixed history, whose differing block is old. `audit --from-block 1` finds it, as the upgrade steps say.
+
+**Without the fix.** Without the comparison, the storage test installs the snapshot. The client's test covers a new query, which was not disabled.

@@ -14,8 +14,8 @@ It knows that from its own clock: it sent something at that time, and its feed i
 own entries, or else a barrier, whose answer now has the configuration's version. A request waits for the barrier, or gets `Unavailable` if no leader is reachable.
 `certificate revoke` and `node remove` wait those 2 s. The indexer has the same lease, and checks before and after each query.
 
-**Tests.** In `simulator/tests/scenarios/authority.rs`: `partitioned_node_answers_no_read_of_a_revoked_certificate`, which fails without the lease. Batches pass the same check, but have no test: a simulated
-payment to a resumed node was rejected without the lease too. For the indexer, `indexer_answers_nothing_while_it_cannot_learn_of_revocations`, which gets an answer from 0.3.0.
+**Tests.** In `simulator/tests/scenarios/authority.rs`: `partitioned_node_answers_no_read_of_a_revoked_certificate`, which fails without the lease. In `resumed_node_takes_no_batch_of_a_revoked_certificate`, the node answers
+the revoked certificate's batch if batches skip the lease. For the indexer, `indexer_answers_nothing_while_it_cannot_learn_of_revocations`, which gets an answer from 0.3.0.
 
 **Scripts.** `reproduce` fails on 0.3.0, and passes now.
 

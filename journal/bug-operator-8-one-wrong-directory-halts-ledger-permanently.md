@@ -40,3 +40,5 @@ the new response, and a Raft snapshot carries the ancestry in a field of its mes
 
 - The copy was made from the stopped cluster, ran without some voters so that the others are no majority, and the cluster has not run since.
 - The copy's generation is older than the first one that the cluster's ancestry has, which starts with 0.4.0, and it ended at a lower index.
+
+**Without the fix.** Without the ancestry, one test of `copies.rs` has a node serve from the copy. Three others fail without the check for an unknown generation.

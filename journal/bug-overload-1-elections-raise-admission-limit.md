@@ -15,3 +15,5 @@ Status: fixed
 **Tests.** `elections_do_not_raise_the_limit_while_a_node_lags_and_demands_differ` in `admission.rs`, and the scenario above.
 
 **Cost.** After an election in an overload, the limit can be 38% lower until the leader has measured the capacity.
+
+**Without the fix.** The unit test fails.

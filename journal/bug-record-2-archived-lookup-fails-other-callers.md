@@ -19,3 +19,5 @@ replaces it with one query per call (`Dispatcher::split_lookup`). The protocol i
 **Runs.** `reproduce`, once each: 32 of 400 refunds got 503 on 0.3.0, and none now, with at most 0.31 s.
 
 **Cost.** Concurrent lookups of archived IDs no longer share a query, and the node also runs the replaced one. Not measured.
+
+**Without the fix.** The client's test fails if lookups are not split.

@@ -19,3 +19,5 @@ blocks into the cache first (`prefetch_feed_page`).
 **Runs.** `reproduce`, once each: the live feed took up to 7.4 s on 0.3.0, and 0.03 s now.
 
 **Cost.** A node runs the query for an archived feed page twice. A gateway decodes a page's blocks twice, and needs a second barrier at the end of the feed. Not measured.
+
+**Without the fix.** The client's test times out if archived fetches use the permits of local ones.

@@ -14,3 +14,5 @@ every suspension that the files show, and ends the open ones.
 **Tests.** `replay_of_a_saved_suspension_keeps_the_lock_until_it_has_ended`. The tester's script passes now, in one run of each variant.
 
 **Cost.** None.
+
+**Without the fix.** The test's `--skip` is accepted.

@@ -15,3 +15,5 @@ Status: fixed
 **Tests.** `saved_suspension_without_its_end_is_not_replayed` now also passes the feed alone, and `only_a_legacy_suspension_needs_its_row_to_be_recognized`. The tester's script passes now, in one run of each variant.
 
 **Cost.** Twice the lookups for open suspensions. A suspension of 0.3.0 still needs its row, which the manual says.
+
+**Without the fix.** The first test fails if a suspension is recognized only beside a row of its block.

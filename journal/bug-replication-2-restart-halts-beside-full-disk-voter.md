@@ -21,3 +21,5 @@ leader it does not count itself towards the quorum. It still answers probes, pro
 **Tests.** `voter_restarts_beside_a_voter_whose_disk_is_full_or_hung` in [restarts.rs](../crates/sequencer/tests/simulation/restarts.rs), and the random `clean_restart_recovers_beside_a_lasting_fault`.
 
 **Script.** It showed the bug on be566a7, and passed with the fix, in one run each. Its variants were not run.
+
+**Without the fix.** The first test stays halted if no log counts as failed.

@@ -17,3 +17,5 @@ Status: fixed
 **Test.** `routes_apply_after_an_aborted_leadership_transfer` in [failover.rs](../crates/sequencer/tests/simulation/failover.rs).
 
 **Script.** It showed the bug on be566a7, and passed with the fix, in one run each. Its variants were not run.
+
+**Without the fix.** The test fails if the push count starts at 0.

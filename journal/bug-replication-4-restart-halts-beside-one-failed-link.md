@@ -28,3 +28,5 @@ another's attempt. Now the owner of an unfinished ballot stays the coordinator, 
 **Tests.** `voter_restarts_beside_a_failed_link` and `power_loss_is_recovered_beside_a_failed_link` in [restarts.rs](../crates/sequencer/tests/simulation/restarts.rs), and the random `clean_restart_recovers_beside_a_lasting_fault`.
 
 **Script.** It showed the bug on be566a7, and passed with the fix, in one run each. Its variants were not run.
+
+**Without the fix.** Without the takeover, both tests of `restarts.rs` stay halted.

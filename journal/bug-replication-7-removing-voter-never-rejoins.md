@@ -17,3 +17,5 @@ Status: fixed
 **Test.** `voter_rejoins_while_its_removal_is_pending` in [restarts.rs](../crates/sequencer/tests/simulation/restarts.rs).
 
 **Script.** It showed the bug on be566a7, and passed with the fix, in one run each. Its variants were not run.
+
+**Without the fix.** The test fails: the node never votes.

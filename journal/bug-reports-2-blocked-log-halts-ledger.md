@@ -16,3 +16,5 @@ A peer's stop makes the node log, for example in `dial_on_demand` (`crates/serve
 **Tests.** `node_serves_and_stops_while_its_stderr_is_blocked`. The script fails on be566a7 and passes now.
 
 **Cost.** SIGKILL loses the lines that are still queued.
+
+**Without the fix.** On be566a7, the test's nodes do not all serve within 120 s.

@@ -15,3 +15,5 @@ Status: fixed
 **Tests.** `test_node_whose_name_has_only_an_ipv6_address_is_reachable`. The script fails on be566a7 and passes now.
 
 **Cost.** One lookup at each start.
+
+**Without the fix.** The test shows the bug on be566a7.

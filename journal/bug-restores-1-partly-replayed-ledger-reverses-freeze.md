@@ -31,3 +31,7 @@ followed the advised `--to-block`, and got the lost accounts in both variants.
 ## Cost
 
 One more pass over the rows. A suspension of 0.3.0 is recognized only by the row for which it was made; see [replays-2](bug-replays-2-cut-feed-leaves-limits-lifted.md).
+
+## Without the fix
+
+Both tests' replays apply their rows.

@@ -24,3 +24,7 @@ The error offers `--from-block` only if the files have a row from that block on,
 ## Cost
 
 `OriginDetails` has one more optional field, which is encoded by name.
+
+## Without the fix
+
+The test's replay calls the lost rows discarded.

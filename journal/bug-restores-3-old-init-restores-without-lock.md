@@ -14,3 +14,5 @@ Refusing the old files was rejected, because a standby's files are written long 
 **Test.** `node_files_of_an_earlier_release_found_a_locked_ledger`. **Script.** It exits with 1 before the fix, and with 0 now.
 
 **Cost.** A new cluster that mixes releases may stay locked until every node is upgraded. Nodes of 0.3.0 do not enforce the lock. If one of them founds the ledger, `bootstrap` warns.
+
+**Without the fix.** The test's ledger is not locked.

@@ -15,3 +15,5 @@ An integer `id` makes a row only beside a value that may be an asset code.
 **Script.** It exits with 1 before the fix, and with 0 now. That of connectors-9 still exits with 0.
 
 **Cost.** As in 0.3.0, an account's row above the header passes for a title if it has only an ID. `2027,May` and `2027,Q1` stay errors, because they read like a misspelled asset code.
+
+**Without the fix.** With the old splitting, both tests have a title rejected.

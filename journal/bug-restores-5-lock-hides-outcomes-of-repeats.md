@@ -14,3 +14,5 @@ The gauge `mergeledger_locked_for_replay` and its alert show a lock that a kille
 **Test.** The simulator's `stored_ids_get_their_outcomes_in_a_batch_with_new_ids`. **Script.** It exits with 1 before the fix, and with 0 now.
 
 **Cost.** One map entry per batch during a check on disk. An HTTP caller gets the documented `unknown` for a new ID, without its cause.
+
+**Without the fix.** The scenario gets none of the stored outcomes.

@@ -14,3 +14,5 @@ Status: fixed
 **Script.** It exits with 1 before the fix, and with 0 now.
 
 **Cost.** Lost or partial rows cannot be removed from such a file, so the export stops until the attribute is cleared. Linux does not evict a page that another process has mapped.
+
+**Without the fix.** The first test's second export fails.

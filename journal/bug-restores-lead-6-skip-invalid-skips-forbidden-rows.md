@@ -13,3 +13,5 @@ Status: fixed
 **Test.** A new case in `row_above_the_role_is_invalid_before_any_row_is_applied`. There is no script.
 
 **Cost.** To import only the permitted rows, delete the others from the file.
+
+**Without the fix.** The test's import applies a row.

@@ -20,3 +20,5 @@ all three were shorter than a distant node's round trip. The learner was never p
 **Test.** `distant_voter_rejoins_under_continuous_reads` in [restarts.rs](../crates/sequencer/tests/simulation/restarts.rs).
 
 **Script.** It showed the bug on be566a7, and passed with the fix, in one run each. Its variants were not run.
+
+**Without the fix.** With windows in entries, the test fails at 60 ms.

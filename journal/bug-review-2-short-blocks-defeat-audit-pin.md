@@ -17,3 +17,5 @@ About two round trips pass between the leader's choice of the block and the arri
 **Tests.** `audit_pins_a_future_block_if_the_current_one_expires_in_transit`. The script fails on be566a7 and passes now.
 
 **Cost.** A few round trips for a distant client.
+
+**Without the fix.** The test fails with `ShardUnavailable`.

@@ -16,3 +16,5 @@ that refuses connections. `Client::audit` is unchanged.
 **Tests.** `audit_waits_for_a_paused_node_until_its_timeout`. Both helpers named `assert_audit_passes` now run the command once.
 
 **Cost.** Beside a paused or partitioned node, `audit` takes its whole timeout before it exits with 4.
+
+**Without the fix.** The test fails on be566a7.

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `repeats_that_time_out_are_resolved_and_compared` requires that repeats which take 8 s exceed a timeout of 5 s.
 
 **Cost.** None.
+
+**Without the fix.** The test fails if the workers keep 30 s.

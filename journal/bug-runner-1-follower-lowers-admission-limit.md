@@ -22,3 +22,5 @@ The capacity thus equalled the load, of which the only accepting node got 88%, a
 The limit stayed above 55M in the first run, and dropped once in each of the others. Those runs used the failed attempt, which gives the same result for two nodes.
 Three later runs had a p99 of 2.1, 2.0 and 1.2 s at 297,000 payments/s. Each had a commit gap of 1.2 s, whose cause was not traced.
 `test_failed_row_beside_a_slow_follower_keeps_the_latency` is an expected failure with the script's limit. It depends on timing.
+
+**Without the fix.** The unit test fails.

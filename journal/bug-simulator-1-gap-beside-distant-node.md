@@ -24,3 +24,5 @@ Single runs of the load model, with the kill a second after the pause:
 **Cost.** After a pause of over 1.4 s, entries beyond 16 MiB cross the network a second time.
 
 **Wrong guess.** The changes to the sequencer's recovery only moved the timing. No election occurs in the scenario.
+
+**Without the fix.** The scenario fails with a gap of 529 ms, and a p99 of 2.2 s.

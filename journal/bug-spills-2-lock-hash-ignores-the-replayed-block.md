@@ -15,3 +15,5 @@ Status: fixed
 **Tests.** `repeat_with_an_equal_hash_must_know_every_open_suspension`. The script passes.
 
 **Cost.** A repeat reads the feed of the interrupted run. If those blocks are declared lost, it fails, and another block must be restored.
+
+**Without the fix.** The test's repeat with fewer files succeeds.

@@ -27,3 +27,5 @@ whole block, and its rows are searched for in the sorted IDs. A list of 2^19 can
 **Cost.** Not measured for ordinary IDs, whose path gains two comparisons per block. A lookup of a colliding ID still reads every flushed page with that hash, so its time on the cold lane grows with what its caller has stored.
 
 **Rejected design.** A secret seed for the hash. Filters and pages are shared by replicas and the archive, so it needs a new format, and leaves older history exposed.
+
+**Without the fix.** With one candidate per ID and block, the test fails with 190 MiB.

@@ -44,3 +44,5 @@ erased history in a snapshot, because it does not open such a segment. A copy th
   A forgery there needs a whole list in consecutive stored bytes, and a truncation at that page, before the entry is written.
 - [versions-1](bug-versions-1-forged-prefix-halts-upgrade.md) has the limits of a file with several valid trailers.
 - Index runs had no entry until [forgery-2](bug-forgery-2-forged-index-trailer-pays-twice.md).
+
+**Without the fix.** With the old backward scan, the tests of a torn file, a truncated file and a well-formed segment all fail. The last also fails if only the manifest is ignored.

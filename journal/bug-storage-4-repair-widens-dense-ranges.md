@@ -15,3 +15,5 @@ Only if that index run is corrupt too does the block get the segment's range.
 The script showed the bug on be566a7. On the fixed build, all 100,000 payments committed, in 9.8 s against 3.5 s before the restarts. Each is one run, on cores that other runs shared.
 
 **Cost.** A repair looks up the IDs of the copied blocks in the index. Segments that an older release has repaired keep their wide ranges.
+
+**Without the fix.** The test fails for the lost file if a sibling's block gets the segment's range.

@@ -16,3 +16,5 @@ It injects the error with `strace`; no failing device was used.
 **Cost.** None.
 
 **Limit,** from reading the code. The repair links and renames the file. If the file system refuses that for a corrupt inode, the node still exits, as after any failed write.
+
+**Without the fix.** The test fails at `ENODATA`.

@@ -13,3 +13,5 @@ Status: fixed
 **Tests.** `test_silent_first_address_leaves_time_for_the_second`.
 
 **Cost.** With two addresses, a connection must be accepted within half of `attempt_timeout`.
+
+**Without the fix.** The test gets `unknown` with the client from before the fix.

@@ -16,3 +16,5 @@ After a real loss of capacity, that limit is not verified again.
 **Tests.** `recurring_latency_spikes_limit_the_rate_only_while_they_last` in `node/src/congestion.rs`. The tester's script committed 50,298/s with slow links and 52,488/s with slow fsyncs, once each.
 
 **Cost.** A node still admits less during a spike, and the first 15 s of those runs averaged 42,000 and 46,000/s. Spikes that are under 1.2 s apart verify no limit; they were not run.
+
+**Without the fix.** The test fails.

@@ -17,3 +17,5 @@ Status: fixed
 **Cost.** A recovery can hold the load at a quarter of the CPU time, which may be less than half of the capacity. If even empty blocks take that much, and over 100 ms, the budget still falls to its floor.
 
 The budget for one limited credential had the same loop: [leaders-2](bug-leaders-2-second-credential-holds-limit-at-its-floor.md).
+
+**Without the fix.** The test fails.

@@ -13,3 +13,5 @@ Status: fixed
 **Tests.** `elections_do_not_raise_the_limit_if_a_backlog_follows_each` in `sequencer/src/admission.rs`.
 
 **Cost.** None is known.
+
+**Without the fix.** The test fails with a limit of 16.8M instead of 1.6M.

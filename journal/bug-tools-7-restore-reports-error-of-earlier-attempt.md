@@ -21,3 +21,7 @@ A node gives the error only to an equal request. `bootstrap` ignores an error in
 ## Cost
 
 None.
+
+## Without the fix
+
+The test's repeat reports the object as missing.

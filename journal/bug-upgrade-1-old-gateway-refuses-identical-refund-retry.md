@@ -13,3 +13,5 @@ Status: fixed
 **Tests.** `refund_of_many_legs_stores_the_hash_of_the_callers_order`. The script passes.
 
 **Cost.** Above seven portions, stating a leg's whole remainder and omitting its amount are the same request.
+
+**Without the fix.** The test fails if the portions are sorted.

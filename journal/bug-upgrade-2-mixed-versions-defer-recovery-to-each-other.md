@@ -13,3 +13,5 @@ Status: fixed
 **Tests.** `only_a_peer_of_protocol_4_coordinates_because_of_its_unfinished_attempt`. The script passes, also with `--two-rows`.
 
 **Cost.** None.
+
+**Without the fix.** The test fails.

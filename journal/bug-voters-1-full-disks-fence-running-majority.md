@@ -19,3 +19,5 @@ Status: fixed
 **Tests.** `two_full_disks_leave_the_running_voters_their_majority`. The script passes, also with `--hung`.
 
 **Cost.** A recovery in which some voters kept running takes one more disk write.
+
+**Without the fix.** The test stays halted if members are fenced at once.

@@ -13,3 +13,5 @@ Status: fixed
 **Tests.** `voter_with_a_full_disk_restarts_while_another_is_down` and `voter_restarts_before_a_failed_leader_is_replaced`. The script passes with its three variants.
 
 **Cost.** A clean stop takes one more round trip, or 500 ms if no other voter answers.
+
+**Without the fix.** Both tests stay halted if the attestation goes to the last leader.

@@ -13,3 +13,5 @@ Status: fixed
 **Tests.** `voter_with_a_failed_log_says_so`. The script passes, also with `--sequencer-only`.
 
 **Cost.** None.
+
+**Without the fix.** The test fails if the sequencer does not report its failed log.

@@ -13,3 +13,5 @@ Status: fixed
 **Tests.** `deleted_spare_and_obsolete_files_cause_no_error`. The script passes.
 
 **Cost.** None.
+
+**Without the fix.** The test fails with `NotFound`.

@@ -13,7 +13,9 @@ and reviewed the later changes to existing tests. Results are of single runs. Ea
 | `5225754`, `b58892d` | The substituted nodes at 60 ms | Exact again, and throughout 10 s. The check was right: [review-4](bug-review-4-needed-node-follows-although-it-keeps-up.md). Before the failure, one of two slow siblings follows, as `2f44a1b` intends. |
 | `69bdbcd` | Recovery with unscaled snapshot chunks | Back with its one seed. Of 24 seeds, all recover within 60 s, which 3 did not. **Six install one or two snapshots too many**, and would fail the last assertion. That is not traced. |
 | `219b20f` | Repeats of `bench` that time out | Resolved and compared again. `repeats_that_time_out_are_resolved_and_compared` is new: its ledger answers repeats late and wrongly. |
-| `9ae8ef9`, `a9809b0`, `4e007bc` | The archive's repair and its checker | Not part of this review. |
+| `9ae8ef9` | A short repair of an archive object | The scenario no longer puts the original object back. |
+| `a9809b0` | The simulator's check of the archive | `read_chain` also follows the names and hashes without `ChainWalker`. |
+| `4e007bc` | The repair after a failed `backup verify` | `failed_verification_causes_the_repair_of_silent_corruption` is back, and fails if the command requests no audit. |
 | `ba692a2` | A sample with the product's filter size | `index_with_the_default_filter_size_has_fixed_bytes` is one. |
 | `9462bf0` | Two tests of lookups in memory | Both are back. |
 | `cfd91b1` | Substitution within 3 s | Back. |
@@ -59,4 +61,27 @@ The tester `versions`, a model that wrote none of these changes, reviewed them b
 | `retries_of_archived_ids_take_bounded_memory_while_the_archive_hangs` | Reads the responses | It failed once: after 30 s the archive's timeout answered its batches, and the node closed a connection that read nothing. A slower sender repeated that, and passed with the change. |
 
 `test_status_without_a_quorum_does_not_show_block_0` failed once, and then passed 48 runs. By the code, `status` shows the last logged block, and the test killed the nodes
-before one had to be logged. It now first waits for ten blocks. Its assertion is unchanged, it passed 96 runs, and it still fails on be566a7. Nobody has reviewed this change.
+before one had to be logged. It now first waits for ten blocks. Its assertion is unchanged, it passed 96 runs, and it still fails on be566a7.
+
+## Review of all changes through `04b6ad8f`
+
+The developer `proofs`, a model that wrote none of them, read every change to the tests, simulators and checkers of `be566a7`. No test was deleted or newly ignored, and no seed count fell. Two were renamed.
+The table omits changes that only follow an interface or add a check.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `test_status_without_a_quorum_does_not_show_block_0` | See above | Justified: a node that has stored no block is right to show 0. It failed on be566a7 again. |
+| `malformed_operation_is_invalid_alone` | Ran with the role `admin` instead of `pay` | **Weakened.** Its check with `pay` is back. |
+| `slow_node_transfers_four_times_as_fast_as_its_log_grows` | Expects 800 instead of 200 | As exact as before. The product's rate has changed. |
+| `resent_patch_does_not_undo_a_later_change`, and four other senders of a `PATCH` | Each has a key | Justified by [known-2](bug-known-2-resent-patch-undoes-later-change.md), but their former requests now get 400. |
+| `emptied_archive_is_started_again` | Needs `backup recreate` after a marker is written by hand | Justified by [known-1](bug-known-1-outdated-archive-copy-accepted.md). It also requires the refusal before that. |
+| `overload_settles_at_capacity_from_any_limit` and the other users of its model | Call the product's window instead of a copy of its old formula | Justified. No bound rose. |
+| `any_order_within_stages_gives_the_outcomes_of_file_order` | Rewritten | Stricter: the same rows, with three overlapping runs, and it compares reasons. |
+| `stop_machine` in the sequencer's simulation | Waits for the handover | Justified: the server waits too ([voters-2](bug-voters-2-handover-goes-to-stale-leader.md)). |
+| `files_have_fixed_bytes` | The test encodes its own log | As strict: the hash is unchanged, and `each_log_has_a_random_salt_and_the_fixed_layout` compares the product's log with that encoder. |
+| `revoked_certificate_cannot_declare_a_node_lost_during_a_recovery` | Exit code 4 after a timeout | Justified by [tools-2](bug-tools-2-timed-out-admin-command-applies.md). |
+| Three tests of the storage's files | Expect the manifest and the list of corrupt files | As strict for every older file. |
+| `check` | Omits some violations in an incomplete history | Justified by [known-12](bug-known-12-check-misjudges-incomplete-history.md). The tests of `bench` require a complete one. |
+
+It also disabled each fix whose file did not say that a test fails without it, or ran that test on be566a7. The tests of [leads-2](bug-leads-2-paused-non-voter-consumes-handover.md),
+and of one part of [known-4](bug-known-4-follower-votes-unchecked.md), still passed. Both now have a case that fails.

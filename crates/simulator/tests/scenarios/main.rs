@@ -27,6 +27,7 @@ mod local_deletion;
 mod log_queue;
 mod malformed;
 mod overload;
+mod rejected_effects;
 mod relay;
 mod replay_lock;
 mod retention;
