@@ -80,7 +80,7 @@ The table omits changes that only follow an interface or add a check.
 | `stop_machine` in the sequencer's simulation | Waits for the handover | Justified: the server waits too ([voters-2](bug-voters-2-handover-goes-to-stale-leader.md)). |
 | `files_have_fixed_bytes` | The test encodes its own log | As strict: the hash is unchanged, and `each_log_has_a_random_salt_and_the_fixed_layout` compares the product's log with that encoder. |
 | `revoked_certificate_cannot_declare_a_node_lost_during_a_recovery` | Exit code 4 after a timeout | Justified by [tools-2](bug-tools-2-timed-out-admin-command-applies.md). |
-| Three tests of the storage's files | Expect the manifest and the list of corrupt files | As strict for every older file. |
+| Tests of the storage's files | Expect the manifest and the list of corrupt files | As strict for every older file. |
 | `check` | Omits some violations in an incomplete history | Justified by [known-12](bug-known-12-check-misjudges-incomplete-history.md). The tests of `bench` require a complete one. |
 
 It also disabled each fix whose file did not say that a test fails without it, or ran that test on be566a7. The tests of [leads-2](bug-leads-2-paused-non-voter-consumes-handover.md),

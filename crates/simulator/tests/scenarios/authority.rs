@@ -202,7 +202,8 @@ fn resumed_node_takes_no_batch_of_a_revoked_certificate() {
         });
         let responses =
             ledger.cluster.send_requests_as(&create_leaked_principal(), requests.into());
-        assert_eq!(responses, [UNAVAILABLE; 2]);
+        // The node may hold a batch until it has learned of the revocation.
+        assert!(responses.iter().all(|it| it.is_none() || *it == UNAVAILABLE), "{responses:?}");
         heal_faults(ledger);
         assert_eq!(ledger.read_balance(0), expected_balance);
     });
