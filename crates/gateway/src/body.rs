@@ -41,8 +41,9 @@ impl<const MAX_BYTES: usize> FromRequest<SharedGateway> for RequestText<MAX_BYTE
         }
         let reading = read_body(request.into_body(), MAX_BYTES, &mut budget);
         let bytes = timeout(BODY_TIMEOUT, reading).await.map_err(|_| {
-            let detail = format!("the body did not arrive within {BODY_TIMEOUT:?}");
-            Problem::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", detail)
+            create_incomplete_body_problem(format!(
+                "the body did not arrive within {BODY_TIMEOUT:?}"
+            ))
         })??;
         // The token may have been revoked while the body arrived.
         verify_token(&gateway.tokens, secret_hash).await?;
@@ -64,7 +65,7 @@ async fn read_body(
     let mut bytes = Vec::new();
     let mut chunks = body.into_data_stream();
     while let Some(chunk) = chunks.next().await {
-        let chunk = chunk.map_err(|error| Problem::from_invalid_request(error.to_string()))?;
+        let chunk = chunk.map_err(|error| create_incomplete_body_problem(error.to_string()))?;
         // The limits apply as the body arrives: a declared length is optional, and costs nothing.
         let length = bytes.len() + chunk.len();
         if let Err(problem) =
@@ -76,6 +77,11 @@ async fn read_body(
         bytes.extend_from_slice(&chunk);
     }
     Ok(bytes)
+}
+
+/// A 400 would tell the caller that an earlier attempt with the complete body was invalid too.
+fn create_incomplete_body_problem(detail: String) -> Problem {
+    Problem::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", detail)
 }
 
 fn check_length(byte_count: usize, max_bytes: usize) -> Result<(), Problem> {

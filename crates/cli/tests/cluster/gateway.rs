@@ -290,6 +290,16 @@ fn requests_at_a_limit_succeed_and_larger_ones_get_413() {
 }
 
 #[test]
+fn truncated_body_is_not_called_invalid() {
+    let (_cluster, http) = start_cluster();
+    let stream = http.start_upload("/v1/operations", 100);
+    stream.shutdown(std::net::Shutdown::Write).unwrap();
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let status_line = BufReader::new(stream).lines().next().unwrap().unwrap();
+    assert!(status_line.starts_with("HTTP/1.1 408"), "{status_line}");
+}
+
+#[test]
 fn account_feed_has_each_of_5000_entries_of_one_batch_once() {
     let (cluster, http) = start_cluster();
     let batch: Vec<_> = (0..10_000).map(|id| create_transfer(id, &[(1, 2 + id % 2, 1)])).collect();

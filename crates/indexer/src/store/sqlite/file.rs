@@ -85,17 +85,24 @@ impl OpenFile {
         let path = &path.canonicalize()?;
         let file = File::open(path)?;
         // Even an unused writable connection recovers or checkpoints another program's journal.
-        let schema_result =
-            check_schema(&Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?);
+        let reader = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+        let is_index = has_application_id(&file);
+        let schema_result = match is_index.then(|| find_changed_table(&reader)) {
+            None | Some(Ok(None)) => check_schema(&reader).map(|_| None),
+            Some(result) => result,
+        };
+        drop(reader);
         if let Err(StoreError::Sqlite(error)) = &schema_result
             && is_corruption(error)
         {
-            if !has_application_id(&file) {
+            if !is_index {
                 return Err(StoreError::UnreadableSchema(error.to_string()));
             }
             return Self::replace_corrupt_file(path, &error.to_string());
         }
-        schema_result?;
+        if let Some(table) = schema_result? {
+            return Self::replace_corrupt_file(path, &format!("table {table} has other columns"));
+        }
         let metadata = path.metadata()?;
         // Earlier releases created readable files. Only their owner can change that.
         if metadata.mode() & 0o007 != 0 {
@@ -271,4 +278,23 @@ fn check_schema(connection: &Connection) -> Result<bool, StoreError> {
         (SCHEMA_VERSION, _, table_count) if table_count == TABLE_NAMES.len() as u32 => Ok(true),
         (version, _, _) => Err(StoreError::OtherSchema(version)),
     }
+}
+
+/// Returns a table whose columns differ from those of a new index, unless the file has another version.
+fn find_changed_table(connection: &Connection) -> Result<Option<&'static str>, StoreError> {
+    let version: i32 = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
+    if version != SCHEMA_VERSION {
+        return Ok(None);
+    }
+    let expected = Connection::open_in_memory()?;
+    expected.execute_batch(&[SCHEMA, ADDED_TABLES].concat())?;
+    let sql = "SELECT group_concat(concat_ws(' ', name, type, pk)) FROM pragma_table_info(?)";
+    for table in TABLE_NAMES.into_iter().chain(["checksums", "owner"]) {
+        let [actual, expected] = [connection, &expected]
+            .map(|it| it.query_row(sql, [table], |row| row.get::<_, Option<String>>(0)));
+        if actual? != expected? {
+            return Ok(Some(table));
+        }
+    }
+    Ok(None)
 }

@@ -253,6 +253,31 @@ mod tests {
     use super::*;
 
     #[test]
+    fn index_with_any_corruption_of_its_schema_is_rebuilt() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("index.sqlite");
+        SqliteStore::open(&path).unwrap().prepare_audit(Lineage(1)).unwrap();
+        let intact = fs::read(&path).unwrap();
+        let zero_sectors = (512..4096).step_by(512).map(|offset| (offset..offset + 512, 0));
+        let changed_names = ["running_sum", "checksum INTEGER", "entries"].map(|name| {
+            let offset = intact.windows(name.len()).position(|it| it == name.as_bytes()).unwrap();
+            (offset..offset + 1, b'x')
+        });
+        for (range, value) in zero_sectors.chain(changed_names) {
+            let mut bytes = intact.clone();
+            bytes[range.clone()].fill(value);
+            fs::write(&path, bytes).unwrap();
+            let query_store = || {
+                let store = SqliteStore::open(&path)?;
+                store.prepare_audit(Lineage(1))?;
+                let sql = "SELECT running_sum, checksum FROM entries, checksums";
+                store.run_reader(|reader| reader.execute_batch(sql))
+            };
+            query_store().unwrap_or_else(|error| panic!("bytes {range:?}: {error:?}"));
+        }
+    }
+
+    #[test]
     fn file_with_an_unreadable_schema_is_replaced_only_if_it_is_an_index() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("index.sqlite");
