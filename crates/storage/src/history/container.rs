@@ -209,16 +209,20 @@ impl<'a> ContainerReader<'a> {
     ) -> Result<(T, Vec<Extent>), StorageError> {
         let directory: T = decode(&self.read_directory_bytes(trailer)?.1)
             .map_err(|error| self.create_corruption_error(error))?;
-        // A merge of runs pads the output of each step to a whole page.
-        let ends_at_directory = |sections: &Vec<Extent>| {
-            let (end, offset) =
-                (sections.last().map_or(0, |it| it.get_end()), trailer.directory.offset);
-            end <= offset && offset <= end.next_multiple_of(PAGE_BYTES as u64)
-        };
-        let Some(sections) = directory.list_sections().filter(ends_at_directory) else {
-            return Err(self.create_corruption_error("the sections do not cover the file"));
-        };
+        let create_error = || self.create_corruption_error("the sections do not cover the file");
+        let sections = directory.list_sections().ok_or_else(create_error)?;
+        let end = sections.last().map_or(0, |it| it.get_end());
+        if !self.is_padding(end, trailer.directory.offset)? {
+            return Err(create_error());
+        }
         Ok((directory, sections))
+    }
+
+    /// A merge of runs pads the output of each step with zeros to a whole page.
+    pub fn is_padding(&self, start: u64, end: u64) -> Result<bool, StorageError> {
+        Ok(start == end
+            || Some(end) == start.checked_next_multiple_of(PAGE_BYTES as u64)
+                && self.read_span(start, end - start)?.iter().all(|&byte| byte == 0))
     }
 
     /// Also returns an extent with which the directory can be read as a section.

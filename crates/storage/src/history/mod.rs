@@ -221,8 +221,20 @@ impl Store {
 
     /// Returns the newest block of any readable checkpoint; 0 if there is none.
     pub fn find_last_checkpoint_block(&self) -> Result<BlockNumber, StorageError> {
-        let blocks = self.list_shards()?.into_iter().map(|shard| self.find_checkpoint_block(shard));
-        Ok(blocks.flatten().max().unwrap_or_default())
+        let find_verified_block = |shard| {
+            let files = self.get_shard_files(shard);
+            let reader = files.create_reader(files::FileKind::Checkpoint);
+            let directory: checkpoint::CheckpointDirectory = reader.read_directory().ok()?;
+            // A truncated file can end with a caller's directory, which lacks the state's checksum.
+            directory.chunks.first().map(|&chunk| reader.read_section(chunk)).transpose().ok()?;
+            Some(directory.id.block)
+        };
+        Ok(self
+            .list_shards()?
+            .into_iter()
+            .filter_map(find_verified_block)
+            .max()
+            .unwrap_or_default())
     }
 
     /// Returns `None` unless the shard has a checkpoint file with a readable directory.

@@ -262,3 +262,19 @@ fn merged_runs_without_a_manifest_entry_are_intact() {
     assert_eq!(replica.disk.list_files("quarantine-").unwrap(), [""; 0]);
     replica.verify_history(&chain).unwrap();
 }
+
+#[test]
+fn checkpoint_whose_directory_covers_only_its_first_byte_is_corrupt() {
+    let chain = generate_chain(1, IdKind::Random);
+    for version in [2, 99] {
+        let (mut replica, _) = create_replica(&chain, true);
+        let bytes = &mut replica.read_file(CHECKPOINT_NAME)[..PAGE_BYTES];
+        let checksum = xxh3_64(&bytes[..1]);
+        // Block 5, a state of one byte in one chunk, no needed segment and no tail.
+        let directory = ([5_u8, 1], checksum, [1_u8, 0, 1], checksum.to_le_bytes(), [0_u8; 2]);
+        forge_trailer(bytes, CHECKPOINT_NAME, version, &mergeledger_protocol::encode(&directory));
+        write_file(&replica, CHECKPOINT_NAME, bytes);
+        restart_with_version_check(&mut replica);
+        assert!(replica.history.has_corrupt_checkpoint());
+    }
+}

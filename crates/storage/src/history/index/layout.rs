@@ -8,8 +8,8 @@ use mergeledger_protocol::decode;
 use super::fences::Fence;
 use super::page::IndexPage;
 use super::run::Partition;
+use crate::StorageError;
 use crate::history::container::{ContainerReader, find_contiguous_end};
-use crate::{PAGE_BYTES, StorageError};
 
 /// Bounds the read at the end of each run, so that a start does not read the whole index.
 const MAX_VERIFIED_BYTES: u64 = 16 << 20;
@@ -26,7 +26,7 @@ pub(super) fn verify_layout(
         if end_offset - offset >= MAX_VERIFIED_BYTES {
             return Ok(());
         }
-        if !is_padding(reader, partition.filter.get_end(), offset)? {
+        if !reader.is_padding(partition.filter.get_end(), offset)? {
             return Err(create_error());
         }
         let fences: Vec<Fence> = decode(&reader.read_section(partition.fences)?)
@@ -46,11 +46,4 @@ pub(super) fn verify_layout(
         }
     }
     (offset == 0).then_some(()).ok_or_else(create_error)
-}
-
-/// A merge pads the output of each step with zeros to a whole page.
-fn is_padding(reader: &ContainerReader, start: u64, end: u64) -> Result<bool, StorageError> {
-    Ok(start == end
-        || Some(end) == start.checked_next_multiple_of(PAGE_BYTES as u64)
-            && reader.read_span(start, end - start)?.iter().all(|&byte| byte == 0))
 }
