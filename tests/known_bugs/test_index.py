@@ -5,6 +5,7 @@ import datetime
 import json
 import random
 import shutil
+import signal
 import sqlite3
 import subprocess
 import threading
@@ -318,6 +319,23 @@ def test_indexers_that_cannot_reach_each_other_do_not_alternate():
     standby, registered = sorted(indexers, key=Indexer.is_registered)
     registered.stop_process()
     check_promise(poll_until(standby.is_registered, 15), "no failover within 15 s")
+
+
+def test_failover_from_an_indexer_that_failed_before_its_first_probe():
+    clickhouse, cluster = ClickHouse(), start_local_cluster(*SINGLE_NODE_OPTIONS)
+    standby = Indexer(cluster)
+    wait_until(standby.is_registered, 60, "the first registration")
+    failing = Indexer(cluster, clickhouse.port)
+    wait_until(failing.is_registered, 60, "the second registration")
+    failing.stop_process()
+    wait_until(standby.is_registered, 60, "the first failover")
+    time.sleep(5)
+    standby.process.send_signal(signal.SIGSTOP)
+    failing.start_process()
+    wait_until(failing.is_registered, 60, "the registration after the restart")
+    failing.stop_process()
+    standby.process.send_signal(signal.SIGCONT)
+    check_promise(poll_until(standby.is_registered, 25), "no failover within 25 s")
 
 
 def check_repeated_loss(cluster, statement):

@@ -66,7 +66,7 @@ struct Registration<'a> {
 /// only separate gateways may reach the indexers, and each replacement would provoke the next.
 #[derive(Default)]
 struct Backoff {
-    /// The replaced address and the time, until that indexer answers a probe.
+    /// The replaced address and the time, until that indexer answers a probe, or the nodes reach this one.
     replacement: Option<(String, Instant)>,
     duration: Duration,
 }
@@ -96,6 +96,11 @@ impl Registration<'_> {
             client.administer(AdminCommand::SetIndexer { address: address.to_owned() }).await?;
             tracing::info!(address, reason, "registered");
             self.backoff.record_replacement(other_address, Instant::now());
+        }
+        if self.backoff.replacement.is_some()
+            && probe_through_nodes(|| client.probe_indexer(address), BlockNumber(0)).await.is_some()
+        {
+            self.backoff = Backoff::default();
         }
         self.failure_block = None;
         self.was_registered = true;
