@@ -167,3 +167,13 @@ def test_closing_finishes_after_an_unfreeze_and_a_later_credit(recipes, client, 
         assert recipes.close_account(customer, payout_account) == []
         assert get_balances(client, *accounts) == [0, 107]
     assert client.get_account(customer).credits_frozen
+
+
+def test_closing_sets_the_limits_of_a_reopened_account(recipes, client, accounts):
+    customer, payout_account = accounts
+    assert recipes.close_account(customer, payout_account) == []
+    reopening = UpdateAccount(customer, floor=-500, ceiling=500, debits_frozen=False)
+    assert client.submit(reopening).status == "committed"
+    assert recipes.close_account(customer, payout_account) == []
+    account = client.get_account(customer)
+    assert (account.floor, account.ceiling, account.debits_frozen) == (0, 0, True)
