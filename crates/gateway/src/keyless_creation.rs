@@ -4,9 +4,9 @@
 //! final for an ID, and the caller cannot choose another. So each content has a sequence of IDs, and a
 //! request uses the first whose outcome is not an outdated refusal.
 
-use mergeledger_client::Client;
+use mergeledger_client::{Client, ClientError, Consistency};
 use mergeledger_schema::OperationId;
-use mergeledger_types::{Account, Body, Limits, PaymentId, RefusalReason};
+use mergeledger_types::{Account, Body, Limits, PaymentId, RefusalReason, StoredOperation};
 
 use crate::submission::{SubmitResponse, submit_operation};
 use crate::token_cache::Caller;
@@ -28,6 +28,12 @@ pub(crate) async fn submit_keyless_creation(
         let is_refused_as = |reason: RefusalReason| {
             response.as_ref().is_err_and(|problem| problem.get_code() == reason.as_str())
         };
+        // `backup replay --cancel-refusals` cancels a refused ID whose successor has committed.
+        if is_refused_as(RefusalReason::Cancelled)
+            && let Some(id_index) = find_committed_index(client, &account).await?
+        {
+            return submit_with_index(id_index).await;
+        }
         // No account is ever deleted, so `account_exists` stays true. `cancelled` stays too, because
         // this request may be a copy that was sent before the cancel.
         let is_outdated = if is_refused_as(RefusalReason::AssetNotFound) {
@@ -40,6 +46,20 @@ pub(crate) async fn submit_keyless_creation(
         }
     }
     submit_with_index(MAX_ID_COUNT - 1).await
+}
+
+async fn find_committed_index(
+    client: &Client,
+    account: &Account,
+) -> Result<Option<u32>, ClientError> {
+    let ids =
+        Vec::from_iter((0..MAX_ID_COUNT).map(|id_index| derive_creation_id(account, id_index)));
+    let stored = client.find_payments(&ids, Consistency::Current).await?;
+    let is_commit = |stored: &StoredOperation| {
+        stored.outcome.get_refusal().is_none()
+            && stored.operation.body.get_created_account().as_ref() == Some(account)
+    };
+    Ok((0..).zip(stored).find(|(_, stored)| stored.as_ref().is_some_and(is_commit)).map(|it| it.0))
 }
 
 /// Stored IDs depend on this text, so it can never change.
