@@ -140,6 +140,11 @@ pub enum AdminCommand {
     },
 }
 
+/// The rejection of [`AdminCommand::AddNode`]. `node add` recognizes this text, so it cannot change.
+pub fn describe_removed_node_id(id: NodeId) -> String {
+    format!("node {id} was removed, and a node ID cannot be reused")
+}
+
 impl ClusterConfig {
     /// Creates the configuration of a new cluster. Each row's nodes get contiguous, equal ranges of
     /// shards, so that a node shares shards with few others.

@@ -5,7 +5,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use mergeledger_protocol::config::{
-    AdminCommand, Asset, CertificateRecord, NodeRecord, TokenRecord,
+    AdminCommand, Asset, CertificateRecord, NodeRecord, TokenRecord, describe_removed_node_id,
 };
 use mergeledger_protocol::replay_lock::ReplayLock;
 use mergeledger_types::{AssetId, NodeId};
@@ -201,7 +201,7 @@ fn set_replay_lock(
 fn add_node(state: &mut State, record: &NodeRecord) -> Result<(), String> {
     let NodeRecord { id, row, address, .. } = record;
     if state.removed_nodes.contains(id) || state.removing_nodes.contains(id) {
-        return Err(format!("node {id} was removed, and a node ID cannot be reused"));
+        return Err(describe_removed_node_id(*id));
     }
     if *row >= state.config.row_count {
         return Err(format!("row {row} is not below the row count {}", state.config.row_count));

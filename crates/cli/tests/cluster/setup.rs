@@ -71,3 +71,13 @@ fn node_serves_and_stops_while_its_stderr_is_blocked() {
     node.send_signal(rustix::process::Signal::TERM);
     wait_until("the node exits", || !node.is_running());
 }
+
+#[test]
+fn default_node_id_skips_a_removed_node_without_a_node_file() {
+    let cluster = TestCluster::start("--nodes 1 --shards 1");
+    let node = cluster.run_json("node add --host 127.0.0.1 --port 9990");
+    cluster.run_json("node remove 2");
+    std::fs::remove_file(cluster.get_directory().join(node["node_file"].as_str().unwrap()))
+        .unwrap();
+    assert_eq!(cluster.run_json("node add --host 127.0.0.1 --port 9992")["id"], 3);
+}

@@ -8,6 +8,7 @@ use anyhow::ensure;
 use mergeledger_archive::ArchiveUrl;
 use mergeledger_client::{AdminCommand, Client, ClusterConfig, NodeRecord};
 use mergeledger_protocol::client::REVOCATION_LEASE;
+use mergeledger_protocol::config::describe_removed_node_id;
 use mergeledger_types::NodeId;
 use serde_json::json;
 
@@ -101,10 +102,21 @@ async fn add_node(
     let authority = deployment.load_authority(config.cluster_id)?;
     let archive = find_archive(client, &deployment, &config).await?;
     arguments.node.validate_local_history(archive.as_ref())?;
-    let record = create_record(&config, &deployment, &arguments);
-    let (id, row, path) = (record.id, record.row, deployment.get_node_file_path(record.id));
-    ensure!(!path.exists(), "node {id} already has the node file {}", path.display());
-    run_admin_command(client, AdminCommand::AddNode(record)).await?;
+    let mut default_id = NodeId(config.nodes.last().map_or(0, |node| node.id.0) + 1);
+    let (id, row, path) = loop {
+        let record = create_record(&config, &deployment, &arguments, default_id);
+        let (id, row, path) = (record.id, record.row, deployment.get_node_file_path(record.id));
+        ensure!(!path.exists(), "node {id} already has the node file {}", path.display());
+        let is_removed =
+            |error: &anyhow::Error| format!("{error:#}").contains(&describe_removed_node_id(id));
+        match run_admin_command(client, AdminCommand::AddNode(record)).await {
+            // Only the sequencer knows the IDs of removed nodes.
+            Err(error) if arguments.id.is_none() && id >= default_id && is_removed(&error) => {
+                default_id = NodeId(id.0 + 1);
+            }
+            result => break result.map(|()| (id, row, path))?,
+        }
+    };
 
     let genesis = create_genesis(&*client.get_config().await?);
     ensure!(genesis.find_node(id).is_some(), "node {id} is not visible yet; repeat this command");
@@ -164,12 +176,12 @@ fn create_record(
     config: &ClusterConfig,
     deployment: &Deployment,
     arguments: &AddArguments,
+    default_id: NodeId,
 ) -> NodeRecord {
     let address = arguments.node.format_address();
     let admitted = config.nodes.iter().find(|node| node.address == address);
     let id = arguments.id.or(admitted.map(|node| node.id)).unwrap_or_else(|| {
-        // A removed node is not in the configuration, but its node file remains.
-        let mut id = NodeId(config.nodes.last().map_or(0, |node| node.id.0) + 1);
+        let mut id = default_id;
         while deployment.get_node_file_path(id).exists() {
             id.0 += 1;
         }
