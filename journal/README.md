@@ -229,6 +229,10 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [losses-4](bug-losses-4-first-log-segment-accepts-forged-records.md),
 [losses-5](bug-losses-5-upload-recreates-missing-archive-directory.md),
 [losses-6](bug-losses-6-new-node-certificate-called-revoked.md),
+[manuals-1](bug-manuals-1-new-client-option-breaks-literals.md),
+[manuals-2](bug-manuals-2-changes-lack-upgrade-steps.md),
+[manuals-3](bug-manuals-3-node-add-chooses-removed-id.md),
+[manuals-4](bug-manuals-4-replay-cancels-keyless-creation.md),
 [money-1](bug-money-1-message-completes-partial-row.md),
 [money-2](bug-money-2-followed-export-waits-after-restore.md),
 [money-3](bug-money-3-keyless-creation-commits-after-cancel.md),
@@ -249,6 +253,10 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [operator-14](bug-operator-14-isolated-seed-hides-replaced-cluster.md),
 [operator-15](bug-operator-15-move-skips-verification-under-rules-2.md),
 [overload-1](bug-overload-1-elections-raise-admission-limit.md),
+[portals-1](bug-portals-1-truncated-body-is-called-invalid.md),
+[portals-2](bug-portals-2-corrupt-schema-stops-indexer.md),
+[portals-3](bug-portals-3-backoff-delays-indexer-failover.md),
+[portals-4](bug-portals-4-closing-recipe-leaves-account-open.md),
 [record-2](bug-record-2-archived-lookup-fails-other-callers.md),
 [record-3](bug-record-3-archived-feed-stalls-live-feed.md),
 [relays-1](bug-relays-1-second-relay-misses-the-cut.md),

@@ -5,16 +5,18 @@ Status: fixed
 **Found by** the tester `forgery`, a model. **Promises:** B6, F15, U4. The fix of [storage-3](bug-storage-3-forged-trailer-pays-twice.md) had listed it as a limit.
 
 **How it showed.** 512 IDs of a `pay` token formed a directory and a trailer in a run's first page. The run was truncated to that page. The node accepted it, the scrub passed, and 20 confirmed payments committed again.
-With a forged format version, the node did not start.
+With a forged format version, the node did not start. Nor did it with a checkpoint whose account IDs formed such an end.
 
 **Cause.** Only segments had a manifest entry, and opening a run read none of its pages.
 
 **Fix.** The manifest also has the length and the directory checksum of each run, before the file has its name. A run with another end is corrupt, and is rebuilt.
 A run without an entry is checked once: its last 16 MiB must consist of whole pages, fences and filters without a gap.
+In every file, only a merge's zero padding may now precede the directory. So a forged checkpoint needs the checksum of all earlier bytes, among them the digest of the forging operations.
 
 **Rejected.** Reading or rebuilding every older run would make the first start take time in proportion to all history. A salt needs a source of secrets in storage, and still leaves the older runs.
 
 **Tests.** `run_that_is_truncated_after_a_forged_partition_is_rebuilt` and `well_formed_run_with_another_trailer_than_the_manifest_is_rebuilt` get wrong lookups without the fix.
+`checkpoint_whose_directory_covers_only_its_first_byte_is_corrupt` fails without it too.
 The tester's script passes, also with `version`, once each.
 
 **Cost.** One more write of the manifest per run, on the background lane. The first start after an upgrade reads up to 16 MiB per run. Neither was timed.
