@@ -4,7 +4,7 @@ use bytes::Bytes;
 use mergeledger_protocol::cut::StreamRange;
 use mergeledger_protocol::peer::EntryId;
 use mergeledger_storage::{LogLocation, LogReader, StorageError};
-use mergeledger_types::{BlockNumber, ShardId};
+use mergeledger_types::{BlockNumber, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -13,13 +13,35 @@ pub(crate) enum RecordHeader {
     Entry { id: EntryId, previous_hash: u64 },
     /// The payload is the executor's effects. The entries of `ranges` were logged before it.
     Effects { shard: ShardId, block: BlockNumber, ranges: Vec<StreamRange> },
+    /// Like `Effects`, of a block that this node has executed itself. Since disk format 2.
+    ExecutedEffects {
+        shard: ShardId,
+        block: BlockNumber,
+        ranges: Vec<StreamRange>,
+        vote: DigestVote,
+    },
+}
+
+/// A replica's digest after a block, and the siblings against which it counts as a vote.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct DigestVote {
+    pub digest: u128,
+    pub siblings: Vec<NodeId>,
 }
 
 impl RecordHeader {
     pub fn get_shard(&self) -> ShardId {
         match self {
             Self::Entry { id, .. } => id.stream.shard,
-            Self::Effects { shard, .. } => *shard,
+            Self::Effects { shard, .. } | Self::ExecutedEffects { shard, .. } => *shard,
+        }
+    }
+
+    /// Returns `None` for an entry.
+    pub fn get_block(&self) -> Option<BlockNumber> {
+        match self {
+            Self::Entry { .. } => None,
+            Self::Effects { block, .. } | Self::ExecutedEffects { block, .. } => Some(*block),
         }
     }
 }

@@ -25,7 +25,7 @@ impl SegmentKeys {
             RecordHeader::Entry { id, .. } => {
                 include_key(self.entry_ranges.entry(id.stream).or_insert(id..=id), id);
             }
-            RecordHeader::Effects { block, .. } => {
+            RecordHeader::Effects { block, .. } | RecordHeader::ExecutedEffects { block, .. } => {
                 include_key(self.block_range.get_or_insert(block..=block), block);
             }
         }

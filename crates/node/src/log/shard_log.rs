@@ -11,7 +11,7 @@ use mergeledger_protocol::peer::{EntryId, StreamEntry};
 use mergeledger_storage::{LogLocation, LogReader};
 use mergeledger_types::{BlockNumber, ShardId};
 
-use super::record::{Payload, PayloadError, RecordHeader};
+use super::record::{DigestVote, Payload, PayloadError, RecordHeader};
 use super::segment_keys::SegmentKeys;
 use super::{Frontier, LogWriter};
 
@@ -34,6 +34,8 @@ struct LoggedEntry {
 struct LoggedBlock {
     ranges: Vec<StreamRange>,
     effects: Payload,
+    /// Only of a block that an earlier process executed.
+    recovered_vote: Option<Box<DigestVote>>,
 }
 
 /// An entry that a task can load.
@@ -90,7 +92,12 @@ impl ShardLog {
                 self.entries.insert(id, LoggedEntry { previous_hash, hash, batches: payload });
             }
             RecordHeader::Effects { block, ranges, .. } => {
-                self.blocks.insert(block, LoggedBlock { ranges, effects: payload });
+                self.blocks
+                    .insert(block, LoggedBlock { ranges, effects: payload, recovered_vote: None });
+            }
+            RecordHeader::ExecutedEffects { block, ranges, vote, .. } => {
+                let recovered_vote = Some(Box::new(vote));
+                self.blocks.insert(block, LoggedBlock { ranges, effects: payload, recovered_vote });
             }
         }
         self.mark_durable(&header, location);
@@ -114,19 +121,24 @@ impl ShardLog {
         }
     }
 
-    /// Queues a block's effects for the disk.
+    /// Queues a block's effects for the disk. `vote` is `None` if a sibling has supplied them.
     pub fn append_block(
         &mut self,
         (shard, block): (ShardId, BlockNumber),
         ranges: Vec<StreamRange>,
         effects: Bytes,
+        vote: Option<DigestVote>,
         log: &mut LogWriter,
     ) {
-        log.queue_record(
-            RecordHeader::Effects { shard, block, ranges: ranges.clone() },
-            effects.clone(),
-        );
-        self.blocks.insert(block, LoggedBlock { ranges, effects: Payload::from_memory(effects) });
+        let header = match vote {
+            Some(vote) => {
+                RecordHeader::ExecutedEffects { shard, block, ranges: ranges.clone(), vote }
+            }
+            None => RecordHeader::Effects { shard, block, ranges: ranges.clone() },
+        };
+        log.queue_record(header, effects.clone());
+        let effects = Payload::from_memory(effects);
+        self.blocks.insert(block, LoggedBlock { ranges, effects, recovered_vote: None });
         self.record_block_dependencies(block);
     }
 
@@ -135,20 +147,20 @@ impl ShardLog {
             RecordHeader::Entry { id, .. } => {
                 self.entries.get_mut(id).map(|entry| &mut entry.batches)
             }
-            RecordHeader::Effects { block, .. } => {
+            RecordHeader::Effects { block, .. } | RecordHeader::ExecutedEffects { block, .. } => {
                 self.blocks.get_mut(block).map(|block| &mut block.effects)
             }
         };
         let Some(payload) = payload else { return };
         payload.set_location(location);
         self.segments.entry(location.segment).or_default().include_record(header);
-        if let RecordHeader::Effects { block, .. } = header {
-            self.record_block_dependencies(*block);
+        if let Some(block) = header.get_block() {
+            self.record_block_dependencies(block);
         }
     }
 
     fn record_block_dependencies(&mut self, block: BlockNumber) {
-        let LoggedBlock { ranges, effects } = &self.blocks[&block];
+        let LoggedBlock { ranges, effects, .. } = &self.blocks[&block];
         let entries = iter_entry_ids(ranges).filter_map(|id| self.entries.get(&id));
         let payloads = entries.map(|entry| &entry.batches).chain([effects]);
         for location in payloads.filter_map(Payload::get_location) {
@@ -218,7 +230,7 @@ impl ShardLog {
         let mut sources = Vec::new();
         let mut byte_count = 0;
         for block in (first_block.0..=last_block.0).map(BlockNumber) {
-            let Some(LoggedBlock { ranges, effects }) = self.blocks.get(&block) else { break };
+            let Some(LoggedBlock { ranges, effects, .. }) = self.blocks.get(&block) else { break };
             let Some(entries) = self.find_entries(ranges) else { break };
             let source =
                 BlockSource { block, ranges: ranges.clone(), entries, effects: effects.clone() };
@@ -229,6 +241,10 @@ impl ShardLog {
             }
         }
         sources
+    }
+
+    pub fn find_recovered_vote(&self, block: BlockNumber) -> Option<&DigestVote> {
+        self.blocks.get(&block)?.recovered_vote.as_deref()
     }
 
     pub fn find_last_block(&self) -> Option<BlockNumber> {

@@ -297,7 +297,7 @@ impl CatchUp {
             log.append_entry(entry, &mut context.log);
         }
         if log.list_missing_entries(&ranges).is_empty() {
-            log.append_block((self.shard, block), ranges, effects, &mut context.log);
+            log.append_block((self.shard, block), ranges, effects, None, &mut context.log);
             context.counters.copied_block_count += 1;
             if context.feed.config.get_placement(self.shard).replicas.contains(&from) {
                 self.effect_sources.entry(block).or_default().insert(from);

@@ -4,7 +4,8 @@
 //! depend on it, so a block on which two replicas differ stays executable for the third.
 //!
 //! Copied effects repeat their source's faults. So a digest votes against a sibling only if this
-//! replica has itself executed every block since one on which the two agreed.
+//! replica has itself executed every block since one on which the two agreed. The log records that
+//! with each executed block, so a replica that replays its own effects after a restart keeps its vote.
 //!
 //! A replica that disagrees with a sibling is [disputed](crate::disputes) until a majority confirms it.
 //! A tie that no vote decides must not leave two chains running. So a tied replica holds its report,
@@ -18,6 +19,7 @@ use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
 use super::membership::list_siblings;
 use crate::NodeError;
 use crate::context::Context;
+use crate::log::{DigestVote, ShardLog};
 #[cfg(feature = "planted-bugs")]
 use crate::planted_bugs::{PlantedBug, is_planted};
 
@@ -52,7 +54,8 @@ pub(super) struct Digests {
     confirmed_block: BlockNumber,
     /// The last block for which a difference was logged and counted.
     counted_block: Option<BlockNumber>,
-    /// For each sibling, the newest block for which it had this replica's digest.
+    /// For each sibling, the newest block for which it had this replica's digest, or for which an
+    /// earlier process has logged a vote against it.
     agreed_blocks: BTreeMap<NodeId, BlockNumber>,
     /// The first block on which active replicas differ without a majority, and when that was found.
     tie: Option<(BlockNumber, MonotonicTime)>,
@@ -88,8 +91,30 @@ impl Digests {
         }
     }
 
-    pub fn mark_copied(&mut self, block: BlockNumber, digest: u128) {
+    pub fn mark_copied(&mut self, block: BlockNumber, digest: u128, log: &ShardLog) {
         (self.copied_block, self.copied_digest) = (block, digest);
+        self.restore_vote(log);
+    }
+
+    /// Continues the vote of an earlier process that reached `copied_digest` by executing.
+    pub fn restore_vote(&mut self, log: &ShardLog) {
+        let vote = log.find_recovered_vote(self.copied_block);
+        let Some(vote) = vote.filter(|vote| vote.digest == self.copied_digest) else { return };
+        for &sibling in &vote.siblings {
+            let agreed_block = self.agreed_blocks.entry(sibling).or_default();
+            *agreed_block = self.copied_block.max(*agreed_block);
+        }
+    }
+
+    /// `digest` is that of the block that this replica has just executed.
+    pub fn create_vote(&self, digest: u128, context: &Context) -> DigestVote {
+        let mut siblings = list_siblings(self.shard, context);
+        siblings.retain(|&sibling| self.can_vote_against(sibling));
+        DigestVote { digest, siblings }
+    }
+
+    fn can_vote_against(&self, sibling: NodeId) -> bool {
+        self.agreed_blocks.get(&sibling).copied().unwrap_or_default() >= self.copied_block
     }
 
     pub fn get_confirmed_block(&self) -> BlockNumber {
@@ -327,6 +352,12 @@ impl Digests {
         self.rejection = (!sources.is_empty()).then_some(Rejection { block, sources, first_time });
     }
 
+    /// Returns the active replicas whose effects of `next_block` did not continue this replica's digest.
+    pub fn list_rejected_sources(&self, next_block: BlockNumber) -> &[NodeId] {
+        let rejection = self.rejection.as_ref().filter(|it| it.block == next_block);
+        rejection.map_or(&[], |rejection| &rejection.sources)
+    }
+
     /// Returns whether a snapshot may replace the state before `next_block`. It would hide a divergence,
     /// so the node stops instead if a majority votes for the chain whose effects it has rejected.
     pub fn permit_snapshot(&self, next_block: BlockNumber, context: &mut Context) -> bool {
@@ -362,8 +393,7 @@ impl Digests {
         let Some((block, digest)) = self.unsent.take() else { return };
         self.last_sent = (block, context.now);
         for sibling in list_siblings(self.shard, context) {
-            let agreed_block = self.agreed_blocks.get(&sibling).copied().unwrap_or_default();
-            let is_vote = agreed_block >= self.copied_block || !context.feed.can_follow();
+            let is_vote = self.can_vote_against(sibling) || !context.feed.can_follow();
             #[cfg(feature = "planted-bugs")]
             let is_vote = is_vote || is_planted(PlantedBug::CopiedDigestVotes);
             // It also lets a sibling vote that has not compared a digest since its own last copy.

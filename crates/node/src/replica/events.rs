@@ -80,7 +80,7 @@ impl Replica {
         match (event, &mut self.phase) {
             (ReplicaEvent::Opened(result), Phase::Opening) => {
                 let (shard, checkpoint) = result?;
-                let mut open = OpenShard::new(self.id, shard, checkpoint.block);
+                let mut open = OpenShard::new(self.id, shard, checkpoint.block, &self.log);
                 open.catch_up.skip_siblings(self.failed_transfer_count);
                 self.phase = Phase::Open(Box::new(open));
                 self.checkpoint = checkpoint;
@@ -123,8 +123,15 @@ impl Replica {
                 open.record_block(&mut completed, context);
                 // The cut has fixed the outcomes, so the reply need not wait for the effects' fsync.
                 self.streams.answer_block(&completed, context);
-                let CompletedBlock { block, layout, effects, .. } = *completed;
-                self.log.append_block((self.id, block), layout.ranges, effects, &mut context.log);
+                let CompletedBlock { block, layout, effects, digest, .. } = *completed;
+                let vote = Some(open.digests.create_vote(digest, context));
+                self.log.append_block(
+                    (self.id, block),
+                    layout.ranges,
+                    effects,
+                    vote,
+                    &mut context.log,
+                );
                 context.counters.executed_block_count += 1;
             }
             (ReplicaEvent::Stepped(_, Err(error)), Phase::Open(open)) => {
@@ -146,7 +153,7 @@ impl Replica {
             (ReplicaEvent::Applied(blocks, result), Phase::Open(open)) => {
                 open.execution.become_idle();
                 for mut completed in blocks {
-                    open.digests.mark_copied(completed.block, completed.digest);
+                    open.digests.mark_copied(completed.block, completed.digest, &self.log);
                     open.record_block(&mut completed, context);
                     self.streams.answer_block(&completed, context);
                 }

@@ -174,7 +174,7 @@ impl Replica {
         buffer_window: u64,
     ) {
         self.log.mark_durable(header, location);
-        if let RecordHeader::Effects { block, .. } = *header
+        if let Some(block) = header.get_block()
             && block > self.get_finished_block() + 2 * buffer_window
         {
             self.log.release_block_memory(block);
@@ -218,7 +218,11 @@ impl Replica {
             open.digests.send_digest(context);
             self.differing_histories.retain(|_, block| *block > open.digests.get_confirmed_block());
             if let Some(&block) = self.differing_histories.values().max() {
-                let siblings = Vec::from_iter(self.differing_histories.keys().copied());
+                let sources = open.digests.list_rejected_sources(open.execution.get_next_block());
+                let sources =
+                    sources.iter().filter(|it| !self.differing_histories.contains_key(it));
+                let siblings =
+                    Vec::from_iter(self.differing_histories.keys().chain(sources).copied());
                 open.digests.record_disagreement(block, &siblings, context);
             }
         }

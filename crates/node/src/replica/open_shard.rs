@@ -47,18 +47,25 @@ pub(super) struct OpenShard {
 }
 
 impl OpenShard {
-    pub fn new(id: ShardId, shard: Arc<Shard>, checkpoint_block: BlockNumber) -> Self {
+    pub fn new(
+        id: ShardId,
+        shard: Arc<Shard>,
+        checkpoint_block: BlockNumber,
+        log: &ShardLog,
+    ) -> Self {
         let (may_have_deferrals, digest) = {
             let ledger = &shard.lock_state().ledger;
             (ledger.may_have_deferrals(), ledger.get_digest())
         };
+        let mut digests = Digests::new(id, checkpoint_block, digest);
+        digests.restore_vote(log);
         Self {
             has_complete_index: shard.store.is_index_complete(),
             shard,
             execution: Execution::new(id, checkpoint_block, may_have_deferrals),
             catch_up: CatchUp::new(id),
             followers: Followers::default(),
-            digests: Digests::new(id, checkpoint_block, digest),
+            digests,
             maintenance: Maintenance::default(),
             queries: QueryQueue::default(),
             history_queries: QueryQueue::default(),

@@ -24,14 +24,14 @@ fn diverged_replica_stops_while_executing() {
     });
 }
 
+/// The default limits retain the log, so no snapshot replaces the diverged state.
+fn create_long_log_parameters(seed: u64) -> ClusterParameters {
+    ClusterParameters { limits: NodeLimits::default(), ..ClusterParameters::new(3, 3, 6, seed) }
+}
+
 #[test]
 fn diverged_replica_stops_while_copying_effects() {
-    // The default limits retain the log, so no snapshot replaces the diverged state.
-    let create_parameters = |seed| ClusterParameters {
-        limits: NodeLimits::default(),
-        ..ClusterParameters::new(3, 3, 6, seed)
-    };
-    run_custom_scenario(create_parameters, |ledger| {
+    run_custom_scenario(create_long_log_parameters, |ledger| {
         ledger.cluster.apply_to_node(NodeId(2), NodeAction::Kill);
         ledger.run_load(Duration::from_secs(4));
         check_divergence_detection(&mut ledger.cluster, NodeId(2));
@@ -66,29 +66,83 @@ fn diverged_replica_stops_instead_of_copying_a_snapshot() {
     });
 }
 
+/// Kills `node`, and appends a block to its history that no sibling has.
+fn fork_history(ledger: &mut Ledger, node: NodeId) {
+    ledger.run_load(Duration::from_secs(2));
+    ledger.cluster.apply_to_node(node, NodeAction::Kill);
+    let store = Store::new(Arc::new(ledger.cluster.get_disk(node).clone()), Default::default());
+    let (history, _) = store.open_shard(ShardId(0)).unwrap();
+    let (block, payment) = (history.get_last_block() + 1, ledger.create_payment());
+    let operations = [payment].into_iter().collect();
+    history.append_block(DecidedBlock { block, operations, ..DecidedBlock::default() });
+    history.flush_blocks(block).unwrap();
+    ledger.run_load(Duration::from_secs(8));
+}
+
+fn check_exit_without_snapshot(ledger: &mut Ledger, node: NodeId) {
+    ledger.cluster.apply_to_node(node, NodeAction::Diverge);
+    ledger.cluster.apply_to_node(node, NodeAction::Start);
+    ledger.cluster.wait_until("the diverged node stops", Duration::from_secs(20), |cluster| {
+        let Some(status) = cluster.get_status(node) else { return true };
+        assert_eq!(status.counters.installed_snapshot_count, 0);
+        false
+    });
+    check_divergence_detection(&mut ledger.cluster, node);
+}
+
 /// No sibling's log has the node's next block, so it rejects no effects.
 #[test]
 fn replica_whose_history_differs_from_both_siblings_stops_without_a_snapshot() {
     run_custom_scenario(create_short_log_parameters, |ledger| {
-        let node = NodeId(2);
-        ledger.run_load(Duration::from_secs(2));
-        ledger.cluster.apply_to_node(node, NodeAction::Kill);
-        let store = Store::new(Arc::new(ledger.cluster.get_disk(node).clone()), Default::default());
-        let (history, _) = store.open_shard(ShardId(0)).unwrap();
-        let (block, payment) = (history.get_last_block() + 1, ledger.create_payment());
-        let operations = [payment].into_iter().collect();
-        history.append_block(DecidedBlock { block, operations, ..DecidedBlock::default() });
-        history.flush_blocks(block).unwrap();
-        ledger.run_load(Duration::from_secs(8));
+        fork_history(ledger, NodeId(2));
+        check_exit_without_snapshot(ledger, NodeId(2));
+    });
+}
 
-        ledger.cluster.apply_to_node(node, NodeAction::Diverge);
-        ledger.cluster.apply_to_node(node, NodeAction::Start);
-        ledger.cluster.wait_until("node 2 stops", Duration::from_secs(20), |cluster| {
-            let Some(status) = cluster.get_status(node) else { return true };
-            assert_eq!(status.counters.installed_snapshot_count, 0);
-            false
+/// Restarts nodes 1 and 3, whose new processes have compared no digest with node 2.
+fn restart_siblings(ledger: &mut Ledger) {
+    for action in [NodeAction::CutPower, NodeAction::Start] {
+        for node in [NodeId(1), NodeId(3)] {
+            ledger.cluster.apply_to_node(node, action);
+        }
+    }
+}
+
+#[test]
+fn restarted_siblings_outvote_a_replica_whose_history_differs() {
+    run_custom_scenario(create_short_log_parameters, |ledger| {
+        fork_history(ledger, NodeId(2));
+        restart_siblings(ledger);
+        check_exit_without_snapshot(ledger, NodeId(2));
+    });
+}
+
+#[test]
+fn restarted_siblings_outvote_a_replica_that_rejects_their_effects() {
+    run_custom_scenario(create_long_log_parameters, |ledger| {
+        ledger.cluster.apply_to_node(NodeId(2), NodeAction::Kill);
+        ledger.run_load(Duration::from_secs(4));
+        restart_siblings(ledger);
+        check_exit_without_snapshot(ledger, NodeId(2));
+    });
+}
+
+/// Node 2 compares its history with node 3's before it receives effects from node 1.
+#[test]
+fn differing_history_and_rejected_effects_form_a_majority() {
+    run_custom_scenario(create_short_log_parameters, |ledger| {
+        let stall = NodeAction::SetLaneDelay(Lane::Background, Duration::from_secs(600));
+        ledger.cluster.apply_to_node(NodeId(1), stall);
+        fork_history(ledger, NodeId(2));
+        let links = list_partition_links(&[NodeId(1)], &[NodeId(2)]);
+        ledger.cluster.apply_action(Action::BlockLinks(links.clone()));
+        ledger.cluster.apply_to_node(NodeId(2), NodeAction::Diverge);
+        ledger.cluster.apply_to_node(NodeId(2), NodeAction::Start);
+        ledger.cluster.wait_until("node 2 is disputed", Duration::from_secs(20), |cluster| {
+            cluster.get_status(NodeId(2)).unwrap().disputed_replica_count > 0
         });
-        check_divergence_detection(&mut ledger.cluster, node);
+        ledger.cluster.apply_action(Action::UnblockLinks(links));
+        check_exit_without_snapshot(ledger, NodeId(2));
     });
 }
 

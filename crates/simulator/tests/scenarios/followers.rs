@@ -231,9 +231,13 @@ fn tie_that_retains_no_messages_fails_the_divergence_check() {
     assert_bug_is_caught(bug, "the diverged node stops", diverge_executor_beside_paused_follower);
 }
 
-/// The follower copies from one sibling only, and so shares its divergence. No majority exists.
-/// The cluster panics if the correct node stops.
 fn copy_from_diverged_executor(ledger: &mut Ledger) {
+    check_copy_of_diverged_executor(ledger, &[]);
+}
+
+/// The follower copies from one sibling only, and so shares its divergence. No majority exists.
+/// The cluster panics if the correct node stops. `follower_actions` apply once the follower executes again.
+fn check_copy_of_diverged_executor(ledger: &mut Ledger, follower_actions: &[NodeAction]) {
     let [follower, executor, correct_node] = create_follower(ledger);
     let links = list_partition_links(&[follower], &[correct_node]);
     ledger.cluster.apply_action(Action::BlockLinks(links.clone()));
@@ -249,6 +253,9 @@ fn copy_from_diverged_executor(ledger: &mut Ledger) {
     ledger.cluster.run_for(Duration::from_millis(20));
     for node in [executor, follower] {
         ledger.cluster.apply_to_node(node, NodeAction::Diverge);
+    }
+    for &action in follower_actions {
+        ledger.cluster.apply_to_node(follower, action);
     }
     ledger.cluster.apply_action(Action::UnblockLinks(links));
     ledger.run_load(Duration::from_secs(8));
@@ -267,6 +274,13 @@ fn copy_from_diverged_executor(ledger: &mut Ledger) {
 #[test]
 fn copy_of_a_diverged_executor_never_stops_the_correct_node() {
     run_custom_scenario(create_parameters, copy_from_diverged_executor);
+}
+
+#[test]
+fn restart_gives_no_vote_to_the_copy_of_a_diverged_executor() {
+    run_custom_scenario(create_parameters, |ledger| {
+        check_copy_of_diverged_executor(ledger, &[NodeAction::Kill, NodeAction::Start]);
+    });
 }
 
 #[test]
