@@ -57,6 +57,10 @@ pub(super) struct Digests {
     /// For each sibling, the newest block for which it had this replica's digest, or for which an
     /// earlier process has logged a vote against it.
     agreed_blocks: BTreeMap<NodeId, BlockNumber>,
+    /// For each sibling, this replica's last vote against it before a copy.
+    votes_before_copy: BTreeMap<NodeId, (BlockNumber, u128)>,
+    /// The block and the arrival time of the vote that each sibling sent last.
+    received_votes: BTreeMap<NodeId, (BlockNumber, MonotonicTime)>,
     /// The first block on which active replicas differ without a majority, and when that was found.
     tie: Option<(BlockNumber, MonotonicTime)>,
     rejection: Option<Rejection>,
@@ -86,12 +90,21 @@ impl Digests {
             confirmed_block: BlockNumber(0),
             counted_block: None,
             agreed_blocks,
+            votes_before_copy: BTreeMap::new(),
+            received_votes: BTreeMap::new(),
             tie,
             rejection,
         }
     }
 
     pub fn mark_copied(&mut self, block: BlockNumber, digest: u128, log: &ShardLog) {
+        if let Some((&last_block, &last_digest)) = self.own_digests.last_key_value() {
+            for &sibling in self.agreed_blocks.keys() {
+                if self.can_vote_against(sibling) {
+                    self.votes_before_copy.insert(sibling, (last_block, last_digest));
+                }
+            }
+        }
         (self.copied_block, self.copied_digest) = (block, digest);
         self.restore_vote(log);
     }
@@ -197,6 +210,9 @@ impl Digests {
         context: &mut Context,
     ) {
         let is_repeated = self.digests.get(&block).is_some_and(|it| it.contains_key(&sibling));
+        if digest.is_vote {
+            self.received_votes.insert(sibling, (block, context.now));
+        }
         self.record_digest(sibling, block, digest, context);
         if is_repeated && context.feed.has_protocol_4() {
             self.forward_digest(sibling, context);
@@ -312,6 +328,14 @@ impl Digests {
         if context.feed.config.get_placement(self.shard).replicas.contains(&from) {
             self.open_dispute(block, context);
         }
+        // Effects that were copied after `block` have not changed this replica's result for it.
+        if let Some(&(voted_block, digest)) = self.votes_before_copy.get(&from)
+            && voted_block >= block
+            && !self.can_vote_against(from)
+        {
+            let message = ReplicaMessage::Digest { block: voted_block, digest };
+            context.outgoing.send_to_sibling(from, self.shard, message);
+        }
     }
 
     /// The chains of `siblings` differ from this replica's at or before `block`. Stops the node if they
@@ -323,7 +347,9 @@ impl Digests {
         context: &mut Context,
     ) {
         let replicas = &context.feed.config.get_placement(self.shard).replicas;
-        let votes = siblings.iter().filter(|&it| replicas.contains(it) && self.is_voting(*it));
+        let votes = siblings
+            .iter()
+            .filter(|&it| replicas.contains(it) && self.has_vote(*it, block, context));
         if votes.count() >= context.feed.config.get_quorum_size() {
             return context.stop_node(NodeError::Diverged { shard: self.shard, block });
         }
@@ -373,6 +399,15 @@ impl Digests {
             context.stop_node(NodeError::Diverged { shard: self.shard, block: next_block });
         }
         !is_outvoted && context.has_elapsed(rejection.first_time, context.feed.timing.tie_timeout)
+    }
+
+    /// Returns whether `sibling` votes for a chain that includes `block`. A vote from before a copy
+    /// expires unless it is repeated, because the sibling's data may have been replaced.
+    fn has_vote(&self, sibling: NodeId, block: BlockNumber, context: &Context) -> bool {
+        self.received_votes.get(&sibling).is_some_and(|&(voted_block, time)| {
+            let is_recent = !context.has_elapsed(time, context.feed.timing.tie_timeout);
+            voted_block >= block && (is_recent || self.is_voting(sibling))
+        })
     }
 
     /// Returns whether the newest digest of `node` was a vote.

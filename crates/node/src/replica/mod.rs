@@ -218,7 +218,9 @@ impl Replica {
             open.digests.send_digest(context);
             self.differing_histories.retain(|_, block| *block > open.digests.get_confirmed_block());
             if let Some(&block) = self.differing_histories.values().max() {
-                let sources = open.digests.list_rejected_sources(open.execution.get_next_block());
+                let next_block = open.execution.get_next_block();
+                let sources = open.digests.list_rejected_sources(next_block);
+                let block = if sources.is_empty() { block } else { block.max(next_block) };
                 let sources =
                     sources.iter().filter(|it| !self.differing_histories.contains_key(it));
                 let siblings =

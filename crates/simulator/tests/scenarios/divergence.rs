@@ -127,6 +127,49 @@ fn restarted_siblings_outvote_a_replica_that_rejects_their_effects() {
     });
 }
 
+/// Makes node 3 follow node 1 temporarily.
+fn copy_later_blocks(ledger: &mut Ledger) {
+    let get_copied_block_count =
+        |ledger: &Ledger| ledger.cluster.get_status(NodeId(3)).unwrap().counters.copied_block_count;
+    let initial_count = get_copied_block_count(ledger);
+    set_job_delay(ledger, NodeId(3), Duration::from_millis(400));
+    ledger.run_load(Duration::from_secs(8));
+    set_job_delay(ledger, NodeId(3), Duration::ZERO);
+    ledger.run_load(Duration::from_secs(4));
+    assert!(get_copied_block_count(ledger) > initial_count, "node 3 has copied no block");
+}
+
+#[test]
+fn sibling_that_copied_only_later_blocks_votes_against_a_differing_history() {
+    run_custom_scenario(create_short_log_parameters, |ledger| {
+        fork_history(ledger, NodeId(2));
+        copy_later_blocks(ledger);
+        check_exit_without_snapshot(ledger, NodeId(2));
+    });
+}
+
+#[test]
+fn sibling_that_copied_only_later_blocks_votes_for_its_rejected_effects() {
+    run_custom_scenario(create_long_log_parameters, |ledger| {
+        ledger.cluster.apply_to_node(NodeId(2), NodeAction::Kill);
+        ledger.run_load(Duration::from_secs(4));
+        copy_later_blocks(ledger);
+        check_exit_without_snapshot(ledger, NodeId(2));
+    });
+}
+
+/// Node 3's checkpoint is newer than its last vote against node 2, which therefore stays disputed.
+#[test]
+#[should_panic(expected = "waiting until the diverged node stops")]
+fn known_bug_sibling_that_restarts_after_a_copy_has_no_vote() {
+    run_custom_scenario(create_short_log_parameters, |ledger| {
+        fork_history(ledger, NodeId(2));
+        copy_later_blocks(ledger);
+        restart_siblings(ledger);
+        check_exit_without_snapshot(ledger, NodeId(2));
+    });
+}
+
 /// Node 2 compares its history with node 3's before it receives effects from node 1.
 #[test]
 fn differing_history_and_rejected_effects_form_a_majority() {
