@@ -22,8 +22,16 @@ Dropping messages also hid the planted bug of a restarted voter, which the simul
 **Cost.** A follower decodes each Raft entry and snapshot twice. Not measured.
 
 **What remains.** A node stops on a *committed* input that is invalid: a Raft entry that contradicts the state, such as a cut that skips a block, or a stream entry in a cut that does not decode.
-Only a node with a valid certificate and faulty code can send one. Skipping it would let replicas continue from an input that is known to be wrong, so stopping is the safe result.
-A second review found no safe change: the leader applies each entry to its own state before it proposes it, so this code cannot send one.
+Only a faulty node with a valid certificate can send one: `propose_entry` applies each Raft entry to the leader's own state first, with the same assertions.
+A receiver has no safe alternative to stopping:
+
+| Alternative | Why it is no fix |
+| --- | --- |
+| Apply the entry. | A cut that skips a block or a stream position omits payments, and one that repeats a position decides them again. |
+| Skip the entry. | The receiver cannot tell whether the entry or its own state is wrong. If its state is, the other members apply the entry and confirm its payments, and two histories continue. |
+| Replace the state with the leader's snapshot. | If the leader is the faulty node, this overwrites the correct state with the wrong one. |
+| Reject the entry before it commits. | This protects only a majority whose state contradicts the entry. A member can still learn that others have committed it, as in the expected failure, and then has only the choices above. |
+
 The expected failure is `known_bug_committed_entry_that_contradicts_the_state_panics_a_member`.
 
 **Without the fix.** The first test panics in raft-rs, and `concatenated_batches_have_a_total_bound` fails.
