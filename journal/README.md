@@ -349,6 +349,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [known-27](bug-known-27-starting-node-gives-status-to-revoked-certificate.md),
 [leads-5](bug-leads-5-token-fetch-timeout-fails-all-http.md),
 [runner-1](bug-runner-1-follower-lowers-admission-limit.md),
+[runner-2](bug-runner-2-outvoted-node-keeps-running.md),
 [tools-6](bug-tools-6-clean-stop-backup-lacks-confirmed-payments.md),
 [versions-1](bug-versions-1-forged-prefix-halts-upgrade.md).
 
@@ -358,7 +359,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 
 ### Not reached
 
+[manuals-5](bug-manuals-5-older-index-stops-at-declared-loss.md),
 [rounds-2](bug-rounds-2-three-hops-per-round.md),
 [rounds-3](bug-rounds-3-stalling-follower-delays-payments.md),
-[runner-2](bug-runner-2-outvoted-node-keeps-running.md),
 [ties-1](bug-ties-1-backlog-drains-slowly.md).

@@ -17,7 +17,7 @@ In every file, only a merge's zero padding may now precede the directory. So a f
 
 **Tests.** `run_that_is_truncated_after_a_forged_partition_is_rebuilt` and `well_formed_run_with_another_trailer_than_the_manifest_is_rebuilt` get wrong lookups without the fix.
 `checkpoint_whose_directory_covers_only_its_first_byte_is_corrupt` fails without it too.
-The tester's script passes, also with `version`, once each.
+The tester's script passes, also with `version`, once each. So does that for checkpoints, in the three of six runs whose forgery reached its offset.
 
 **Cost.** One more write of the manifest per run, on the background lane. The first start after an upgrade reads up to 16 MiB per run. Neither was timed.
 

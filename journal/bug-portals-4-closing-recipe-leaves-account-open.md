@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** Both updates of the recipe use new keys until the account has their limits.
 
-**Tests.** `test_closing_sets_the_limits_of_a_reopened_account` fails without the fix.
+**Tests.** `test_closing_sets_the_limits_of_a_reopened_account` fails without the fix. The tester's script passes, in one run.
 
 **Cost.** One more read per closing. Callers must copy the recipe again.

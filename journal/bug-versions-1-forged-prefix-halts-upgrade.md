@@ -22,3 +22,4 @@ The tester's script passes from 0.1.0, and with `--torn` from 0.3.0, once each.
 **What remains.** A prefix that is a wholly valid segment still makes the file ambiguous: `known_bug_valid_forged_prefix_makes_an_older_segment_ambiguous`. So does any forged prefix in a file with a corrupt byte.
 Nothing is deleted, and no ID becomes new. An older segment holds no secret, so its bytes cannot tell a forgery before the real end from one after it.
 Not tried: stricter checks of the prefix, such as the exact length of each page. They would make the forgery harder, but not impossible.
+Nor was a comparison with the next segment's first digest, which the newest segment lacks. By reading, a forged trailer in a torn append can make the file ambiguous too.

@@ -166,3 +166,26 @@ fn backup_of_stopped_nodes_keeps_a_declared_loss_and_its_ids() {
         assert_eq!(result["status"], "committed");
     }
 }
+
+#[test]
+#[should_panic(expected = "manuals-5: the index does not pass the lost blocks")]
+fn known_bug_index_without_checksums_stops_at_a_declared_loss() {
+    let cluster = TestCluster::start(&format!("{OPTIONS} --nodes 1 --archive archive --indexer"));
+    cluster.run_json("account create 7 --asset 1");
+    exceed_local_history(&cluster);
+    let read_balance = || cluster.run_command("account balance 7 --timeout 20s");
+    wait_until("the index is current", || read_balance().status.success());
+    cluster.run_json("local stop --directory .");
+    fs::remove_dir_all(get_archive_path(&cluster)).unwrap();
+    // A store of 0.3.0 has no checksums.
+    let store = rusqlite::Connection::open(cluster.get_directory().join("index.sqlite"));
+    store.unwrap().execute_batch("DELETE FROM checksums").unwrap();
+    cluster.restart_nodes();
+    cluster.run_json("backup recreate --declare-lost --timeout 2m");
+    wait_until("the indexer answers", || {
+        let output = read_balance();
+        let is_stopped = get_stderr(&output).contains("through block 0");
+        assert!(!is_stopped, "manuals-5: the index does not pass the lost blocks");
+        output.status.success()
+    });
+}
