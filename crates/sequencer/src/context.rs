@@ -8,6 +8,7 @@ use mergeledger_types::{MonotonicTime, NodeId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::proxy_routes::{ProxyRoute, ProxyRoutes};
+use crate::vote_latency::VoteLatency;
 use crate::{SequencerLimits, SequencerOutput, message::Message};
 
 pub(crate) const NEVER: MonotonicTime = MonotonicTime(Duration::MAX);
@@ -19,6 +20,7 @@ pub(crate) struct Context {
     pub now: MonotonicTime,
     pub unix_micros: u64,
     pub node_count: usize,
+    pub vote_latency: VoteLatency,
     /// The earliest deadline that a role has registered during the current poll.
     pub next_deadline: MonotonicTime,
     pub outputs: Vec<SequencerOutput>,
@@ -39,6 +41,7 @@ impl Context {
             now,
             unix_micros: 0,
             node_count: 0,
+            vote_latency: VoteLatency::default(),
             next_deadline: now,
             outputs: Vec::new(),
             loopback: VecDeque::new(),

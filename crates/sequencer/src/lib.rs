@@ -56,6 +56,7 @@ mod routes;
 mod sequencer;
 mod state;
 mod trailing_index;
+mod vote_latency;
 mod voter;
 mod voter_log;
 

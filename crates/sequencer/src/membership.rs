@@ -30,6 +30,12 @@ pub(crate) struct Membership {
 }
 
 impl Membership {
+    /// Returns whether `is_counted` holds for a majority of each voter set.
+    pub fn has_majorities(&self, is_counted: impl Fn(&&Member) -> bool) -> bool {
+        self.iter_voter_sets()
+            .all(|voters| is_majority(voters.iter().filter(&is_counted).count(), voters.len()))
+    }
+
     /// Selects the voters of a new cluster. They are bound to processes when it is founded.
     pub fn new(genesis: &ClusterConfig) -> Self {
         let candidates: Vec<_> =

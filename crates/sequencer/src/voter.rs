@@ -138,7 +138,7 @@ impl Voter {
         self.summary = None;
     }
 
-    pub fn handle_envelope(&mut self, context: &Context, envelope: &RaftEnvelope) {
+    pub fn handle_envelope(&mut self, context: &mut Context, envelope: &RaftEnvelope) {
         let key = Some((envelope.generation, envelope.to.id));
         let current_key = self.member.as_ref().map(RaftMember::get_key);
         let is_addressee = envelope.to.boot_nonce == Some(context.boot_nonce);
@@ -261,7 +261,7 @@ mod tests {
             node: NodeId(id),
             boot_nonce: Some(7),
         });
-        let context = Context::new(to.node, 7, Default::default(), MonotonicTime::default());
+        let mut context = Context::new(to.node, 7, Default::default(), MonotonicTime::default());
         let (writes, _) = WriteQueue::open(Arc::new(MemoryDisk::new(0)), 4096).unwrap();
         let mut voter = Voter::new(writes, None);
         voter.handle_fence(from.node, promised_ballot, None);
@@ -270,7 +270,7 @@ mod tests {
             let payload = Default::default();
             let envelope =
                 RaftEnvelope { generation, ballot_floor, from, to, unix_micros: 0, payload };
-            voter.handle_envelope(&context, &envelope);
+            voter.handle_envelope(&mut context, &envelope);
             assert_eq!(voter.is_fenced(promised_ballot), is_fenced, "{ballot_floor:?}");
         }
     }

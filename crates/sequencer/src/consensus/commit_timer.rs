@@ -32,6 +32,8 @@ pub(crate) struct CommitTimer {
     /// The terms with commits that this member has handed over since that figure changed.
     transfer_count: u32,
     term: TermTimes,
+    /// Replaces the fastest commit until the term has one. Zero unless the voters are distant.
+    pub(super) initial_duration: Duration,
     /// The commit index when this member last handed over before its first commit. It does so once
     /// per index, so that a group with a slow majority keeps a leader.
     stalled_index: Option<u64>,
@@ -106,7 +108,7 @@ impl CommitTimer {
         let TermTimes { sample, min_duration, are_commits_slow, .. } = &self.term;
         // Such an entry may never commit: a voter with a stalled disk answers heartbeats, so it keeps
         // a partly partitioned leader in its term. Only this leader's own minimum applies.
-        let timeout = min_duration.unwrap_or_default() * 2 + SLOW_LEADER_TIMEOUT;
+        let timeout = min_duration.unwrap_or(self.initial_duration) * 2 + SLOW_LEADER_TIMEOUT;
         let is_overdue = sample.as_ref().is_some_and(|sample| now - sample.append_time > timeout);
         *are_commits_slow || (is_overdue && self.stalled_index != Some(committed_index))
     }

@@ -34,7 +34,7 @@ impl ElectionTimer {
         if !context.poll_deadline(self.deadline) {
             return false;
         }
-        let half_timeout = context.limits.election_timeout / 2;
+        let half_timeout = context.vote_latency.compute_campaign_timeout(&context.limits) / 2;
         let retry_delay = half_timeout + context.draw_duration(half_timeout);
         context.poll_timer(&mut self.deadline, retry_delay)
     }

@@ -14,7 +14,7 @@ use raft::{ProgressState, Raft, RawNode, SnapshotStatus};
 
 use super::storage::{MemoryStorage, attach_ancestry};
 use crate::context::Context;
-use crate::membership::{Member, MemberId, Membership, is_majority};
+use crate::membership::{Member, MemberId, Membership};
 use crate::message::{Message, RaftEnvelope};
 use crate::state::Ballot;
 
@@ -92,7 +92,8 @@ impl Links {
     pub fn is_responsive(&self, context: &Context, id: MemberId) -> bool {
         let unanswered_since =
             self.followers.get(&id).and_then(|times| times.first_unanswered_send);
-        unanswered_since.is_none_or(|time| context.now - time < context.limits.election_timeout)
+        let timeout = context.vote_latency.compute_response_timeout(&context.limits);
+        unanswered_since.is_none_or(|time| context.now - time < timeout)
     }
 
     pub fn has_quorum(
@@ -108,9 +109,7 @@ impl Links {
                 self.is_responsive(context, voter.id)
             }
         };
-        membership
-            .iter_voter_sets()
-            .all(|voters| is_majority(voters.iter().filter(can_acknowledge).count(), voters.len()))
+        membership.has_majorities(can_acknowledge)
     }
 
     /// Has the leader `node` send the heartbeats that are due, and repeat lost snapshots.
@@ -120,8 +119,8 @@ impl Links {
         for member in membership.iter_members().filter(|member| member.id != self.identity.id) {
             self.followers.entry(member.id).or_default();
         }
-        let (interval, timeout) =
-            (context.limits.heartbeat_interval, context.limits.election_timeout);
+        let interval = context.limits.heartbeat_interval;
+        let timeout = context.vote_latency.compute_response_timeout(&context.limits);
         let mut is_heartbeat_due = false;
         for (id, times) in &self.followers {
             is_heartbeat_due |= times.last_send.is_none_or(|t| context.poll_deadline(t + interval));

@@ -35,6 +35,7 @@ use crate::message::RaftEnvelope;
 use crate::persistence::{WriteQueue, WriteTicket};
 use crate::state::{Ballot, Entry, LogPosition, State};
 use crate::trailing_index::TrailingIndex;
+use crate::vote_latency::{VoteLatency, VoteRounds};
 use crate::voter_log::{LogAppend, VoterLog};
 
 /// raft-rs is never ticked. It compares `election_elapsed` with this to decide whether to ignore a
@@ -69,6 +70,7 @@ pub(crate) struct RaftMember {
     entry_count_since_snapshot: usize,
     trailing_commit_index: TrailingIndex,
     election_timer: ElectionTimer,
+    vote_rounds: VoteRounds,
 
     last_transfer_time: Option<MonotonicTime>,
     pub commit_timer: CommitTimer,
@@ -124,6 +126,7 @@ impl RaftMember {
             entry_count_since_snapshot: 0,
             trailing_commit_index: TrailingIndex::default(),
             election_timer: ElectionTimer::new(election_deadline),
+            vote_rounds: VoteRounds::default(),
 
             last_transfer_time: None,
             commit_timer: CommitTimer::default(),
@@ -248,7 +251,7 @@ impl RaftMember {
 
     pub fn handle_message(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         writes: &WriteQueue,
         envelope: &RaftEnvelope,
     ) {
@@ -287,6 +290,14 @@ impl RaftMember {
         }
         if is_from_leader {
             self.election_timer.last_leader_contact = Some(context.now);
+            // A latency that a pause has inflated must not delay the next election.
+            context.vote_latency = VoteLatency::default();
+            self.vote_rounds = VoteRounds::default();
+        }
+        if message_type == MessageType::MsgRequestVoteResponse
+            && let Some(state) = &self.node.store().state
+        {
+            self.vote_rounds.record_response(context, term, sender.id, &state.membership);
         }
     }
 
@@ -381,6 +392,8 @@ impl RaftMember {
             committed: log.committed,
             persisted: log.persisted,
         };
+        self.commit_timer.initial_duration =
+            context.vote_latency.find_extended_timeout(&context.limits).unwrap_or_default();
         self.commit_timer.record_indexes(context.now, indexes);
         if self.node.raft.lead_transferee.is_none()
             && self.commit_timer.is_leader_slow(context.now, indexes.committed)
@@ -471,6 +484,9 @@ impl RaftMember {
 
     fn send_messages(&mut self, context: &mut Context, messages: Vec<RaftMessage>) {
         for message in messages {
+            if message.msg_type == MessageType::MsgRequestVote {
+                self.vote_rounds.record_request(context, message.term, self.links.identity.id);
+            }
             self.links.send_message(context, &self.node.raft, message);
         }
     }

@@ -71,7 +71,7 @@ impl Harness {
             unix_micros: 0,
             payload: message.write_to_bytes().unwrap().into(),
         };
-        self.member.handle_message(&self.context, &self.writes, &envelope);
+        self.member.handle_message(&mut self.context, &self.writes, &envelope);
         self.poll_member();
     }
 

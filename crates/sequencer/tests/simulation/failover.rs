@@ -296,3 +296,44 @@ fn clean_stop_stores_the_commit_of_the_last_cut() {
         assert_eq!(log_end.cuts.last().map(|cut| cut.block), Some(block));
     }
 }
+
+fn check_progress_with_round_trip(round_trip_millis: u64) {
+    for node_count in [3, 5] {
+        for seed in 0..10 {
+            println!("{node_count} nodes, round trip of {round_trip_millis} ms, seed {seed}");
+            let genesis = create_genesis(node_count, node_count as u8, 12);
+            let mut cluster = Cluster::new(seed, &genesis, Default::default());
+            cluster.start_all_processes();
+            cluster.wait_for_progress(from_secs(5));
+            cluster.crash_all_machines();
+            cluster.conditions.latency_micros = round_trip_millis * 500..round_trip_millis * 501;
+            cluster.start_all_processes();
+            let restart_duration = cluster.wait_for_progress(from_secs(30));
+
+            cluster.run_for(from_secs(10));
+            let block = cluster.checker.get_last_block();
+            cluster.run_for(from_secs(10));
+            let block_count = cluster.checker.get_last_block().0 - block.0;
+            assert!(block_count >= 45, "{block_count} of 50 blocks were cut");
+
+            cluster.crash_machine(cluster.get_leader());
+            cluster.run_for(from_secs(1));
+            let failover_duration = from_secs(1) + cluster.wait_for_progress(from_secs(30));
+            println!("restart: {restart_duration:?}, failover: {failover_duration:?}");
+        }
+    }
+}
+
+#[test]
+fn distant_voters_commit_after_a_restart_and_after_a_leader_failure() {
+    for round_trip_millis in [160, 300, 360, 450] {
+        check_progress_with_round_trip(round_trip_millis);
+    }
+}
+
+/// forgery-4: probe responses and new generations expire after `recovery_timeout`.
+#[test]
+#[should_panic(expected = "waiting for the watermark to advance on every node")]
+fn known_bug_voters_do_not_recover_with_a_round_trip_of_800_ms() {
+    check_progress_with_round_trip(800);
+}
