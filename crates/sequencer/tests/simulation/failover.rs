@@ -326,14 +326,14 @@ fn check_progress_with_round_trip(round_trip_millis: u64) {
 
 #[test]
 fn distant_voters_commit_after_a_restart_and_after_a_leader_failure() {
-    for round_trip_millis in [160, 300, 360, 450] {
+    for round_trip_millis in [160, 300, 360, 450, 800] {
         check_progress_with_round_trip(round_trip_millis);
     }
 }
 
-/// forgery-4: probe responses and new generations expire after `recovery_timeout`.
+/// forgery-4: probe responses expire after `recovery_timeout`.
 #[test]
 #[should_panic(expected = "waiting for the watermark to advance on every node")]
-fn known_bug_voters_do_not_recover_with_a_round_trip_of_800_ms() {
-    check_progress_with_round_trip(800);
+fn known_bug_voters_do_not_recover_with_a_round_trip_of_1100_ms() {
+    check_progress_with_round_trip(1100);
 }
