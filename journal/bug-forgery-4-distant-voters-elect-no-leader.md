@@ -29,5 +29,7 @@ trip. That lifetime is a condition of the recovery, so no change to it was attem
   the fix it times out at 300 ms. With it, a restart takes at most 7.4 s at 360 ms.
 - `known_bug_voters_do_not_recover_with_a_round_trip_of_1100_ms` is the expected failure.
 
+With the tester's script and a development build, commits resume after 8.3 s at 300 ms and 9.1 s at 360 ms (one run each).
+
 **Cost.** None while votes take at most 180 ms. If a pause delays them by 180 ms to 1 s, that candidate retries after up
 to 4.5 s, and as the leader of that term it notices a lost quorum after up to 1.5 s instead of 270 ms.
