@@ -137,8 +137,15 @@ impl Dispatcher {
 
     /// Removes a task that `node` has answered completely.
     pub fn finish_task(&mut self, node: NodeId, id: TaskId) -> Task {
+        let is_timely = self.tasks[&id].get_attempt().is_some_and(|attempt| {
+            attempt.node == node && attempt.creation_time >= self.progress.settled_time
+        });
         let task = self.remove_task(id);
-        self.router.get_link(node).get_queue(task.get_kind()).clear_rejections();
+        let link = self.router.get_link(node);
+        link.get_queue(task.get_kind()).clear_rejections();
+        if is_timely && task.get_kind() == TaskKind::Batch {
+            link.health.record_timely_batch();
+        }
         task
     }
 

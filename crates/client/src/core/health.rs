@@ -49,9 +49,10 @@ pub enum HealthState {
     Unreachable,
 }
 
-/// The state, and whether a recovering node skipped a batch. Routing prefers the lowest rank.
-/// The flag breaks ties, because a node with a stalled disk answers probes as fast as any other.
-pub type RoutingRank = (HealthState, bool);
+/// The state, whether a recovering node skipped a batch, and whether it still reports a lag. Routing
+/// prefers the lowest rank. The flags break ties, because a node with a stalled disk or a slow execution
+/// answers probes as fast as any other.
+pub type RoutingRank = (HealthState, bool, bool);
 
 #[derive(Default)]
 pub struct ClusterProgress {
@@ -137,8 +138,10 @@ pub struct Health {
     recovery_duration: Duration,
     /// Whether the last probe's answer lacked a block that another node had finished.
     is_behind: bool,
-    /// Whether a batch missed its block since the node was last healthy.
+    /// Whether a batch missed its block since the node was last healthy, or answered a batch in time.
     has_skipped_batch: bool,
+    /// Whether the node's last frame had a state other than `LagState::Current`.
+    has_reported_lag: bool,
     last_frame_time: MonotonicTime,
     probe: Option<Probe>,
     pub partial_frame_time: MonotonicTime,
@@ -153,6 +156,7 @@ impl Default for Health {
             recovery_duration: Duration::ZERO,
             is_behind: false,
             has_skipped_batch: false,
+            has_reported_lag: false,
             last_frame_time: MonotonicTime::default(),
             probe: None,
             partial_frame_time: MonotonicTime::default(),
@@ -167,7 +171,12 @@ impl Health {
     }
 
     pub fn get_routing_rank(&self) -> RoutingRank {
-        (self.state, self.has_skipped_batch && self.state == HealthState::Recovering)
+        let is_recovering = self.state == HealthState::Recovering;
+        (
+            self.state,
+            is_recovering && self.has_skipped_batch,
+            is_recovering && self.has_reported_lag,
+        )
     }
 
     /// Returns true if the caller must send a probe now.
@@ -243,7 +252,8 @@ impl Health {
     /// A node's own report of lag moves new work away. Only a probe or a rejection causes resends.
     pub fn record_frame(&mut self, now: MonotonicTime, lag: LagState) {
         self.last_frame_time = now;
-        if lag != LagState::Current {
+        self.has_reported_lag = lag != LagState::Current;
+        if self.has_reported_lag {
             self.degrade_state(now, HealthState::Recovering);
         }
     }
@@ -316,6 +326,10 @@ impl Health {
     pub fn record_skipped_batch(&mut self, now: MonotonicTime) {
         self.has_skipped_batch = true;
         self.degrade_state(now, HealthState::Slow);
+    }
+
+    pub fn record_timely_batch(&mut self) {
+        self.has_skipped_batch = false;
     }
 
     pub fn degrade_state(&mut self, now: MonotonicTime, state: HealthState) {

@@ -77,7 +77,7 @@ impl Router {
 
     fn get_routing_rank(&self, node: NodeId) -> RoutingRank {
         let link = self.links.get(&node);
-        link.map_or((HealthState::Unreachable, true), |link| link.health.get_routing_rank())
+        link.map_or((HealthState::Unreachable, true, true), |link| link.health.get_routing_rank())
     }
 
     /// Returns the node for each shard, in shard order.

@@ -96,6 +96,25 @@ fn failover_to_a_recovering_replica_needs_no_retry_budget() {
     assert!(latency_millis < 1700, "latency_millis is {latency_millis}");
 }
 
+/// sweep-1
+#[test]
+fn recovering_node_that_reports_a_lag_ranks_below_one_that_is_current() {
+    for sibling_fault in [Fault::RecentLag, Fault::IngestStuck] {
+        let mut harness = start_load(3, 1000);
+        harness.cluster.faults.insert(FIRST_NODE, Fault::RecentLag);
+        harness.cluster.faults.extend([2, 3].map(|id| (NodeId(id), sibling_fault.clone())));
+        harness.run_load(1000, PAYMENTS_PER_CALL);
+        harness.cluster.faults = [(FIRST_NODE, Fault::Rejecting(Rejection::Unavailable))].into();
+        harness.run_load(1200, PAYMENTS_PER_CALL);
+        harness.cluster.faults.insert(FIRST_NODE, Fault::RecentLag);
+        harness.run_load(300, PAYMENTS_PER_CALL);
+        let start_millis = harness.now_millis;
+        harness.run_load(1000, PAYMENTS_PER_CALL);
+        let receivers = list_batch_receivers(&harness, start_millis);
+        assert_eq!(receivers, BTreeSet::from([2, 3]), "sibling_fault is {sibling_fault:?}");
+    }
+}
+
 #[test]
 fn partial_answer_for_an_old_block_does_not_delay_the_resend() {
     let mut harness = start_load(3, 1000);
