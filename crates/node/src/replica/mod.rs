@@ -126,9 +126,10 @@ impl Replica {
         self.streams.writer.mark_cut(update.cut_positions.get(&self.id).copied().unwrap_or(0));
         self.membership.update_placement(self.id, context);
         self.release_verified_results(context);
-        // Siblings' decisions hide a late row, but not a slow machine, and not during an upgrade.
-        let is_lag_visible =
-            std::mem::take(&mut self.pings.has_slow_write) || !context.feed.can_follow();
+        // Two siblings' decisions hide a late row, but not a slow machine, and not during an upgrade.
+        let is_lag_visible = std::mem::take(&mut self.pings.has_slow_write)
+            || !context.feed.can_follow()
+            || self.pings.count_responsive_siblings(self.id, context) < 2;
         let work = PendingWork {
             execution_block: (is_lag_visible && self.can_vote()).then(|| self.get_finished_block()),
             caught_up_block: (self.can_vote() && self.can_check_ids(context))

@@ -13,6 +13,8 @@ pub(super) struct Pings {
     confirmed_block: BlockNumber,
     /// The nodes that have responded since then, or since `pending` started.
     responders: BTreeSet<NodeId>,
+    /// When each node last responded.
+    response_times: BTreeMap<NodeId, MonotonicTime>,
     pending: Option<PendingPing>,
     /// The unanswered pings, by sender.
     received: BTreeMap<NodeId, ReceivedPing>,
@@ -43,9 +45,21 @@ impl Pings {
         self.received.get(&sender).map(|ping| ping.arrival_block)
     }
 
+    /// Counts the siblings whose last response is at most one ping interval and its timeout old.
+    pub fn count_responsive_siblings(&self, shard: ShardId, context: &Context) -> usize {
+        let timing = &context.feed.timing;
+        let max_age = timing.ping_interval + timing.certification_timeout;
+        (context.feed.config.get_placement(shard).replicas.iter())
+            .filter(|&&node| node != context.node)
+            .filter_map(|node| self.response_times.get(node))
+            .filter(|&&time| !context.has_elapsed(time, max_age))
+            .count()
+    }
+
     /// Acknowledgements count as responses, so a writer under load sends no ping.
     pub fn record_response(&mut self, node: NodeId, shard: ShardId, context: &Context) {
         self.responders.insert(node);
+        self.response_times.insert(node, context.now);
         let config = &context.feed.config;
         let replicas = config.get_placement(shard).replicas.iter();
         if replicas.filter(|node| self.responders.contains(node)).count()

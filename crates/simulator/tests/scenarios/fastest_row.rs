@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use mergeledger_node::Lane;
 use mergeledger_node::planted_bugs::{PlantedBug, plant_bug};
-use mergeledger_simulator::{ClusterParameters, MAX_OUTAGE_LATENCY, NodeAction};
+use mergeledger_simulator::{
+    Action, ClusterParameters, MAX_OUTAGE_LATENCY, NORMAL_LATENCY, NodeAction,
+};
 use mergeledger_types::NodeId;
 
-use crate::ledger::{Ledger, run_custom_scenario};
+use crate::ledger::{Ledger, run_custom_scenario, run_scenario};
 
 const NODE: NodeId = NodeId(2);
 
@@ -97,5 +99,23 @@ fn late_replica_copies_no_entries_that_it_has_logged() {
         let counts = ledger.cluster.take_frame_counts();
         assert!(counts.iter().any(|counts| counts.block_request_count > 0));
         assert_eq!(counts.iter().map(|counts| counts.copied_entry_count).sum::<u64>(), 0);
+    });
+}
+
+/// sweep-2. Node 1 receives frames only from its sibling, node 2. It certifies entries, but gets neither
+/// the other shards' rounds nor a second replica's decisions.
+#[test]
+fn clients_leave_a_late_replica_that_receives_from_only_one_sibling() {
+    run_scenario(6, |ledger| {
+        ledger.client = ledger.add_client(1, Duration::from_secs(10));
+        let links = (3..=6).map(|sender| (NodeId(sender), NodeId(1))).collect();
+        ledger.cluster.apply_action(Action::BlockLinks(links));
+        ledger.run_load(Duration::from_secs(3));
+        ledger.client = ledger.add_client(0, Duration::from_secs(10));
+        let first_call = ledger.cluster.get_calls().len();
+        ledger.run_load(Duration::from_secs(10));
+        let latency = ledger.measure_max_latency(first_call);
+        assert!(latency < NORMAL_LATENCY, "latency is {latency:?}");
+        ledger.cluster.heal_faults();
     });
 }
