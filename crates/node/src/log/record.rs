@@ -13,7 +13,7 @@ pub(crate) enum RecordHeader {
     Entry { id: EntryId, previous_hash: u64 },
     /// The payload is the executor's effects. The entries of `ranges` were logged before it.
     Effects { shard: ShardId, block: BlockNumber, ranges: Vec<StreamRange> },
-    /// Like `Effects`, of a block that this node has executed itself. Since disk format 2.
+    /// Like `Effects`, of a block that this node has executed itself. Since rules version 4.
     ExecutedEffects {
         shard: ShardId,
         block: BlockNumber,
@@ -25,6 +25,8 @@ pub(crate) enum RecordHeader {
 /// A replica's digest after a block, and the siblings against which it counts as a vote.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct DigestVote {
+    /// A copy of the file on another node has no vote.
+    pub executor: NodeId,
     pub digest: u128,
     pub siblings: Vec<NodeId>,
 }

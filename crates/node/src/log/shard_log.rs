@@ -9,7 +9,7 @@ use bytes::Bytes;
 use mergeledger_protocol::cut::StreamRange;
 use mergeledger_protocol::peer::{EntryId, StreamEntry};
 use mergeledger_storage::{LogLocation, LogReader};
-use mergeledger_types::{BlockNumber, ShardId};
+use mergeledger_types::{BlockNumber, NodeId, ShardId};
 
 use super::record::{DigestVote, Payload, PayloadError, RecordHeader};
 use super::segment_keys::SegmentKeys;
@@ -121,7 +121,7 @@ impl ShardLog {
         }
     }
 
-    /// Queues a block's effects for the disk. `vote` is `None` if a sibling has supplied them.
+    /// Queues a block's effects for the disk. Those that a sibling has supplied have no `vote`.
     pub fn append_block(
         &mut self,
         (shard, block): (ShardId, BlockNumber),
@@ -243,8 +243,8 @@ impl ShardLog {
         sources
     }
 
-    pub fn find_recovered_vote(&self, block: BlockNumber) -> Option<&DigestVote> {
-        self.blocks.get(&block)?.recovered_vote.as_deref()
+    pub fn find_recovered_vote(&self, block: BlockNumber, node: NodeId) -> Option<&DigestVote> {
+        self.blocks.get(&block)?.recovered_vote.as_deref().filter(|vote| vote.executor == node)
     }
 
     pub fn find_last_block(&self) -> Option<BlockNumber> {

@@ -9,7 +9,7 @@ use mergeledger_storage::LogLocation;
 use mergeledger_types::{BlockNumber, NodeId, ShardId};
 use proptest::prelude::*;
 
-use super::{Frontier, RecordHeader, ShardLog};
+use super::{DigestVote, Frontier, RecordHeader, ShardLog};
 
 #[derive(Clone, Debug)]
 enum Action {
@@ -128,4 +128,15 @@ proptest! {
         let mut model = Model::default();
         actions.into_iter().for_each(|action| model.apply_action(action));
     }
+}
+
+#[test]
+fn recovered_vote_belongs_only_to_its_executor() {
+    let (executor, block, mut log) = (NodeId(3), BlockNumber(1), ShardLog::default());
+    let vote = DigestVote { executor, digest: 7, siblings: vec![NodeId(1)] };
+    let header =
+        RecordHeader::ExecutedEffects { shard: ShardId(0), block, ranges: Vec::new(), vote };
+    log.recover_record(header, LogLocation { segment: 1, offset: 0, length: 0 }, &[]);
+    assert!(log.find_recovered_vote(block, executor).is_some());
+    assert!(log.find_recovered_vote(block, NodeId(2)).is_none());
 }

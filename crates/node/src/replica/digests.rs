@@ -97,7 +97,7 @@ impl Digests {
         }
     }
 
-    pub fn mark_copied(&mut self, block: BlockNumber, digest: u128, log: &ShardLog) {
+    pub fn mark_copied(&mut self, block: BlockNumber, digest: u128, log: &ShardLog, node: NodeId) {
         if let Some((&last_block, &last_digest)) = self.own_digests.last_key_value() {
             for &sibling in self.agreed_blocks.keys() {
                 if self.can_vote_against(sibling) {
@@ -106,12 +106,12 @@ impl Digests {
             }
         }
         (self.copied_block, self.copied_digest) = (block, digest);
-        self.restore_vote(log);
+        self.restore_vote(log, node);
     }
 
     /// Continues the vote of an earlier process that reached `copied_digest` by executing.
-    pub fn restore_vote(&mut self, log: &ShardLog) {
-        let vote = log.find_recovered_vote(self.copied_block);
+    pub fn restore_vote(&mut self, log: &ShardLog, node: NodeId) {
+        let vote = log.find_recovered_vote(self.copied_block, node);
         let Some(vote) = vote.filter(|vote| vote.digest == self.copied_digest) else { return };
         for &sibling in &vote.siblings {
             let agreed_block = self.agreed_blocks.entry(sibling).or_default();
@@ -123,7 +123,7 @@ impl Digests {
     pub fn create_vote(&self, digest: u128, context: &Context) -> DigestVote {
         let mut siblings = list_siblings(self.shard, context);
         siblings.retain(|&sibling| self.can_vote_against(sibling));
-        DigestVote { digest, siblings }
+        DigestVote { executor: context.node, digest, siblings }
     }
 
     fn can_vote_against(&self, sibling: NodeId) -> bool {

@@ -80,7 +80,8 @@ impl Replica {
         match (event, &mut self.phase) {
             (ReplicaEvent::Opened(result), Phase::Opening) => {
                 let (shard, checkpoint) = result?;
-                let mut open = OpenShard::new(self.id, shard, checkpoint.block, &self.log);
+                let mut open =
+                    OpenShard::new(self.id, shard, checkpoint.block, &self.log, context.node);
                 open.catch_up.skip_siblings(self.failed_transfer_count);
                 self.phase = Phase::Open(Box::new(open));
                 self.checkpoint = checkpoint;
@@ -124,7 +125,10 @@ impl Replica {
                 // The cut has fixed the outcomes, so the reply need not wait for the effects' fsync.
                 self.streams.answer_block(&completed, context);
                 let CompletedBlock { block, layout, effects, digest, .. } = *completed;
-                let vote = Some(open.digests.create_vote(digest, context));
+                let vote = context
+                    .feed
+                    .has_protocol_4()
+                    .then(|| open.digests.create_vote(digest, context));
                 self.log.append_block(
                     (self.id, block),
                     layout.ranges,
@@ -153,7 +157,12 @@ impl Replica {
             (ReplicaEvent::Applied(blocks, result), Phase::Open(open)) => {
                 open.execution.become_idle();
                 for mut completed in blocks {
-                    open.digests.mark_copied(completed.block, completed.digest, &self.log);
+                    open.digests.mark_copied(
+                        completed.block,
+                        completed.digest,
+                        &self.log,
+                        context.node,
+                    );
                     open.record_block(&mut completed, context);
                     self.streams.answer_block(&completed, context);
                 }

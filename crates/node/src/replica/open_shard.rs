@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use mergeledger_protocol::status::HotAccount;
-use mergeledger_types::{BlockNumber, ShardId};
+use mergeledger_types::{BlockNumber, NodeId, ShardId};
 
 use super::archive_queries::ArchiveQueries;
 use super::catch_up::CatchUp;
@@ -52,13 +52,14 @@ impl OpenShard {
         shard: Arc<Shard>,
         checkpoint_block: BlockNumber,
         log: &ShardLog,
+        node: NodeId,
     ) -> Self {
         let (may_have_deferrals, digest) = {
             let ledger = &shard.lock_state().ledger;
             (ledger.may_have_deferrals(), ledger.get_digest())
         };
         let mut digests = Digests::new(id, checkpoint_block, digest);
-        digests.restore_vote(log);
+        digests.restore_vote(log, node);
         Self {
             has_complete_index: shard.store.is_index_complete(),
             shard,

@@ -25,6 +25,7 @@ mod late_writers;
 mod load;
 mod local_deletion;
 mod log_queue;
+mod log_records;
 mod malformed;
 mod overload;
 mod rejected_effects;
