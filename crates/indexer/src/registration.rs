@@ -78,6 +78,13 @@ impl Backoff {
         self.replacement = Some((address, now));
     }
 
+    /// `blocks` has the results of the nodes that answered, among `node_count` nodes.
+    fn record_own_probes(&mut self, blocks: &[Option<BlockNumber>], node_count: usize) {
+        if blocks.iter().flatten().count() > node_count / 2 {
+            *self = Self::default();
+        }
+    }
+
     fn allows_replacement(&self, address: &str, now: Instant) -> bool {
         self.replacement
             .as_ref()
@@ -97,10 +104,9 @@ impl Registration<'_> {
             tracing::info!(address, reason, "registered");
             self.backoff.record_replacement(other_address, Instant::now());
         }
-        if self.backoff.replacement.is_some()
-            && probe_through_nodes(|| client.probe_indexer(address), BlockNumber(0)).await.is_some()
-        {
-            self.backoff = Backoff::default();
+        if self.backoff.replacement.is_some() {
+            let blocks = client.probe_indexer(address).await;
+            self.backoff.record_own_probes(&blocks, client.get_cached_config().nodes.len());
         }
         self.failure_block = None;
         self.was_registered = true;
@@ -204,6 +210,16 @@ mod tests {
     #[test]
     fn replacements_of_an_unreachable_indexer_back_off() {
         assert_eq!(list_replacement_seconds(), [0, 60, 180, 420, 900, 1800, 2700]);
+    }
+
+    #[test]
+    fn backoff_ends_only_if_most_of_all_nodes_reach_the_indexer() {
+        let (mut backoff, now) = (Backoff::default(), Instant::now());
+        backoff.record_replacement("second".to_owned(), now);
+        for (probe_count, expected) in [(1, false), (2, true)] {
+            backoff.record_own_probes(&vec![Some(BlockNumber(1)); probe_count], 3);
+            assert_eq!(backoff.allows_replacement("second", now), expected);
+        }
     }
 
     /// The indexer's block grows by `blocks_per_probe` from 0, and the probe needs block 10.

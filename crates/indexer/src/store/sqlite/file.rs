@@ -272,7 +272,8 @@ fn read_data_version(connection: &Connection) -> rusqlite::Result<i64> {
 /// Returns true for an index, and false for an empty file.
 fn check_schema(connection: &Connection) -> Result<bool, StoreError> {
     let sql = "SELECT user_version, (SELECT count(*) FROM sqlite_schema),
-               (SELECT count(*) FROM sqlite_schema WHERE name IN (?, ?, ?)) FROM pragma_user_version";
+               (SELECT count(*) FROM sqlite_schema WHERE lower(name) IN (?, ?, ?))
+               FROM pragma_user_version";
     match connection.query_row(sql, TABLE_NAMES, |row| row.try_into())? {
         (0, 0, 0) => Ok(false),
         (SCHEMA_VERSION, _, table_count) if table_count == TABLE_NAMES.len() as u32 => Ok(true),

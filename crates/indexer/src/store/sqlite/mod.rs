@@ -259,9 +259,15 @@ mod tests {
         SqliteStore::open(&path).unwrap().prepare_audit(Lineage(1)).unwrap();
         let intact = fs::read(&path).unwrap();
         let zero_sectors = (512..4096).step_by(512).map(|offset| (offset..offset + 512, 0));
-        let changed_names = ["running_sum", "checksum INTEGER", "entries"].map(|name| {
+        let changed_names = [
+            ("running_sum", b'x'),
+            ("checksum INTEGER", b'x'),
+            ("entries", b'x'),
+            ("entries", b'E'),
+        ]
+        .map(|(name, value)| {
             let offset = intact.windows(name.len()).position(|it| it == name.as_bytes()).unwrap();
-            (offset..offset + 1, b'x')
+            (offset..offset + 1, value)
         });
         for (range, value) in zero_sectors.chain(changed_names) {
             let mut bytes = intact.clone();
