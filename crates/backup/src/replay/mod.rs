@@ -258,7 +258,12 @@ impl ReplayPlanner {
     fn check_commit(&self, block: BlockNumber, operation: &Operation) -> anyhow::Result<()> {
         let refusal = self.model.predict_refusal(&operation.body, &Usage::default());
         let Some(Refusal { reason, account }) = refusal else { return Ok(()) };
+        let limits = account.and_then(|id| self.model.accounts.get(&id)).map(|it| it.limits);
+        let is_unlimited = limits.is_some_and(|limits| SuspensionKind::Range.is_in_effect(limits));
         let advice = match reason {
+            RefusalReason::InsufficientFunds | RefusalReason::CeilingExceeded if is_unlimited => {
+                "its balance would overflow 64 bits, because the block netted its payments or the files lack one"
+            }
             RefusalReason::AssetNotFound => "register its asset with `mergeledger asset create`",
             _ => "the files lack an operation of that account",
         };

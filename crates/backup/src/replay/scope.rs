@@ -10,7 +10,7 @@ use mergeledger_protocol::archive::ShardBlocks;
 use mergeledger_protocol::backup::{OriginDetails, RestoreRecord};
 use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_protocol::replay_lock::RowSource;
-use mergeledger_types::{BlockNumber, Lineage, PaymentId, ShardCount, StoredOperation};
+use mergeledger_types::{BlockNumber, Body, Lineage, PaymentId, ShardCount, StoredOperation};
 
 use super::suspension::SUSPENSION_PHASES;
 use super::{Suspension, SuspensionPhase, UpdateOrder};
@@ -31,6 +31,8 @@ pub struct ReplayScope {
     losses: Option<(ShardCount, Vec<ShardBlocks>)>,
     /// Of the earlier runs in this ledger.
     last_replayed_row: Option<RowSource>,
+    /// A run has begun, and has not ended.
+    has_lock_holder: bool,
 }
 
 /// What the files show of the ledgers before this one.
@@ -46,6 +48,8 @@ pub struct RowHistory {
     pub block_lineages: BTreeSet<(BlockNumber, u64)>,
     /// Of the rows whose IDs are unused.
     pub pending_sources: BTreeSet<RowSource>,
+    /// The last block of a row whose outcome the ledger already has.
+    pub last_stored_block: BlockNumber,
     /// A result of [`Suspension::list_saved`], which includes the rows before `--from-block`.
     pub suspensions: BTreeSet<Suspension>,
 }
@@ -129,7 +133,15 @@ impl ReplayScope {
             && origin.replay_start_block.is_some_and(|block| block < origin.restored_block);
         let restored_lineage = config.origin.filter(|_| is_decided_by_origin).map(|it| it.lineage);
         let last_replayed_row = config.find_last_replayed_row();
-        Some(Self { origin, later_restores, restored_lineage, losses, last_replayed_row })
+        let has_lock_holder = config.find_replay_lock().is_some_and(|lock| lock.holder.is_some());
+        Some(Self {
+            origin,
+            later_restores,
+            restored_lineage,
+            losses,
+            last_replayed_row,
+            has_lock_holder,
+        })
     }
 
     /// Returns whether this ledger was restored within a replay, and continues it.
@@ -259,7 +271,8 @@ impl ReplayScope {
         let open_block = history.find_open_suspension_block(pending);
         let incomplete_block = reordered_block.or(open_block);
         if incomplete_block.is_none() && (includes_discarded || discarded.is_empty()) {
-            return self.check_earlier_runs(history, includes_discarded);
+            self.check_earlier_runs(history, includes_discarded)?;
+            return self.check_earlier_updates(pending, history);
         }
 
         let mut message = if let Some((&first, last)) = discarded.first().zip(discarded.last()) {
@@ -354,6 +367,27 @@ impl ReplayScope {
             includes_discarded || is_replayed_by_later_ledger,
             "{context}. The rows from block {start} are of another restored ledger than those before, \
              and the files do not show that it replayed those. To apply all rows, pass --include-discarded"
+        );
+        Ok(())
+    }
+
+    /// An update that precedes replayed rows can only be ordered if the files have those rows too.
+    fn check_earlier_updates(
+        &self,
+        pending: &[StoredOperation],
+        history: &RowHistory,
+    ) -> anyhow::Result<()> {
+        let Some(RowSource { block, .. }) = self.last_replayed_row else { return Ok(()) };
+        let has_replayed_rows = history.blocks.contains(&block)
+            && (self.has_lock_holder || history.last_stored_block >= block);
+        let is_earlier_update = |stored: &StoredOperation| {
+            matches!(stored.operation.body, Body::UpdateAccount { .. })
+                && stored.outcome.get_block() <= block
+        };
+        ensure!(
+            has_replayed_rows || !pending.iter().any(is_earlier_update),
+            "an earlier replay had rows through block {block}, and an account update in these files \
+             could reverse one of them; pass the files of all runs together"
         );
         Ok(())
     }

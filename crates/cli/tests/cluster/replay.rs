@@ -180,6 +180,17 @@ fn create_deadlocking_rows() -> [String; 3] {
     })
 }
 
+#[test]
+fn payments_that_overflow_in_every_order_are_reported_as_such() {
+    let (_origin, copy) = create_origin_and_copy(SMALL_CLUSTER, SMALL_CLUSTER);
+    for (account, balance) in [(2, 10), (3, 0)] {
+        copy.run_json(&format!("mint --to {account} --amount {} --asset 1", i64::MAX - balance));
+    }
+    copy.write_file("rows.csv", CSV_HEADER.to_owned() + &create_deadlocking_rows()[1..].concat());
+    let text = copy.run_text("backup replay rows.csv --to-block 9000", 1);
+    assert!(text.contains("would overflow 64 bits"), "{text}");
+}
+
 fn kill_replay_during_suspension(copy: &TestCluster) {
     kill_command_during_suspension(copy, "backup replay rows.csv --to-block 9000");
 }

@@ -255,6 +255,19 @@ fn separate_replays_reject_the_rows_of_two_restores() {
 }
 
 #[test]
+fn separate_replays_do_not_reverse_updates() {
+    let (first, second) = create_origin_and_copy(SMALL_CLUSTER, SMALL_CLUSTER);
+    for (is_frozen, name) in [(false, "feed.jsonl"), (true, "later.jsonl")] {
+        let patch = LimitsPatch { debits_frozen: Some(is_frozen), ..LimitsPatch::default() };
+        submit_bodies(&first, [Body::UpdateAccount { account: AccountId(2), patch }]);
+        second.write_file(name, export_feed(&first).lines().last().unwrap());
+    }
+    second.run_json("backup replay later.jsonl");
+    assert_replay_fails(&second, "", "pass the files of all runs together");
+    assert_replay_fails(&second, "later.jsonl", "would end with other limits");
+}
+
+#[test]
 fn separate_replays_reject_a_successor_that_did_not_replay_its_origin() {
     let (first, second) = create_origin_and_copy(SMALL_CLUSTER, SMALL_CLUSTER);
     first.run_json("pay --from 2 --to 1 --amount 4 --asset 1");
