@@ -113,6 +113,11 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [backup-18](bug-backup-18-create-ignores-timeout-in-stalled-audit.md),
 [backup-19](bug-backup-19-future-block-time-silences-backup-alert.md),
 [backup-20](bug-backup-20-corrupt-replica-fails-last-cut.md),
+[ballots-1](bug-ballots-1-vote-record-stops-older-release.md),
+[ballots-2](bug-ballots-2-copied-log-has-votes.md),
+[ballots-3](bug-ballots-3-replays-in-reverse-order-lift-freeze.md),
+[ballots-4](bug-ballots-4-header-bit-errors-stop-indexer.md),
+[ballots-5](bug-ballots-5-minority-ends-indexer-backoff.md),
 [callers-1](bug-callers-1-clickhouse-drop-partition-unnoticed.md),
 [callers-2](bug-callers-2-clickhouse-audit-passes-with-lost-rows.md),
 [callers-3](bug-callers-3-follow-exits-in-outage.md),
@@ -120,6 +125,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [callers-4b](bug-callers-4b-full-stderr-changes-exit-code.md),
 [callers-5](bug-callers-5-python-settlement-timestamp-raises.md),
 [callers-6](bug-callers-6-export-balances-fails-on-slow-link.md),
+[census-1](bug-census-1-replay-blames-files-for-overflow.md),
 [clients-1](bug-clients-1-pay-token-uses-import-id.md),
 [clients-2](bug-clients-2-future-reads-stall-gateway.md),
 [clients-3](bug-clients-3-rust-read-older-than-seen-commit.md),
@@ -309,6 +315,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [stress-5](bug-stress-5-burst-leaves-permanent-congestion.md),
 [stress-6](bug-stress-6-admission-limit-spike-after-restart.md),
 [suspects-1](bug-suspects-1-python-never-tries-second-address.md),
+[sweep-1](bug-sweep-1-clients-return-to-a-slow-node.md),
+[sweep-2](bug-sweep-2-late-replica-with-one-sibling-keeps-its-clients.md),
 [tally-1](bug-tally-1-python-raises-on-reset-connection.md),
 [tally-2](bug-tally-2-invalid-capture-commits-later.md),
 [tally-asset](bug-tally-asset-code-equals-another-id.md),
@@ -337,6 +345,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 
 [backup-12](bug-backup-12-second-restore-reuses-block-numbers.md),
 [digests-4](bug-digests-4-reads-wait-for-slow-needed-executor.md),
+[forgery-4](bug-forgery-4-distant-voters-elect-no-leader.md),
 [known-1](bug-known-1-outdated-archive-copy-accepted.md),
 [known-4](bug-known-4-follower-votes-unchecked.md),
 [known-6](bug-known-6-audit-misses-silent-corruption.md),
