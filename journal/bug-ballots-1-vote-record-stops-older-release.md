@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** It is written only from rules version 4 on, under which 0.3.0 cannot run anyway.
 
-**Tests.** `log_has_no_vote_record_before_rules_version_4` fails without the fix.
+**Tests.** `log_has_no_vote_record_before_rules_version_4` fails without the fix. The tester's script passes, in one run.
 
 **Cost.** Before rules version 4, a restart still ends a replica's vote until its next comparison.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** It does, and no other node continues it. Two nodes that each get their own files of another copy are still a majority from that copy, which the README's limits cover.
 
-**Tests.** `recovered_vote_belongs_only_to_its_executor` fails without the fix.
+**Tests.** `recovered_vote_belongs_only_to_its_executor` fails without the fix. The tester's script passes, in one run.
 
 **Cost.** One more byte per logged vote, for a node ID below 128.

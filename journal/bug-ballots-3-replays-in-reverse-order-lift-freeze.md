@@ -11,6 +11,6 @@ Status: fixed
 **Fix.** An update through the last [replayed block](bug-lineages-1-replay-drops-lineage-of-row.md#separate-runs) needs the earlier runs' files too. The existing check then rejects a reversal.
 The run recognizes those files by their last block, and cannot tell that rows before it are missing, as in any replay.
 
-**Tests.** `separate_replays_do_not_reverse_updates` fails without the fix.
+**Tests.** `separate_replays_do_not_reverse_updates` fails without the fix. The tester's script passes, in one run.
 
 **Cost.** None.

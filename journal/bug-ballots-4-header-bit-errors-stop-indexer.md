@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** The comparison ignores the case. A wrong version still makes the indexer exit: no checksum distinguishes it from a newer release's file, which must not be deleted. Deleting the file rebuilds the index.
 
-**Tests.** `index_with_any_corruption_of_its_schema_is_rebuilt` fails without the fix.
+**Tests.** `index_with_any_corruption_of_its_schema_is_rebuilt` fails without the fix. The tester's script also requires a rebuild after a wrong version, and was not rerun.
 
 **Cost.** None.

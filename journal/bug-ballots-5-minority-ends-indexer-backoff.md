@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** It is one of all nodes.
 
-**Tests.** `backoff_ends_only_if_most_of_all_nodes_reach_the_indexer` fails without the fix.
+**Tests.** `backoff_ends_only_if_most_of_all_nodes_reach_the_indexer` fails without the fix. The tester's script passes, in one run.
 
 **Cost.** None.

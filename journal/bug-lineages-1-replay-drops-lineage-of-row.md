@@ -29,3 +29,4 @@ The record is not inherited by a restore, which compares rows with the restored 
 **Tests.** `separate_replays_reject_the_rows_of_two_restores` and `separate_replays_reject_a_successor_that_did_not_replay_its_origin` fail without the comparison.
 
 **Cost.** One more command per replay. A run that is killed before its first submission also binds the ledger to its rows' ledger.
+The tester `ballots`, a model, mixed no ledgers in 16 sequences of runs. Two legitimate sequences now need `--include-discarded`.
