@@ -1,5 +1,7 @@
 //! Sockets: the first contact with a cluster, and the connection to one node.
 
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
@@ -12,7 +14,7 @@ use mergeledger_transport::{Connection, Endpoint, FrameReader, Purpose, Transpor
 use mergeledger_types::{NodeId, Principal};
 use rand::seq::SliceRandom;
 use tokio::sync::mpsc;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::core::is_config_routable;
 use crate::{ClientError, NodeStatus, Profile};
@@ -21,7 +23,8 @@ use crate::{ClientError, NodeStatus, Profile};
 const SEED_STAGGER: Duration = Duration::from_millis(50);
 const SEED_COMPARISON_TIMEOUT: Duration = Duration::from_millis(500);
 const SEED_RETRY_INTERVAL: Duration = Duration::from_millis(200);
-const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
+/// New bytes of a frame are reported once it has been arriving for this long, and at most this often.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(20);
 /// Covers a restart, but reports a stopped cluster well before the timeout.
 const MAX_SEED_FAILURE_COUNT: u32 = 10;
 
@@ -182,12 +185,21 @@ pub async fn run_connection(
     };
     let read_frames = async {
         loop {
-            let byte_count = reader.count_received_bytes();
-            match timeout(PROGRESS_INTERVAL, read_response_frame(&mut reader)).await {
-                Ok(frame) => handle_frame(frame?),
-                Err(_) if reader.count_received_bytes() > byte_count => handle_partial_frame(),
-                Err(_) => {}
-            }
+            let mut interval_start_time = None;
+            // `read_frame` is cancel safe, so each poll can use a new future.
+            let frame = poll_fn(|context| {
+                let byte_count = reader.count_received_bytes();
+                let poll = pin!(read_response_frame(&mut reader)).poll(context);
+                if reader.count_received_bytes() > byte_count {
+                    let now = Instant::now();
+                    if now - *interval_start_time.get_or_insert(now) >= PROGRESS_INTERVAL {
+                        interval_start_time = Some(now);
+                        handle_partial_frame();
+                    }
+                }
+                poll
+            });
+            handle_frame(frame.await?);
         }
     };
     tokio::select! {

@@ -13,6 +13,7 @@ pub struct ClientOptions {
     /// After this long, an operation without an outcome is `Unknown` and any other call fails.
     /// The default is [`Self::AUTOMATIC_TIMEOUT`]. Any other value applies exactly.
     /// For a lookup of IDs that only the archive holds, it counts from the last progress.
+    /// A page of the feed can take longer while a slow link delivers the responses before it.
     pub timeout: Duration,
     /// The row that serves this client while its nodes are healthy. The default is random.
     pub preferred_row: Option<u8>,

@@ -280,12 +280,15 @@ impl Dispatcher {
         };
         let mut late_nodes = Vec::new();
         for id in self.list_tasks(is_due) {
+            let is_in_transit = self.may_have_response_in_transit(now, id);
             let tracked = &self.tasks[&id];
-            if tracked.is_expired(now, self.min_remaining_time) {
+            // The feed would request an expired page again, behind the copy that is still arriving.
+            let is_extended = is_in_transit && tracked.task.is_feed_page();
+            if tracked.is_expired(now, self.min_remaining_time) && !is_extended {
                 self.fail_task(id, self.get_expiry_error(tracked));
             } else if let Some(attempt) = tracked.get_attempt() {
                 late_nodes.push(attempt.node);
-                self.resend_if_lost(now, id, attempt);
+                self.resend_if_lost(now, id, attempt, is_in_transit);
             } else {
                 self.queue_task(id);
             }
@@ -296,6 +299,18 @@ impl Dispatcher {
             self.retain_silent_nodes(now, &mut late_nodes);
         }
         late_nodes
+    }
+
+    /// Returns whether a slow transfer explains why a query is late. A resend would add a second
+    /// response to a full link. Batches have small responses and a retry budget.
+    fn may_have_response_in_transit(&mut self, now: MonotonicTime, id: TaskId) -> bool {
+        let tracked = &self.tasks[&id];
+        let (Request::Query { .. }, Some(attempt)) = (&tracked.task.request, tracked.get_attempt())
+        else {
+            return false;
+        };
+        let due_time = attempt.start_time + tracked.get_attempt_timeout(self.get_block_interval());
+        self.router.get_link(attempt.node).health.may_deliver_response(now, due_time)
     }
 
     /// Only a healthy node gets additional time for deferred operations.
@@ -464,7 +479,13 @@ impl Dispatcher {
         attempt
     }
 
-    fn resend_if_lost(&mut self, now: MonotonicTime, id: TaskId, attempt: Attempt) {
+    fn resend_if_lost(
+        &mut self,
+        now: MonotonicTime,
+        id: TaskId,
+        attempt: Attempt,
+        is_in_transit: bool,
+    ) {
         let tracked = &self.tasks[&id];
         let Target::Shard(shard) = tracked.task.target else { return };
         let is_batch = tracked.task.get_kind() == TaskKind::Batch;
@@ -479,7 +500,7 @@ impl Dispatcher {
         let alternative_state = alternative.map(|node| self.router.get_health_state(node));
         let has_better_replica = alternative_state.is_some_and(|other| other < health_state);
         // A slow node answers batches from its siblings' decisions, but must run each read itself.
-        let is_slow_read = (attempt.is_waiting_for_archive
+        let is_slow_read = (attempt.is_waiting_for_archive && !is_in_transit
             || matches!(tracked.task.owner, Owner::Read(..) | Owner::BlockWait(..))
             || matches!(
                 tracked.task.request,
@@ -490,9 +511,12 @@ impl Dispatcher {
                     && self.router.is_behind(attempt.node)
                     && alternative.is_some_and(|other| !self.router.is_behind(other))
                     && alternative_state == Some(HealthState::Healthy));
-        let is_lost = is_timed_out
+        // A slow transfer also delays probes, so its node can be `Unreachable`, but not `Failing`.
+        let has_failed = health_state == HealthState::Failing
+            || health_state == HealthState::Unreachable && !is_in_transit;
+        let is_lost = is_timed_out && !is_in_transit
             || is_slow_read
-            || has_better_replica && (is_skipped || health_state >= HealthState::Failing);
+            || has_better_replica && (is_skipped || has_failed);
         // Each of these needs a new failure of a node, which bounds them without a budget.
         let is_failover = health_state >= HealthState::Failing
             && alternative_state.is_some_and(|other| other <= HealthState::Recovering);

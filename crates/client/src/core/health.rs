@@ -31,6 +31,10 @@ const PEAK_ROUND_TRIP_LIFETIME: Duration = Duration::from_secs(3);
 const MAX_RECOVERY_PROBE_DELAY: Duration = Duration::from_millis(100);
 /// TCP retransmits with a long backoff after a partition, so a new connection recovers sooner.
 const RECONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A slow transfer counts as stalled after this long without new bytes. It covers TCP retransmissions.
+const TRANSFER_STALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// It also does after this long without a whole frame, which leaves time to fail over within the default timeout.
+const MAX_FRAME_TRANSFER_DURATION: Duration = Duration::from_secs(20);
 /// Good probes must span this long before traffic returns. A relapse doubles it.
 const MIN_RECOVERY_DURATION: Duration = Duration::from_secs(2);
 const MAX_RECOVERY_DURATION: Duration = Duration::from_secs(16);
@@ -145,6 +149,8 @@ pub struct Health {
     last_frame_time: MonotonicTime,
     probe: Option<Probe>,
     pub partial_frame_time: MonotonicTime,
+    /// The `send_time` of the last answered probe. All responses that the node sent before it have arrived.
+    answered_probe_send_time: MonotonicTime,
     next_probe_time: MonotonicTime,
 }
 
@@ -160,6 +166,7 @@ impl Default for Health {
             last_frame_time: MonotonicTime::default(),
             probe: None,
             partial_frame_time: MonotonicTime::default(),
+            answered_probe_send_time: MonotonicTime::default(),
             next_probe_time: MonotonicTime::default(),
         }
     }
@@ -249,6 +256,14 @@ impl Health {
         now - self.last_frame_time > timeout
     }
 
+    /// Returns whether a slow transfer may still deliver a response that the node sent by `send_time`.
+    pub fn may_deliver_response(&self, now: MonotonicTime, send_time: MonotonicTime) -> bool {
+        self.partial_frame_time != MonotonicTime::default()
+            && now - self.partial_frame_time <= TRANSFER_STALL_TIMEOUT
+            && !self.is_silent(now, MAX_FRAME_TRANSFER_DURATION)
+            && self.answered_probe_send_time < send_time
+    }
+
     /// A node's own report of lag moves new work away. Only a probe or a rejection causes resends.
     pub fn record_frame(&mut self, now: MonotonicTime, lag: LagState) {
         self.last_frame_time = now;
@@ -267,6 +282,7 @@ impl Health {
         progress: &mut ClusterProgress,
     ) {
         let Some(probe) = self.probe.take() else { return };
+        self.answered_probe_send_time = probe.send_time;
         let round_trip = now - probe.send_time;
         progress.quorum_size = config.get_quorum_size();
         progress.record_round_trip(now, row, round_trip);

@@ -4,7 +4,8 @@
 //! the time reaches [`ClientCore::get_next_deadline`] (polling more often is harmless), and carries
 //! out the outputs in order. Equal inputs and seeds give equal outputs.
 //!
-//! Every call ends by its deadline. An operation is reported as refused only if the cluster refused
+//! Every call ends by its deadline, except for a page of the feed during a slow transfer from its node.
+//! An operation is reported as refused only if the cluster refused
 //! it, and no read reflects a block older than one that the client had reported before the call.
 
 mod calls;

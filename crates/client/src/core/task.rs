@@ -173,6 +173,10 @@ impl Task {
             && !matches!(self.request, Request::Submit { .. } | Request::Query { .. })
     }
 
+    pub fn is_feed_page(&self) -> bool {
+        matches!(self.request, Request::Query { query: Query::ExportPayments { .. }, .. })
+    }
+
     /// Returns the number of operations, or of keys to read.
     pub fn get_item_count(&self) -> usize {
         match &self.owner {

@@ -1,8 +1,11 @@
-//! Scans and audits over links with a long round trip, or with little bandwidth.
+//! Scans, audits and feeds over links with a long round trip, or with little bandwidth.
 
 use std::time::Duration;
 
-use mergeledger_protocol::client::Request;
+use mergeledger_client::ClientOptions;
+use mergeledger_client::core::CallId;
+use mergeledger_protocol::client::{BlockSelector, Query, Request};
+use mergeledger_types::{BlockNumber, Role, ShardId};
 
 use crate::fake_server::FakeServer;
 use crate::harness::{FIRST_NODE, Harness, LinkFault};
@@ -29,4 +32,63 @@ fn connection_stays_open_only_while_a_frame_arrives() {
     assert_eq!(harness.replies.get(&call), None);
     harness.run_for(4000);
     assert!(harness.replies[&call].is_err());
+}
+
+fn request_page(harness: &mut Harness) -> CallId {
+    let first_block = BlockNumber(1);
+    let query = Query::ExportPayments { first_block, accounts: vec![], operation_limit: u32::MAX };
+    let block = BlockSelector::AtLeast(first_block);
+    harness
+        .core
+        .send_request(harness.get_time(), Request::Query { shard: ShardId(0), block, query })
+}
+
+/// Requests a page from `FIRST_NODE`, whose link then delivers no whole frame.
+fn start_page_transfer(timeout: Duration) -> (Harness, CallId) {
+    let options = ClientOptions { timeout, preferred_row: Some(0), ..Default::default() };
+    let mut harness = Harness::with_options(3, Role::Admin, Duration::from_millis(200), options);
+    harness.link_faults.insert(FIRST_NODE, LinkFault::Paused);
+    let call = request_page(&mut harness);
+    (harness, call)
+}
+
+fn receive_partial_frames(harness: &mut Harness, duration_millis: u64) {
+    for _ in 0..duration_millis / 100 {
+        harness.core.record_partial_frame(harness.get_time(), FIRST_NODE);
+        harness.run_for(100);
+    }
+}
+
+fn count_sent_queries(harness: &Harness) -> usize {
+    let requests = harness.sent_frames.iter().flat_map(|(_, _, frame)| &frame.requests);
+    requests.filter(|(_, request)| matches!(request, Request::Query { .. })).count()
+}
+
+#[test]
+fn page_is_neither_resent_nor_expired_during_a_slow_transfer() {
+    let (mut harness, call) = start_page_transfer(Duration::from_secs(10));
+    receive_partial_frames(&mut harness, 12_000);
+    harness.link_faults.clear();
+    harness.run_for(100);
+    assert_eq!(count_sent_queries(&harness), 1);
+    assert!(harness.replies[&call].is_ok());
+}
+
+#[test]
+fn page_fails_over_if_its_transfer_never_starts_or_stalls_or_completes_no_frame() {
+    for (transfer_millis, failover_millis) in [(0, 500), (1000, 2000), (19_000, 100)] {
+        let (mut harness, call) = start_page_transfer(ClientOptions::AUTOMATIC_TIMEOUT);
+        receive_partial_frames(&mut harness, transfer_millis);
+        harness.run_for(failover_millis);
+        assert!(matches!(harness.replies.get(&call), Some(Ok(_))), "{transfer_millis} ms");
+    }
+}
+
+#[test]
+fn page_is_resent_during_a_slow_transfer_if_its_node_answers_later_probes() {
+    let mut harness = Harness::new(3);
+    harness.cluster.export_delay_block_count = 1000;
+    request_page(&mut harness);
+    receive_partial_frames(&mut harness, 3300);
+    assert_eq!(count_sent_queries(&harness), 2);
 }
