@@ -72,7 +72,6 @@ def test_failed_row_beside_a_slow_follower_keeps_the_latency():
     check_promise(p99_millis <= 1300, f"p99 is {p99_millis:.0f} ms, expected at most 1300 ms")
 
 
-@pytest.mark.known_bug("rounds-3")
 @pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=55, core_share=0.5)
 def test_stalling_follower_whose_sibling_fails_does_not_delay_payments():

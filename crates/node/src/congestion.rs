@@ -46,6 +46,8 @@ struct Period {
     certified_bytes: u64,
     /// The delay of each certified entry, in seconds, times its bytes.
     weighted_delay: f64,
+    /// At the period's end.
+    uncertified_bytes: u64,
 }
 
 impl Period {
@@ -117,7 +119,7 @@ impl CongestionControl {
     /// Call this once per control period.
     pub fn start_period(&mut self, uncertified_bytes: u64) {
         self.periods.truncate(RETAINED_PERIOD_COUNT - 1);
-        self.periods.push_front(mem::take(&mut self.current));
+        self.periods.push_front(Period { uncertified_bytes, ..mem::take(&mut self.current) });
         let expected_delay = self.compute_expected_delay();
         let queue_state = self.classify_queue(expected_delay, uncertified_bytes);
         let certified_bytes = self.sum_periods(FEEDBACK_PERIOD_COUNT, |it| it.certified_bytes);
@@ -181,12 +183,14 @@ impl CongestionControl {
     }
 
     /// A stall shows as one long delay, after periods without any. A queue shows in consecutive periods.
+    /// A stall's delay is no evidence of a queue in the next period, in which another stall may begin.
     fn classify_queue(&self, expected_delay: Duration, uncertified_bytes: u64) -> QueueState {
         let max_normal_delay = expected_delay + self.control_period / 2;
         // A first limit needs more evidence than a further decrease.
         let min_queue_delay = max_normal_delay * if self.limit.is_none() { 2 } else { 1 };
         let previous_delay = self.periods.get(1).and_then(Period::find_delay);
-        let previous_delay = previous_delay.filter(|&delay| delay > max_normal_delay);
+        let previous_delay =
+            previous_delay.filter(|&delay| delay > max_normal_delay && !self.is_stall_end(1));
         let silent_count = self.periods.iter().take_while(|it| it.certified_bytes == 0).count();
         let silent_duration = self.control_period * silent_count as u32;
         match (previous_delay, self.periods[0].find_delay()) {
@@ -200,6 +204,14 @@ impl CongestionControl {
             }
             _ => QueueState::Uncertain,
         }
+    }
+
+    /// Returns whether the period at `index` certified all older entries, after one that certified none.
+    fn is_stall_end(&self, index: usize) -> bool {
+        self.periods.get(index + 1).is_some_and(|previous| {
+            previous.certified_bytes == 0
+                && (1..=self.periods[index].certified_bytes).contains(&previous.uncertified_bytes)
+        })
     }
 
     fn sum_periods(&self, period_count: usize, get_value: fn(&Period) -> u64) -> u64 {
@@ -240,6 +252,16 @@ mod tests {
         offered_bytes: u64,
         get_service: impl Fn(u32) -> (Duration, u64),
     ) -> Vec<(u64, Duration)> {
+        let get_capacity = |index| get_service(index).1;
+        run_delayed_queue(offered_bytes, get_capacity, |index, time| time + get_service(index).0)
+    }
+
+    /// `get_certification_time` takes an entry's period, and the time at which it leaves the queue.
+    fn run_delayed_queue(
+        offered_bytes: u64,
+        get_capacity: impl Fn(u32) -> u64,
+        get_certification_time: impl Fn(u32, Duration) -> Duration,
+    ) -> Vec<(u64, Duration)> {
         const ENTRY_COUNT: u64 = 10;
         let mut control = CongestionControl::new(PERIOD);
         let (mut entries, mut drain_time) =
@@ -252,14 +274,14 @@ mod tests {
             }
             control.start_period(entries.iter().map(|entry| entry.0).sum());
             let byte_count = offered_bytes.min(control.get_free_bytes() as u64) / ENTRY_COUNT;
-            let (latency, capacity) = get_service(index);
+            let capacity = get_capacity(index);
             for start_time in
                 (0..ENTRY_COUNT).map(|it| now + PERIOD * it as u32 / ENTRY_COUNT as u32)
             {
                 control.record_append(byte_count as usize, byte_count);
                 drain_time = drain_time.max(start_time)
                     + PERIOD.mul_f64(byte_count as f64 / capacity as f64);
-                entries.push((byte_count, start_time, drain_time + latency));
+                entries.push((byte_count, start_time, get_certification_time(index, drain_time)));
             }
             (byte_count * ENTRY_COUNT, max_delay)
         };
@@ -299,6 +321,23 @@ mod tests {
             |index| PERIOD * if index >= 30 { 40u32.saturating_sub(index) } else { 0 };
         let periods = run_queue(CAPACITY, |index| (get_latency(index), 100 * CAPACITY));
         assert!(periods.iter().all(|period| period.0 == CAPACITY), "{periods:?}");
+    }
+
+    /// A sibling that the majority needs acknowledges all entries at the end of each of its stalls.
+    #[test]
+    fn recurring_stalls_set_no_lasting_limit() {
+        for stall_millis in (250..=2000).step_by(10) {
+            let periods = run_delayed_queue(
+                CAPACITY,
+                |_| 100 * CAPACITY,
+                |index, time| {
+                    let end_millis = (time.as_millis() as u64 + 1).next_multiple_of(stall_millis);
+                    if index < 30 { time } else { Duration::from_millis(end_millis) }
+                },
+            );
+            let rate = periods.iter().map(|period| period.0).sum::<u64>() / periods.len() as u64;
+            assert!(rate >= CAPACITY * 9 / 10, "rate={rate} at stall_millis={stall_millis}");
+        }
     }
 
     #[test]
