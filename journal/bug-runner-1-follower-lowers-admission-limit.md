@@ -18,9 +18,25 @@ The capacity thus equalled the load, of which the only accepting node got 88%, a
 
 **Cost.** Only the nodes' windows now hold the load at what such a follower can receive.
 
-**What remains.** The tester's script requires a p99 of 1.3 s. On cores shared with compilers and other tests, it measured 1.8, 2.3 and 14.5 s.
+**After that fix.** The tester's script requires a p99 of 1.3 s. On cores shared with compilers and other tests, it measured 1.8, 2.3 and 14.5 s.
 The limit stayed above 55M in the first run, and dropped once in each of the others. Those runs used the failed attempt, which gives the same result for two nodes.
-Three later runs had a p99 of 2.1, 2.0 and 1.2 s at 297,000 payments/s. Each had a commit gap of 1.2 s, whose cause was not traced.
-`test_failed_row_beside_a_slow_follower_keeps_the_latency` is an expected failure with the script's limit. It depends on timing.
+Three later runs had a p99 of 2.1, 2.0 and 1.2 s at 297,000 payments/s. Each had a commit gap of 1.2 s.
 
-**Without the fix.** The unit test fails.
+**Second cause,** from the nodes' trace logs. The follower executes again when its sibling fails, and replies wait for its digests. The healthy node still reported those blocks to clients as finished.
+Clients then take their batches for lost, and resend them to the slow node. Its outstanding cost rose from 0 to 13M within 0.6 s.
+
+**Second fix.** While a sibling is substituted, a node that holds every shard reports only verified blocks to clients (`find_progress_limit` in `node/src/response_frames.rs`). Votes and reports to the sequencer are unchanged.
+`client_resends_no_batch_whose_block_awaits_verification` fails without it.
+
+| Version | p99 in the tester's script, s |
+| --- | --- |
+| Before | 1.33, 1.47, 1.26, 1.37, 0.90, 6.03 |
+| Every node always reports only verified blocks | 0.70, 0.75, 0.79, 0.96, 1.29 |
+| The second fix | 0.71, 0.80, 0.81 |
+
+Other work shared the machine, at a load average of up to 120 on 32 cores. The second row was dropped, because it failed two scenarios:
+an emptied node installed 25 snapshots instead of 24, and a commit gap on six nodes just exceeded its limit of 500 ms.
+
+**What remains.** Commits still pause for about 1 s. In one trace, the leader substituted the failed node after 0.55 s, and the slow node took about as long again for its first block.
+With several nodes per row, clients learn of newer blocks from other shards, so nothing prevents those resends.
+`test_failed_row_beside_a_slow_follower_keeps_the_latency` stays an expected failure with the script's limit. It depends on timing.

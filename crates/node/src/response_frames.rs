@@ -4,7 +4,7 @@ use std::cell::LazyCell;
 
 use mergeledger_protocol::client::{Response, ResponseFrame};
 use mergeledger_protocol::flow::LagState;
-use mergeledger_types::Lineage;
+use mergeledger_types::{BlockNumber, Lineage};
 
 use crate::context::Context;
 use crate::ingest::{Credits, FlushSchedule};
@@ -37,6 +37,9 @@ pub(crate) fn create_response_frames(
     if replicas.iter().any(|replica| context.is_needed_follower(replica.get_shard_id())) {
         progress.lag = LagState::Lagging;
     }
+    if let Some(verified_block) = find_progress_limit(replicas, context) {
+        progress.finished_block = progress.finished_block.min(verified_block);
+    }
     let submit_delay = schedule.get_submit_delay(context.now + credits.get_receive_time());
     let create_frame = |(connection, responses)| {
         let frame = ResponseFrame {
@@ -52,4 +55,18 @@ pub(crate) fn create_response_frames(
         (connection, frame)
     };
     frames.into_iter().map(create_frame).collect()
+}
+
+/// A client resends the unanswered batches of a finished block to a sibling. While another sibling is
+/// substituted, the results wait for the digests of that very node, so only verified blocks are reported.
+/// A node that lacks some shard has no limit, because clients learn newer blocks from its row anyway.
+fn find_progress_limit(replicas: &ReplicaSet, context: &Context) -> Option<BlockNumber> {
+    let feed = &context.feed;
+    if replicas.iter().len() < feed.config.shards.len()
+        || feed.routes.substituted_nodes.iter().all(|&node| node == context.node)
+    {
+        return None;
+    }
+    let active_replicas = replicas.iter().filter(|replica| replica.is_active());
+    active_replicas.map(|replica| replica.get_verified_block().max(feed.watermark)).min()
 }

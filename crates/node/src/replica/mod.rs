@@ -379,7 +379,7 @@ impl Replica {
     }
 
     /// The ID check ends at this block, so that a stored outcome is verified too.
-    fn get_verified_block(&self) -> BlockNumber {
+    pub fn get_verified_block(&self) -> BlockNumber {
         self.get_open_shard().map_or(BlockNumber(0), |open| open.digests.get_verified_block())
     }
 

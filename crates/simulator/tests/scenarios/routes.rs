@@ -5,7 +5,7 @@ use std::time::Duration;
 use mergeledger_node::Lane;
 use mergeledger_protocol::routes::Routes;
 use mergeledger_simulator::{
-    Action, Cluster, ClusterParameters, MAX_OUTAGE_LATENCY, NORMAL_LATENCY, NodeAction,
+    Action, Call, Cluster, ClusterParameters, MAX_OUTAGE_LATENCY, NORMAL_LATENCY, NodeAction,
 };
 use mergeledger_types::NodeId;
 
@@ -215,6 +215,30 @@ fn slow_node_executes_again_when_its_sibling_fails() {
         wait_for_substitution(ledger, &replicas[1..2], Duration::from_secs(2));
         assert_substitution_lasts(ledger, &replicas[1..2]);
         assert!(ledger.measure_max_latency(first_call) < MAX_OUTAGE_LATENCY);
+    });
+}
+
+/// A resend would only add to the work of the sibling whose digests the replies wait for.
+#[test]
+fn client_resends_no_batch_whose_block_awaits_verification() {
+    run_scenario(3, |ledger| {
+        ledger.cluster.apply_to_node(NodeId(3), NodeAction::Kill);
+        let row = ledger.cluster.get_record(NodeId(1)).row;
+        let client = ledger.add_client(row, Duration::from_secs(30));
+        let count_resends_after_payments = |ledger: &mut Ledger, payment_count| {
+            for _ in 0..payment_count {
+                let call = Call::Submit(vec![ledger.create_payment()]);
+                ledger.cluster.start_call(client, call);
+                ledger.cluster.run_for(Duration::from_millis(100));
+            }
+            ledger.cluster.get_client_statistics(client).resent_operation_count
+        };
+        let expected_count = count_resends_after_payments(ledger, 100);
+        let create_action = |delay| NodeAction::SetLaneDelay(Lane::Compute, delay);
+        ledger.cluster.apply_to_node(NodeId(2), create_action(Duration::from_secs(1)));
+        assert_eq!(count_resends_after_payments(ledger, 12), expected_count);
+        ledger.cluster.apply_to_node(NodeId(2), create_action(Duration::ZERO));
+        ledger.cluster.heal_faults();
     });
 }
 
