@@ -25,6 +25,7 @@ Status: partly fixed
 
 Neither addition removes the wait, and the last leaves more blocks to [one unchecked executor](bug-known-4-follower-votes-unchecked.md). Both were dropped.
 A current read needs a second execution of a new block, so it cannot be faster than the slow node. Only an unverified answer is, as in be566a7.
+The changes for [rounds-3](bug-rounds-3-stalling-follower-delays-payments.md) and [runner-1](bug-runner-1-follower-lowers-admission-limit.md) do not help: the expected failure's first seed has a read of 4.5 s with and without them.
 
 **Tests.** `backlog_makes_a_slow_executor_a_candidate_at_once` fails without the fix. `known_bug_reads_do_not_wait_for_a_slow_needed_executor` is an expected failure. The case was not run again on real processes.
 
