@@ -263,6 +263,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [portals-2](bug-portals-2-corrupt-schema-stops-indexer.md),
 [portals-3](bug-portals-3-backoff-delays-indexer-failover.md),
 [portals-4](bug-portals-4-closing-recipe-leaves-account-open.md),
+[portals-5](bug-portals-5-export-resends-pages-on-a-slow-link.md),
 [record-2](bug-record-2-archived-lookup-fails-other-callers.md),
 [record-3](bug-record-3-archived-feed-stalls-live-feed.md),
 [relays-1](bug-relays-1-second-relay-misses-the-cut.md),
@@ -295,6 +296,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [review-5](bug-review-5-audit-skips-slow-node.md),
 [review-6](bug-review-6-bench-ignores-timeout.md),
 [rounds-1](bug-rounds-1-digest-request-to-failed-sibling.md),
+[rounds-3](bug-rounds-3-stalling-follower-delays-payments.md),
 [simulator-1](bug-simulator-1-gap-beside-distant-node.md),
 [simulator-2](bug-simulator-2-partial-response-cancels-retry.md),
 [spills-1](bug-spills-1-inherited-lock-misses-later-suspensions.md),
@@ -364,11 +366,10 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 
 ### Tried and failed
 
-[lineages-2](bug-lineages-2-repeat-refuses-later-feed.md).
+[lineages-2](bug-lineages-2-repeat-refuses-later-feed.md),
+[ties-1](bug-ties-1-backlog-drains-slowly.md).
 
 ### Not reached
 
 [manuals-5](bug-manuals-5-older-index-stops-at-declared-loss.md),
-[rounds-2](bug-rounds-2-three-hops-per-round.md),
-[rounds-3](bug-rounds-3-stalling-follower-delays-payments.md),
-[ties-1](bug-ties-1-backlog-drains-slowly.md).
+[rounds-2](bug-rounds-2-three-hops-per-round.md).
