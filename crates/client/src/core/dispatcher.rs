@@ -499,6 +499,13 @@ impl Dispatcher {
         let alternative = self.router.find_alternative(shard, attempt.node, tracked.attempt_count);
         let alternative_state = alternative.map(|node| self.router.get_health_state(node));
         let has_better_replica = alternative_state.is_some_and(|other| other < health_state);
+        // Only this node's link may be slow, so each other one is tried until it has been slow too.
+        let mut is_in_transit = is_in_transit;
+        if is_in_transit && is_timed_out {
+            self.router.get_link(attempt.node).health.record_slow_link(now);
+            is_in_transit =
+                alternative.is_none_or(|node| self.router.get_link(node).health.has_slow_link(now));
+        }
         // A slow node answers batches from its siblings' decisions, but must run each read itself.
         let is_slow_read = (attempt.is_waiting_for_archive && !is_in_transit
             || matches!(tracked.task.owner, Owner::Read(..) | Owner::BlockWait(..))

@@ -35,6 +35,8 @@ const RECONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const TRANSFER_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// It also does after this long without a whole frame, which leaves time to fail over within the default timeout.
 const MAX_FRAME_TRANSFER_DURATION: Duration = Duration::from_secs(20);
+/// A link counts as slow for this long after a transfer has exceeded a query's attempt timeout.
+const SLOW_LINK_DURATION: Duration = Duration::from_secs(300);
 /// Good probes must span this long before traffic returns. A relapse doubles it.
 const MIN_RECOVERY_DURATION: Duration = Duration::from_secs(2);
 const MAX_RECOVERY_DURATION: Duration = Duration::from_secs(16);
@@ -151,6 +153,7 @@ pub struct Health {
     pub partial_frame_time: MonotonicTime,
     /// The `send_time` of the last answered probe. All responses that the node sent before it have arrived.
     answered_probe_send_time: MonotonicTime,
+    slow_link_end_time: MonotonicTime,
     next_probe_time: MonotonicTime,
 }
 
@@ -167,6 +170,7 @@ impl Default for Health {
             probe: None,
             partial_frame_time: MonotonicTime::default(),
             answered_probe_send_time: MonotonicTime::default(),
+            slow_link_end_time: MonotonicTime::default(),
             next_probe_time: MonotonicTime::default(),
         }
     }
@@ -262,6 +266,14 @@ impl Health {
             && now - self.partial_frame_time <= TRANSFER_STALL_TIMEOUT
             && !self.is_silent(now, MAX_FRAME_TRANSFER_DURATION)
             && self.answered_probe_send_time < send_time
+    }
+
+    pub fn record_slow_link(&mut self, now: MonotonicTime) {
+        self.slow_link_end_time = now + SLOW_LINK_DURATION;
+    }
+
+    pub fn has_slow_link(&self, now: MonotonicTime) -> bool {
+        now < self.slow_link_end_time
     }
 
     /// A node's own report of lag moves new work away. Only a probe or a rejection causes resends.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use mergeledger_client::ClientOptions;
 use mergeledger_client::core::CallId;
 use mergeledger_protocol::client::{BlockSelector, Query, Request};
-use mergeledger_types::{BlockNumber, Role, ShardId};
+use mergeledger_types::{BlockNumber, NodeId, Role, ShardId};
 
 use crate::fake_server::FakeServer;
 use crate::harness::{FIRST_NODE, Harness, LinkFault};
@@ -66,12 +66,23 @@ fn count_sent_queries(harness: &Harness) -> usize {
 
 #[test]
 fn page_is_neither_resent_nor_expired_during_a_slow_transfer() {
-    let (mut harness, call) = start_page_transfer(Duration::from_secs(10));
-    receive_partial_frames(&mut harness, 12_000);
-    harness.link_faults.clear();
-    harness.run_for(100);
-    assert_eq!(count_sent_queries(&harness), 1);
-    assert!(harness.replies[&call].is_ok());
+    let (mut harness, mut call) = start_page_transfer(Duration::from_secs(10));
+    // Only the first page tries each link.
+    for expected_query_count in [3, 4] {
+        for _ in 0..120 {
+            for node in [1, 2, 3].map(NodeId) {
+                harness.link_faults.insert(node, LinkFault::Paused);
+                harness.core.record_partial_frame(harness.get_time(), node);
+            }
+            harness.run_for(100);
+        }
+        harness.link_faults.clear();
+        harness.run_for(100);
+        assert_eq!(count_sent_queries(&harness), expected_query_count);
+        assert!(harness.replies[&call].is_ok());
+        harness.link_faults.extend([1, 2, 3].map(|node| (NodeId(node), LinkFault::Paused)));
+        call = request_page(&mut harness);
+    }
 }
 
 #[test]
@@ -91,4 +102,11 @@ fn page_is_resent_during_a_slow_transfer_if_its_node_answers_later_probes() {
     request_page(&mut harness);
     receive_partial_frames(&mut harness, 3300);
     assert_eq!(count_sent_queries(&harness), 2);
+}
+
+#[test]
+fn page_leaves_a_slow_link_for_one_that_has_not_been_slow() {
+    let (mut harness, call) = start_page_transfer(ClientOptions::AUTOMATIC_TIMEOUT);
+    receive_partial_frames(&mut harness, 3500);
+    assert!(matches!(harness.replies.get(&call), Some(Ok(_))));
 }
