@@ -44,7 +44,10 @@ fn write_file(replica: &Replica, name: &str, bytes: &[u8]) {
 
 /// Makes `bytes` end with `directory` and its trailer for the file `name`.
 fn forge_trailer(bytes: &mut [u8], name: &str, version: u32, directory: &[u8]) {
-    let offset = bytes.len() - 32 - directory.len();
+    forge_directory_at(bytes, bytes.len() - 32 - directory.len(), name, version, directory);
+}
+
+fn forge_directory_at(bytes: &mut [u8], offset: usize, name: &str, version: u32, directory: &[u8]) {
     let fields = [
         &version.to_le_bytes()[..],
         &(offset as u64).to_le_bytes(),
@@ -52,8 +55,10 @@ fn forge_trailer(bytes: &mut [u8], name: &str, version: u32, directory: &[u8]) {
         &xxh3_64_with_seed(directory, xxh3_64(name.as_bytes())).to_le_bytes(),
     ]
     .concat();
-    bytes[offset..]
-        .copy_from_slice(&[directory, &xxh3_64(&fields).to_le_bytes(), &fields].concat());
+    let trailer_offset = bytes.len() - 32;
+    bytes[offset..][..directory.len()].copy_from_slice(directory);
+    bytes[trailer_offset..]
+        .copy_from_slice(&[&xxh3_64(&fields).to_le_bytes()[..], &fields].concat());
 }
 
 fn restart_with_version_check(replica: &mut Replica) {
@@ -277,4 +282,29 @@ fn checkpoint_whose_directory_covers_only_its_first_byte_is_corrupt() {
         restart_with_version_check(&mut replica);
         assert!(replica.history.has_corrupt_checkpoint());
     }
+}
+
+#[test]
+fn run_whose_forged_directory_extends_a_real_filter_is_rebuilt() {
+    type Extent = (usize, usize, [u8; 8]);
+    let mut chain = Chain::new(1);
+    (0..3).for_each(|_| _ = chain.push_block(1000, &[IdKind::Random]));
+    let mut replica = Replica::create_at_block(&chain, 3, TINY_OPTIONS);
+    replica.disk.remove_file(MANIFEST_NAME).unwrap();
+    let name = replica.list_files(".index").remove(0);
+    let mut bytes = replica.read_file(&name);
+    let offset = u64::from_le_bytes(bytes[bytes.len() - 20..][..8].try_into().unwrap());
+    let mut partitions: Vec<([u128; 2], u32, Extent, Extent)> =
+        mergeledger_protocol::decode_prefix(&mut &bytes[offset as usize..]).unwrap();
+    partitions.truncate(1);
+    let (filter_offset, filter_bytes, checksum) = &mut partitions[0].3;
+    *filter_bytes += 64;
+    let directory_offset = *filter_offset + *filter_bytes;
+    *checksum = xxh3_64(&bytes[*filter_offset..directory_offset]).to_le_bytes();
+    bytes.truncate(PAGE_BYTES);
+    let directory = mergeledger_protocol::encode(&partitions);
+    forge_directory_at(&mut bytes, directory_offset, &name, 2, &directory);
+    write_file(&replica, &name, &bytes);
+    restart_with_version_check(&mut replica);
+    replica.verify_history(&chain).unwrap();
 }

@@ -84,28 +84,28 @@ fn compute_mask<const BIT_COUNT: u32>(bits: u64) -> u64 {
     (0..BIT_COUNT).fold(0, |mask, index| mask | 1 << (bits >> (6 * index) & 63))
 }
 
+fn set_bits(bucket: &mut [u8; BUCKET_BYTES], mask: u128) {
+    *bucket = (u128::from_le_bytes(*bucket) | mask).to_le_bytes();
+}
+
+/// As disk format 1 did.
+pub(super) fn build_filter(hashes: impl ExactSizeIterator<Item = IdHash>) -> Vec<u8> {
+    let mut filter = vec![0; compute_filter_bytes(hashes.len())];
+    for hash in hashes {
+        let (buckets, _) = filter.as_chunks_mut::<BUCKET_BYTES>();
+        set_bits(&mut buckets[hash.select_bucket(buckets.len())], compute_bucket_mask(hash));
+        let (words, _) = filter.as_chunks_mut::<WORD_BYTES>();
+        for (index, mask) in select_words(hash, words.len()) {
+            words[index] = (u64::from_le_bytes(words[index]) | mask).to_le_bytes();
+        }
+    }
+    filter
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::history::filter::tests::assert_filter_accuracy;
-
-    fn set_bits(bucket: &mut [u8; BUCKET_BYTES], mask: u128) {
-        *bucket = (u128::from_le_bytes(*bucket) | mask).to_le_bytes();
-    }
-
-    /// As disk format 1 did.
-    fn build_filter(hashes: impl ExactSizeIterator<Item = IdHash>) -> Vec<u8> {
-        let mut filter = vec![0; compute_filter_bytes(hashes.len())];
-        for hash in hashes {
-            let (buckets, _) = filter.as_chunks_mut::<BUCKET_BYTES>();
-            set_bits(&mut buckets[hash.select_bucket(buckets.len())], compute_bucket_mask(hash));
-            let (words, _) = filter.as_chunks_mut::<WORD_BYTES>();
-            for (index, mask) in select_words(hash, words.len()) {
-                words[index] = (u64::from_le_bytes(words[index]) | mask).to_le_bytes();
-            }
-        }
-        filter
-    }
 
     #[test]
     fn filter_has_no_false_negatives_and_few_false_positives() {

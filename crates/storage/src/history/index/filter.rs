@@ -61,6 +61,18 @@ pub(super) enum Filter {
 impl Filter {
     pub fn build(hashes: impl ExactSizeIterator<Item = IdHash>, bits_per_key: usize) -> Self {
         let line_count = (hashes.len() * bits_per_key).div_ceil(8 * LINE_BYTES).max(1);
+        Self::build_lines(hashes, line_count)
+    }
+
+    /// Returns whether `bytes` is exactly the filter of `hashes` that has its length.
+    pub fn is_encoding_of(bytes: &[u8], hashes: impl ExactSizeIterator<Item = IdHash>) -> bool {
+        match has_line_layout(bytes.len()) {
+            true => bytes == Self::build_lines(hashes, bytes.len() / LINE_BYTES).encode(),
+            false => bytes == bucket_filter::build_filter(hashes),
+        }
+    }
+
+    fn build_lines(hashes: impl Iterator<Item = IdHash>, line_count: usize) -> Self {
         let mut lines = vec![Line::default(); line_count];
         for hash in hashes {
             let words = &mut lines[select_line_index(hash, line_count)].0;

@@ -1,20 +1,22 @@
 //! Checks a run that the manifest lacks, because a release up to 0.3.0 wrote it or the manifest was lost.
 //!
 //! A truncated run can end with a directory that consists of a caller's IDs. Its last partition then
-//! lies within a page of the writer, whose header fixes the page's length.
+//! ends within a page of the writer. But a page's header fixes its length, and the entries fix the filter.
 
 use mergeledger_protocol::decode;
 
 use super::fences::Fence;
+use super::filter::Filter;
 use super::page::IndexPage;
 use super::run::Partition;
 use crate::StorageError;
 use crate::history::container::{ContainerReader, find_contiguous_end};
+use crate::history::key::KeyRange;
 
 /// Bounds the read at the end of each run, so that a start does not read the whole index.
 const MAX_VERIFIED_BYTES: u64 = 16 << 20;
 
-/// Fails unless the last `partitions` consist of whole pages, and leave no gap up to `end_offset`.
+/// Fails unless the last `partitions` consist of whole pages and their filters, and leave no gap up to `end_offset`.
 pub(super) fn verify_layout(
     reader: &ContainerReader,
     partitions: &[Partition],
@@ -36,12 +38,16 @@ pub(super) fn verify_layout(
         if find_contiguous_end(offset, &pages) != Some(partition.fences.offset) {
             return Err(create_error());
         }
-        let mut entry_count = 0;
+        let mut entries = Vec::new();
         reader.visit_sections(&pages, |_, page| {
-            entry_count += IndexPage::count_entries(page).ok_or_else(create_error)?;
+            let page = IndexPage::parse_exact(page).ok_or_else(create_error)?;
+            page.append_entries(KeyRange::FULL, &mut entries);
             Ok(())
         })?;
-        if entry_count != partition.entry_count as usize {
+        let filter = reader.read_section(partition.filter)?;
+        if entries.len() != partition.entry_count as usize
+            || !Filter::is_encoding_of(&filter, entries.iter().map(|entry| entry.get_hash()))
+        {
             return Err(create_error());
         }
     }

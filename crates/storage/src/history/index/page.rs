@@ -26,9 +26,8 @@ impl<'a> IndexPage<'a> {
     }
 
     /// Returns `None` unless `bytes` is exactly one page.
-    pub fn count_entries(mut bytes: &'a [u8]) -> Option<usize> {
-        let page = Self::parse_prefix(&mut bytes).ok()?;
-        bytes.is_empty().then_some(page.entry_count)
+    pub fn parse_exact(mut bytes: &'a [u8]) -> Option<Self> {
+        Self::parse_prefix(&mut bytes).ok().filter(|_| bytes.is_empty())
     }
 
     fn parse_prefix(bytes: &mut &'a [u8]) -> Result<Self, DecodeError> {
