@@ -371,23 +371,24 @@ impl ReplayScope {
         Ok(())
     }
 
-    /// An update that precedes replayed rows can only be ordered if the files have those rows too.
+    /// Only the repeat of an interrupted run may have an update before the last replayed block. One
+    /// within that block can be ordered if the files have the block's replayed rows too.
     fn check_earlier_updates(
         &self,
         pending: &[StoredOperation],
         history: &RowHistory,
     ) -> anyhow::Result<()> {
         let Some(RowSource { block, .. }) = self.last_replayed_row else { return Ok(()) };
-        let has_replayed_rows = history.blocks.contains(&block)
-            && (self.has_lock_holder || history.last_stored_block >= block);
+        let is_repeat = self.has_lock_holder && history.blocks.contains(&block);
+        let first_block = if history.last_stored_block >= block { block } else { block + 1 };
         let is_earlier_update = |stored: &StoredOperation| {
             matches!(stored.operation.body, Body::UpdateAccount { .. })
-                && stored.outcome.get_block() <= block
+                && stored.outcome.get_block() < first_block
         };
         ensure!(
-            has_replayed_rows || !pending.iter().any(is_earlier_update),
+            is_repeat || !pending.iter().any(is_earlier_update),
             "an earlier replay had rows through block {block}, and an account update in these files \
-             could reverse one of them; pass the files of all runs together"
+             could reverse one of them; restore into a new cluster, and pass the files of all runs together"
         );
         Ok(())
     }

@@ -263,8 +263,12 @@ fn separate_replays_do_not_reverse_updates() {
         second.write_file(name, export_feed(&first).lines().last().unwrap());
     }
     second.run_json("backup replay later.jsonl");
-    assert_replay_fails(&second, "", "pass the files of all runs together");
-    assert_replay_fails(&second, "later.jsonl", "would end with other limits");
+    first.run_json("mint --to 3 --amount 1 --asset 1");
+    second.write_file("last.jsonl", export_feed(&first).lines().last().unwrap());
+    second.run_json("backup replay last.jsonl");
+    for arguments in ["", "later.jsonl", "last.jsonl", "later.jsonl last.jsonl"] {
+        assert_replay_fails(&second, arguments, "could reverse one of them");
+    }
 }
 
 #[test]
