@@ -81,6 +81,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [suspected-bugs](suspected-bugs.md) | What became of the suspicions that nobody had reproduced? |
 | | [stated-limits](stated-limits.md) | Which stated limits break a promise? |
 | | [reproduction-runs](reproduction-runs.md) | Which of the testers' scripts still fail? |
+| | [changed-promises](changed-promises.md) | Which promises does 0.4.0 state more weakly? |
 | | [cost-of-fixes](cost-of-fixes.md) | What did the fixes of 0.4.0 cost? |
 
 ## Bugs
@@ -302,6 +303,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [spills-1](bug-spills-1-inherited-lock-misses-later-suspensions.md),
 [spills-2](bug-spills-2-lock-hash-ignores-the-replayed-block.md),
 [spills-3](bug-spills-3-later-feed-has-no-update-order.md),
+[stalls-1](bug-stalls-1-export-stays-at-slow-node.md),
+[stalls-2](bug-stalls-2-third-replay-lifts-freeze.md),
 [storage-1](bug-storage-1-colliding-ids-stop-all-nodes.md),
 [storage-2](bug-storage-2-two-counters-scan-all-history.md),
 [storage-3](bug-storage-3-forged-trailer-pays-twice.md),
@@ -319,6 +322,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [suspects-1](bug-suspects-1-python-never-tries-second-address.md),
 [sweep-1](bug-sweep-1-clients-return-to-a-slow-node.md),
 [sweep-2](bug-sweep-2-late-replica-with-one-sibling-keeps-its-clients.md),
+[tails-1](bug-tails-1-forged-directory-extends-a-filter.md),
 [tally-1](bug-tally-1-python-raises-on-reset-connection.md),
 [tally-2](bug-tally-2-invalid-capture-commits-later.md),
 [tally-asset](bug-tally-asset-code-equals-another-id.md),

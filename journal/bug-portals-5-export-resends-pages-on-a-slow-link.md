@@ -20,5 +20,5 @@ The pages of `export balances` go to one node, and were never resent.
 **Tests.** In `crates/client/tests/client/slow_links.rs`: `page_is_neither_resent_nor_expired_during_a_slow_transfer`, which fails without the fix, and two tests of the
 failover. With the tester's scripts, the lag is 0 s at 30 s after the interruption, and an export of 75 MB receives 75 MB at both 20 and 5 Mbit/s.
 
-**Cost.** If a node stops during a slow transfer, its pages fail over after 2 s instead of within 0.5 s. If only one node's link is slow, the pages already requested
-stay there as long as it delivers a frame every 20 s. A link that needs longer for one page still gets copies.
+**Cost.** If a node stops during a slow transfer, its pages fail over after 2 s instead of within 0.5 s. A link that needs over 20 s for one page still gets copies.
+Pages also stayed at a node whose link alone was slow, until [stalls-1](bug-stalls-1-export-stays-at-slow-node.md), which has the current figures.

@@ -17,3 +17,6 @@ In the tester's script, the longest payment took 4.3 and 4.5 s before the fix, a
 
 **Cost.** A queue that drains completely in one period, after a period without progress, lowers no limit in the next one.
 Stalls that leave no whole period without a certification can still set a limit. In the unit test's model, it bound for at most 24 of 300 periods.
+
+**Lead.** With one node killed and another running 60 ms in every 660 ms, the tester `stalls`, a model, sometimes saw commit gaps of 4 to 10 s, with and without this fix.
+They were not traced, and may be [digests-4](bug-digests-4-reads-wait-for-slow-needed-executor.md).
