@@ -230,6 +230,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [limits-9](bug-limits-9-audit-pauses-commits.md),
 [lineages-1](bug-lineages-1-replay-drops-lineage-of-row.md),
 [lineages-3](bug-lineages-3-idle-restore-refuses-rows-of-another.md),
+[links-1](bug-links-1-repeat-with-other-files-lifts-freeze.md),
+[links-2](bug-links-2-replay-rejects-skipped-update.md),
 [losses-1](bug-losses-1-future-loss-declaration-pays-twice.md),
 [losses-2](bug-losses-2-forged-version-stops-all-nodes.md),
 [losses-3](bug-losses-3-lost-mount-becomes-the-archive.md),
@@ -371,6 +373,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 ### Tried and failed
 
 [lineages-2](bug-lineages-2-repeat-refuses-later-feed.md),
+[sweep-3](bug-sweep-3-new-digests-postpone-the-resend.md),
 [ties-1](bug-ties-1-backlog-drains-slowly.md).
 
 ### Not reached

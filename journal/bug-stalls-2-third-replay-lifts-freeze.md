@@ -12,4 +12,4 @@ Status: fixed
 
 **Tests.** `separate_replays_do_not_reverse_updates` has this case, and fails without the fix. The tester's script passes, in one run.
 
-**Cost.** An account update that a finished replay has skipped needs a new restore, or a new update.
+**Cost.** An account update that a finished replay has skipped needed a new restore, until the fix of [links-1](bug-links-1-repeat-with-other-files-lifts-freeze.md) replaced this one.

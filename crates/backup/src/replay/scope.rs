@@ -10,7 +10,7 @@ use mergeledger_protocol::archive::ShardBlocks;
 use mergeledger_protocol::backup::{OriginDetails, RestoreRecord};
 use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_protocol::replay_lock::RowSource;
-use mergeledger_types::{BlockNumber, Body, Lineage, PaymentId, ShardCount, StoredOperation};
+use mergeledger_types::{BlockNumber, Lineage, PaymentId, ShardCount, StoredOperation};
 
 use super::suspension::SUSPENSION_PHASES;
 use super::{Suspension, SuspensionPhase, UpdateOrder};
@@ -31,8 +31,6 @@ pub struct ReplayScope {
     losses: Option<(ShardCount, Vec<ShardBlocks>)>,
     /// Of the earlier runs in this ledger.
     last_replayed_row: Option<RowSource>,
-    /// A run has begun, and has not ended.
-    has_lock_holder: bool,
 }
 
 /// What the files show of the ledgers before this one.
@@ -48,8 +46,6 @@ pub struct RowHistory {
     pub block_lineages: BTreeSet<(BlockNumber, u64)>,
     /// Of the rows whose IDs are unused.
     pub pending_sources: BTreeSet<RowSource>,
-    /// The last block of a row whose outcome the ledger already has.
-    pub last_stored_block: BlockNumber,
     /// A result of [`Suspension::list_saved`], which includes the rows before `--from-block`.
     pub suspensions: BTreeSet<Suspension>,
 }
@@ -133,15 +129,7 @@ impl ReplayScope {
             && origin.replay_start_block.is_some_and(|block| block < origin.restored_block);
         let restored_lineage = config.origin.filter(|_| is_decided_by_origin).map(|it| it.lineage);
         let last_replayed_row = config.find_last_replayed_row();
-        let has_lock_holder = config.find_replay_lock().is_some_and(|lock| lock.holder.is_some());
-        Some(Self {
-            origin,
-            later_restores,
-            restored_lineage,
-            losses,
-            last_replayed_row,
-            has_lock_holder,
-        })
+        Some(Self { origin, later_restores, restored_lineage, losses, last_replayed_row })
     }
 
     /// Returns whether this ledger was restored within a replay, and continues it.
@@ -271,8 +259,7 @@ impl ReplayScope {
         let open_block = history.find_open_suspension_block(pending);
         let incomplete_block = reordered_block.or(open_block);
         if incomplete_block.is_none() && (includes_discarded || discarded.is_empty()) {
-            self.check_earlier_runs(history, includes_discarded)?;
-            return self.check_earlier_updates(pending, history);
+            return self.check_earlier_runs(history, includes_discarded);
         }
 
         let mut message = if let Some((&first, last)) = discarded.first().zip(discarded.last()) {
@@ -367,28 +354,6 @@ impl ReplayScope {
             includes_discarded || is_replayed_by_later_ledger,
             "{context}. The rows from block {start} are of another restored ledger than those before, \
              and the files do not show that it replayed those. To apply all rows, pass --include-discarded"
-        );
-        Ok(())
-    }
-
-    /// Only the repeat of an interrupted run may have an update before the last replayed block. One
-    /// within that block can be ordered if the files have the block's replayed rows too.
-    fn check_earlier_updates(
-        &self,
-        pending: &[StoredOperation],
-        history: &RowHistory,
-    ) -> anyhow::Result<()> {
-        let Some(RowSource { block, .. }) = self.last_replayed_row else { return Ok(()) };
-        let is_repeat = self.has_lock_holder && history.blocks.contains(&block);
-        let first_block = if history.last_stored_block >= block { block } else { block + 1 };
-        let is_earlier_update = |stored: &StoredOperation| {
-            matches!(stored.operation.body, Body::UpdateAccount { .. })
-                && stored.outcome.get_block() < first_block
-        };
-        ensure!(
-            is_repeat || !pending.iter().any(is_earlier_update),
-            "an earlier replay had rows through block {block}, and an account update in these files \
-             could reverse one of them; restore into a new cluster, and pass the files of all runs together"
         );
         Ok(())
     }

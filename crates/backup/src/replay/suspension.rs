@@ -76,7 +76,7 @@ impl Suspension {
     }
 
     /// Returns the suspension of which `operation` is an update, unless it is a legacy one.
-    fn from_update(operation: &Operation) -> Option<Self> {
+    pub fn from_update(operation: &Operation) -> Option<Self> {
         let (Body::UpdateAccount { account, .. }, id) = (&operation.body, operation.id) else {
             return None;
         };

@@ -1,5 +1,7 @@
 //! `backup replay` after several restores, and after a restore with `--to-block`.
 
+use mergeledger_client::AdminCommand;
+use mergeledger_protocol::replay_lock::ReplayLock;
 use mergeledger_types::{AccountId, Body, LimitsPatch};
 
 use crate::backup::{SMALL_CLUSTER, create_backup, get_archive_path, restore_cluster};
@@ -266,9 +268,39 @@ fn separate_replays_do_not_reverse_updates() {
     first.run_json("mint --to 3 --amount 1 --asset 1");
     second.write_file("last.jsonl", export_feed(&first).lines().last().unwrap());
     second.run_json("backup replay last.jsonl");
-    for arguments in ["", "later.jsonl", "last.jsonl", "later.jsonl last.jsonl"] {
-        assert_replay_fails(&second, arguments, "could reverse one of them");
+    for is_interrupted in [false, true] {
+        if is_interrupted {
+            abandon_replay_lock(&second);
+        }
+        for arguments in ["", "last.jsonl"] {
+            assert_replay_fails(&second, arguments, "could reverse");
+        }
+        for arguments in ["later.jsonl", "later.jsonl last.jsonl"] {
+            assert_replay_fails(&second, arguments, "restore into a new cluster");
+        }
     }
+}
+
+/// Leaves the lock as a killed replay does.
+#[tokio::main]
+async fn abandon_replay_lock(cluster: &TestCluster) {
+    let lock = Some(ReplayLock { holder: Some(1), input_hash: None });
+    let command = AdminCommand::SetReplayLock { expected: None, lock, last_row: None };
+    cluster.connect_client().await.administer(command).await.unwrap();
+}
+
+#[test]
+fn later_replay_adds_a_skipped_update() {
+    let (first, second) = create_origin_and_copy(SMALL_CLUSTER, SMALL_CLUSTER);
+    let patch = LimitsPatch { debits_frozen: Some(true), ..LimitsPatch::default() };
+    submit_bodies(&first, [Body::UpdateAccount { account: AccountId(2), patch }]);
+    first.run_json("mint --to 3 --amount 1 --asset 1");
+    let feed = export_feed(&first);
+    for rows in [feed.lines().last().unwrap(), &feed] {
+        second.write_file("feed.jsonl", rows);
+        second.run_json("backup replay feed.jsonl");
+    }
+    assert_eq!(LedgerContent::read(&second).accounts, LedgerContent::read(&first).accounts);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! `mergeledger backup replay`.
 
+mod ledger_updates;
 mod rows;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,14 +11,13 @@ use mergeledger_backup::{
     LedgerModel, ReplayPlan, ReplayPlanner, ReplayScope, ReplayStep, Suspension, SuspensionPhase,
     list_named_accounts,
 };
-use mergeledger_client::{
-    Client, ClientOptions, ClusterConfig, Consistency, SettlementReplayError, SubmitResult,
-};
+use mergeledger_client::{Client, ClientOptions, Consistency, SettlementReplayError, SubmitResult};
 use mergeledger_protocol::replay_lock::{ReplayLock, RowSource};
 use mergeledger_types::{BlockNumber, Body, Principal, Role, StoredOperation};
 use serde::Serialize;
 use tokio::task::block_in_place;
 
+use self::ledger_updates::{check_earlier_updates, find_updated_account, read_period_updates};
 use self::rows::{Comparison, compare_rows, compute_input_hash, read_distinct_rows};
 use super::get_statuses;
 use crate::exit::{CommandResult, ExitStatus};
@@ -201,6 +201,8 @@ async fn create_plan(
         Suspension::list_candidates(std::iter::empty(), &unfinished, &model).is_subset(&candidates),
         OTHER_ROWS_MESSAGE
     );
+    let saved_updates = rows.iter().filter(|row| find_updated_account(&row.stored).is_some());
+    let saved_update_ids = saved_updates.map(|row| row.stored.operation.id).collect();
     let Comparison { pending, stored_count: already_stored, stored_updates, mut history } =
         compare_rows(client, rows, &scope).await?;
     history.suspensions = saved_suspensions;
@@ -210,6 +212,7 @@ async fn create_plan(
         scope.ignore_restored_lineage();
     }
     scope.check_rows(&pending, &history, arguments.include_discarded)?;
+    check_earlier_updates(client, &config, &pending, &saved_update_ids).await?;
     let update_order = scope.find_update_order(&history.blocks);
     let stored_updates = stored_updates.iter().map(|(stored, block)| (stored, Some(*block)));
     update_order
@@ -259,26 +262,6 @@ async fn has_operations(
         }
     }
     Ok(false)
-}
-
-/// Returns the ledger's updates of accounts since the start of its open suspension period, if any.
-async fn read_period_updates(
-    client: &Client,
-    config: &ClusterConfig,
-) -> anyhow::Result<Vec<StoredOperation>> {
-    let Some(period) = config.find_open_suspension_period() else { return Ok(Vec::new()) };
-    let last_block = client.get_current_block().await?;
-    let (mut feed, mut updates) =
-        (client.export_payments(period.first_block, Some(last_block)), Vec::new());
-    while let Some(blocks) = feed.next_range().await.context("cannot read the suspended limits")? {
-        for block in blocks {
-            let stored = (0..block.operations.len()).map(|index| block.get_stored_operation(index));
-            updates.extend(
-                stored.filter(|it| matches!(it.operation.body, Body::UpdateAccount { .. })),
-            );
-        }
-    }
-    Ok(updates)
 }
 
 /// Omits those whose end a lost ledger has saved. `pending` must be sorted by ID.

@@ -180,7 +180,6 @@ impl Comparison {
                     format_outcome(&outcome),
                     format_outcome(&found.outcome)
                 );
-                self.history.last_stored_block = block.max(self.history.last_stored_block);
                 let (operation, stored_block) = (found.operation, found.outcome.get_block());
                 if matches!(operation.body, Body::UpdateAccount { .. })
                     && stored_block > scope.origin.base_block

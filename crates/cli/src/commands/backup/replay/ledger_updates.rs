@@ -1,0 +1,72 @@
+//! Reads the account updates that the restored ledger has decided itself.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, ensure};
+use mergeledger_backup::Suspension;
+use mergeledger_client::{Client, ClusterConfig};
+use mergeledger_types::{AccountId, BlockNumber, Body, PaymentId, StoredOperation};
+
+/// Returns `None` unless `stored` is a committed update.
+pub fn find_updated_account(stored: &StoredOperation) -> Option<AccountId> {
+    let Body::UpdateAccount { account, .. } = stored.operation.body else { return None };
+    stored.outcome.get_refusal().is_none().then_some(account)
+}
+
+/// Returns the ledger's updates of accounts since the start of its open suspension period, if any.
+pub async fn read_period_updates(
+    client: &Client,
+    config: &ClusterConfig,
+) -> anyhow::Result<Vec<StoredOperation>> {
+    let Some(period) = config.find_open_suspension_period() else { return Ok(Vec::new()) };
+    read_updates(client, period.first_block).await.context("cannot read the suspended limits")
+}
+
+/// A pending update that does not follow all rows of earlier runs can only be ordered if the files
+/// have every update of its account that this ledger has committed.
+pub async fn check_earlier_updates(
+    client: &Client,
+    config: &ClusterConfig,
+    pending: &[StoredOperation],
+    saved_update_ids: &BTreeSet<PaymentId>,
+) -> anyhow::Result<()> {
+    let Some((row, origin)) = config.find_last_replayed_row().zip(config.origin) else {
+        return Ok(());
+    };
+    let earlier_rows = pending.iter().filter(|stored| stored.outcome.get_block() <= row.block);
+    let accounts = BTreeSet::from_iter(earlier_rows.filter_map(find_updated_account));
+    if accounts.is_empty() {
+        return Ok(());
+    }
+    let updates = read_updates(client, origin.base_block + 1).await;
+    for stored in updates.context("cannot read the updates of earlier replays")? {
+        let Some(account) = find_updated_account(&stored).filter(|it| accounts.contains(it)) else {
+            continue;
+        };
+        let id = stored.operation.id;
+        ensure!(
+            saved_update_ids.contains(&id) || Suspension::from_update(&stored.operation).is_some(),
+            "the files lack the ledger's update {id} of account {account}, and have an update that \
+             could reverse it; pass the files of all runs together"
+        );
+    }
+    Ok(())
+}
+
+async fn read_updates(
+    client: &Client,
+    first_block: BlockNumber,
+) -> anyhow::Result<Vec<StoredOperation>> {
+    let last_block = client.get_current_block().await?;
+    let (mut feed, mut updates) =
+        (client.export_payments(first_block, Some(last_block)), Vec::new());
+    while let Some(blocks) = feed.next_range().await? {
+        for block in blocks {
+            let stored = (0..block.operations.len()).map(|index| block.get_stored_operation(index));
+            updates.extend(
+                stored.filter(|it| matches!(it.operation.body, Body::UpdateAccount { .. })),
+            );
+        }
+    }
+    Ok(updates)
+}
