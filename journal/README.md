@@ -378,5 +378,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 
 ### Not reached
 
+[links-3](bug-links-3-shared-slow-link-carries-copies.md),
 [manuals-5](bug-manuals-5-older-index-stops-at-declared-loss.md),
 [rounds-2](bug-rounds-2-three-hops-per-round.md).

@@ -12,5 +12,6 @@ The run had no manifest entry, and was truncated there. 20 confirmed payments co
 **Fix.** Each checked filter is built again from its entries, at its stored length, and must have the same bytes.
 
 **Tests.** `run_whose_forged_directory_extends_a_real_filter_is_rebuilt` gets wrong lookups without the fix. The tester's script passes, also with `old` and `old version`, once each.
+The tester `links`, a model, opened 49 intact runs of the three earlier releases, of up to 112 MB. None was rejected.
 
 **Cost.** The first start after an upgrade also hashes up to about a million entries per run. That was not timed.

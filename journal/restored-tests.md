@@ -85,3 +85,7 @@ The table omits changes that only follow an interface or add a check.
 
 It also disabled each fix whose file did not say that a test fails without it, or ran that test on be566a7. The tests of [leads-2](bug-leads-2-paused-non-voter-consumes-handover.md),
 and of one part of [known-4](bug-known-4-follower-votes-unchecked.md), still passed. Both now have a case that fails.
+
+## Later changes
+
+The testers `stalls` and `links`, models that wrote none of them, found no weakened test through `f24ba01`. That includes the test that [stalls-1](bug-stalls-1-export-stays-at-slow-node.md) replaced.

@@ -59,6 +59,17 @@ fn receive_partial_frames(harness: &mut Harness, duration_millis: u64) {
     }
 }
 
+/// For 12 s, the links of all nodes deliver only partial frames.
+fn run_slow_transfers(harness: &mut Harness) {
+    for _ in 0..120 {
+        for node in [1, 2, 3].map(NodeId) {
+            harness.link_faults.insert(node, LinkFault::Paused);
+            harness.core.record_partial_frame(harness.get_time(), node);
+        }
+        harness.run_for(100);
+    }
+}
+
 fn count_sent_queries(harness: &Harness) -> usize {
     let requests = harness.sent_frames.iter().flat_map(|(_, _, frame)| &frame.requests);
     requests.filter(|(_, request)| matches!(request, Request::Query { .. })).count()
@@ -69,13 +80,7 @@ fn page_is_neither_resent_nor_expired_during_a_slow_transfer() {
     let (mut harness, mut call) = start_page_transfer(Duration::from_secs(10));
     // Only the first page tries each link.
     for expected_query_count in [3, 4] {
-        for _ in 0..120 {
-            for node in [1, 2, 3].map(NodeId) {
-                harness.link_faults.insert(node, LinkFault::Paused);
-                harness.core.record_partial_frame(harness.get_time(), node);
-            }
-            harness.run_for(100);
-        }
+        run_slow_transfers(&mut harness);
         harness.link_faults.clear();
         harness.run_for(100);
         assert_eq!(count_sent_queries(&harness), expected_query_count);
@@ -109,4 +114,16 @@ fn page_leaves_a_slow_link_for_one_that_has_not_been_slow() {
     let (mut harness, call) = start_page_transfer(ClientOptions::AUTOMATIC_TIMEOUT);
     receive_partial_frames(&mut harness, 3500);
     assert!(matches!(harness.replies.get(&call), Some(Ok(_))));
+}
+
+#[test]
+#[should_panic(expected = "links-3: a shared slow link carries copies of a page")]
+fn known_bug_first_page_is_resent_over_a_shared_slow_link() {
+    let (mut harness, _) = start_page_transfer(ClientOptions::AUTOMATIC_TIMEOUT);
+    run_slow_transfers(&mut harness);
+    assert_eq!(
+        count_sent_queries(&harness),
+        1,
+        "links-3: a shared slow link carries copies of a page"
+    );
 }
