@@ -261,6 +261,9 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [operator-13](bug-operator-13-node-add-drops-archive.md),
 [operator-14](bug-operator-14-isolated-seed-hides-replaced-cluster.md),
 [operator-15](bug-operator-15-move-skips-verification-under-rules-2.md),
+[orders-1](bug-orders-1-own-feed-lets-replay-lift-freeze.md),
+[orders-2](bug-orders-2-second-replay-cannot-be-repeated.md),
+[orders-3](bug-orders-3-suspension-overwrites-added-update.md),
 [overload-1](bug-overload-1-elections-raise-admission-limit.md),
 [portals-1](bug-portals-1-truncated-body-is-called-invalid.md),
 [portals-2](bug-portals-2-corrupt-schema-stops-indexer.md),

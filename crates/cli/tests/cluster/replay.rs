@@ -206,6 +206,53 @@ fn kill_command_during_suspension(copy: &TestCluster, command: &str) {
     });
 }
 
+/// Writes `BLOCK.jsonl`, whose row sets the ceiling of account 2 to `block`.
+fn write_ceiling_update(cluster: &TestCluster, block: u64) {
+    let row = serde_json::json!({
+        "id": generate_payment_id().to_string(), "type": "update_account", "status": "committed",
+        "block": block, "account": "2", "limits": {"ceiling": block.to_string()},
+    });
+    cluster.write_file(&format!("{block}.jsonl"), row.to_string());
+}
+
+#[test]
+fn own_feed_does_not_let_a_skipped_update_reverse_a_later_one() {
+    let (_origin, copy) = create_origin_and_copy(SMALL_CLUSTER, SMALL_CLUSTER);
+    write_ceiling_update(&copy, 8000);
+    copy.write_file("rows.csv", CSV_HEADER.to_owned() + &create_deadlocking_rows()[1]);
+    copy.run_json("backup replay rows.csv --to-block 9000");
+    let patch = LimitsPatch { ceiling: Some(50), ..LimitsPatch::default() };
+    submit_bodies(&copy, [Body::UpdateAccount { account: AccountId(2), patch }]);
+    save_export(&copy, &copy, "own.jsonl", "--format jsonl");
+    assert!(copy.run_text("backup replay 8000.jsonl own.jsonl", 1).contains("could reverse"));
+}
+
+/// A finished run has replayed block 8000. The killed one has block 9000, and an update in block 9001.
+fn kill_second_replay_during_suspension() -> (TestCluster, &'static str) {
+    let (_origin, copy) =
+        create_origin_and_copy(SMALL_CLUSTER, "--nodes 1 --shards 1 --block-interval 1s");
+    [8000, 8500, 9001].into_iter().for_each(|block| write_ceiling_update(&copy, block));
+    copy.run_json("backup replay 8000.jsonl");
+    copy.write_file("rows.csv", CSV_HEADER.to_owned() + &create_deadlocking_rows().concat());
+    let command = "backup replay --to-block 9001 rows.csv 9001.jsonl";
+    kill_command_during_suspension(&copy, command);
+    (copy, command)
+}
+
+#[test]
+fn interrupted_second_replay_is_repeated_with_its_own_files() {
+    let (copy, command) = kill_second_replay_during_suspension();
+    copy.run_json(command);
+    assert!(copy.run_text("account get 2 --json", 0).contains(r#""ceiling":"9001""#));
+}
+
+#[test]
+fn repeat_during_a_suspension_cannot_add_an_update() {
+    let (copy, command) = kill_second_replay_during_suspension();
+    let text = copy.run_text(&format!("{command} 8000.jsonl 8500.jsonl"), 1);
+    assert!(text.contains("an interrupted replay of other rows"), "{text}");
+}
+
 #[test]
 fn interrupted_suspension_is_ended_by_the_next_run() {
     let (_origin, copy) =

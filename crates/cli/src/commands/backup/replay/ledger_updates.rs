@@ -8,7 +8,7 @@ use mergeledger_client::{Client, ClusterConfig};
 use mergeledger_types::{AccountId, BlockNumber, Body, PaymentId, StoredOperation};
 
 /// Returns `None` unless `stored` is a committed update.
-pub fn find_updated_account(stored: &StoredOperation) -> Option<AccountId> {
+fn find_updated_account(stored: &StoredOperation) -> Option<AccountId> {
     let Body::UpdateAccount { account, .. } = stored.operation.body else { return None };
     stored.outcome.get_refusal().is_none().then_some(account)
 }
@@ -22,13 +22,13 @@ pub async fn read_period_updates(
     read_updates(client, period.first_block).await.context("cannot read the suspended limits")
 }
 
-/// A pending update that does not follow all rows of earlier runs can only be ordered if the files
-/// have every update of its account that this ledger has committed.
+/// A pending update that does not follow all rows of earlier runs can only be ordered if every
+/// update of its account that this ledger has committed reproduces a lost row of the files.
 pub async fn check_earlier_updates(
     client: &Client,
     config: &ClusterConfig,
     pending: &[StoredOperation],
-    saved_update_ids: &BTreeSet<PaymentId>,
+    replayed_update_ids: &BTreeSet<PaymentId>,
 ) -> anyhow::Result<()> {
     let Some((row, origin)) = config.find_last_replayed_row().zip(config.origin) else {
         return Ok(());
@@ -45,9 +45,10 @@ pub async fn check_earlier_updates(
         };
         let id = stored.operation.id;
         ensure!(
-            saved_update_ids.contains(&id) || Suspension::from_update(&stored.operation).is_some(),
-            "the files lack the ledger's update {id} of account {account}, and have an update that \
-             could reverse it; pass the files of all runs together"
+            replayed_update_ids.contains(&id)
+                || Suspension::from_update(&stored.operation).is_some(),
+            "a row could reverse the ledger's update {id} of account {account}. If a replay made that \
+             update, pass the files of all runs together; otherwise remove that account's updates from the files"
         );
     }
     Ok(())

@@ -17,7 +17,7 @@ use mergeledger_types::{BlockNumber, Body, Principal, Role, StoredOperation};
 use serde::Serialize;
 use tokio::task::block_in_place;
 
-use self::ledger_updates::{check_earlier_updates, find_updated_account, read_period_updates};
+use self::ledger_updates::{check_earlier_updates, read_period_updates};
 use self::rows::{Comparison, compare_rows, compute_input_hash, read_distinct_rows};
 use super::get_statuses;
 use crate::exit::{CommandResult, ExitStatus};
@@ -201,8 +201,6 @@ async fn create_plan(
         Suspension::list_candidates(std::iter::empty(), &unfinished, &model).is_subset(&candidates),
         OTHER_ROWS_MESSAGE
     );
-    let saved_updates = rows.iter().filter(|row| find_updated_account(&row.stored).is_some());
-    let saved_update_ids = saved_updates.map(|row| row.stored.operation.id).collect();
     let Comparison { pending, stored_count: already_stored, stored_updates, mut history } =
         compare_rows(client, rows, &scope).await?;
     history.suspensions = saved_suspensions;
@@ -212,7 +210,11 @@ async fn create_plan(
         scope.ignore_restored_lineage();
     }
     scope.check_rows(&pending, &history, arguments.include_discarded)?;
-    check_earlier_updates(client, &config, &pending, &saved_update_ids).await?;
+    // With an equal hash, the interrupted run has checked the same updates.
+    if expected_input_hash.is_none() {
+        let ids = stored_updates.iter().map(|(stored, _)| stored.operation.id).collect();
+        check_earlier_updates(client, &config, &pending, &ids).await?;
+    }
     let update_order = scope.find_update_order(&history.blocks);
     let stored_updates = stored_updates.iter().map(|(stored, block)| (stored, Some(*block)));
     update_order

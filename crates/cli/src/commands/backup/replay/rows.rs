@@ -81,8 +81,9 @@ fn try_merge_row(kept: &mut SavedOutcome, duplicate: &SavedOutcome) -> bool {
     is_compatible
 }
 
-/// Identifies the lost payments, whose blocks and accounts locate every suspension. The rows that a
-/// consumer saves from the locked ledger do not change it, nor do payments after `last_block`.
+/// Identifies the lost payments, whose blocks and accounts locate every suspension, and the lost updates,
+/// which the end of a suspension would overwrite. The rows that a consumer saves from the locked ledger
+/// do not change it, nor do rows after `last_block`.
 pub fn compute_input_hash(
     rows: &[SavedOutcome],
     scope: &ReplayScope,
@@ -91,9 +92,12 @@ pub fn compute_input_hash(
     let mut hasher = Xxh3::new();
     for rows in rows.chunk_by(has_same_id) {
         let StoredOperation { operation, outcome } = &rows[0].stored;
-        if matches!(operation.body, Body::Transfer { .. } | Body::Mint(_) | Body::Burn(_))
-            && !scope.is_restored(outcome.get_block())
-            && outcome.get_block() <= last_block
+        let is_hashed = match operation.body {
+            Body::Transfer { .. } | Body::Mint(_) | Body::Burn(_) => true,
+            Body::UpdateAccount { .. } => Suspension::from_update(operation).is_none(),
+            _ => false,
+        };
+        if is_hashed && !scope.is_restored(outcome.get_block()) && outcome.get_block() <= last_block
         {
             hasher.update(&operation.id.0.to_le_bytes());
             hasher.update(&outcome.get_block().min(scope.origin.base_block).0.to_le_bytes());
