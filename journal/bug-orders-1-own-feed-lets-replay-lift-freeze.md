@@ -13,5 +13,3 @@ Status: fixed
 **Tests.** `own_feed_does_not_let_a_skipped_update_reverse_a_later_one` fails without the fix. The tester's script passes, in one run.
 
 **Cost.** Such a row must be removed from the files.
-
-**Outside the fix.** As in 0.3.0, rows that follow all replayed ones are applied after a caller's updates. That needs a ledger that was unlocked before its replay was complete.

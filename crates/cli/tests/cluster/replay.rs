@@ -227,6 +227,15 @@ fn own_feed_does_not_let_a_skipped_update_reverse_a_later_one() {
     assert!(copy.run_text("backup replay 8000.jsonl own.jsonl", 1).contains("could reverse"));
 }
 
+#[test]
+fn first_replay_does_not_reverse_an_update_of_a_caller() {
+    let (_origin, copy) = create_origin_and_copy(SMALL_CLUSTER, SMALL_CLUSTER);
+    write_ceiling_update(&copy, 8000);
+    let patch = LimitsPatch { ceiling: Some(50), ..LimitsPatch::default() };
+    submit_bodies(&copy, [Body::UpdateAccount { account: AccountId(2), patch }]);
+    assert!(copy.run_text("backup replay 8000.jsonl", 1).contains("could reverse"));
+}
+
 /// A finished run has replayed block 8000. The killed one has block 9000, and an update in block 9001.
 fn kill_second_replay_during_suspension() -> (TestCluster, &'static str) {
     let (_origin, copy) =
@@ -234,7 +243,9 @@ fn kill_second_replay_during_suspension() -> (TestCluster, &'static str) {
     [8000, 8500, 9001].into_iter().for_each(|block| write_ceiling_update(&copy, block));
     copy.run_json("backup replay 8000.jsonl");
     copy.write_file("rows.csv", CSV_HEADER.to_owned() + &create_deadlocking_rows().concat());
-    let command = "backup replay --to-block 9001 rows.csv 9001.jsonl";
+    let command = "backup replay --to-block 9001 rows.csv 9001.jsonl 8000.jsonl";
+    // A run whose repeat would be rejected must not start.
+    assert!(copy.run_text(command.trim_end_matches(" 8000.jsonl"), 1).contains("could reverse"));
     kill_command_during_suspension(&copy, command);
     (copy, command)
 }
@@ -249,7 +260,7 @@ fn interrupted_second_replay_is_repeated_with_its_own_files() {
 #[test]
 fn repeat_during_a_suspension_cannot_add_an_update() {
     let (copy, command) = kill_second_replay_during_suspension();
-    let text = copy.run_text(&format!("{command} 8000.jsonl 8500.jsonl"), 1);
+    let text = copy.run_text(&format!("{command} 8500.jsonl"), 1);
     assert!(text.contains("an interrupted replay of other rows"), "{text}");
 }
 

@@ -22,24 +22,18 @@ pub async fn read_period_updates(
     read_updates(client, period.first_block).await.context("cannot read the suspended limits")
 }
 
-/// A pending update that does not follow all rows of earlier runs can only be ordered if every
-/// update of its account that this ledger has committed reproduces a lost row of the files.
+/// A pending update can only be ordered if every update of its account that this ledger has
+/// committed reproduces a lost row of the files.
 pub async fn check_earlier_updates(
     client: &Client,
     config: &ClusterConfig,
     pending: &[StoredOperation],
     replayed_update_ids: &BTreeSet<PaymentId>,
 ) -> anyhow::Result<()> {
-    let Some((row, origin)) = config.find_last_replayed_row().zip(config.origin) else {
-        return Ok(());
-    };
-    let earlier_rows = pending.iter().filter(|stored| stored.outcome.get_block() <= row.block);
-    let accounts = BTreeSet::from_iter(earlier_rows.filter_map(find_updated_account));
-    if accounts.is_empty() {
-        return Ok(());
-    }
+    let accounts = BTreeSet::from_iter(pending.iter().filter_map(find_updated_account));
+    let Some(origin) = config.origin.filter(|_| !accounts.is_empty()) else { return Ok(()) };
     let updates = read_updates(client, origin.base_block + 1).await;
-    for stored in updates.context("cannot read the updates of earlier replays")? {
+    for stored in updates.context("cannot read the updates since the restore")? {
         let Some(account) = find_updated_account(&stored).filter(|it| accounts.contains(it)) else {
             continue;
         };
