@@ -265,6 +265,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [orders-2](bug-orders-2-second-replay-cannot-be-repeated.md),
 [orders-3](bug-orders-3-suspension-overwrites-added-update.md),
 [orders-4](bug-orders-4-replay-reverses-update-of-caller.md),
+[orders-6](bug-orders-6-skipped-update-reverses-restored-one.md),
 [overload-1](bug-overload-1-elections-raise-admission-limit.md),
 [portals-1](bug-portals-1-truncated-body-is-called-invalid.md),
 [portals-2](bug-portals-2-corrupt-schema-stops-indexer.md),

@@ -13,3 +13,4 @@ Status: fixed
 **Tests.** `interrupted_second_replay_is_repeated_with_its_own_files` fails without the fix. The tester's script passes, in one run.
 
 **Cost.** None. Since [orders-4](bug-orders-4-replay-reverses-update-of-caller.md), a second run without the first file is rejected before it starts, and the test requires that too.
+The tester's script now ends at that rejection. So does its variant without a suspension, orders-5.

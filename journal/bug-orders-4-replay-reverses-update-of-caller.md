@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** It runs for every pending update, in every run.
 
-**Tests.** `first_replay_does_not_reverse_an_update_of_a_caller` fails without the fix.
+**Tests.** `first_replay_does_not_reverse_an_update_of_a_caller` fails without the fix. The tester's script passes, in one run.
 
 **Cost.** A replay with an update reads all blocks since the restore. Separate runs that update one account need each other's files, also in the right order.

@@ -281,6 +281,19 @@ fn separate_replays_do_not_reverse_updates() {
     }
 }
 
+#[test]
+fn update_that_an_earlier_restore_skipped_does_not_reverse_a_restored_one() {
+    let (first, second) =
+        create_origin_and_copy(SMALL_CLUSTER, &format!("{SMALL_CLUSTER} --archive archive"));
+    for (cluster, is_frozen) in [(&first, false), (&second, true)] {
+        let patch = LimitsPatch { debits_frozen: Some(is_frozen), ..LimitsPatch::default() };
+        submit_bodies(cluster, [Body::UpdateAccount { account: AccountId(2), patch }]);
+    }
+    create_backup(&second);
+    let third = restore_with_feed(&second, SMALL_CLUSTER, &export_feed(&first));
+    assert_replay_fails(&third, "--include-discarded", "could reverse");
+}
+
 /// Leaves the lock as a killed replay does.
 #[tokio::main]
 async fn abandon_replay_lock(cluster: &TestCluster) {

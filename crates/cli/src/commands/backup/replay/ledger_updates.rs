@@ -1,4 +1,4 @@
-//! Reads the account updates that the restored ledger has decided itself.
+//! Reads the account updates of the restored ledger that follow the lost rows.
 
 use std::collections::BTreeSet;
 
@@ -31,8 +31,11 @@ pub async fn check_earlier_updates(
     replayed_update_ids: &BTreeSet<PaymentId>,
 ) -> anyhow::Result<()> {
     let accounts = BTreeSet::from_iter(pending.iter().filter_map(find_updated_account));
-    let Some(origin) = config.origin.filter(|_| !accounts.is_empty()) else { return Ok(()) };
-    let updates = read_updates(client, origin.base_block + 1).await;
+    let rows = pending.iter().filter(|stored| find_updated_account(stored).is_some());
+    let first_block = rows.map(|stored| stored.outcome.get_block()).min();
+    let Some((first_block, origin)) = first_block.zip(config.origin) else { return Ok(()) };
+    // A row that an earlier restore has skipped also precedes restored updates.
+    let updates = read_updates(client, first_block.min(origin.base_block + 1)).await;
     for stored in updates.context("cannot read the updates since the restore")? {
         let Some(account) = find_updated_account(&stored).filter(|it| accounts.contains(it)) else {
             continue;
