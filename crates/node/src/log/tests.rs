@@ -140,3 +140,11 @@ fn recovered_vote_belongs_only_to_its_executor() {
     assert!(log.find_recovered_vote(block, executor).is_some());
     assert!(log.find_recovered_vote(block, NodeId(2)).is_none());
 }
+
+#[test]
+fn vote_record_has_fixed_bytes() {
+    let vote = DigestVote { executor: NodeId(3), digest: 7, siblings: vec![NodeId(4)] };
+    let (shard, block) = (ShardId(5), BlockNumber(6));
+    let header = RecordHeader::ExecutedEffects { shard, block, ranges: Vec::new(), vote };
+    assert_eq!(mergeledger_protocol::encode(&header), [2, 5, 6, 0, 3, 7, 1, 4]);
+}
