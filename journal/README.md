@@ -385,4 +385,5 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 
 [links-3](bug-links-3-shared-slow-link-carries-copies.md),
 [manuals-5](bug-manuals-5-older-index-stops-at-declared-loss.md),
-[rounds-2](bug-rounds-2-three-hops-per-round.md).
+[rounds-2](bug-rounds-2-three-hops-per-round.md),
+[sweep-4](bug-sweep-4-slow-leader-beside-a-follower.md).

@@ -5,7 +5,7 @@ use std::time::Duration;
 use mergeledger_client::Consistency;
 use mergeledger_node::NodeLimits;
 use mergeledger_simulator::{
-    Action, Call, ClusterParameters, NORMAL_LATENCY, NodeAction, list_partition_links,
+    Action, Call, ClusterParameters, NORMAL_LATENCY, NodeAction, list_partition_links, run_seed,
 };
 use mergeledger_types::NodeId;
 
@@ -103,4 +103,18 @@ fn run_contended_block(ledger: &mut Ledger) {
     let operations = legs.map(|leg| ledger.create_operation(leg)).collect();
     ledger.cluster.start_call(ledger.client, Call::Submit(operations));
     ledger.cluster.run_for(ledger.cluster.get_config().block_interval);
+}
+
+/// sweep-4. Node 1 is the sequencer's leader, and has a replica of every shard.
+#[test]
+#[should_panic(expected = "during an outage of a minority, call 79 failed or exceeded 2.8s")]
+fn known_bug_slow_leader_of_three_nodes_keeps_the_outage_latency() {
+    run_seed(62871);
+}
+
+/// sweep-4. Node 2 is the sequencer's leader, and has a replica of every shard. Node 5 is slow too.
+#[test]
+#[should_panic(expected = "during an outage of a minority, call 54 failed or exceeded 2.8s")]
+fn known_bug_slow_row_with_the_leader_keeps_the_outage_latency() {
+    run_seed(88443);
 }
