@@ -15,7 +15,7 @@ They shared 32 cores with other work, at a load average of up to 160. Of the 161
 | The replacement of leads-1 | 4 of 6 | Its verdict was wrong, as follows. |
 
 known-18 passed three of three, but its test once committed 66% of the load against a limit of 70%, on busy cores. So did two of six earlier runs of the script, with 57% and 69%.
-In two runs of the CI on busy cores, the tests of 12 saturated nodes and of constant memory each failed once. In the second, memory rose from 3,462 to 4,006 MiB, and then stayed there.
+In three runs of the CI on busy cores, the tests of 12 saturated nodes and of constant memory each exceeded their memory bound twice. In the latter, memory rose by 13% and 16%, and then stayed there.
 
 ## The verdict on leads-1
 
@@ -32,4 +32,4 @@ be566a7 had synced block 29 of 74; two further runs of it failed in their setup.
 | Records of clients' requests, by the tester `orders`, a model | At `f85c3cf`: 20 runs, 423,947 requests and 460 faults. At `303741f`: 5 runs, 123,753 requests and 116 faults. No violation. They omit failover times, capacity, divergence, upgrades and most operator commands. |
 | Loaded upgrades of be13440, e72dacc and be566a7, the last also after SIGKILL of all nodes | All four keep every outcome. |
 | The examples in the manual of be566a7 | 51 pass, and 17 cannot run on one machine or only install. Of 74 compared outputs, two differ as the upgrade steps say. |
-| Simulator seeds, at `f24ba01` | Of 160,000, and 80,000 with `--archive-loss`, three exceed a latency limit: [sweep-3](bug-sweep-3-new-digests-postpone-the-resend.md) and [sweep-4](bug-sweep-4-slow-leader-beside-a-follower.md). None loses data or answers wrongly. |
+| Simulator seeds, at `f24ba01` | Of 200,000, and 100,000 with `--archive-loss`, three exceed a latency limit: [sweep-3](bug-sweep-3-new-digests-postpone-the-resend.md) and [sweep-4](bug-sweep-4-slow-leader-beside-a-follower.md). None loses data or answers wrongly. |
