@@ -15,7 +15,7 @@ With less load, blocks are short again, and the window releases them.
 **Failed attempt.** At first the admission fell to zero, and commits paused for 2 to 3.3 s, five times in a run. A credential's debt from its older, larger credits was compared with the lowered share, and a share of zero repays nothing.
 The debt is now compared with the leader's limit, and a backlog leaves a 32nd of that limit.
 
-**Tests.** The unit tests of `history_backlog.rs`, and [`test_stretched_blocks_do_not_multiply_the_unflushed_history`](../tests/known_bugs/test_overload.py).
+**Tests.** The unit tests of `history_backlog.rs`, and [`test_stretched_blocks_do_not_multiply_the_unflushed_history`](../tests/system/test_overload.py).
 Without the fix it found 1,033 MiB. With it, 402 MiB were unflushed after 80 s, and no commit gap exceeded 1 s.
 
 **Cost.** An overloaded cluster with short blocks commits less. That was not measured.

@@ -42,7 +42,7 @@ because the tester `throttle`, a model, found it less strict. `test_memory_is_co
 It depends on timing. Its first two runs, on a busy machine, exceeded its bound of 5%: memory rose from 3,902 to 4,532 MiB and from 3,586 to 3,936 within 30 s, and then levelled off.
 
 **Tests.** `queue_in_the_network_does_not_stop_the_sequencer` in [congestion.rs](../crates/simulator/tests/scenarios/congestion.rs) has gaps of 4.7 and 9.7 s without the congestion control.
-Its unit tests cover an overload, a stall and a slow link. Only [test_saturation.py](../tests/known_bugs/test_saturation.py) covers the size of the writes.
+Its unit tests cover an overload, a stall and a slow link. Only [test_saturation.py](../tests/system/test_saturation.py) covers the size of the writes.
 
 **Runs** before the fix for [throttle-1](bug-throttle-1-latency-spikes-hold-throughput-down.md): a dev build, one run each, at a load average of 60 to 95 on 32 cores. Each cluster was `healthy` within about 1 s of the load's end.
 Memory is summed over the nodes, less their cached history.

@@ -12,7 +12,7 @@ until merges have removed enough duplicates, or something else causes an audit.
 
 **Fix.** Each part that the indexer has seen must remain covered by an active part, whatever the row counts are. That costs one more statement per check.
 
-**Test.** [`test_index_notices_the_second_drop_of_a_partition`](../tests/known_bugs/test_index.py).
+**Test.** [`test_index_notices_the_second_drop_of_a_partition`](../tests/system/test_index.py).
 Also `clickhouse::duplicates_and_missing_checksums_hide_no_loss`, which drops a partition but has no surplus of duplicates.
 
 **Scripts.** There is no script.

@@ -12,7 +12,7 @@ A sum of a hash of `row_index` would not cancel. The audit does run here, so a f
 
 **Fix.** Each block has a checksum from the feed, which an audit compares with all stored rows; see [index-integrity.md](index-integrity.md#checksums-040), also for the cost.
 
-**Test.** [`test_audit_of_the_index_does_not_count_duplicates_as_lost_rows`](../tests/known_bugs/test_index.py).
+**Test.** [`test_audit_of_the_index_does_not_count_duplicates_as_lost_rows`](../tests/system/test_index.py).
 Also `clickhouse::duplicates_and_missing_checksums_hide_no_loss`.
 
 **Scripts.** There is no script.

@@ -11,7 +11,7 @@ before it waits for the index, and `PageBudget` is one FIFO semaphore without a 
 
 **Fix.** A cursor's block gets the check of `min_block`, and a page's memory is reserved after the wait for the index.
 
-**Test.** [`test_cursors_of_a_future_block_do_not_stall_other_tokens`](../tests/known_bugs/test_gateway.py).
+**Test.** [`test_cursors_of_a_future_block_do_not_stall_other_tokens`](../tests/system/test_gateway.py).
 Also `reads_of_a_future_block_delay_no_other_read`.
 
 **Scripts.** The script fails on be566a7, and passes with the fix (one run each).

@@ -18,7 +18,7 @@ among them, so the indexer's checkpoint looks current, while the other pages of 
 
 **Fix.** Each block has a checksum from the feed, which an audit compares with all stored rows; see [index-integrity.md](index-integrity.md#checksums-040), also for the cost. A corrupt file is rebuilt, and a new file gets no old log.
 
-**Test.** [`test_sqlite_index_restored_from_a_snapshot_gives_correct_balances`](../tests/known_bugs/test_index.py).
+**Test.** [`test_sqlite_index_restored_from_a_snapshot_gives_correct_balances`](../tests/system/test_index.py).
 Also `indexer::lost_rows_are_indexed_again`.
 
 **Scripts.** The script fails on be566a7, and passes with the fix (one run each). So does `--while-running`. `--remove-wal` passes on both.

@@ -11,7 +11,7 @@ Status: fixed
 
 **Fix.** An opening balance has its account's reference, in its entry and in the search. Other rows keep their positions. An older store is rewritten once from the first such block.
 
-**Test.** [`test_index_has_the_reference_of_an_opening_balance`](../tests/known_bugs/test_index.py).
+**Test.** [`test_index_has_the_reference_of_an_opening_balance`](../tests/system/test_index.py).
 
 **Scripts.** The script fails on be566a7, and passes with the fix (one run each).
 

@@ -11,7 +11,7 @@ Status: fixed
 
 **Fix.** Each block has a checksum from the feed, which an audit compares with all stored rows; see [index-integrity.md](index-integrity.md#checksums-040), also for the cost. Nothing is derived from stored rows any more.
 
-**Test.** [`test_upgraded_clickhouse_index_notices_deleted_blocks`](../tests/known_bugs/test_index.py).
+**Test.** [`test_upgraded_clickhouse_index_notices_deleted_blocks`](../tests/system/test_index.py).
 Also `clickhouse::duplicates_and_missing_checksums_hide_no_loss`.
 
 **Scripts.** The script fails on be566a7, and passes with the fix (one run each).

@@ -11,7 +11,7 @@ permits, and every other read of that gateway queues behind them.
 
 **Fix.** At most half of a client's connections wait at the indexer; further reads poll it every 100 ms. The gateway reserves a page's memory after the wait, which costs one more request to the indexer.
 
-**Test.** [`test_read_with_min_block_0_does_not_wait_for_a_lagging_index`](../tests/known_bugs/test_index.py).
+**Test.** [`test_read_with_min_block_0_does_not_wait_for_a_lagging_index`](../tests/system/test_index.py).
 Also `reads_of_a_future_block_delay_no_other_read`, of which only the cursor check was seen to fail without the fix.
 
 **Scripts.** The script fails on be566a7, and passes with the fix (one run each).

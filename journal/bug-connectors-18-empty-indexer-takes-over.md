@@ -11,7 +11,7 @@ needs `MAX_LAG` to take the registration back, and reads that already wait at th
 
 **Fix.** A failed indexer is replaced only by one that has reached the block at which the failure was first seen. That delays a failover by about one probe, 1 s.
 
-**Test.** [`test_empty_indexer_does_not_replace_one_that_restarts`](../tests/known_bugs/test_index.py).
+**Test.** [`test_empty_indexer_does_not_replace_one_that_restarts`](../tests/system/test_index.py).
 
 **Scripts.** The script fails on be566a7, and passes with the fix (one run each).
 

@@ -12,7 +12,7 @@ row's lineage, so one of the indexers accepts the mixed store after a restart.
 
 **Fix.** An indexer claims its store atomically before it writes, with the view or table `owner`. Any row of another lineage in `blocks` rejects the store, and a foreign insert causes an audit.
 
-**Test.** [`test_indexers_of_two_ledgers_do_not_share_a_database`](../tests/known_bugs/test_index.py).
+**Test.** [`test_indexers_of_two_ledgers_do_not_share_a_database`](../tests/system/test_index.py).
 Also `clickhouse::empty_database_of_another_ledger_is_rejected`.
 
 **Scripts.** The script fails on be566a7, and passes with the fix (one run each).

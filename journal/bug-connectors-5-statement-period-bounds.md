@@ -13,7 +13,7 @@ Status: fixed
 
 **Fix.** The closing balance is read first, and its block bounds the opening balance. A start after that block is valid if the feed has only empty blocks in between. A later `--from-block` fails before any output.
 
-**Test.** [`test_statement_with_a_future_start_has_no_earlier_entry`](../tests/known_bugs/test_index.py), [`test_statement_accepts_a_period_without_operations`](../tests/known_bugs/test_index.py).
+**Test.** [`test_statement_with_a_future_start_has_no_earlier_entry`](../tests/system/test_index.py), [`test_statement_accepts_a_period_without_operations`](../tests/system/test_index.py).
 Also `statement_of_a_period_without_operations_is_empty`.
 
 **Scripts.** The script fails on be566a7, and passes with the fix (one run each).

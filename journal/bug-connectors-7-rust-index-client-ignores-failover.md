@@ -11,7 +11,7 @@ Status: fixed
 
 **Fix.** After any failure, the client refreshes the configuration, and retries once if the address has changed.
 
-**Test.** [`test_rust_index_client_follows_a_failover`](../tests/known_bugs/test_index.py).
+**Test.** [`test_rust_index_client_follows_a_failover`](../tests/system/test_index.py).
 
 **Scripts.** The script was not rerun.
 

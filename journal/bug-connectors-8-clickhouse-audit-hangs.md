@@ -11,7 +11,7 @@ TCP keepalive; `ss -o` shows a keepalive timer on the indexer's other connection
 
 **Fix.** An audit's statements have the usual timeout of 120 s. That of a hashing query grows to four times the slowest earlier attempt, so a large store's first audit may repeat a query.
 
-**Test.** [`test_indexer_recovers_from_a_lost_reply_during_an_audit`](../tests/known_bugs/test_index.py).
+**Test.** [`test_indexer_recovers_from_a_lost_reply_during_an_audit`](../tests/system/test_index.py).
 Also `long_query_without_a_reply_times_out_and_gets_a_longer_retry`.
 
 **Scripts.** The script fails on be566a7. With the fix, reads resume 123 s after the lost reply (one run each).

@@ -12,7 +12,7 @@ server is noticed at the marker did not hold: the audit reads no marker, and a c
 **Fix.** Only bytes that were read, and fail their checksum, make a restore point or checkpoint corrupt. A read error fails the audit, so `status` reports a failing backup until a newer
 object replaces the unreadable one. History objects are still repaired, which overwrites them with the same blocks and deletes nothing.
 
-**Test.** [`test_restore_point_whose_read_fails_is_not_deleted`](../tests/known_bugs/test_backup.py), which injects `EIO` with strace, and fails without the fix.
+**Test.** [`test_restore_point_whose_read_fails_is_not_deleted`](../tests/system/test_backup.py), which injects `EIO` with strace, and fails without the fix.
 A first attempt in Rust, with a link to `/proc/self/mem`, did not work.
 
 **Cost.** None against 0.3.0.

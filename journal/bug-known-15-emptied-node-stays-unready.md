@@ -21,7 +21,7 @@ Once a node that reports has had a replica without a vote for 5 s, the leader's 
 | With niceness 5 and 8 transfers | 46 |
 | With 16 transfers | 60, and 30 replicas served |
 
-**Tests.** [`test_emptied_node_becomes_ready_near_capacity`](../tests/known_bugs/test_overload.py) passed in two runs of two with the lower budget, and failed in one of one without it.
+**Tests.** [`test_emptied_node_becomes_ready_near_capacity`](../tests/system/test_overload.py) passed in two runs of two with the lower budget, and failed in one of one without it.
 It passed once more after the fix for [throttle-2](bug-throttle-2-recovery-budget-falls-to-its-floor.md).
 Unit tests of `throttle.rs` and `admission.rs` cover the floor and the budget. The load model does not show the bug: its node recovers in 20 s either way.
 

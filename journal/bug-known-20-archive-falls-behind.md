@@ -21,6 +21,6 @@ The original runs had a saturated S3 server, which was not tried.
 **Retries of archived IDs.** By `219b20f`, the stall was the load generator's own window. That commit also stopped verifying the repeats that time out. `bench` now resolves and compares them again,
 through the same code as its payments. `repeats_that_time_out_are_resolved_and_compared` covers that. No test covers a client's stall.
 
-**Test.** [`test_local_history_stays_near_its_limit`](../tests/known_bugs/test_backup.py), an expected failure.
+**Test.** [`test_local_history_stays_near_its_limit`](../tests/system/test_backup.py), an expected failure.
 
 **Without the fix.** `deletions_are_not_paced_a_tenth_above_the_limit` fails with the old threshold.

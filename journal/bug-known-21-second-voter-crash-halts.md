@@ -27,6 +27,6 @@ A's memory and B's disk are identical in both, and A saw the same silence, so an
 Only C's answer, or the operator's `declare-lost`, tells the histories apart.
 
 **Tests.** `supposed_non_voter_with_a_log_returns_probes` for the probing. `a_majority_does_not_recover_without_the_only_intact_copy` shows the loss that the wait prevents.
-[`test_crashed_voter_rejoins_while_another_voter_is_down`](../tests/known_bugs/test_sequencer.py) stays an expected failure.
+[`test_crashed_voter_rejoins_while_another_voter_is_down`](../tests/system/test_sequencer.py) stays an expected failure.
 
 **Without the fix.** `supposed_non_voter_with_a_log_returns_probes` fails.

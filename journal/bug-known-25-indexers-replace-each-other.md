@@ -16,7 +16,7 @@ because an indexer has neither a token nor their addresses.
 
 **Outside the fix.** The backoff remains for the case without any witness: the nodes are older than wire 4, or neither they nor the other indexer reach either indexer. The manual now requires one of the two paths.
 
-**Tests.** [`test_indexers_that_cannot_reach_each_other_do_not_alternate`](../tests/known_bugs/test_index.py) allows no replacement, and then requires a failover within 15 s. It counted 50 replacements in 25 s
+**Tests.** [`test_indexers_that_cannot_reach_each_other_do_not_alternate`](../tests/system/test_index.py) allows no replacement, and then requires a failover within 15 s. It counted 50 replacements in 25 s
 on 0.3.0, 1 with the backoff, and 0 now. Also `nodes_probe_only_the_registered_indexer`, `indexer_works_if_most_nodes_reach_it_and_it_is_not_behind` and `replacements_of_an_unreachable_indexer_back_off`.
 
 **Cost.** By the timeouts, a failover takes up to 2 s longer if the indexer or a node is silent. While the indexers cannot reach each other, each node makes up to one TLS connection per second to the registered one.

@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** Each block has a checksum from the feed, which an audit compares with all stored rows; see [index-integrity.md](index-integrity.md#checksums-040), also for the cost. A store without checksums is compared with the feed, and rewritten from its first differing block.
 
-**Test.** [`test_block_that_an_old_store_lost_gives_no_wrong_balance`](../tests/known_bugs/test_index.py). It makes a store of 0.2.0 by dropping the table `block_sizes`.
+**Test.** [`test_block_that_an_old_store_lost_gives_no_wrong_balance`](../tests/system/test_index.py). It makes a store of 0.2.0 by dropping the table `block_sizes`.
 Also `clickhouse::duplicates_and_missing_checksums_hide_no_loss`.
 
 **Scripts.** There is no script.

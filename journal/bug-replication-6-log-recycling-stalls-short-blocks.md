@@ -12,7 +12,7 @@ Status: fixed
 ends with the segment that reaches 131,072. The fix of storage-6 bounds the index itself.
 
 **Tests.** The property test `recycling_keeps_every_needed_or_leased_record` compares recycling with a full scan. Only the timing-dependent
-[`test_recycling_of_a_log_segment_does_not_stall_short_blocks`](../tests/known_bugs/test_storage.py) checks the latency.
+[`test_recycling_of_a_log_segment_does_not_stall_short_blocks`](../tests/system/test_storage.py) checks the latency.
 In one run each, the script had 3 stalls of 0.54 to 0.72 s on be566a7, and none with the fix.
 
 **Cost.** Small records make more and smaller segment files. The format is unchanged.

@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** Only the IDs that need the page fail, and the others are looked up again. The first fix halved the part, which caused [files-4](bug-files-4-corrupt-retries-stall-other-callers.md).
 
-**Test.** `id_of_a_corrupt_block_fails_alone` in `node/src/ingest/id_check.rs`, and `test_id_of_a_corrupt_block_leaves_other_ids_their_outcomes` in `tests/known_bugs`. The script showed the bug on be566a7. On the fixed build, only the corrupt block's ID is `unknown`. Each is one run.
+**Test.** `id_of_a_corrupt_block_fails_alone` in `node/src/ingest/id_check.rs`, and `test_id_of_a_corrupt_block_leaves_other_ids_their_outcomes` in `tests/system`. The script showed the bug on be566a7. On the fixed build, only the corrupt block's ID is `unknown`. Each is one run.
 
 **Cost.** About two more lookups for a failed part. A `FindPayments` query with such an ID still fails as a whole: it needs that block, and its answer has no result for a single failed ID.
 

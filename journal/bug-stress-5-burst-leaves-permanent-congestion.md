@@ -29,7 +29,7 @@ No message or format changed.
 
 **Script.** On be566a7, a node was still not ready 90 s after the burst. With the fix, all were ready at the first check, after 10 s, with no skipped entry and no dropped frame in that time.
 
-**What remains.** `tests/known_bugs/test_saturation.py` offers 200,000 payments/s for 60 s to links that carry half of that. The longest commit gap was 2.5 s on 3 nodes, and 8.3 s on 12.
+**What remains.** `tests/system/test_saturation.py` offers 200,000 payments/s for 60 s to links that carry half of that. The longest commit gap was 2.5 s on 3 nodes, and 8.3 s on 12.
 On such slow links, the kernel's 64 KiB per connection hid much of the backlog. It now holds 16 KiB, repeated subscriptions back off, and a saturated node waits longer before it fetches an entry.
 Two runs on a heavily loaded machine then had gaps of 1.1 and 2.5 s on 3 nodes, and 2.2 and 2.6 s on 12, against a bound of 2 s. They committed 44,000 to 66,000/s,
 and were healthy within about 1 s of the load's end. [admission-2](bug-admission-2-saturation-exceeds-the-gap-bound.md) has the cause and the fix.

@@ -12,7 +12,7 @@ Status: fixed
 The error names each directory and its failure.
 
 **Tests.** `stopped_nodes_give_a_backup_without_an_index_and_beside_a_corrupt_replica` (`cli`), which failed without the fix, and
-[`test_stopped_nodes_give_a_backup_without_an_index_file`](../tests/known_bugs/test_backup.py).
+[`test_stopped_nodes_give_a_backup_without_an_index_file`](../tests/system/test_backup.py).
 
 **Script.** Its `mint` now meets the replay lock of a restored ledger. The second test is that script with the unlocking step, and passes; one run.
 

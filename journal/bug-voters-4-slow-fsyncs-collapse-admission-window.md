@@ -16,7 +16,7 @@ Cost is overdue at 1.5 times that age. A full window exceeds this, so a standing
 | The latency is the lowest age after a period, as before | The window admits in bursts, and the age just after one finishes was 2 periods at a latency of 7. |
 | Cost is overdue at twice the latency, as before | A standing queue counted as latency, and grew to 100 periods. |
 
-**Tests.** `long_latency_does_not_limit_a_light_load` in `admission_window.rs`, and [`test_needed_node_with_slow_fsyncs_keeps_the_commit_rate`](../tests/known_bugs/test_overload.py).
+**Tests.** `long_latency_does_not_limit_a_light_load` in `admission_window.rs`, and [`test_needed_node_with_slow_fsyncs_keeps_the_commit_rate`](../tests/system/test_overload.py).
 The latter committed 6,462 of 30,000 payments/s without the fix, and 27,946 with it. The tester's script passed once each with `--all`, `300 --all` and `300`, at 29,000 to 30,000/s.
 
 **Cost.** When the latency rises, the node admits less for the 5 s in which it still knows the lower one, and the clients' backlog drains afterwards.

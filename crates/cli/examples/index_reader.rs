@@ -1,6 +1,6 @@
 //! Reads the balance of account 7 from the index once per line of stdin, with one long-lived client.
 //! The line `current` selects the default `min_block`, and any other line block 0.
-//! `tests/known_bugs/test_index.py` runs it.
+//! `tests/system/test_index.py` runs it.
 
 use std::{error::Error, path::Path, time::Duration};
 
