@@ -1,5 +1,6 @@
 """Runs the selected tests in parallel, each in its own namespaces, and applies their markers."""
 
+import dataclasses
 import os
 from concurrent.futures import Future
 
@@ -24,7 +25,10 @@ def pytest_addoption(parser: pytest.Parser) -> None:
 
 def get_resources(item: pytest.Item) -> Resources:
     marker = item.get_closest_marker("resources")
-    return Resources(**marker.kwargs) if marker else Resources()
+    resources = Resources(**marker.kwargs) if marker else Resources()
+    if item.get_closest_marker("exclusive"):
+        return dataclasses.replace(resources, core_share=1, is_exclusive=True)
+    return resources
 
 
 def pytest_runtestloop(session: pytest.Session) -> None:
@@ -40,14 +44,10 @@ def pytest_runtestloop(session: pytest.Session) -> None:
         item.stash[RESULT_KEY] = scheduler.add_job(
             resources, run_isolated, item.path.stem, item.name, resources.timeout_seconds
         )
-        is_strict = not item.get_closest_marker("timing_dependent")
         if marker := item.get_closest_marker("known_bug"):
-            raises = BugDetectedError if is_strict else None
             item.add_marker(
-                pytest.mark.xfail(reason=marker.args[0], raises=raises, strict=is_strict)
+                pytest.mark.xfail(reason=marker.args[0], raises=BugDetectedError, strict=True)
             )
-        elif not is_strict:
-            item.add_marker(pytest.mark.xfail(reason="timing_dependent", strict=False))
     scheduler.start_jobs()
 
 
@@ -63,11 +63,9 @@ def pytest_pyfunc_call(pyfuncitem: pytest.Function) -> bool:
 
 
 def pytest_terminal_summary(terminalreporter: pytest.TerminalReporter) -> None:
-    """Prints each outcome, because `xfailed` hides a timing-dependent test's harness error."""
+    """Prints each test's outcome and duration."""
     terminalreporter.section("outcomes")
-    for category in ("xfailed", "xpassed", "passed", "failed"):
+    for category in ("xfailed", "passed", "failed"):
         for report in terminalreporter.stats.get(category, []):
             for _, result in report.user_properties:
                 terminalreporter.line(f"{report.head_line}: {result}")
-                if category == "xfailed" and result.outcome is Outcome.HARNESS_ERROR:
-                    terminalreporter.line(result.output[-2000:])

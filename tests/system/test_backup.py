@@ -112,7 +112,6 @@ def check_verified_block(archive, bug_text, *options):
         check_success(restore_backup(archive, "--to-block", block, *options), bug_text)
 
 
-@pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=40)
 def test_backup_of_nodes_stopped_in_turn_is_restorable():
     first_archive, archive = resolve_path("archive-1"), resolve_path("archive-2")
@@ -135,7 +134,6 @@ def test_backup_of_nodes_stopped_in_turn_is_restorable():
         check_success(restore_backup(archive), "does not record the order of the updates")
 
 
-@pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=40)
 def test_restore_without_a_checkpoint_keeps_the_supply():
     first_archive, archive = resolve_path("archive-1"), resolve_path("archive-2")
@@ -152,7 +150,6 @@ def test_restore_without_a_checkpoint_keeps_the_supply():
     check_success(third.run_command("audit", check=False), "was minted")
 
 
-@pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=70)
 def test_lost_object_can_be_put_back_after_a_restore():
     archive = resolve_path("archive")
@@ -171,7 +168,6 @@ def test_lost_object_can_be_put_back_after_a_restore():
     check_success(lookup, "did not answer")
 
 
-@pytest.mark.timing_dependent
 def test_verified_block_is_restorable_beside_a_corrupt_id_list():
     archive = resolve_path("archive")
     create_declared_loss(archive)
@@ -221,7 +217,6 @@ def test_verification_as_root_does_not_block_the_repair():
     check_promise(object_path.stat().st_size > 10, f"no repair; {format_result(backup)}")
 
 
-@pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=40)
 def test_overlapping_backup_does_not_skip_the_audit():
     archive = resolve_path("archive")
@@ -280,7 +275,6 @@ def test_verification_rejects_the_backup_of_another_ledger():
     check_promise(verification.returncode != 0, message)
 
 
-@pytest.mark.timing_dependent
 def test_row_gives_a_backup_if_its_voter_stopped_first():
     cluster = Deployment([{"sequencer_only": True}] * 3 + [{}] * 3)
     cluster.bootstrap_ledger()
@@ -293,7 +287,6 @@ def test_row_gives_a_backup_if_its_voter_stopped_first():
     check_success(backup, "the sequencer's log ends at block")
 
 
-@pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=150, core_share=0.125)
 def test_loss_of_inherited_history_is_declared_promptly():
     archive = resolve_path("archive")
@@ -315,7 +308,6 @@ def test_loss_of_inherited_history_is_declared_promptly():
         raise BugDetectedError(f"{loss_count} declarations for 40 objects in 110 s") from error
 
 
-@pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=50)
 def test_archive_object_with_an_unreadable_sector_is_repaired():
     image_path, mount_path, last_block = resolve_path("image"), resolve_path("mount"), 16383
@@ -371,7 +363,6 @@ def test_restore_point_whose_read_fails_is_not_deleted():
     check_promise(not is_deleted, "the audit has deleted a restore point that it could not read")
 
 
-@pytest.mark.timing_dependent
 def test_node_killed_during_a_local_deletion_gives_a_backup():
     archive = resolve_path("archive")
     cluster = start_local_cluster("--archive", archive, *SMALL_HISTORY_OPTIONS)
@@ -397,7 +388,6 @@ def test_node_killed_during_a_local_deletion_gives_a_backup():
     check_success(back_up_directories(cluster, archive, 3), "the disk is full")
 
 
-@pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=60)
 def test_backup_create_finds_corruption_that_keeps_an_object_version():
     """Slow reads stand for an archive that an audit cannot read within its 5 s."""
@@ -420,9 +410,9 @@ def test_backup_create_finds_corruption_that_keeps_an_object_version():
         check_success(verify_backup(archive), "is corrupt")
 
 
+@pytest.mark.exclusive
 @pytest.mark.known_bug("known-20")
-@pytest.mark.timing_dependent
-@pytest.mark.resources(core_share=1, memory_gib=7)
+@pytest.mark.resources(memory_gib=7)
 def test_local_history_stays_near_its_limit():
     cluster = start_local_cluster("--archive", resolve_path("archive"), "--local-history-mib", 64)
     Bench(cluster, "--rate", "500k", "--duration", "60s")
@@ -435,7 +425,6 @@ def test_local_history_stays_near_its_limit():
     check_promise(not is_exceeded, f"{measure_history_mib()} MiB of history, with a limit of 64")
 
 
-@pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=60, core_count=1, core_share=1)
 def test_backup_after_a_clean_stop_has_every_confirmed_payment():
     cluster = Deployment([{}] * 6, shard_count=24, block_interval="20ms")
@@ -475,7 +464,6 @@ def start_empty_nodes(**settings):
     return cluster
 
 
-@pytest.mark.timing_dependent
 def test_repeated_restore_does_not_report_an_earlier_error():
     archive = resolve_path("archive")
     origin = start_local_cluster("--archive", archive, "--shards", 1)
@@ -502,14 +490,12 @@ def test_repeated_restore_does_not_report_an_earlier_error():
     check_success(restored.run_command(*arguments, check=False), "is missing")
 
 
-@pytest.mark.timing_dependent
 def test_stopped_nodes_give_a_backup_after_a_declared_loss():
     archive = resolve_path("archive")
     create_declared_loss(archive)
     check_success(back_up_directories(LocalCluster("ledger"), archive, 1, 2, 3), "is missing")
 
 
-@pytest.mark.timing_dependent
 def test_stopped_nodes_give_a_backup_without_an_index_file():
     origin, archive = start_local_cluster("--nodes", 1, "--shards", 1), resolve_path("archive")
     origin.create_accounts(7)

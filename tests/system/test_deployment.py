@@ -60,7 +60,6 @@ class NameServer:
                 self.socket.sendto(header + question + record * answer_count, sender)
 
 
-@pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=80, core_share=0.125)
 def test_rust_client_connects_while_one_of_two_name_servers_is_silent():
     primary_server, _ = NameServer("127.0.0.61"), NameServer("127.0.0.62")
@@ -108,7 +107,6 @@ def test_s3_client_connects_while_one_of_two_name_servers_is_silent():
         check_promise(select.select([listener], [], [], 30)[0], "no connection within 30 s")
 
 
-@pytest.mark.timing_dependent
 def test_clickhouse_index_answers_while_one_of_two_name_servers_is_silent():
     primary_server, _ = NameServer("127.0.0.61"), NameServer("127.0.0.62")
     bind_file("/etc/resolv.conf", "nameserver 127.0.0.61\nnameserver 127.0.0.62\n")
@@ -123,7 +121,6 @@ def test_clickhouse_index_answers_while_one_of_two_name_servers_is_silent():
     check_promise(is_index_current(cluster), "a current read of the index fails")
 
 
-@pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=55, core_share=0.125)
 def test_blocked_stderr_on_the_leader_does_not_halt_the_ledger():
     cluster = Deployment([{}] * 3)
@@ -163,7 +160,6 @@ def test_node_whose_own_name_is_a_loopback_address_listens_like_its_peers():
     check_promise("[::]" in cluster.read_log(1), "node 1 listens only on IPv4")
 
 
-@pytest.mark.timing_dependent
 def test_bootstrap_waits_for_live_nodes_that_are_starting():
     """Slow fsyncs prolong the start of node 3."""
     cluster = Deployment([{}] * 3)

@@ -24,7 +24,6 @@ def run_load_until(cluster, predicate, description):
     bench.stop_load()
 
 
-@pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=90, core_share=1, memory_gib=12)
 def test_node_with_the_shard_files_of_another_copy_exits():
     cluster = Deployment([{"worker_count": 1}] * 3, shard_count=2)

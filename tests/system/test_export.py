@@ -94,12 +94,10 @@ def test_export_resumes_in_an_append_only_file():
     check_exported_file(cluster, path, exit_code)
 
 
-@pytest.mark.timing_dependent
 def test_export_that_resumes_after_a_failed_sync_loses_no_row():
     check_export_after_failed_sync(is_append_only=False)
 
 
-@pytest.mark.timing_dependent
 def test_append_only_export_that_resumes_after_a_failed_sync_loses_no_row():
     check_export_after_failed_sync(is_append_only=True)
 
@@ -135,7 +133,6 @@ def check_export_after_failed_sync(is_append_only):
     check_exported_file(cluster, path, exit_code)
 
 
-@pytest.mark.timing_dependent
 @pytest.mark.resources(core_share=0.75)
 def test_export_of_balances_outlasts_a_slow_reader():
     """The reader takes the time of 3,000 blocks."""
@@ -156,7 +153,6 @@ def test_export_of_balances_outlasts_a_slow_reader():
     check_promise(row_count == account_count, message)
 
 
-@pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=40)
 def test_audit_and_export_start_from_a_distant_host_with_short_blocks():
     cluster = Deployment([{}] * 3, shard_count=6, block_interval="10ms")
@@ -169,7 +165,6 @@ def test_audit_and_export_start_from_a_distant_host_with_short_blocks():
         check_success(cluster.run_command(*command, check=False), "can serve the block")
 
 
-@pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=45, core_share=0.125)
 def test_followed_export_outlasts_a_halt():
     cluster = start_local_cluster()
@@ -190,7 +185,6 @@ def check_unique_rows(text):
     check_promise(len(ids) == len(set(ids)), f"{len(ids) - len(set(ids))} rows are repeated")
 
 
-@pytest.mark.timing_dependent
 def test_resumed_export_whose_file_has_its_errors_repeats_no_row():
     cluster = start_local_cluster("--nodes", 1, "--block-interval", "20ms")
     path = resolve_path("feed.csv")
@@ -240,17 +234,14 @@ def check_export_after_failed_cursor_write(file_mode, is_rotated):
         check_unique_rows(rotated_text + path.read_text())
 
 
-@pytest.mark.timing_dependent
 def test_resumed_export_repeats_no_row_after_copytruncate():
     check_export_after_failed_cursor_write(0o600, is_rotated=True)
 
 
-@pytest.mark.timing_dependent
 def test_resumed_export_repeats_no_row_in_an_unreadable_file():
     check_export_after_failed_cursor_write(0o200, is_rotated=False)
 
 
-@pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=45)
 def test_export_of_balances_finishes_over_a_slow_link():
     """The export's 3 MB take 12 s at 2 Mbit/s."""

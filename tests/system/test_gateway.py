@@ -41,8 +41,7 @@ def test_refund_key_rejects_another_amount_with_the_same_hash():
     check_promise(status == 422, f"24,074 was refunded, but a refund of 27,599 gave {reply}")
 
 
-@pytest.mark.timing_dependent
-@pytest.mark.resources(core_share=0.5)
+@pytest.mark.exclusive
 def test_reads_of_a_future_block_do_not_stall_other_tokens():
     cluster = start_local_cluster()
     pay_order(cluster, 1_000_000, 1000)
@@ -78,8 +77,8 @@ def test_reads_of_a_future_block_do_not_stall_other_tokens():
     check_promise(read.result() <= 0.4 or refund.result() <= 1.5, message)
 
 
-@pytest.mark.timing_dependent
-@pytest.mark.resources(seconds=35, core_share=0.125)
+@pytest.mark.exclusive
+@pytest.mark.resources(seconds=35)
 def test_cursors_of_a_future_block_do_not_stall_other_tokens():
     cluster = start_local_cluster("--indexer")
     cluster.create_accounts(7)
@@ -103,8 +102,8 @@ def test_cursors_of_a_future_block_do_not_stall_other_tokens():
     check_promise(min(latencies) <= 5, f"each of 3 statements took over {min(latencies):.0f} s")
 
 
-@pytest.mark.timing_dependent
-@pytest.mark.resources(seconds=55, core_share=0.5)
+@pytest.mark.exclusive
+@pytest.mark.resources(seconds=55)
 def test_resent_multi_leg_batches_do_not_block_later_payments():
     cluster = start_local_cluster("--workers", 1)
     cluster.create_accounts(7, 8)
@@ -167,7 +166,6 @@ class ArchiveOutage:
         check_promise(failure_count == 0, message)
 
 
-@pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=60)
 def test_lookup_of_an_archived_id_does_not_fail_other_callers():
     outage = ArchiveOutage()
@@ -183,7 +181,7 @@ def test_lookup_of_an_archived_id_does_not_fail_other_callers():
     outage.check_checkout_replies()
 
 
-@pytest.mark.timing_dependent
+@pytest.mark.exclusive
 @pytest.mark.resources(seconds=60)
 def test_feed_of_archived_blocks_does_not_stall_the_live_feed():
     outage = ArchiveOutage()
@@ -197,7 +195,6 @@ def test_feed_of_archived_blocks_does_not_stall_the_live_feed():
     outage.check_checkout_replies()
 
 
-@pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=85, core_share=0.125)
 def test_idle_gateway_finds_the_cluster_after_all_nodes_were_replaced():
     cluster = create_row_deployment([0, 1, 2], shard_count=2)
@@ -217,8 +214,8 @@ def test_idle_gateway_finds_the_cluster_after_all_nodes_were_replaced():
     check_promise(has_commit, "no commit through the gateway within 45 s")
 
 
-@pytest.mark.timing_dependent
-@pytest.mark.resources(core_share=1, memory_gib=6)
+@pytest.mark.exclusive
+@pytest.mark.resources(memory_gib=6)
 def test_bulk_batches_do_not_delay_another_token_at_a_separate_gateway():
     cluster = start_local_cluster()
     cluster.start_gateway()

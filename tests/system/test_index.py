@@ -38,7 +38,6 @@ def read_indexed_balance(cluster, account=7):
     return cluster.fetch_json(f"/v1/accounts/{account}/balance")["balance"]
 
 
-@pytest.mark.timing_dependent
 @pytest.mark.resources(core_share=0.5)
 def test_sqlite_index_restored_from_a_snapshot_gives_correct_balances():
     cluster = start_local_cluster(*SINGLE_NODE_OPTIONS, "--block-interval", "20ms")
@@ -85,7 +84,6 @@ def test_sqlite_index_restored_from_a_snapshot_gives_correct_balances():
         check_promise(status == 200 and reply["balance"] == expected, message)
 
 
-@pytest.mark.timing_dependent
 def test_indexers_of_two_ledgers_do_not_share_a_database():
     clickhouse = ClickHouse()
     production = start_local_cluster(*SINGLE_NODE_OPTIONS, name="production")
@@ -119,7 +117,6 @@ def format_time(offset_seconds=0):
     return moment.strftime("%Y-%m-%dT%H:%M:%S.%fZ")
 
 
-@pytest.mark.timing_dependent
 def test_statement_with_a_future_start_has_no_earlier_entry():
     cluster, from_time = start_statement_cluster(), format_time(3600)
 
@@ -136,7 +133,6 @@ def test_statement_with_a_future_start_has_no_earlier_entry():
             check_promise(row.get("timestamp", from_time) >= from_time, message)
 
 
-@pytest.mark.timing_dependent
 def test_statement_accepts_a_period_without_operations():
     cluster = start_statement_cluster()
     cluster.commit_operations([build_mint(7, 1)])
@@ -149,7 +145,6 @@ def test_statement_accepts_a_period_without_operations():
     )
 
 
-@pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=45)
 def test_rust_index_client_follows_a_failover():
     clickhouse, cluster = ClickHouse(), start_local_cluster("--workers", 1)
@@ -176,7 +171,6 @@ def test_rust_index_client_follows_a_failover():
     check_promise(reply == "100", f"the 40th read after the failover gave {reply}")
 
 
-@pytest.mark.timing_dependent
 @pytest.mark.background
 @pytest.mark.resources(seconds=320)
 def test_indexer_recovers_from_a_lost_reply_during_an_audit():
@@ -240,7 +234,6 @@ def delete_blocks(clickhouse, condition):
         clickhouse.run_statement(f"ALTER TABLE mergeledger.{table} DELETE WHERE {condition}")
 
 
-@pytest.mark.timing_dependent
 def test_upgraded_clickhouse_index_notices_deleted_blocks():
     clickhouse, cluster, indexer, block = index_two_mints()
     restart_as_old_store(clickhouse, indexer)
@@ -252,8 +245,8 @@ def test_upgraded_clickhouse_index_notices_deleted_blocks():
     check_promise(balance == "1005", f"expected the balance 1005, got {balance} with status 200")
 
 
-@pytest.mark.timing_dependent
-@pytest.mark.resources(seconds=70, core_share=0.125)
+@pytest.mark.exclusive
+@pytest.mark.resources(seconds=70)
 def test_read_with_min_block_0_does_not_wait_for_a_lagging_index():
     clickhouse, insert_permission = ClickHouse(), threading.Event()
     insert_permission.set()
@@ -274,7 +267,6 @@ def test_read_with_min_block_0_does_not_wait_for_a_lagging_index():
     check_promise(seconds <= 5, f"a read with min_block=0 took {seconds:.0f} s")
 
 
-@pytest.mark.timing_dependent
 def test_empty_indexer_does_not_replace_one_that_restarts():
     clickhouse, cluster = ClickHouse(), start_local_cluster(*SINGLE_NODE_OPTIONS)
     first_indexer, path = Indexer(cluster), "/v1/accounts/7/entries"
@@ -293,7 +285,6 @@ def test_empty_indexer_does_not_replace_one_that_restarts():
         check_promise(len(reply.get("entries", [])) == 1, f"expected 1 entry, got {status} {reply}")
 
 
-@pytest.mark.timing_dependent
 def test_block_that_an_old_store_lost_gives_no_wrong_balance():
     clickhouse, cluster, indexer, block = index_two_mints()
     indexer.stop_process()
@@ -305,7 +296,6 @@ def test_block_that_an_old_store_lost_gives_no_wrong_balance():
     check_promise(status != 200 or reply["balance"] == "1000", f"expected 1000, got {reply}")
 
 
-@pytest.mark.timing_dependent
 def test_indexers_that_cannot_reach_each_other_do_not_alternate():
     clickhouse, cluster = ClickHouse(), start_local_cluster(*SINGLE_NODE_OPTIONS)
     # The group ID selects the indexers' own connections, so the node still reaches both.
@@ -352,7 +342,6 @@ def check_repeated_loss(cluster, statement):
         )
 
 
-@pytest.mark.timing_dependent
 def test_index_notices_the_second_drop_of_a_partition():
     def start_ledger(number, *options):
         options += ("--shards", 1, "--block-interval", "20ms")
@@ -371,7 +360,6 @@ def test_index_notices_the_second_drop_of_a_partition():
     check_repeated_loss(cluster, "DROP PARTITION 0")
 
 
-@pytest.mark.timing_dependent
 def test_audit_of_the_index_does_not_count_duplicates_as_lost_rows():
     cluster = start_local_cluster("--nodes", 1, "--shards", 1)
     cluster.import_accounts([1], opening_balance=100_000)

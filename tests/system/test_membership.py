@@ -32,7 +32,6 @@ def replace_all_nodes(cluster):
     cluster.wait_for_healthy_state()
 
 
-@pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=80, core_share=0.125)
 def test_declare_lost_reaches_a_cluster_whose_original_nodes_were_replaced():
     cluster = Deployment([{}] * 3, shard_count=6)
@@ -51,7 +50,6 @@ def test_declare_lost_reaches_a_cluster_whose_original_nodes_were_replaced():
     check_promise(is_committed, f"no commit; `node declare-lost` gave {format_result(result)}")
 
 
-@pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=55, core_share=0.125)
 def test_isolated_seed_does_not_hide_a_cluster_whose_original_nodes_were_replaced():
     cluster = Deployment([{}] * 3, shard_count=2)
@@ -68,7 +66,6 @@ def test_isolated_seed_does_not_hide_a_cluster_whose_original_nodes_were_replace
     check_promise(not errors, f"{len(errors)} of 18 payments failed: {errors[:1]}")
 
 
-@pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=50, core_share=0.125)
 def test_voter_is_removed_while_an_unrelated_non_voter_is_down():
     cluster = Deployment([{"rereplication_timeout": "3s"}] * 6, shard_count=6)
@@ -83,7 +80,6 @@ def test_voter_is_removed_while_an_unrelated_non_voter_is_down():
     check_promise(has_finished, f"`node remove {voter}` is unfinished after 45 s")
 
 
-@pytest.mark.timing_dependent
 def test_local_cluster_restarts_after_node_remove():
     cluster = start_local_cluster("--nodes", 4, "--shards", 6, "--workers", 1)
     cluster.run_command("node", "remove", 4)
@@ -92,7 +88,6 @@ def test_local_cluster_restarts_after_node_remove():
         check_success(cluster.start_nodes(check=False), "node 4 has been removed")
 
 
-@pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=70, core_share=0.125)
 def test_move_to_a_full_disk_does_not_block_rereplication():
     settings = {"rereplication_timeout": "5s", "history_cache_mib": 128}

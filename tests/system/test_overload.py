@@ -22,7 +22,7 @@ from harness.load import (
 )
 from harness.programs import format_cpu_prefix, start_program
 
-pytestmark = pytest.mark.timing_dependent
+pytestmark = pytest.mark.exclusive
 
 SEPARATE_CORES = [[core] for core in CORES[:3]]
 # With two workers, a node opens bulk connections.
@@ -35,7 +35,7 @@ def check_commit_gap(cluster, start_time):
     check_promise(gap <= 3, f"no node confirmed a commit for {gap:.1f} s")
 
 
-@pytest.mark.resources(seconds=100, core_count=4, core_share=1, memory_gib=6)
+@pytest.mark.resources(seconds=100, core_count=4, memory_gib=6)
 def test_restart_on_limited_links_keeps_the_commit_rate():
     configure_loopback()
     rate = int(min(measure_capacity(SEPARATE_CORES_WITH_TWO_WORKERS) / 5, 400_000))
@@ -54,7 +54,7 @@ def test_restart_on_limited_links_keeps_the_commit_rate():
     check_promise(final_rate >= rate / 2, f"{final_rate} of {rate} payments/s after the restart")
 
 
-@pytest.mark.resources(seconds=65, core_count=4, core_share=1, memory_gib=8)
+@pytest.mark.resources(seconds=65, core_count=4, memory_gib=8)
 def test_network_overload_with_two_nodes_per_row_causes_no_collapse():
     configure_loopback()
     rate, cluster = 200_000, start_load_cluster(SEPARATE_CORES * 2)
@@ -87,7 +87,7 @@ def compute_unflushed_mib(cluster, node):
     return (cluster.get_metric(node, "history_bytes") - file_bytes) >> 20
 
 
-@pytest.mark.resources(seconds=130, core_count=4, core_share=1, memory_gib=15)
+@pytest.mark.resources(seconds=130, core_count=4, memory_gib=15)
 def test_slow_node_bounds_its_unflushed_history():
     """Three busy loops share the core of node 3. The documented bound is 640 MiB."""
     rate = int(min(measure_capacity(SEPARATE_CORES) / 3, 600_000))
@@ -100,7 +100,7 @@ def test_slow_node_bounds_its_unflushed_history():
     check_promise(unflushed_mib <= 1000, f"node 3 has {unflushed_mib} MiB of unflushed history")
 
 
-@pytest.mark.resources(seconds=85, core_count=4, core_share=1, memory_gib=12)
+@pytest.mark.resources(seconds=85, core_count=4, memory_gib=12)
 def test_overloaded_disks_do_not_stop_commits():
     """The disks sustain about half of the offered rate."""
     rate = int(min(measure_capacity(SEPARATE_CORES) / 4, 400_000))
@@ -119,7 +119,7 @@ def test_overloaded_disks_do_not_stop_commits():
         check_commit_gap(cluster, start_time)
 
 
-@pytest.mark.resources(seconds=120, core_count=4, core_share=1, memory_gib=8)
+@pytest.mark.resources(seconds=120, core_count=4, memory_gib=8)
 def test_congestion_ends_after_a_burst():
     """The links carry two thirds of the burst, at 125 bits per payment."""
     configure_loopback()
@@ -134,7 +134,7 @@ def test_congestion_ends_after_a_burst():
     check_promise(is_ready, "a node is not ready after 90 s without load")
 
 
-@pytest.mark.resources(seconds=80, core_count=4, core_share=1, memory_gib=10)
+@pytest.mark.resources(seconds=80, core_count=4, memory_gib=10)
 def test_admission_limit_with_short_blocks_stays_near_the_capacity():
     node_cores, payment_cost = [[CORES[index % 2]] for index in range(3)], 64
     capacity = measure_capacity(node_cores)
@@ -154,7 +154,7 @@ def test_admission_limit_with_short_blocks_stays_near_the_capacity():
     )
 
 
-@pytest.mark.resources(seconds=210, core_count=2, core_share=1, memory_gib=16)
+@pytest.mark.resources(seconds=210, core_count=2, memory_gib=16)
 def test_emptied_node_becomes_ready_near_capacity():
     workload = ["--workload", "random-ids"]
     rate = int(0.9 * measure_capacity(SHARED_CORE, *workload))
@@ -169,7 +169,7 @@ def test_emptied_node_becomes_ready_near_capacity():
 
 
 @pytest.mark.known_bug("known-16")
-@pytest.mark.resources(seconds=75, core_count=4, core_share=1, memory_gib=12)
+@pytest.mark.resources(seconds=75, core_count=4, memory_gib=12)
 def test_failure_during_a_recovery_does_not_halt_commits():
     rate = int(measure_capacity(SEPARATE_CORES) / 2)
     cluster = start_load_cluster(SEPARATE_CORES)
@@ -191,7 +191,7 @@ def test_failure_during_a_recovery_does_not_halt_commits():
     check_commit_gap(cluster, start_time)
 
 
-@pytest.mark.resources(seconds=75, core_count=2, core_share=1, memory_gib=6)
+@pytest.mark.resources(seconds=75, core_count=2, memory_gib=6)
 def test_commit_rate_recovers_after_repeated_stalls():
     rate = int(0.7 * measure_capacity(SHARED_CORE))
     cluster = start_load_cluster(SHARED_CORE)
@@ -211,7 +211,7 @@ def test_commit_rate_recovers_after_repeated_stalls():
     check_commit_gap(cluster, start_time)
 
 
-@pytest.mark.resources(seconds=70, core_count=4, core_share=1, memory_gib=5)
+@pytest.mark.resources(seconds=70, core_count=4, memory_gib=5)
 def test_500_clients_keep_the_latency_of_few():
     rate = int(0.35 * measure_capacity(SHARED_CORE * 2))
     cluster = start_load_cluster(SHARED_CORE * 2)
@@ -220,7 +220,7 @@ def test_500_clients_keep_the_latency_of_few():
     check_promise(p99_millis <= 3000, f"p99 is {p99_millis:.0f} ms at 35% of the capacity")
 
 
-@pytest.mark.resources(seconds=60, core_count=4, core_share=1, memory_gib=12)
+@pytest.mark.resources(seconds=60, core_count=4, memory_gib=12)
 def test_stretched_blocks_do_not_multiply_the_unflushed_history():
     """An overload stretches the 640 blocks of the ID window. The documented bound is 640 MiB."""
     cluster = start_load_cluster(SEPARATE_CORES, block_interval="5ms")
@@ -231,7 +231,7 @@ def test_stretched_blocks_do_not_multiply_the_unflushed_history():
     check_promise(not is_exceeded, f"node 1 has {unflushed_mib} MiB of unflushed history")
 
 
-@pytest.mark.resources(seconds=80, core_count=4, core_share=0.25)
+@pytest.mark.resources(seconds=80, core_count=4)
 def test_needed_node_with_slow_fsyncs_keeps_the_commit_rate():
     rate, cluster = 30_000, LoadCluster(SEPARATE_CORES, shard_count=6)
     cluster.node_prefixes[1] = format_fsync_delay_prefix(500)

@@ -26,8 +26,8 @@ def create_funded_client(cluster, urls=None):
     return client
 
 
-@pytest.mark.timing_dependent
-@pytest.mark.resources(seconds=60, core_share=0.5)
+@pytest.mark.exclusive
+@pytest.mark.resources(seconds=60)
 def test_shared_client_does_not_resend_to_the_same_paused_node():
     cluster = start_local_cluster("--indexer")
     client = create_funded_client(cluster, cluster.urls[1:])
@@ -57,7 +57,6 @@ def test_shared_client_does_not_resend_to_the_same_paused_node():
     check_promise(slow_count == 0, f"{slow_count} of 400 payments took over 10 s")
 
 
-@pytest.mark.timing_dependent
 @pytest.mark.resources(core_share=0.5)
 def test_process_forked_during_a_tls_handshake_does_not_hang():
     cluster, address = start_local_cluster("--nodes", 1), f"127.0.0.1:{allocate_port()}"
@@ -107,7 +106,7 @@ def test_repeated_refund_ignores_the_order_of_its_legs():
     check_promise(repeat.status == "committed", f"the repeat gave {repeat}")
 
 
-@pytest.mark.timing_dependent
+@pytest.mark.exclusive
 @pytest.mark.resources(seconds=50)
 def test_refund_of_a_deep_capture_does_not_wait_for_flush_slots():
     client = create_funded_client(start_local_cluster("--nodes", 1, "--block-interval", "500ms"))
@@ -148,8 +147,8 @@ def test_reply_that_ends_within_its_headers_is_retried():
         raise
 
 
-@pytest.mark.timing_dependent
-@pytest.mark.resources(seconds=90, core_share=0.125)
+@pytest.mark.exclusive
+@pytest.mark.resources(seconds=90)
 def test_timeouts_apply_on_a_slow_link():
     cluster, has_used_proxy = start_local_cluster(), threading.Event()
 
@@ -172,7 +171,6 @@ def test_timeouts_apply_on_a_slow_link():
     raise HarnessError("none of 40 clients selected the proxy")
 
 
-@pytest.mark.timing_dependent
 def test_close_account_finishes_after_a_refusal_and_an_unfreeze():
     cluster = start_local_cluster("--nodes", 1, "--indexer")
     client = Client(cluster.urls, cluster.token)

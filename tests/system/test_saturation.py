@@ -15,7 +15,7 @@ from harness.load import (
     start_load_cluster,
 )
 
-pytestmark = pytest.mark.timing_dependent
+pytestmark = pytest.mark.exclusive
 
 LOAD_SECONDS = 60
 # Each cluster has three cores, and `bench` the fourth.
@@ -88,37 +88,37 @@ def check_disk_saturation(node_cores):
         check_saturation(cluster, LIMITED_RATE)
 
 
-@pytest.mark.resources(seconds=90, core_count=2, core_share=1, memory_gib=12)
+@pytest.mark.resources(seconds=90, core_count=2, memory_gib=12)
 def test_saturated_cpu_of_3_nodes():
     check_cpu_saturation([CORES[:1]] * 3)
 
 
-@pytest.mark.resources(seconds=90, core_count=4, core_share=1, memory_gib=16)
+@pytest.mark.resources(seconds=90, core_count=4, memory_gib=16)
 def test_saturated_cpu_of_12_nodes():
     check_cpu_saturation([CORES[:1], CORES[1:2]] * 6)
 
 
-@pytest.mark.resources(seconds=80, core_count=4, core_share=0.5, memory_gib=4)
+@pytest.mark.resources(seconds=80, core_count=4, memory_gib=4)
 def test_saturated_links_of_3_nodes():
     check_link_saturation(THREE_NODES)
 
 
-@pytest.mark.resources(seconds=80, core_count=4, core_share=0.5, memory_gib=5)
+@pytest.mark.resources(seconds=80, core_count=4, memory_gib=5)
 def test_saturated_links_of_12_nodes():
     check_link_saturation(TWELVE_NODES)
 
 
-@pytest.mark.resources(seconds=80, core_count=4, core_share=0.5, memory_gib=5)
+@pytest.mark.resources(seconds=80, core_count=4, memory_gib=5)
 def test_saturated_disks_of_3_nodes():
     check_disk_saturation(THREE_NODES)
 
 
-@pytest.mark.resources(seconds=80, core_count=4, core_share=0.5, memory_gib=8)
+@pytest.mark.resources(seconds=80, core_count=4, memory_gib=8)
 def test_saturated_disks_of_12_nodes():
     check_disk_saturation(TWELVE_NODES)
 
 
-@pytest.mark.resources(seconds=200, core_count=4, core_share=1, memory_gib=24)
+@pytest.mark.resources(seconds=200, core_count=4, memory_gib=24)
 def test_memory_is_constant_under_overload_once_the_caches_are_full():
     """A node's caches fill with its first 2,200 MiB of history."""
     cluster = start_load_cluster(THREE_NODES)

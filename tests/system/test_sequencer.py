@@ -54,8 +54,8 @@ def kill_row_beside_slow_follower():
     return cluster, bench, status["block"]
 
 
-@pytest.mark.timing_dependent
-@pytest.mark.resources(seconds=40, core_share=0.75, memory_gib=3)
+@pytest.mark.exclusive
+@pytest.mark.resources(seconds=40, memory_gib=3)
 def test_failed_row_is_substituted_beside_a_slow_follower():
     cluster, _, initial_block = kill_row_beside_slow_follower()
     time.sleep(20)
@@ -63,17 +63,17 @@ def test_failed_row_is_substituted_beside_a_slow_follower():
     check_promise(block_count >= 80, f"{block_count} of 100 blocks were cut after the kill")
 
 
+@pytest.mark.exclusive
 @pytest.mark.known_bug("runner-1")
-@pytest.mark.timing_dependent
-@pytest.mark.resources(seconds=40, core_share=0.75, memory_gib=3)
+@pytest.mark.resources(seconds=40, memory_gib=3)
 def test_failed_row_beside_a_slow_follower_keeps_the_latency():
     _, bench, _ = kill_row_beside_slow_follower()
     p99_millis = json.loads(bench.communicate(timeout=120)[0])["latency_ms"]["p99"]
     check_promise(p99_millis <= 1300, f"p99 is {p99_millis:.0f} ms, expected at most 1300 ms")
 
 
-@pytest.mark.timing_dependent
-@pytest.mark.resources(seconds=55, core_share=0.5)
+@pytest.mark.exclusive
+@pytest.mark.resources(seconds=55)
 def test_stalling_follower_whose_sibling_fails_does_not_delay_payments():
     cluster = create_row_deployment([0, 1, 2] * 2)
     cluster.bootstrap_ledger()
@@ -96,7 +96,6 @@ def test_stalling_follower_whose_sibling_fails_does_not_delay_payments():
         check_promise(seconds <= 3, f"a payment took {seconds:.1f} s")
 
 
-@pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=30, core_share=0.125)
 def test_distant_gateway_commits():
     cluster = create_row_deployment([0, 1, 2], shard_count=2)
@@ -108,7 +107,6 @@ def test_distant_gateway_commits():
     check_promise(cluster.try_commit("gateway", 30), "no commit at a round trip of 400 ms")
 
 
-@pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=60, core_share=0.125)
 def test_voter_restarts_beside_a_voter_with_a_full_disk():
     cluster = create_row_deployment([0, 1, 2])
@@ -121,7 +119,6 @@ def test_voter_restarts_beside_a_voter_with_a_full_disk():
     check_commits_resume(cluster, [1, 2], 40)
 
 
-@pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=70, core_share=0.125)
 def test_routes_apply_after_an_aborted_leadership_transfer():
     """One fsync of the leader takes 0.6 s, and its successor restarts at that time."""
@@ -153,7 +150,6 @@ def test_routes_apply_after_an_aborted_leadership_transfer():
     check_promise(all(paused_node in view for view in views), message)
 
 
-@pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=60, core_share=0.125)
 def test_voter_restarts_beside_one_failed_link():
     cluster = create_row_deployment([0, 1, 2])
@@ -177,7 +173,6 @@ def test_voter_restarts_beside_one_failed_link():
     check_commits_resume(cluster, [2, 3], 40)
 
 
-@pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=55, core_share=0.125)
 def test_voter_that_restarts_during_its_removal_votes_again():
     cluster = create_row_deployment([0, 1, 2])
@@ -192,7 +187,6 @@ def test_voter_that_restarts_during_its_removal_votes_again():
     check_commits_resume(cluster, [2], 30)
 
 
-@pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=140)
 def test_only_submission_of_an_id_is_not_marked_as_replayed():
     """Node 1 receives nothing for 0.3 s around a cut, and its sibling restarts meanwhile."""
@@ -230,8 +224,8 @@ def measure_timestamp_error(cluster, node):
     return abs(commit_time - datetime.fromisoformat(timestamp).timestamp())
 
 
-@pytest.mark.timing_dependent
-@pytest.mark.resources(seconds=50, core_share=0.125)
+@pytest.mark.exclusive
+@pytest.mark.resources(seconds=50)
 def test_block_time_advances_with_one_voter_down_and_one_clock_behind():
     cluster = Deployment([{}] * 3)
     cluster.node_prefixes[2] = format_clock_prefix("-10m")
@@ -244,7 +238,6 @@ def test_block_time_advances_with_one_voter_down_and_one_clock_behind():
     check_promise(seconds <= 5, f"a payment's timestamp is {seconds:.0f} s wrong")
 
 
-@pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=70, core_share=1)
 def test_reads_do_not_keep_a_restarted_distant_voter_out():
     cluster = Deployment([{}] * 3, shard_count=6)
@@ -277,7 +270,6 @@ def read_continuously(cluster, node):
             response = connection.recv(1 << 16)
 
 
-@pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=40)
 def test_briefly_paused_non_voter_does_not_abort_a_recovery():
     """Node 4 resumes while the voters write their promises, which slow fsyncs prolong."""
@@ -344,23 +336,21 @@ def mint_in_slow_ledger():
     return statuses, len(exit_codes)
 
 
-@pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=110, core_share=0.125)
 def test_http_payments_commit_while_the_ledger_is_slow():
     statuses, _ = mint_in_slow_ledger()
     check_promise(set(statuses) == {201}, f"`mint` commits, but HTTP gives {statuses}")
 
 
+@pytest.mark.exclusive
 @pytest.mark.known_bug("leads-5")
-@pytest.mark.timing_dependent
-@pytest.mark.resources(seconds=110, core_share=0.125)
+@pytest.mark.resources(seconds=110)
 def test_http_payments_keep_up_with_commands_while_the_ledger_is_slow():
     statuses, command_count = mint_in_slow_ledger()
     http_count = statuses.count(201)
     check_promise(http_count >= command_count, f"{http_count} HTTP commits, {command_count} others")
 
 
-@pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=140, core_share=0.125)
 def test_leadership_is_stable_with_one_voter_down_and_one_slow():
     cluster = start_cluster_with_slow_disk()
@@ -378,7 +368,6 @@ def test_leadership_is_stable_with_one_voter_down_and_one_slow():
 
 
 @pytest.mark.known_bug("known-21")
-@pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=40, core_share=0.125)
 def test_crashed_voter_rejoins_while_another_voter_is_down():
     cluster = create_row_deployment([0, 1, 2])
@@ -390,7 +379,6 @@ def test_crashed_voter_rejoins_while_another_voter_is_down():
     check_commits_resume(cluster, [1, 2], 30)
 
 
-@pytest.mark.timing_dependent
 def test_wrong_clocks_of_one_row_do_not_move_block_time_when_another_row_restarts():
     cluster = create_row_deployment([0, 1, 2, 0, 1])
     cluster.bootstrap_ledger()

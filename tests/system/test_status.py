@@ -32,7 +32,6 @@ PROMETHEUS = os.environ.get(
 )
 
 
-@pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=45, core_share=0.125)
 def test_failure_tolerance_accounts_for_a_failed_link():
     cluster = Deployment([{}] * 3, shard_count=6)
@@ -86,7 +85,6 @@ def fill_disks(cluster, *nodes):
     time.sleep(4)
 
 
-@pytest.mark.timing_dependent
 def test_status_names_a_full_disk():
     cluster = start_cluster_on_small_disks()
     fill_disks(cluster, 3)
@@ -94,7 +92,6 @@ def test_status_names_a_full_disk():
     check_promise(not reasons or "disk" in str(reasons), f"status waits for {reasons}")
 
 
-@pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=90, core_share=0.125)
 def test_halt_alert_fires_when_all_disks_are_full():
     cluster = start_cluster_on_small_disks()
@@ -107,7 +104,6 @@ def test_halt_alert_fires_when_all_disks_are_full():
     check_promise(0 in exit_codes or "MergeledgerHalted" in names, f"no commit, but only {names}")
 
 
-@pytest.mark.timing_dependent
 def test_tolerance_alert_counts_rows_without_a_recent_sample():
     cluster = Deployment([{}] * 5, row_count=5, shard_count=2)
     cluster.bootstrap_ledger()
@@ -121,7 +117,6 @@ def test_tolerance_alert_counts_rows_without_a_recent_sample():
     check_promise("MergeledgerNoFailureTolerance" in alerts, "no alert with two of five rows down")
 
 
-@pytest.mark.timing_dependent
 def test_status_is_not_unavailable_while_the_ledger_commits():
     cluster = Deployment([{}] * 3, shard_count=6)
     cluster.bootstrap_ledger()
@@ -145,7 +140,6 @@ def test_status_without_a_quorum_does_not_show_block_0():
     check_promise(status["block"] != 0, "status shows block 0")
 
 
-@pytest.mark.timing_dependent
 def test_audit_does_not_pass_without_a_node():
     cluster = Deployment([{}] * 3, shard_count=6)
     cluster.bootstrap_ledger()
@@ -155,7 +149,6 @@ def test_audit_does_not_pass_without_a_node():
     check_promise(audit.returncode != 0, format_result(audit))
 
 
-@pytest.mark.timing_dependent
 def test_check_reports_no_violation_for_an_incomplete_history():
     """The first history lacks the last operations of its `bench`, which is killed."""
     cluster, paths = start_local_cluster(), [resolve_path(f"{name}.jsonl") for name in "ab"]

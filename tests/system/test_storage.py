@@ -53,8 +53,8 @@ def check_batch_latency(cluster, id_values):
     require_condition(status == 200, f"the batch got status {status}")
 
 
-@pytest.mark.timing_dependent
-@pytest.mark.resources(seconds=85, core_share=0.75, memory_gib=9)
+@pytest.mark.exclusive
+@pytest.mark.resources(seconds=85, memory_gib=9)
 def test_ids_from_two_counters_do_not_search_all_history():
     cluster = start_single_shard_cluster([{}] * 3, block_interval="5ms")
     rare_ids, frequent_ids = itertools.count(1 << 64 | 1), itertools.count(2 << 64 | 1)
@@ -65,7 +65,6 @@ def test_ids_from_two_counters_do_not_search_all_history():
     check_batch_latency(cluster, itertools.islice(rare_ids, 100_000))
 
 
-@pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=110)
 def test_id_of_a_corrupt_block_leaves_other_ids_their_outcomes():
     cluster = start_single_shard_cluster([{"worker_count": 2, "history_cache_mib": 1}])
@@ -93,7 +92,6 @@ def test_id_of_a_corrupt_block_leaves_other_ids_their_outcomes():
     )
 
 
-@pytest.mark.timing_dependent
 @pytest.mark.resources(seconds=60)
 def test_node_repairs_a_sector_that_the_scrub_cannot_read():
     """A direct read of a bad sector fails with ENODATA on Linux."""
@@ -125,7 +123,7 @@ def test_node_repairs_a_sector_that_the_scrub_cannot_read():
     raise BugDetectedError(f"node 1 exited 3 times: {cluster.read_log(1).splitlines()[-1]}")
 
 
-@pytest.mark.timing_dependent
+@pytest.mark.exclusive
 @pytest.mark.background
 @pytest.mark.resources(seconds=540, memory_gib=3)
 def test_idle_ledger_with_short_blocks_stays_within_its_documented_memory():
@@ -138,7 +136,7 @@ def test_idle_ledger_with_short_blocks_stays_within_its_documented_memory():
         check_promise(memory_mib <= 1024, f"the node has {memory_mib} MiB of anonymous memory")
 
 
-@pytest.mark.timing_dependent
+@pytest.mark.exclusive
 @pytest.mark.background
 @pytest.mark.resources(seconds=840, memory_gib=4)
 def test_recycling_of_a_log_segment_does_not_stall_short_blocks():
@@ -160,7 +158,6 @@ def test_recycling_of_a_log_segment_does_not_stall_short_blocks():
         check_promise(len(stalls) < 2, f"two recyclings delayed a commit by {stalls} s")
 
 
-@pytest.mark.timing_dependent
 @pytest.mark.background
 @pytest.mark.resources(seconds=480, memory_gib=9)
 def test_emptied_node_installs_a_snapshot_with_long_blocks():

@@ -16,6 +16,8 @@ class Resources:
     core_share: float = 0.25
     # Includes the test's files, which are on a tmpfs.
     memory_gib: float = 1
+    # Exclusive tests start only after all others have finished.
+    is_exclusive: bool = False
 
     @property
     def timeout_seconds(self) -> int:
@@ -37,6 +39,7 @@ class Scheduler:
         self.free_shares = dict.fromkeys(sorted(cores), 1.0)
         self.free_memory_gib = memory_gib
         self.pending_jobs: list[Job] = []
+        self.unfinished_shared_job_count = 0
         self.lock = threading.Lock()
 
     def find_cores(self, resources: Resources) -> list[int]:
@@ -54,12 +57,14 @@ class Scheduler:
         """Queues the call `function(cores, *arguments)`."""
         job = Job(resources, function, arguments, Future())
         self.pending_jobs.append(job)
+        self.unfinished_shared_job_count += not resources.is_exclusive
         return job.future
 
     def start_jobs(self) -> None:
         with self.lock:
             for job in sorted(self.pending_jobs, key=lambda job: -job.resources.seconds):
-                if self.has_capacity(job.resources):
+                is_blocked = job.resources.is_exclusive and self.unfinished_shared_job_count > 0
+                if not is_blocked and self.has_capacity(job.resources):
                     self.pending_jobs.remove(job)
                     cores = self.find_cores(job.resources)
                     self.change_free_resources(job.resources, cores, -1)
@@ -77,4 +82,5 @@ class Scheduler:
             job.future.set_exception(error)
         with self.lock:
             self.change_free_resources(job.resources, cores, 1)
+            self.unfinished_shared_job_count -= not job.resources.is_exclusive
         self.start_jobs()
