@@ -37,8 +37,8 @@ use serde::{Serialize, de::DeserializeOwned};
 
 pub use error::DecodeError;
 
-/// A release also accepts the versions of its predecessors, so that rows can be upgraded in turn.
-pub const PROTOCOL_VERSIONS: ProtocolVersions = ProtocolVersions { client: 2..=4, peer: 2..=4 };
+/// The wire versions that a TLS handshake accepts. They are independent of [`rules::RulesVersion`].
+pub const PROTOCOL_VERSIONS: ProtocolVersions = ProtocolVersions { client: 5..=5, peer: 5..=5 };
 
 /// A node closes the connection on a longer request frame. It sends longer frames in fragments.
 pub const MAX_FRAME_BYTES: usize = 64 << 20;

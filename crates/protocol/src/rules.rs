@@ -20,7 +20,9 @@ impl RulesVersion {
     /// Has the outcomes of [`Self::NETTING`]. While it is active, every node accepts the messages
     /// and sequencer entries of peer protocol 4.
     pub const PROTOCOL_4: Self = Self(4);
-    pub const LATEST: Self = Self::PROTOCOL_4;
+    /// Adds sweeps and period limits.
+    pub const WALLET: Self = Self(5);
+    pub const LATEST: Self = Self::WALLET;
 
     /// Returns the rounds of one pass. The first two are demand and grant.
     pub const fn get_pass_round_count(self) -> u8 {

@@ -29,4 +29,4 @@ pub use object_store::{MemoryObjectStore, ObjectStore, ObjectVersion};
 
 /// The version in every file, which covers its content too. A reader refuses a higher one.
 /// See `docs/formats.md`.
-pub const FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = 3;

@@ -96,11 +96,11 @@ fn files_have_fixed_bytes() {
         BTreeMap::from_iter(names.iter().map(|name| (name.as_str(), compute_digest(name))));
     let expected = [
         (LOG_NAME, 0xbe46_8f09_0bd6_b5c5),
-        (INDEX_NAME, 0x54c3_a3d4_80d4_acf6),
-        (SEGMENT_NAME, 0xff35_f99d_de82_479b),
-        (CHECKPOINT_NAME, 0x5a79_1ed6_5c56_f4a3),
-        (MANIFEST_NAME, 0x5310_91e0_aeac_3b22),
-        ("state", 0xc136_38f0_2cd1_24a0),
+        (INDEX_NAME, 0xf0aa_a518_7a17_69de),
+        (SEGMENT_NAME, 0x0a25_d5c0_dc5a_314f),
+        (CHECKPOINT_NAME, 0xf7a2_8838_5858_c06c),
+        (MANIFEST_NAME, 0x31b8_0675_2af8_526e),
+        ("state", 0x91ba_9e95_d0e9_4e9f),
     ];
     assert_eq!(digests, BTreeMap::from(expected));
 }
@@ -115,7 +115,7 @@ fn index_with_the_default_filter_size_has_fixed_bytes() {
     history.flush_blocks(BlockNumber(1)).unwrap();
     assert_eq!(
         xxh3_64(&fs::read(directory.path().join(INDEX_NAME)).unwrap()),
-        0x877e_5077_58fa_7de1
+        0x9ca4_d8d3_819d_c94f
     );
 }
 
@@ -151,7 +151,7 @@ fn archive_object_and_catalog_have_fixed_bytes_and_a_newer_object_is_refused() {
     let catalog = fs::read(directory.path().join(SEGMENT_NAME).with_extension("catalog")).unwrap();
     assert_eq!(
         [xxh3_64(&bytes), xxh3_64(&catalog)],
-        [0x34b6_d0e5_c282_2a22, 0xc8c1_5f19_4338_3c80]
+        [0x8102_00af_cfbe_50c7, 0x7331_6745_b1bc_8131]
     );
 
     let (checksum, fields) = bytes[..24].split_at_mut(8);
@@ -159,7 +159,7 @@ fn archive_object_and_catalog_have_fixed_bytes_and_a_newer_object_is_refused() {
     checksum.copy_from_slice(&xxh3_64(fields).to_le_bytes());
     let id = OBJECT_NAME.parse().unwrap();
     let message = HistoryObject::parse(id, bytes.into()).err().unwrap().to_string();
-    assert!(message.contains("has format version 3,"), "{message}");
+    assert!(message.contains("has format version 4,"), "{message}");
 }
 
 #[test]
@@ -197,8 +197,8 @@ fn repair_objects_and_id_filter_have_fixed_names_and_bytes() {
         [
             0x2ec1_0167_1be0_be6f,
             0x4fa8_aaba_75f8_7bb9,
-            0x4dab_1b83_0fcd_1707,
-            0xaecb_6814_c489_e6e1
+            0x6f83_55bc_8056_cb3f,
+            0x0145_d2ab_56fb_8d73
         ]
     );
 }
@@ -266,7 +266,7 @@ fn newer_format_is_refused_and_kept() {
         fs::write(&path, &bytes).unwrap();
 
         let message = open_sample_files(directory.path()).unwrap_err().to_string();
-        assert!(message.starts_with(&format!("file {name} has format version 3,")), "{message}");
+        assert!(message.starts_with(&format!("file {name} has format version 4,")), "{message}");
         assert_eq!(fs::read(&path).unwrap(), bytes);
     }
 }

@@ -21,14 +21,17 @@ use crate::generator::write_fixture;
 use crate::node_process::NodeProcess;
 use crate::requests::*;
 
+/// The newest disk format of a release. An unreleased format has no committed fixture.
+const RELEASED_FORMAT_VERSION: u32 = 2;
+
 #[tokio::test]
-async fn node_reads_the_fixtures_of_every_version() {
+async fn node_reads_the_fixtures_of_every_released_version() {
     let current_directory = get_disk_directory(FORMAT_VERSION);
-    if is_write_requested() && !current_directory.exists() {
+    if FORMAT_VERSION == RELEASED_FORMAT_VERSION && !current_directory.exists() {
+        assert!(is_write_requested(), "run `{WRITE_COMMAND}`");
         write_fixture(&current_directory);
     }
-    assert!(current_directory.exists(), "run `{WRITE_COMMAND}`");
-    for version in 1..=FORMAT_VERSION {
+    for version in 1..=RELEASED_FORMAT_VERSION {
         check_fixture(&get_disk_directory(version)).await;
     }
 }
