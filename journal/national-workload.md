@@ -1,0 +1,36 @@
+# The national workload and its serial model
+
+## Problem
+
+`peak` has only plain transfers with time-ordered IDs. A wallet's traffic has holds, daily limits, refunds, its own keys and
+more reads than writes. Its benchmark needs a reference for the committed share, because a ledger can look fast by refusing too much.
+
+## Design
+
+The generator and the serial ledger are one crate without I/O, which depends on no other crate of the project. They were written from
+the interface's rules, without reading the executor. A caller polls due requests and returns outcomes, so virtual time and a cluster can drive the same code.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Which key does a lookup name? | A stored sample of 1 key in 64 would be looked up 29 times per key, which favours caches. | A key is a function of its sequence number. One counter per millisecond gives a uniform choice of any age. |
+| Which payment does a refund name? | Scheduling it at the commit leaves the first 5 minutes short of refunds. | A sample with four times the needed items, from which each refund removes one. |
+| Which holds does the set-up open? | The steady state has 26 open holds per write/s, which is 32M at 1.25M writes/s. | Only those that are settled within the run: 5.2 per write/s for 60 s. So a short run understates the memory of open holds. |
+| Which merchant does an unscheduled sweep empty? | Any recently paid one would empty the hottest merchant in every block, against its `keep`. | A merchant outside the top 250 that was paid about 1 s earlier. |
+
+A wrong first version offered each payment to both age classes of refunds. Some payments were then refunded twice, which the test of
+refusal reasons showed as `ExceedsPayment`. An item now joins one class.
+
+## Results
+
+Each run has a new seed.
+
+| Accounts | Writes/s | Seconds | Committed |
+| --- | --- | --- | --- |
+| 100,000 | 3,125 | 60 | 99.01% |
+| 1M | 31,250 | 60 | 99.00%, 98.99% |
+| 8M | 250,000 | 60 | 98.98% |
+| 100,000 | 3,125 | 600 | 98.37% |
+| 100,000 | 150,000 | 60 | 75.98% |
+
+The share is constant within 0.03 points over a factor of 80 in scale, so a small model can be the reference of a large run. That matters:
+the run of 8M accounts took 61 CPU-s and 9.2 GiB, on a busy machine. The last row shows that a high rate on few accounts measures mostly daily limits.
