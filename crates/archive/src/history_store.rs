@@ -28,6 +28,10 @@ impl ObjectStore for Archive {
         self.read_range(name, range).map_err(convert_error)
     }
 
+    fn delete_object(&self, name: &str) -> io::Result<()> {
+        Archive::delete_object(self, name).map_err(convert_error)
+    }
+
     fn list_object_names(&self, directory: &str) -> io::Result<Vec<String>> {
         let entries = self.list_objects(directory).map_err(convert_error)?;
         Ok(entries.into_iter().map(|entry| entry.name).collect())

@@ -275,6 +275,10 @@ impl ObjectStore for SimulatedArchive {
         self.start_request().and_then(|()| self.objects.read_object_range(name, range))
     }
 
+    fn delete_object(&self, name: &str) -> io::Result<()> {
+        self.start_request().and_then(|()| self.objects.delete_object(name))
+    }
+
     fn list_object_names(&self, directory: &str) -> io::Result<Vec<String>> {
         self.start_request().and_then(|()| self.objects.list_object_names(directory))
     }

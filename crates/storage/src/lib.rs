@@ -6,15 +6,18 @@
 mod atomic_file;
 mod disk;
 mod error;
+mod heads;
 mod history;
 mod log;
 mod object_store;
+mod object_trailer;
 
 pub use atomic_file::{read_atomic_file, write_atomic_file};
 pub use disk::{
     Disk, FileDisk, FileReader, FileWriter, MemoryDisk, PAGE_BYTES, ReadOnlyDisk, WriteMode,
 };
 pub use error::{ArchiveFailure, StorageError, check_format_version};
+pub use heads::{HeadWrite, Heads};
 pub use history::{
     ArchiveStep, ArchiveTask, CatalogWriter, ChainCursor, ChainPosition, ChainWalker, Checkpoint,
     DeclarationError, DeletionTask, ExpectedMarkers, HistoryObject, HistoryObjectHeader,
@@ -26,6 +29,7 @@ pub use history::{
 };
 pub use log::{Log, LogLocation, LogOptions, LogReader, LogRecord, LogRecovery};
 pub use object_store::{MemoryObjectStore, ObjectStore, ObjectVersion};
+pub use object_trailer::{append_object_trailer, verify_object_trailer};
 
 /// The version in every file, which covers its content too. A reader refuses a higher one.
 /// See `docs/formats.md`.

@@ -22,6 +22,8 @@ pub trait ObjectStore: Send + Sync {
     fn read_object_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes>;
     /// Returns the full names of the objects below `directory`.
     fn list_object_names(&self, directory: &str) -> io::Result<Vec<String>>;
+    /// Succeeds also if the object does not exist.
+    fn delete_object(&self, name: &str) -> io::Result<()>;
     fn get_object_version(&self, _name: &str) -> io::Result<ObjectVersion> {
         Err(io::ErrorKind::Unsupported.into())
     }
@@ -81,6 +83,11 @@ impl ObjectStore for MemoryObjectStore {
         let bytes = self.read_object(name)?;
         let section = bytes.get(range.start as usize..range.end as usize);
         Ok(bytes.slice_ref(section.ok_or(io::ErrorKind::UnexpectedEof)?))
+    }
+
+    fn delete_object(&self, name: &str) -> io::Result<()> {
+        self.replace_object(name, None);
+        Ok(())
     }
 
     fn list_object_names(&self, directory: &str) -> io::Result<Vec<String>> {

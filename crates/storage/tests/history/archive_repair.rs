@@ -269,6 +269,10 @@ impl ObjectStore for UnreadableIdLists<'_> {
         self.0.read_object_range(name, range)
     }
 
+    fn delete_object(&self, name: &str) -> io::Result<()> {
+        self.0.delete_object(name)
+    }
+
     fn list_object_names(&self, directory: &str) -> io::Result<Vec<String>> {
         self.0.list_object_names(directory)
     }

@@ -1,9 +1,14 @@
 //! How far each shard's history is in the archive, according to the sequencer.
 
+mod head;
+
+use std::collections::BTreeMap;
 use std::fmt;
 
 use mergeledger_types::{BlockNumber, Lineage, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
+
+pub use self::head::{Head, HeadLedger, HeadPosition, LedgerEnd, Seal};
 
 /// The archive error of a node without the key `archive`, in a ledger that has an archive.
 pub const NO_ARCHIVE_SETTING: &str = "its node file names no archive";
@@ -49,6 +54,33 @@ pub struct ShardArchive {
     pub proposed: Option<(ArchivePosition, NodeId)>,
 }
 
+/// An object below `backup/checkpoints/`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CheckpointId {
+    pub block: BlockNumber,
+    /// Of the object's content.
+    pub object_hash: u64,
+}
+
+/// A replica's statement that its own state at the checkpoint's block had `state_digest`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckpointVote {
+    pub shard: ShardId,
+    pub node: NodeId,
+    pub checkpoint: CheckpointId,
+    pub state_digest: u64,
+    /// The replica has uploaded the object, and computed `state_digest` from its content.
+    pub is_upload: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardCheckpoints {
+    /// The last few for which two replicas have voted, ascending.
+    pub confirmed: Vec<CheckpointId>,
+    /// An upload that awaits a sibling's vote.
+    pub proposed: Option<CheckpointVote>,
+}
+
 /// A range of one shard's history. `lineage` is the first component of its objects' names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ShardBlocks {
@@ -87,6 +119,17 @@ pub struct ArchiveState {
     /// The start of the chains, oldest first. Fixed when the ledger is founded.
     #[serde(default)]
     pub inherited: Vec<InheritedHistory>,
+    /// The current archive has this [`Head`] or a later one; 0 before the first.
+    #[serde(default)]
+    pub head_number: u64,
+    /// The last audit has found this block restorable. Later history must stay on the replicas.
+    #[serde(default)]
+    pub audited_block: BlockNumber,
+    #[serde(default)]
+    pub checkpoints: BTreeMap<ShardId, ShardCheckpoints>,
+    /// The ledger is a rehearsal, and never writes to an archive that has this lineage.
+    #[serde(default)]
+    pub rehearsed_lineage: Option<Lineage>,
 }
 
 impl ArchiveState {
