@@ -63,6 +63,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [indexer](indexer.md) | How are an account's entries indexed, exactly once, outside the payment path? |
 | | [index-integrity](index-integrity.md) | How does the index notice lost rows, and which indexer gets the queries? |
 | | [feed-speed](feed-speed.md) | What limits the speed and the memory of the feed's readers? |
+| | [import-confirmation](import-confirmation.md) | What shows that an imported file is complete? |
 | | [import-order](import-order.md) | How does an import equal a serial ledger, and stay parallel? |
 | | [settlements](settlements.md) | How are refunds and captures bounded without state in the nodes? |
 | | [gateway](gateway.md) | How do tokens share a gateway, and what does it cost? |

@@ -248,9 +248,10 @@ def test_export_of_balances_finishes_over_a_slow_link():
     group_id, generator = 2000, random.Random(1)
     limit_reply_bandwidth(group_id, megabits_per_second=2)
     cluster = start_local_cluster("--shards", 6)
-    rows = (f"{generator.getrandbits(50)},1,{generator.randrange(10**7)}" for _ in range(100_000))
+    rows = [f"{generator.getrandbits(50)},1,{generator.randrange(10**7)}" for _ in range(100_000)]
     path = resolve_path("accounts.csv")
     path.write_text("\n".join(["id,asset,opening_balance", *rows, ""]))
-    cluster.run_command("import", "accounts", path)
+    total = sum(int(row.rpartition(",")[2]) for row in rows)
+    cluster.run_command("import", "accounts", path, "--expected-total", total)
     export = cluster.run_command("export", "balances", check=False, group=group_id, timeout=200)
     check_success(export, "can serve the block")

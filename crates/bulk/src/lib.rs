@@ -32,6 +32,14 @@ pub enum BulkError {
         "the amounts add up to {actual}, but the expected total is {expected}; nothing was applied"
     )]
     TotalMismatch { actual: i128, expected: i128 },
+    #[error(
+        "nothing was applied, because the total is unconfirmed and the file may be truncated; pass \
+         --expected-total with the sum of the column {column} in minor units, as the file's source \
+         states it, or run the command at a terminal"
+    )]
+    UnconfirmedTotal { column: &'static str },
+    #[error("the total was not confirmed; nothing was applied")]
+    Declined,
     #[error("cannot use a temporary file in $TMPDIR or /var/tmp: {0}")]
     TemporaryFile(#[from] rusqlite::Error),
     #[error("cannot write {}: {error}", path.display())]

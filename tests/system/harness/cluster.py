@@ -155,7 +155,8 @@ class Cluster:
         path = resolve_path("accounts.csv")
         with path.open("w") as file:
             csv.writer(file).writerows(rows)
-        self.run_command("import", "accounts", path)
+        total = (len(rows) - 1) * int(str(columns.get("opening_balance", 0)))
+        self.run_command("import", "accounts", path, "--expected-total", total)
 
     def try_commit(self, node: Server, timeout: float = 5) -> bool:
         """Returns whether the creation of a new account commits through `node`."""

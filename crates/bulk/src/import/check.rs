@@ -33,6 +33,7 @@ pub(super) async fn check_file<R: Record>(
     is_netted: bool,
     on_progress: impl Fn(u64),
 ) -> Result<(InputFile<R>, ImportReport), BulkError> {
+    input.plan = Plan::default();
     loop {
         let shared_input = Arc::new(input);
         let planner = Planner::new(is_netted);

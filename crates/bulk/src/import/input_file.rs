@@ -14,9 +14,9 @@ use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use super::plan::Plan;
-use super::{Entry, ImportOptions, Record, RowError};
+use super::{Entry, ImportOptions, Record, RowError, UnterminatedRow};
 use crate::BulkError;
-use crate::rows::{Columns, InputRow, RowReader};
+use crate::rows::{Columns, RowReader};
 
 /// An input file that can be read several times.
 pub(super) struct InputFile<R: Record> {
@@ -32,6 +32,7 @@ pub(super) struct InputFile<R: Record> {
     has_changed: AtomicBool,
     is_stopped: AtomicBool,
     has_forbidden_row: AtomicBool,
+    unterminated_row: OnceLock<UnterminatedRow>,
 }
 
 impl<R: Record> InputFile<R> {
@@ -48,6 +49,7 @@ impl<R: Record> InputFile<R> {
             has_changed,
             is_stopped,
             has_forbidden_row,
+            unterminated_row: OnceLock::new(),
         }
     }
 
@@ -116,7 +118,9 @@ impl<R: Record> InputFile<R> {
         // The previous row's line, if its ID is unreliable.
         let mut unassigned_line = None;
         while let Some(row) = reader.read_row()? {
-            self.check_truncation(row)?;
+            if let Some(row) = UnterminatedRow::from_row::<R>(row, &self.assets) {
+                self.unterminated_row.get_or_init(|| row);
+            }
             let mut entry = Entry::parse_row(row, &self.assets);
             if let Some(line) = unassigned_line {
                 entry.reject_if_incomplete(line);
@@ -144,16 +148,9 @@ impl<R: Record> InputFile<R> {
         Ok(())
     }
 
-    /// Fails if the file may end within a value that `expected_total` does not confirm.
-    fn check_truncation(&self, row: &InputRow) -> Result<(), BulkError> {
-        let is_confirmed = |name| name == R::TOTAL_COLUMN && self.options.expected_total.is_some();
-        let name = row.unterminated_columns.iter().find(|&&name| !is_confirmed(name));
-        let Some(name) = name else { return Ok(()) };
-        let message = format!(
-            "the last row has no line break, so the file may be truncated in the column {name}; if \
-             it is complete, append a line break"
-        );
-        Err(BulkError::Malformed { line: row.line, message })
+    /// Valid once the file has been read to its end.
+    pub fn get_unterminated_row(&self) -> Option<&UnterminatedRow> {
+        self.unterminated_row.get()
     }
 
     /// Fails unless the file has the length and modification time that it had at the first call.
@@ -219,6 +216,7 @@ mod tests {
             results_path: None,
             is_dry_run: false,
             skips_invalid_rows: false,
+            allows_refusals: false,
             ignored_columns: Vec::new(),
             expected_total: None,
         };

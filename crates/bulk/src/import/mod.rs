@@ -2,7 +2,8 @@
 //!
 //! By default one invalid row stops the import before anything is applied. Payments are final, and
 //! a defect in one row, such as the amount `12.50`, often means that others, such as `12`, parse but
-//! are wrong.
+//! are wrong. A predicted refusal stops it too, because a refusal is final for its ID. A truncated
+//! file is a valid shorter one, so a file with amounts needs a total from outside the file.
 
 mod accounts;
 mod check;
@@ -16,6 +17,7 @@ mod respelling;
 mod results;
 mod spill_map;
 mod stage;
+mod truncation;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -34,6 +36,7 @@ use crate::rows::InputRow;
 use crate::{BulkError, join_task};
 
 pub use report::{AssetTotal, ImportReport, RowError, Totals};
+pub use truncation::UnterminatedRow;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FileKind {
@@ -49,6 +52,8 @@ pub struct ImportOptions {
     pub is_dry_run: bool,
     /// Applies the valid rows even if others are invalid.
     pub skips_invalid_rows: bool,
+    /// Applies the rows even if the check predicts a refusal.
+    pub allows_refusals: bool,
     pub ignored_columns: Vec<String>,
     /// What the amounts or opening balances must add up to, in minor units.
     pub expected_total: Option<i128>,
@@ -65,6 +70,15 @@ pub enum ImportProgress<'a> {
         row_count: u64,
         total_row_count: u64,
     },
+}
+
+/// Asks a person whether a checked file is complete. It replaces `expected_total`.
+pub trait ConfirmationPrompt {
+    fn confirm_file(
+        &self,
+        report: &ImportReport,
+        unterminated_row: Option<&UnterminatedRow>,
+    ) -> impl Future<Output = std::io::Result<bool>>;
 }
 
 /// What one or more consecutive rows with the same `id` describe.
@@ -106,14 +120,15 @@ pub async fn import_file(
     client: &Client,
     kind: FileKind,
     options: ImportOptions,
+    prompt: Option<impl ConfirmationPrompt>,
     on_progress: impl Fn(ImportProgress),
 ) -> Result<ImportReport, BulkError> {
     match kind {
         FileKind::Accounts => {
-            import_records::<accounts::AccountRecord>(client, options, on_progress).await
+            import_records::<accounts::AccountRecord>(client, options, prompt, on_progress).await
         }
         FileKind::Payments => {
-            import_records::<payments::PaymentRecord>(client, options, on_progress).await
+            import_records::<payments::PaymentRecord>(client, options, prompt, on_progress).await
         }
     }
 }
@@ -121,25 +136,32 @@ pub async fn import_file(
 async fn import_records<R: Record>(
     client: &Client,
     options: ImportOptions,
+    prompt: Option<impl ConfirmationPrompt>,
     on_progress: impl Fn(ImportProgress),
 ) -> Result<ImportReport, BulkError> {
     let config = client.get_current_config().await?;
     let input = InputFile::<R>::new(options, config.assets.clone(), client.get_role());
     let is_netted = config.rules.last().is_some_and(|rules| rules.version.0 >= 2);
     let on_check_progress = |row_count| on_progress(ImportProgress::Checking { row_count });
-    let (input, mut report) =
-        check::check_file(client, input, is_netted, on_check_progress).await?;
-    let input = Arc::new(input);
-    let options = &input.options;
-    // Another profile can apply a forbidden row, and later rows may depend on it.
-    let is_valid = report.invalid == 0 || options.skips_invalid_rows && !input.has_forbidden_row();
-    if is_valid
-        && let Some(expected) = options.expected_total
-        && expected != report.file_total
-    {
-        return Err(BulkError::TotalMismatch { actual: report.file_total, expected });
+    let check_file = |input| check::check_file(client, input, is_netted, on_check_progress);
+    let (mut input, mut report) = check_file(input).await?;
+    let needs_prompt = input.options.expected_total.is_none()
+        && needs_confirmation(&input, &report)
+        && can_apply(&input, &report);
+    if let Some(prompt) = prompt.filter(|_| needs_prompt) {
+        report.finish_report(&input.options, &input.assets);
+        if !prompt.confirm_file(&report, input.get_unterminated_row()).await? {
+            return Err(BulkError::Declined);
+        }
+        input.options.expected_total = Some(report.file_total.0);
+        // The ledger may have changed while the prompt waited.
+        (input, report) = check_file(input).await?;
+    } else if let Some(row) = input.get_unterminated_row() {
+        row.ensure_covered_by_total(R::TOTAL_COLUMN)?;
     }
-    let is_applied = is_valid && !options.is_dry_run;
+    check_total(&input, &report)?;
+    let input = Arc::new(input);
+    let (options, is_applied) = (&input.options, can_apply(&input, &report));
     if is_applied {
         on_progress(ImportProgress::Checked(&report));
     }
@@ -149,12 +171,47 @@ async fn import_records<R: Record>(
             |row_count| on_progress(ImportProgress::Applying { row_count, total_row_count });
         let results = process_windows(is_applied.then_some(client), &input, on_progress).await?;
         if !options.is_dry_run {
-            report = ImportReport { predicted_refusals: report.predicted_refusals, ..results };
+            report = ImportReport {
+                is_stopped_by_refusals: !is_applied && has_valid_rows(&input, &report),
+                predicted_refusals: report.predicted_refusals,
+                ..results
+            };
         }
     }
     report.is_forbidden |= input.has_forbidden_row();
     report.finish_report(options, &input.assets);
     Ok(report)
+}
+
+fn has_valid_rows<R: Record>(input: &InputFile<R>, report: &ImportReport) -> bool {
+    // Another profile can apply a forbidden row, and later rows may depend on it.
+    report.invalid == 0 || input.options.skips_invalid_rows && !input.has_forbidden_row()
+}
+
+/// Returns whether the rows are submitted once the total is confirmed.
+fn can_apply<R: Record>(input: &InputFile<R>, report: &ImportReport) -> bool {
+    // Without a new ID, a run only reports the outcomes of an earlier one.
+    let accepts_refusals = input.options.allows_refusals || !report.has_new_id;
+    has_valid_rows(input, report)
+        && (report.refused == 0 || accepts_refusals)
+        && !input.options.is_dry_run
+}
+
+fn needs_confirmation<R: Record>(input: &InputFile<R>, report: &ImportReport) -> bool {
+    report.moves_money || input.get_unterminated_row().is_some()
+}
+
+fn check_total<R: Record>(input: &InputFile<R>, report: &ImportReport) -> Result<(), BulkError> {
+    let actual = report.file_total.0;
+    match input.options.expected_total {
+        Some(expected) if expected != actual && has_valid_rows(input, report) => {
+            Err(BulkError::TotalMismatch { actual, expected })
+        }
+        None if needs_confirmation(input, report) && can_apply(input, report) => {
+            Err(BulkError::UnconfirmedTotal { column: R::TOTAL_COLUMN })
+        }
+        _ => Ok(()),
+    }
 }
 
 /// The second pass. Without a client it only writes the results of the check.

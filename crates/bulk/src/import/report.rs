@@ -25,7 +25,7 @@ pub struct ImportReport {
     pub committed: u64,
     pub refused: u64,
     pub unknown: u64,
-    /// Not submitted, because other rows are invalid, unknown or forbidden.
+    /// Not submitted, because other rows are invalid, unknown or forbidden, or would be refused.
     pub skipped: u64,
     /// The committed or valid rows that an earlier run had applied.
     pub replayed: u64,
@@ -41,8 +41,16 @@ pub struct ImportReport {
     #[serde(skip)]
     pub is_forbidden: bool,
     /// The sum of the amounts or opening balances, without invalid rows.
+    pub file_total: Decimal<i128>,
+    /// Nothing was applied, only because of `predicted_refusals`.
     #[serde(skip)]
-    pub(super) file_total: i128,
+    pub is_stopped_by_refusals: bool,
+    /// Some amount or opening balance is not 0, although their sum may be.
+    #[serde(skip)]
+    pub(super) moves_money: bool,
+    /// Some row that is not invalid had no outcome during the check.
+    #[serde(skip)]
+    pub(super) has_new_id: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -102,7 +110,11 @@ impl ImportReport {
         let row_count = entry.lines.len() as u64;
         self.rows += row_count;
         self.records += 1;
-        self.file_total += entry.record.as_ref().map_or(0, R::sum_amounts);
+        if let Ok(amount) = entry.record.as_ref().map(R::sum_amounts) {
+            self.file_total.0 += amount;
+            self.moves_money |= amount != 0;
+            self.has_new_id |= !entry.prediction.is_stored;
+        }
         let mut add_to_totals =
             || entry.record.iter().for_each(|record| record.add_to_totals(&mut self.totals));
         let counter = match result {
@@ -162,6 +174,9 @@ impl ImportReport {
         self.skipped += later.skipped;
         self.replayed += later.replayed;
         self.is_forbidden |= later.is_forbidden;
+        self.file_total.0 += later.file_total.0;
+        self.moves_money |= later.moves_money;
+        self.has_new_id |= later.has_new_id;
         for (reason, row_count) in later.refusal_reasons {
             *self.refusal_reasons.entry(reason).or_default() += row_count;
         }

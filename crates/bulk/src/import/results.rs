@@ -11,6 +11,7 @@ use mergeledger_types::Refusal;
 use serde::Serialize;
 use tokio::{fs::File, io::AsyncWriteExt};
 
+use super::planner::Prediction;
 use super::{Entry, ImportOptions, Record, RowError};
 use crate::BulkError;
 use crate::encoder::{Format, RowEncoder};
@@ -61,7 +62,9 @@ impl ResultsEncoder {
                 (row.status, row.reason) = ("refused", Some(reason.as_str()));
                 row.account = account.map(|account| Decimal(account.0));
             }
-            RowResult::Skipped => row.status = "skipped",
+            RowResult::Skipped => {
+                (row.status, row.message) = ("skipped", describe_prediction(entry.prediction))
+            }
             RowResult::Invalid(error) => {
                 (row.status, row.message) = ("invalid", Some(error.to_string()))
             }
@@ -81,6 +84,14 @@ impl ResultsEncoder {
     pub fn into_bytes(self) -> Vec<u8> {
         self.0.map(|(_, encoder)| encoder.into_bytes()).unwrap_or_default()
     }
+}
+
+fn describe_prediction(prediction: Prediction) -> Option<String> {
+    let Some(Refusal { reason, account }) = prediction.refusal else {
+        return prediction.is_stored.then(|| "an earlier run has applied this row".to_owned());
+    };
+    let subject = account.map(|account| format!(" by account {account}")).unwrap_or_default();
+    Some(format!("would be refused as {}{subject}", reason.as_str()))
 }
 
 pub(super) struct ResultsFile(Option<(PathBuf, File)>);

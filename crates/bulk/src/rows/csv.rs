@@ -169,7 +169,7 @@ impl CsvDecoder {
                 self.copy_fields(row);
                 // `input` ends in a line break that the file lacks.
                 if input.fill_buf()?.is_empty() && !self.records.raw_bytes.ends_with(b"\r\n") {
-                    row.unterminated_columns = self.list_unterminated_columns(row);
+                    row.unterminated_columns = self.list_unterminated_columns();
                 }
                 return Ok(true);
             }
@@ -177,25 +177,17 @@ impl CsvDecoder {
         Ok(false)
     }
 
-    /// `row` has the fields of the record, which no line break ends.
-    fn list_unterminated_columns(&self, row: &InputRow) -> Vec<&'static str> {
+    /// Returns the columns that a longer file could change, if no line break ends the record.
+    fn list_unterminated_columns(&self) -> Vec<usize> {
         let last_position = self.records.field_count - 1;
-        let is_complete = |column| {
-            let text = row.get_text(column).unwrap_or_default().to_ascii_lowercase();
-            let extends_text = |code: &String| {
-                code.len() > text.len() && code.to_ascii_lowercase().starts_with(&text)
-            };
-            // A truncated kind, boolean or asset code is invalid, unless it is another asset's code.
-            self.records.raw_bytes.ends_with(b"\"\n")
-                || text.contains(char::is_alphabetic)
-                    && !self.columns.asset_codes.iter().any(extends_text)
-        };
-        let find_name = |(position, target): (usize, &Target)| {
+        let is_quoted = self.records.raw_bytes.ends_with(b"\"\n");
+        let find_column = |(position, target): (usize, &Target)| {
             let Target::Column(column) = *target else { return None };
-            let name = self.columns.names[column];
-            (position > last_position || name == "id" || !is_complete(column)).then_some(name)
+            // In free text, the last quote may be the first half of an escaped quote.
+            let is_text = matches!(self.columns.names[column], "id" | "memo");
+            (position > last_position || is_text || !is_quoted).then_some(column)
         };
-        self.targets.iter().enumerate().skip(last_position).filter_map(find_name).collect()
+        self.targets.iter().enumerate().skip(last_position).filter_map(find_column).collect()
     }
 
     /// Returns whether the record is a header. One with other columns is an error of the file,

@@ -85,7 +85,7 @@ pub(crate) struct InputRow {
     /// The first defect of the row's structure. The fields may be incomplete or shifted then.
     pub error: Option<FieldError>,
     /// If the file ends within this row, the columns whose values a longer file could change.
-    pub unterminated_columns: Vec<&'static str>,
+    pub unterminated_columns: Vec<usize>,
     names: &'static [&'static str],
     text: String,
     ranges: [Range<usize>; MAX_COLUMN_COUNT],

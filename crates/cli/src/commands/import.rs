@@ -1,12 +1,14 @@
 //! `mergeledger import`.
 
 use std::fmt::{self, Display};
+use std::io::{self, IsTerminal, Write};
 use std::path::PathBuf;
 
 use anyhow::Context;
 use indicatif::ProgressBar;
 use mergeledger_bulk::import::{
-    FileKind, ImportOptions, ImportProgress, ImportReport, import_file,
+    ConfirmationPrompt, FileKind, ImportOptions, ImportProgress, ImportReport, UnterminatedRow,
+    import_file,
 };
 use mergeledger_schema::{Decimal, format_major_units};
 
@@ -43,10 +45,14 @@ pub struct FileArguments {
     /// Apply the valid rows even if others are invalid
     #[arg(long)]
     skip_invalid: bool,
+    /// Apply the file even if the ledger will refuse some rows; a refusal is final for its id
+    #[arg(long)]
+    allow_refusals: bool,
     /// A column to ignore, such as a name or a memo
     #[arg(long = "ignore-column", value_name = "NAME")]
     ignored_columns: Vec<String>,
-    /// Apply nothing unless the amounts or opening balances add up to this, in minor units
+    /// Apply nothing unless the amounts or opening balances add up to this, in minor units; without it,
+    /// a file that moves money needs confirmation at a terminal
     #[arg(long, value_name = "AMOUNT", allow_negative_numbers = true)]
     expected_total: Option<i128>,
     /// Has no effect: file order holds at any depth
@@ -60,7 +66,14 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
         Arguments::Payments(file) => (FileKind::Payments, file),
     };
     let FileArguments {
-        file, dry_run, results, skip_invalid, ignored_columns, expected_total, ..
+        file,
+        dry_run,
+        results,
+        skip_invalid,
+        allow_refusals,
+        ignored_columns,
+        expected_total,
+        ..
     } = arguments;
     let import_options = ImportOptions {
         results_path: results
@@ -68,13 +81,18 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
         input_path: file.clone(),
         is_dry_run: dry_run,
         skips_invalid_rows: skip_invalid,
+        allows_refusals: allow_refusals,
         ignored_columns,
         expected_total,
     };
     let client = options.connect_client().await?;
     let bar = create_progress_bar("checking", Some(1));
-    let report =
-        import_file(&client, kind, import_options, |progress| show_progress(&bar, progress)).await;
+    let is_interactive = io::stdin().is_terminal() && io::stderr().is_terminal();
+    let prompt = is_interactive.then(|| TerminalPrompt(bar.clone()));
+    let report = import_file(&client, kind, import_options, prompt, |progress| {
+        show_progress(&bar, progress)
+    })
+    .await;
     bar.finish_and_clear();
     let report = report.with_context(|| format!("cannot import {}", file.display()))?;
     print_result(options, &report, ReportText(&report))?;
@@ -89,9 +107,44 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
     Ok(match report {
         ImportReport { unknown: 1.., .. } => ExitStatus::Unknown,
         ImportReport { invalid: 1.., .. } => ExitStatus::Error,
-        ImportReport { refused: 1.., .. } => ExitStatus::Refused,
+        ImportReport { refused: 1.., .. } | ImportReport { is_stopped_by_refusals: true, .. } => {
+            ExitStatus::Refused
+        }
         _ => ExitStatus::Success,
     })
+}
+
+/// Hides its progress bar while it waits for the answer.
+struct TerminalPrompt(ProgressBar);
+
+impl ConfirmationPrompt for TerminalPrompt {
+    async fn confirm_file(
+        &self,
+        report: &ImportReport,
+        unterminated_row: Option<&UnterminatedRow>,
+    ) -> io::Result<bool> {
+        let (bar, question) = (self.0.clone(), format_question(report, unterminated_row));
+        let read_answer = move || {
+            let mut answer = String::new();
+            io::stderr().write_all(question.as_bytes())?;
+            io::stdin().read_line(&mut answer)?;
+            Ok(matches!(answer.trim().to_ascii_lowercase().as_str(), "y" | "yes"))
+        };
+        tokio::task::spawn_blocking(move || bar.suspend(read_answer)).await?
+    }
+}
+
+fn format_question(report: &ImportReport, unterminated_row: Option<&UnterminatedRow>) -> String {
+    let errors = report.errors.iter().chain(&report.predicted_refusals);
+    let mut text = String::from_iter(errors.map(|error| format!("{error}\n")));
+    let (counts, table) = (format_counts(report), create_totals_table(report));
+    text += &format!("{} rows: {counts}\n{table}", report.rows);
+    if let Some(UnterminatedRow { line, values }) = unterminated_row {
+        text += &format!("Line {line} has no line break. Check that these values are complete:\n");
+        text.extend(values.iter().map(|(name, value)| format!("  {name}: {value:?}\n")));
+    }
+    let total = report.file_total.0;
+    text + &format!("The total is {total} in minor units. Is that the expected total? [y/N] ")
 }
 
 fn show_progress(bar: &ProgressBar, progress: ImportProgress) {
@@ -115,7 +168,10 @@ struct ReportText<'a>(&'a ImportReport);
 impl Display for ReportText<'_> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let report = self.0;
-        let refusals = report.predicted_refusals.iter().filter(|_| report.dry_run);
+        let refusals = report
+            .predicted_refusals
+            .iter()
+            .filter(|_| report.dry_run || report.is_stopped_by_refusals);
         for error in report.errors.iter().chain(refusals) {
             writeln!(formatter, "{error}")?;
         }
@@ -170,6 +226,9 @@ fn get_advice(report: &ImportReport) -> &'static str {
         }
         ImportReport { unknown: 1.., .. } => {
             "The cluster stopped answering. Run the same command again: nothing is applied twice."
+        }
+        ImportReport { is_stopped_by_refusals: true, .. } => {
+            "Nothing was applied, because rows would be refused. Remove the cause, or pass --allow-refusals."
         }
         ImportReport { skipped: 1.., .. } => {
             "Nothing was applied. Fix the invalid rows, or pass --skip-invalid to apply the others."

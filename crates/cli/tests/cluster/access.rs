@@ -111,7 +111,7 @@ fn certificate_works_only_within_its_role() {
             ("pay", &format!("account create 1{rank} --asset 1")),
             ("mint", "mint --to 1 --amount 1"),
             ("mint", "burn --from 1 --amount 1"),
-            ("mint", "import payments mint.csv"),
+            ("mint", "import payments mint.csv --expected-total 1"),
             ("admin", "account create 20 --asset 1 --floor -1"),
             ("admin", "account update 2 --floor -1"),
             ("admin", "account freeze 2"),

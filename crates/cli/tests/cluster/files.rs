@@ -37,8 +37,10 @@ impl TestCluster {
     /// Creates accounts of asset 1 with opening balances.
     #[track_caller]
     pub fn import_accounts(&self, balances: impl IntoIterator<Item = (u64, i64)>) {
+        let balances = Vec::from_iter(balances);
+        let total: i128 = balances.iter().map(|&(_, balance)| i128::from(balance)).sum();
         self.write_file("setup.csv", format_accounts(balances));
-        self.run_json("import accounts setup.csv");
+        self.run_json(&format!("import accounts setup.csv --expected-total {total}"));
     }
 
     /// Requires that each account appears once, and all at one block.

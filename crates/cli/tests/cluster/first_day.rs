@@ -32,7 +32,8 @@ fn engineer_migrates_pays_traces_freezes_and_reconciles() {
         total
     );
     assert_eq!(cluster.export_balances().len(), 2);
-    assert_eq!(cluster.run_json("import accounts wallets.csv")["committed"], 5000);
+    let report = cluster.run_json(&format!("import accounts wallets.csv --expected-total {total}"));
+    assert_eq!(report["committed"], 5000);
     expected.extend([(1, 60), (2, 40)]);
 
     // Run a payroll whose first row funds the others.
@@ -43,7 +44,10 @@ fn engineer_migrates_pays_traces_freezes_and_reconciles() {
         *expected.get_mut(&2).unwrap() += 50;
     }
     cluster.write_file("payroll.csv", payroll);
-    assert_eq!(cluster.run_json("import payments payroll.csv")["committed"], 2001);
+    assert_eq!(
+        cluster.run_json("import payments payroll.csv --expected-total 1000000")["committed"],
+        2001
+    );
     assert_eq!(cluster.read_file("payroll.csv.results.csv").lines().count(), 1 + 2001);
 
     // Trace one salary.

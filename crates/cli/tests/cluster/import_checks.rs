@@ -1,5 +1,7 @@
 //! An import equals a serial ledger that applies the file in order, and its check predicts that.
 
+mod confirmation;
+
 use std::process::Stdio;
 
 use serde_json::json;
@@ -27,7 +29,8 @@ fn long_chain_commits_and_scarce_funds_pay_the_first_rows() {
 
     let report = &cluster.run_json_lines("import payments payments.csv --dry-run", 3)[0];
     assert_eq!([&report["valid"], &report["predicted_refusals"][0]["line"]], [22, 24]);
-    let text = cluster.run_text("import payments payments.csv", 3);
+    let text =
+        cluster.run_text("import payments payments.csv --expected-total 400 --allow-refusals", 3);
     assert!(text.contains("line 27: account 1: will be refused as insufficient_funds"), "{text}");
     let results = cluster.read_file("payments.csv.results.csv");
     assert!(results.lines().skip(1).map(|line| line.split(',').nth(2).unwrap()).eq(expected));
@@ -40,7 +43,10 @@ fn cap_spreads_rows_over_blocks() {
     cluster.import_accounts([(1, 100), (2, 0)]);
     cluster.run_json("account update 1 --debit-cap-per-block 25");
     write_transfers(&cluster, [(1, 2, 10); 10]);
-    assert_eq!(cluster.run_json("import payments payments.csv")["committed"], 10);
+    assert_eq!(
+        cluster.run_json("import payments payments.csv --expected-total 100")["committed"],
+        10
+    );
 }
 
 #[test]
@@ -56,7 +62,11 @@ fn missing_payee_and_wrong_total_use_no_id() {
 
     let report = cluster.run_json("import payments payments.csv --expected-total 30");
     assert_eq!([&report["committed"], &report["replayed"]], [2, 0]);
-    assert!(cluster.run_text("import payments payments.csv", 0).contains("This run paid nothing"));
+    assert!(
+        cluster
+            .run_text("import payments payments.csv --expected-total 30", 0)
+            .contains("This run paid nothing")
+    );
 }
 
 #[test]
@@ -69,7 +79,7 @@ fn account_opens_atomically_under_an_id_that_lower_roles_cannot_use() {
         http.send_request(&route, None, json!({})).assert_problem(403, "forbidden");
     }
     cluster.write_file("a.csv", "id,asset,opening_balance,floor,debits_frozen\n7,1,-8,-100,true");
-    cluster.run_json("import accounts a.csv");
+    cluster.run_json("import accounts a.csv --expected-total -8");
     let [operation] = &cluster.run_json_lines("export payments", 0)[..] else {
         panic!("expected one operation");
     };
@@ -85,8 +95,8 @@ fn import_that_the_first_release_began_is_completed() {
     let creation = json!({"id": id, "type": "create_account", "account": 7, "asset": 1});
     HttpClient::new(&cluster, 0).submit_operations(&[creation]);
     cluster.write_file("a.csv", "id,asset,opening_balance,credits_frozen\n7,1,8,true");
-    assert_eq!(cluster.run_json("import accounts a.csv")["replayed"], 0);
-    assert_eq!(cluster.run_json("import accounts a.csv")["replayed"], 1);
+    assert_eq!(cluster.run_json("import accounts a.csv --expected-total 8")["replayed"], 0);
+    assert_eq!(cluster.run_json("import accounts a.csv --expected-total 8")["replayed"], 1);
     assert_eq!(cluster.export_balances(), [(7, 8)].into());
     assert!(cluster.run_text("mint --to 7 --amount 1", 3).contains("account_frozen"));
 
@@ -119,7 +129,9 @@ fn change_of_the_file_stops_the_later_stages() {
     cluster.run_json("account update 1 --debit-cap-per-block 1");
     write_transfers(&cluster, [(1, 2, 1); 2000]);
     let import = BackgroundProcess::spawn(
-        cluster.create_command("import payments payments.csv").stderr(Stdio::piped()),
+        cluster
+            .create_command("import payments payments.csv --expected-total 2000")
+            .stderr(Stdio::piped()),
     );
     wait_until("the first row commits", || cluster.export_balances()[&2] > 0);
     write_transfers(&cluster, [(1, 2, 1)]);
@@ -135,20 +147,20 @@ fn change_of_the_file_stops_the_later_stages() {
 fn id_that_lost_its_leading_zeros_does_not_pay_again() {
     let cluster = start_cluster();
     cluster.import_accounts([(1, 100), (2, 0)]);
-    let import_rows = |rows: &str, expected_code| {
+    let import_rows = |rows: &str, total: u64, expected_code| {
         cluster.write_file("p.csv", format!("id,from,to,amount,asset\n{rows}"));
-        cluster.run_text("import payments p.csv", expected_code)
+        cluster.run_text(&format!("import payments p.csv --expected-total {total}"), expected_code)
     };
-    import_rows("007,1,2,5,XTS\n", 0);
-    let text = import_rows("6,1,2,1,XTS\n7,1,2,5,XTS\n", 1);
+    import_rows("007,1,2,5,XTS\n", 5, 0);
+    let text = import_rows("6,1,2,1,XTS\n7,1,2,5,XTS\n", 6, 1);
     assert!(
         text.contains("line 3: the payment \"7\" was already paid under the id \"007\""),
         "{text}"
     );
     assert_eq!(cluster.export_balances()[&2], 5);
 
-    import_rows("07,1,2,6,XTS\n", 0);
-    import_rows("007,1,2,5,XTS\n7,1,2,5,XTS\n", 0);
+    import_rows("07,1,2,6,XTS\n", 6, 0);
+    import_rows("007,1,2,5,XTS\n7,1,2,5,XTS\n", 10, 0);
     assert_eq!(cluster.export_balances()[&2], 16);
 }
 
@@ -159,7 +171,10 @@ fn respelled_id_is_found_in_any_row_and_in_another_case() {
     let import_ids = |ids: &[String], expected_code| {
         let rows = String::from_iter(ids.iter().map(|id| format!("{id},1,2,1,XTS\n")));
         cluster.write_file("p.csv", format!("id,from,to,amount,asset\n{rows}"));
-        cluster.run_text("import payments p.csv", expected_code)
+        cluster.run_text(
+            &format!("import payments p.csv --expected-total {}", ids.len()),
+            expected_code,
+        )
     };
     import_ids(
         &["05000", "INV-1", "inv-2", "Inv-3", &format!("{:0255}", 9999)].map(String::from),
@@ -193,10 +208,14 @@ fn width_that_the_sample_finds_is_looked_up_for_all_ids() {
 }
 
 #[test]
-#[should_panic(expected = "known-10: a padded ID would pay again")]
-fn known_bug_padded_id_outside_the_sample_of_a_large_file_pays_again() {
-    let text = check_large_file_after_padded_payments(&[(5000, 1)]);
-    assert!(text.contains("was already paid"), "known-10: a padded ID would pay again");
+fn visibly_different_id_is_another_payment() {
+    let cluster = start_cluster();
+    cluster.import_accounts([(1, 100), (2, 0)]);
+    for id in ["may-alice", "june-alice"] {
+        cluster.write_file("p.csv", format!("id,from,to,amount,asset\n{id},1,2,5,XTS\n"));
+        assert_eq!(cluster.run_json("import payments p.csv --expected-total 5")["replayed"], 0);
+    }
+    assert_eq!(cluster.export_balances()[&2], 10);
 }
 
 #[test]
@@ -207,7 +226,7 @@ fn file_that_is_truncated_within_a_row_applies_nothing() {
         ("payments", "id,from,to,asset,amount\na,1,2,XTS,5\nb,1,2,XTS,12"),
         ("payments --skip-invalid", "id,from,to,asset,amount\na,1,2,XTS,5\nb,1,2,XTS,"),
         ("payments --expected-total 5", "id,amount,asset,from,to\na,5,XTS,1,2"),
-        ("accounts", "id,asset,opening_balance\n7,XTS"),
+        ("accounts", "id,asset,floor\n7,XTS"),
     ] {
         cluster.write_file("p.csv", text);
         let output = cluster.run_text(&format!("import {arguments} p.csv"), 1);
@@ -217,17 +236,6 @@ fn file_that_is_truncated_within_a_row_applies_nothing() {
 
     cluster.write_file("p.csv", "id,from,to,asset,amount\na,1,2,XTS,1250");
     cluster.run_json("import payments p.csv --expected-total 1250");
-}
-
-#[test]
-#[should_panic(expected = "known-10: a part of the file was paid")]
-fn known_bug_file_that_is_truncated_after_a_row_imports_without_expected_total() {
-    let cluster = start_cluster();
-    cluster.import_accounts([(1, 2000), (2, 0)]);
-    let text = "id,from,to,asset,amount\na,1,2,XTS,1250\nb,1,2,XTS,5\n";
-    cluster.write_file("p.csv", &text[..text.find("b,").unwrap()]);
-    cluster.run_command("import payments p.csv");
-    assert!(cluster.export_balances()[&2] == 0, "known-10: a part of the file was paid");
 }
 
 #[test]

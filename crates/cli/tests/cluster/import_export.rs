@@ -36,7 +36,7 @@ fn spreadsheet_files_give_the_result_of_the_clean_file() {
     ] {
         cluster.write_file("variant", text);
         // A row is a replay only if its operations equal those of the clean file.
-        let report = cluster.run_json("import accounts variant");
+        let report = cluster.run_json("import accounts variant --expected-total 100");
         assert_eq!((&report["rows"], &report["replayed"]), (&json!(2), &json!(2)), "for {text:?}");
     }
 }
@@ -60,7 +60,7 @@ fn invalid_rows_name_their_line_and_stop_the_import() {
     }
     assert!(cluster.run_text("import accounts bad.csv", 1).contains("Nothing was applied"));
     assert_eq!(cluster.export_balances(), [].into());
-    cluster.run_text("import accounts bad.csv --skip-invalid", 1);
+    cluster.run_text("import accounts bad.csv --skip-invalid --expected-total 5", 1);
     assert_eq!(cluster.export_balances(), [(1, 5)].into());
     let results = select_columns(&cluster.read_file("bad.csv.results.csv"), &[0, 1, 2]);
     assert_eq!((results.len(), &*results[0], &*results[7]), (8, "2,1,committed", "9,6,invalid"));
@@ -84,7 +84,7 @@ fn edited_accounts_file_never_mints_twice() {
     cluster.import_accounts([(1, 100), (2, 100), (3, 100)]);
     cluster
         .write_file("edited.csv", format_accounts([(5, 7), (4, 100), (3, 0), (2, 200), (1, 100)]));
-    cluster.run_text("import accounts edited.csv", 3);
+    cluster.run_text("import accounts edited.csv --expected-total 407 --allow-refusals", 3);
     let results = select_columns(&cluster.read_file("edited.csv.results.csv"), &[1, 2, 5]);
     let expected = [
         "5,committed,",
@@ -103,14 +103,18 @@ fn opening_balance_is_not_subject_to_caps_and_freezes() {
     let header =
         "id,asset,opening_balance,floor,debit_cap_per_block,credit_cap_per_block,credits_frozen";
     cluster.write_file("limits.csv", format!("{header}\n1,1,900,,,10,TRUE\n2,1,-900,-1000,10,,\n"));
-    cluster.run_json("import accounts limits.csv");
+    cluster.run_json("import accounts limits.csv --expected-total 0");
     let mut accounts = select_columns(&cluster.run_text("export balances", 0), &[0, 2, 4, 6, 7, 9]);
     accounts.sort();
     assert_eq!(accounts, ["1,900,0,,10,true", "2,-900,-1000,10,,false"]);
 
     // The account stays frozen, so the edited row must not count as committed.
     cluster.write_file("limits.csv", format!("{header}\n1,1,900,,,,FALSE\n"));
-    assert!(cluster.run_text("import accounts limits.csv", 3).contains("id_conflict"));
+    assert!(
+        cluster
+            .run_text("import accounts limits.csv --expected-total 900", 3)
+            .contains("id_conflict")
+    );
     cluster.assert_audit_passes();
 }
 
@@ -141,8 +145,14 @@ fn exported_balances_import_as_equal_accounts() {
             "balances",
             source.run_text(&format!("export balances --format {format}"), 0),
         );
-        assert_eq!(target.run_json("import accounts balances")["committed"], 4);
-        assert_eq!(target.run_json("import accounts balances")["replayed"], 4);
+        assert_eq!(
+            target.run_json("import accounts balances --expected-total -201")["committed"],
+            4
+        );
+        assert_eq!(
+            target.run_json("import accounts balances --expected-total -201")["replayed"],
+            4
+        );
         assert_eq!(export_accounts(&target), export_accounts(&source));
         target.assert_audit_passes();
     }
@@ -166,7 +176,9 @@ fn payments_follow_file_order_and_legs_are_atomic() {
         "g,,1,2,5,1",
     ];
     cluster.write_file("payments.csv", rows.join("\n") + "\n");
-    let report = &cluster.run_json_lines("import payments payments.csv --skip-invalid", 1)[0];
+    let arguments =
+        "import payments payments.csv --skip-invalid --allow-refusals --expected-total 1344";
+    let report = &cluster.run_json_lines(arguments, 1)[0];
     assert_eq!([&report["committed"], &report["refused"], &report["invalid"]], [4, 2, 4]);
     assert_eq!(report["totals"][0]["transferred"], "170");
     assert_eq!(cluster.export_balances(), [(1, 10), (2, 10), (3, 10)].into());
@@ -197,15 +209,16 @@ fn killed_import_resumes_to_the_counts_and_totals_of_the_file() {
     let cluster = TestCluster::start("--nodes 1");
     let expected: BTreeMap<u64, i64> = (1..=200_000).map(|id| (id * 7919, id as i64)).collect();
     cluster.write_file("wallets.csv", format_accounts(expected.clone()));
-    let import =
-        BackgroundProcess::spawn(&mut cluster.create_command("import accounts wallets.csv"));
+    let total: i64 = expected.values().sum();
+    let arguments = format!("import accounts wallets.csv --expected-total {total}");
+    let import = BackgroundProcess::spawn(&mut cluster.create_command(&arguments));
     wait_until("the import has begun", || cluster.run_command("account get 7919").status.success());
     import.send_signal(Signal::KILL);
     import.wait_for_output();
 
-    let report = cluster.run_json("import accounts wallets.csv");
+    let report = cluster.run_json(&arguments);
     assert_eq!(report["committed"], expected.len());
-    assert_eq!(report["totals"][0]["minted"], expected.values().sum::<i64>().to_string());
+    assert_eq!(report["totals"][0]["minted"], total.to_string());
     assert!(cluster.export_balances() == expected);
     cluster.assert_audit_passes();
 }

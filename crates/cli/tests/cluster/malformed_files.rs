@@ -25,7 +25,8 @@ fn leg_without_reliable_id_rejects_the_adjacent_transfers() {
         b",1,3,9,,XTS\n,1,3,8,,XTS",
     ] {
         cluster.write_file("payments.csv", csv(row));
-        let text = cluster.run_text("import payments payments.csv --skip-invalid", 1);
+        let text =
+            cluster.run_text("import payments payments.csv --skip-invalid --expected-total 8", 1);
         let expected = [(1, 1000), (2, 993), (3, 8)].into();
         assert_eq!(cluster.export_balances(), expected, "for {}", row.escape_ascii());
         assert!(text.contains("line 3: id: line 5 may be a leg of this payment"), "{text}");
@@ -46,7 +47,7 @@ fn row_without_id_leaves_adjacent_mints_and_accounts_valid() {
     cluster.write_file("accounts.csv", "id,asset\n4,XTS\n,XTS\n5,XTS\n");
     cluster.write_file("mints.csv", "id,kind,to,amount,asset\na,mint,4,6,1\n,mint,5,7,1\n");
     cluster.run_text("import accounts accounts.csv --skip-invalid", 1);
-    cluster.run_text("import payments mints.csv --skip-invalid", 1);
+    cluster.run_text("import payments mints.csv --skip-invalid --expected-total 6", 1);
     assert_eq!(cluster.export_balances(), [(1, 1000), (2, 1000), (3, 0), (4, 6), (5, 0)].into());
 }
 
@@ -61,7 +62,7 @@ fn short_row_is_applied_only_if_no_column_can_have_shifted() {
     cluster.run_text("import accounts accounts.csv", 1);
 
     cluster.write_file("payments.csv", "id,from,to,amount,asset,code\na,1,3,9,xts\n");
-    cluster.run_text("import payments payments.csv", 0);
+    cluster.run_text("import payments payments.csv --expected-total 9", 0);
     assert_eq!(cluster.export_balances(), [(1, 991), (2, 1000), (3, 9)].into());
 }
 
@@ -95,7 +96,7 @@ fn id_that_looks_unchanged_never_pays_twice() {
         (r#"{"from":1,"to":3,"id":"inv 1 ","amount":5,"asset":1}"#.to_owned(), 1),
     ] {
         cluster.write_file("payments", &text);
-        cluster.run_text("import payments payments", expected_code);
+        cluster.run_text("import payments payments --expected-total 5", expected_code);
         assert_eq!(cluster.export_balances()[&3], 5, "for {text:?}");
     }
 }
@@ -110,7 +111,7 @@ fn invalid_spelling_that_has_committed_replays_under_the_reported_uuid() {
     let text = cluster.run_text("import payments payments.csv", 1);
     cluster
         .write_file("payments.csv", format_csv(&text.split_once("payment get ").unwrap().1[..36]));
-    assert_eq!(cluster.run_json("import payments payments.csv")["replayed"], 1);
+    assert_eq!(cluster.run_json("import payments payments.csv --expected-total 5")["replayed"], 1);
     assert_eq!(cluster.export_balances()[&3], 5);
 }
 
