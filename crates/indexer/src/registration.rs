@@ -100,7 +100,9 @@ impl Registration<'_> {
             let Some(reason) = self.find_replacement_reason(&other_address).await? else {
                 return Ok(());
             };
-            client.administer(AdminCommand::SetIndexer { address: address.to_owned() }).await?;
+            client
+                .administer(AdminCommand::SetIndexer { address: Some(address.to_owned()) })
+                .await?;
             tracing::info!(address, reason, "registered");
             self.backoff.record_replacement(other_address, Instant::now());
         }

@@ -1,7 +1,7 @@
 //! The steps from accepted batches to a report for the next cut: the flush, which starts the ID
 //! check, the append to the streams, and the report. [`FlushSchedule`] says when each is due.
 
-use mergeledger_protocol::flow::{ExecutionTotals, LoadReport};
+use mergeledger_protocol::flow::LoadReport;
 use mergeledger_sequencer::Sequencer;
 
 use crate::context::Context;
@@ -79,7 +79,6 @@ pub(crate) fn send_due_report(
             lag: replicas.get_progress(context).lag,
             last_block: requests.load_meter.get_last_load(),
             processing_time: requests.load_meter.find_processing_time(),
-            execution: ExecutionTotals::default(),
             demand: requests.credits.sum_demands(),
             active_credentials,
             limited_credentials,

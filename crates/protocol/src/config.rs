@@ -1,6 +1,6 @@
 //! The cluster configuration that the sequencer stores, and the commands that change it.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use mergeledger_types::{
     AssetId, BlockNumber, ClusterId, NodeId, Principal, Role, ShardCount, ShardId,
@@ -16,9 +16,6 @@ use crate::timing::Timing;
 /// Also the interval for which the timeouts are tuned. Shorter intervals scale some of them.
 pub const DEFAULT_BLOCK_INTERVAL: Duration = Duration::from_millis(200);
 pub const MIN_ID_WINDOW_BLOCK_COUNT: u64 = 16;
-
-/// Unregisters the indexer. Unlike a new command, every version applies it to the same state.
-pub const NO_INDEXER_ADDRESS: &str = "none";
 
 /// Increases whenever a replica of the shard restarts or moves, which closes its streams and
 /// discards its reports.
@@ -58,6 +55,15 @@ pub struct ClusterConfig {
     /// `None` unless the ledger was founded from a backup.
     #[serde(default)]
     pub origin: Option<Origin>,
+    /// The blocks that the restores before that of `origin` have skipped.
+    #[serde(default)]
+    pub earlier_gaps: Vec<Range<BlockNumber>>,
+    /// The blocks at whose end `backup replay` of 0.4.0 may have had account limits suspended.
+    #[serde(default)]
+    pub unrestorable_blocks: Vec<Range<BlockNumber>>,
+    /// The highest ID of a removed node. No such ID can be reused.
+    #[serde(default)]
+    pub max_removed_node: Option<NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -126,8 +132,9 @@ pub enum AdminCommand {
     /// Lets a sequencer recovery without a quorum proceed without this node.
     DeclareNodeLost(NodeId),
     RecordCertificate(CertificateRecord),
+    /// `None` unregisters the indexer.
     SetIndexer {
-        address: String,
+        address: Option<String>,
     },
     /// Archives the blocks up to this one at once. A block that is not cut yet means the newest.
     ArchiveThrough(BlockNumber),
@@ -188,6 +195,9 @@ impl ClusterConfig {
             indexer_address: None,
             id_window_block_count: None,
             origin: None,
+            earlier_gaps: Vec::new(),
+            unrestorable_blocks: Vec::new(),
+            max_removed_node: None,
             rules: vec![RulesActivation {
                 version: RulesVersion::LATEST,
                 first_block: BlockNumber(0),
@@ -223,7 +233,7 @@ impl ClusterConfig {
     }
 
     pub fn find_indexer_address(&self) -> Option<&str> {
-        self.indexer_address.as_deref().filter(|&address| address != NO_INDEXER_ADDRESS)
+        self.indexer_address.as_deref()
     }
 
     pub fn get_timing(&self) -> Timing {

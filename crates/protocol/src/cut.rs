@@ -39,6 +39,7 @@ pub struct Cut {
     /// Microseconds since the Unix epoch. Never decreases.
     pub timestamp_micros: u64,
     /// The streams that advanced, sorted by stream. This is the order of execution in a shard.
+    #[serde(with = "crate::positional")]
     pub ranges: Vec<StreamRange>,
 }
 

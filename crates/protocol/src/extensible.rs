@@ -26,3 +26,10 @@ pub fn deserialize<'de, T: DeserializeOwned, D: Deserializer<'de>>(
 ) -> Result<T, D::Error> {
     decode(&Bytes::deserialize(deserializer)?).map_err(D::Error::custom)
 }
+
+/// Like [`deserialize`], for a value whose enums may have variants of a later release.
+pub fn deserialize_or_default<'de, T: DeserializeOwned + Default, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    Ok(decode(&Bytes::deserialize(deserializer)?).unwrap_or_default())
+}

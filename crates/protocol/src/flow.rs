@@ -63,21 +63,12 @@ pub struct LoadReport {
     /// The time from a round's complete input to its messages, summed over a typical recent block.
     /// `None` until the node has executed a few blocks.
     pub processing_time: Option<Duration>,
-    pub execution: ExecutionTotals,
     /// The cost that callers would submit in the next control period.
     pub demand: u64,
     /// The credentials that submit operations to the node.
     pub active_credentials: CredentialFilter,
     /// Those of them that ask for more than their credit.
     pub limited_credentials: CredentialFilter,
-}
-
-/// Always zero. A leader of protocol version 2 requires these fields, and then moves no shard by speed.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ExecutionTotals {
-    pub compute_time: Duration,
-    pub executed_block_count: u64,
-    pub max_replica_bytes: u64,
 }
 
 /// What one block took on one node.

@@ -1,8 +1,8 @@
 //! Frames, codecs, cuts and cluster configuration.
 //!
 //! Bulk data is encoded by column ([`batch`], [`column`], [`packed`]) or in packed fields ([`body`]);
-//! status and configuration by field name ([`extensible`]); and everything else with postcard,
-//! in which the order of fields and variants is part of the format.
+//! status, configuration, commands and the sequencer's messages by field name ([`extensible`]); and
+//! everything else with postcard, in which the order of fields and variants is part of the format.
 
 pub mod admission_window;
 pub mod archive;
@@ -24,6 +24,7 @@ mod legs;
 pub mod packed;
 pub mod peer;
 pub mod placement;
+pub mod positional;
 pub mod replay_lock;
 pub mod routes;
 pub mod rules;

@@ -4,7 +4,7 @@
 //! recovery, so its generation has a ballot that the cluster's own ancestry lacks.
 
 use mergeledger_types::NodeId;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 use crate::state::{Ballot, LogPosition};
 
@@ -12,7 +12,7 @@ use crate::state::{Ballot, LogPosition};
 const MAX_GENERATION_COUNT: usize = 1024;
 const MAX_PROMISE_COUNT: usize = 64;
 
-/// Constant within a generation. A release before 0.4.0 drops it, so it can be empty or start late.
+/// Constant within a generation. Releases before 0.4.0 stored none, so it can be empty or start late.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Ancestry {
     /// The last position of each preceding generation, ascending and without omissions.
@@ -22,10 +22,6 @@ pub(crate) struct Ancestry {
 }
 
 impl Ancestry {
-    pub fn is_empty(&self) -> bool {
-        *self == Self::default()
-    }
-
     pub fn push_generation_end(&mut self, end: LogPosition, stalled_voters: Vec<NodeId>) {
         self.generation_ends.push(end);
         let excess = self.generation_ends.len().saturating_sub(MAX_GENERATION_COUNT);
@@ -47,11 +43,6 @@ impl Ancestry {
             }
             Err(_) => true,
         }
-    }
-
-    /// Reads the last field of a positional encoding, which may end before it.
-    pub fn deserialize_if_present<'de, D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
-        Ok(Self::deserialize(input).unwrap_or_default())
     }
 }
 

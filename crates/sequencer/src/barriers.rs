@@ -63,12 +63,7 @@ impl Barriers {
         if self.proposed_index <= committed.position.index {
             let (block, config_version) = (committed.last_block, committed.config.version);
             for (node, id) in self.proposed.drain(..) {
-                let message = if committed.has_protocol_4() {
-                    Message::CurrentState { id, block, config_version }
-                } else {
-                    Message::CurrentBlock { id, block }
-                };
-                context.send_message(node, message);
+                context.send_message(node, Message::CurrentBlock { id, block, config_version });
             }
         }
     }

@@ -34,13 +34,14 @@ pub(crate) fn validate_command(command: &AdminCommand) -> Result<(), String> {
         | AdminCommand::RevokeCertificate { name } => {
             validate_text("certificate name", name, MAX_NAME_BYTES)
         }
-        AdminCommand::SetIndexer { address } => {
+        AdminCommand::SetIndexer { address: Some(address) } => {
             validate_text("indexer address", address, MAX_NAME_BYTES)
         }
         AdminCommand::AddNode(NodeRecord { address, .. }) => {
             validate_text("node address", address, MAX_NAME_BYTES)
         }
         AdminCommand::RemoveNode(_)
+        | AdminCommand::SetIndexer { address: None }
         | AdminCommand::DeclareNodeLost(_)
         | AdminCommand::ArchiveThrough(_)
         | AdminCommand::SetReplayLock { .. } => Ok(()),
@@ -94,8 +95,8 @@ pub(crate) fn execute_command(state: &mut State, command: &AdminCommand) -> Resu
             Ok(())
         }
         AdminCommand::SetIndexer { address } => {
-            if state.config.indexer_address.as_ref() != Some(address) {
-                state.edit_config().indexer_address = Some(address.clone());
+            if state.config.indexer_address != *address {
+                state.edit_config().indexer_address.clone_from(address);
             }
             Ok(())
         }
@@ -121,16 +122,20 @@ pub(crate) fn execute_command(state: &mut State, command: &AdminCommand) -> Resu
     }
 }
 
-/// From rules version 4 on, a revocation frees the capacity of its certificates.
+/// A revocation frees the capacity of its certificates.
 fn list_limited_certificates(state: &State) -> Vec<&CertificateRecord> {
     let revoked_names = BTreeSet::from_iter(&state.config.revoked_certificates);
-    let is_freed = |name| state.has_protocol_4() && revoked_names.contains(name);
-    state.config.get_issued_certificates().iter().filter(|record| !is_freed(&record.name)).collect()
+    state
+        .config
+        .get_issued_certificates()
+        .iter()
+        .filter(|record| !revoked_names.contains(&record.name))
+        .collect()
 }
 
-/// From rules version 4 on, only names without a record are limited, so any issued one can be revoked.
+/// Only names without a record are limited, so any issued one can be revoked.
 fn check_revocation_capacity(state: &State, name: &String) -> Result<(), String> {
-    let records = state.config.certificates.iter().filter(|_| state.has_protocol_4());
+    let records = state.config.certificates.iter();
     let recorded_names = BTreeSet::from_iter(records.map(|record| &record.name));
     if recorded_names.contains(name) {
         return Ok(());

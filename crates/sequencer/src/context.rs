@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
-use mergeledger_protocol::encode;
+use mergeledger_protocol::extensible::encode;
 use mergeledger_types::{MonotonicTime, NodeId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 

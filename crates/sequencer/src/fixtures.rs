@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::{sync::Arc, time::Duration};
 
-use mergeledger_fixtures::{check_values, check_variants};
+use mergeledger_fixtures::{check_named_values, check_named_variants};
 use mergeledger_protocol::archive::{ArchivePosition, ArchiveVote};
 use mergeledger_protocol::config::{AdminCommand, ClusterConfig, NodeRecord, ShardEpoch};
 use mergeledger_protocol::cut::{Cut, StreamId, StreamRange};
 use mergeledger_protocol::routes::Routes;
 use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_types::{
-    BlockNumber, ClusterId, Lineage, MonotonicTime, NodeId, Principal, Role, ShardCount, ShardId,
+    BlockNumber, ClusterId, Lineage, NodeId, Principal, Role, ShardCount, ShardId,
 };
 
 use crate::ancestry::{Ancestry, PromisedBallots};
@@ -18,6 +18,7 @@ use crate::attestation::Attestation;
 use crate::marker::Marker;
 use crate::membership::MemberId;
 use crate::message::*;
+use crate::recovery::RecoveryBlocker;
 use crate::state::{Ballot, Entry, LogPosition, MoveStep, State};
 use crate::voter_log::VoterLog;
 
@@ -32,22 +33,20 @@ pub(crate) fn create_node(id: u32) -> NodeRecord {
     NodeRecord { id: NodeId(id), row: 0, address: "a:1".into(), accepts_replicas: true }
 }
 
-fn create_initial_state() -> State {
+pub(crate) fn create_initial_state() -> State {
     let (nodes, interval) = ([1, 2, 3].map(create_node).into(), Duration::from_millis(200));
     let mut genesis = ClusterConfig::new(ClusterId(1), nodes, 1, ShardCount(1), interval);
     genesis.rules[0].version = RulesVersion::FIRST;
     let mut state = State::new(genesis);
     state.start_generation(BALLOT, &BTreeMap::from([(NODE, 7)]), Vec::new());
-    // As in a Raft snapshot.
-    state.ancestry = Ancestry::default();
     state
 }
 
-fn create_entries() -> [Entry; 11] {
+pub(crate) fn create_entries() -> Vec<Entry> {
     let stream = StreamId { shard: ShardId(0), epoch: ShardEpoch(1), writer: NODE };
     let ranges = vec![StreamRange { stream, first_position: 1, last_position: 2, last_hash: 3 }];
     let cut = Arc::new(Cut { block: BlockNumber(5), timestamp_micros: 1 << 50, ranges });
-    [
+    vec![
         Entry::Barrier,
         Entry::Register { node: NODE, boot_nonce: 7 },
         Entry::Cut { cut, watermark: BlockNumber(4) },
@@ -56,7 +55,6 @@ fn create_entries() -> [Entry; 11] {
         Entry::RaiseBallotFloor(LATER_BALLOT),
         Entry::Move(ShardId(0), MoveStep::Start { destination: NodeId(2) }),
         Entry::DropNode(NodeId(3)),
-        Entry::SetSlowdowns(vec![(NODE, 250)]),
         Entry::RaiseRulesVersion(RulesVersion(9)),
         Entry::ArchiveVotes(vec![create_archive_vote()]),
     ]
@@ -93,7 +91,7 @@ pub(crate) fn create_recovery_status() -> RecoveryStatus {
         permitted_plan_hash: Some(0),
         lost_nodes: vec![NodeId(3)],
         declaration_position: None,
-        waiting_for: Some("node 3".into()),
+        blocker: Some(RecoveryBlocker::ActiveLeader { node: NODE }),
     }
 }
 
@@ -116,10 +114,13 @@ pub(crate) fn create_feed() -> Feed {
 #[test]
 fn entries_and_state_match_fixtures() {
     let start = MoveStep::Start { destination: NODE };
-    check_variants("sequencer-entry", &create_entries());
-    check_variants("move-step", &[start, MoveStep::Cancel, MoveStep::Switch, MoveStep::Finish]);
-    check_variants("marker", &[Marker::Absent, Marker::Corrupt, MARKER]);
-    check_values("sequencer-state", &[create_final_state()]);
+    check_named_variants("sequencer-entry", &create_entries());
+    check_named_variants(
+        "move-step",
+        &[start, MoveStep::Cancel, MoveStep::Switch, MoveStep::Finish],
+    );
+    check_named_variants("marker", &[Marker::Absent, Marker::Corrupt, MARKER]);
+    check_named_values("sequencer-state", &[create_final_state()]);
 }
 
 #[test]
@@ -130,19 +131,24 @@ fn feed_matches_fixtures() {
         Route::FromRelay { is_primary: false },
     ];
     let contents = [create_feed().content, FeedContent::Snapshot(Arc::new(create_initial_state()))];
-    check_variants("feed-route", &routes);
-    check_variants("feed-content", &contents);
-    check_values("feed", &[create_feed()]);
+    check_named_variants("feed-route", &routes);
+    check_named_variants("feed-content", &contents);
+    check_named_values("feed", &[create_feed()]);
 }
 
 #[test]
 fn messages_match_fixtures() {
+    check_named_variants("sequencer-message", &create_messages());
+}
+
+pub(crate) fn create_messages() -> Vec<Message> {
     let voters = create_initial_state().membership.voters;
     let envelope = RaftEnvelope {
         generation: BALLOT,
         ballot_floor: LATER_BALLOT,
         from: voters[0],
         to: voters[1],
+        sequence: 9,
         unix_micros: 1 << 50,
         payload: "protobuf".into(),
     };
@@ -157,8 +163,7 @@ fn messages_match_fixtures() {
             retired_member: Some((BALLOT, MemberId(6))),
             is_disk_stalled: true,
         },
-        max_rules_version: RulesVersion(2),
-        stalled_push_sequence: Some(9),
+        details: ReportDetails { max_rules_version: RulesVersion(2) },
     };
     let probe = ProbeId { boot_nonce: 7, send_time: Duration::from_millis(1500) };
     let promise = Promise {
@@ -169,19 +174,17 @@ fn messages_match_fixtures() {
     };
     let mut promised_ballots = PromisedBallots::default();
     promised_ballots.insert_ballot(LATER_BALLOT);
-    let messages = [
+    vec![
         Message::Raft(envelope),
         Message::Feed(Feed { content, push: None }),
         Message::FetchFeed(Some(POSITION)),
         Message::RelayReport(report.clone()),
         Message::Reports(vec![report]),
         Message::Register { boot_nonce: 7, previous_count: 1 },
-        Message::Command { id: REQUEST, command: AdminCommand::RemoveNode(NODE) },
         Message::FetchCurrentBlock(REQUEST),
-        Message::CurrentBlock { id: REQUEST, block: BlockNumber(300) },
+        Message::CurrentBlock { id: REQUEST, block: BlockNumber(300), config_version: 9 },
         Message::Removed,
         Message::Probe(probe),
-        Message::ProbeResponse(probe, Box::new(create_recovery_status())),
         Message::Fence { ballot: BALLOT, boot_nonce: 7, is_founding: true },
         Message::Promise(Box::new(promise)),
         Message::HandOver(create_attestation()),
@@ -189,17 +192,16 @@ fn messages_match_fixtures() {
         Message::Forward { destination: NODE, payload: "message".into() },
         Message::Forwarded { source: NODE, payload: "message".into() },
         Message::ArchiveVotes(vec![create_archive_vote()]),
-        Message::ProbeResponseWithOrigin(
-            ProbeId::new(7, MonotonicTime(probe.send_time)),
-            Box::new(create_recovery_status()),
-            Some(LogOrigin {
+        Message::ProbeResponse {
+            id: probe,
+            status: Box::new(create_recovery_status()),
+            log_origin: Some(LogOrigin {
                 start: LogPosition { generation: LATER_BALLOT, index: 7 },
                 ancestry: Ancestry { generation_ends: vec![POSITION], stalled_voters: vec![NODE] },
                 promised_ballots,
                 block_time_micros: Some(1_800_000_000_000_000),
             }),
-            Some(POSITION),
-        ),
+        },
         Message::CommandRequest(
             REQUEST,
             CommandRequest {
@@ -209,7 +211,5 @@ fn messages_match_fixtures() {
             },
         ),
         Message::CommandOutdated(REQUEST),
-        Message::CurrentState { id: REQUEST, block: BlockNumber(300), config_version: 9 },
-    ];
-    check_variants("sequencer-message", &messages);
+    ]
 }

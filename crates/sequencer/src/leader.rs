@@ -12,7 +12,7 @@ use mergeledger_protocol::archive::ArchiveVote;
 use mergeledger_protocol::config::AdminCommand;
 use mergeledger_protocol::routes::Routes;
 use mergeledger_protocol::status::PendingMoves;
-use mergeledger_types::{MonotonicTime, NodeId, Principal, ShardId};
+use mergeledger_types::{MonotonicTime, NodeId, ShardId};
 
 use crate::admission::AdmissionController;
 use crate::archive::evaluate_vote;
@@ -156,13 +156,6 @@ impl Leader {
             }
             Message::Register { boot_nonce, previous_count } => {
                 self.handle_registration(from, boot_nonce, previous_count);
-            }
-            // The sender repeats it as a `CommandRequest` once it has the current rules.
-            Message::Command { .. } if self.state.has_protocol_4() => {}
-            Message::Command { id, command } => {
-                let (principal, base_version) = (Principal::Node(from), None);
-                let request = CommandRequest { command, principal, base_version };
-                self.handle_command(context, from, id, request);
             }
             Message::CommandRequest(id, request) => self.handle_command(context, from, id, request),
             Message::ArchiveVotes(mut votes) => {

@@ -27,7 +27,6 @@ mod consensus;
 mod context;
 mod cuts;
 mod directory;
-mod disk_v1;
 mod distribution;
 #[cfg(test)]
 mod fixtures;
@@ -48,6 +47,7 @@ mod reconfiguration;
 mod recovery;
 mod relay;
 mod relay_selection;
+mod released;
 mod reports;
 mod requests;
 mod revocations;
@@ -109,8 +109,8 @@ pub enum SequencerOutput {
     CommandOutdated {
         request: u64,
     },
-    /// No later block was committed when the request was made. From rules version 4 on, it follows an
-    /// update with every change of the configuration that was committed then.
+    /// No later block was committed when the request was made. It follows an update with every change
+    /// of the configuration that was committed then.
     CurrentBlock {
         request: u64,
         block: BlockNumber,

@@ -1,12 +1,14 @@
 //! Messages between the sequencers of different nodes. Each may be lost, duplicated or reordered.
+//!
+//! They are encoded by name, so a new field needs only `#[serde(default)]`.
 
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use mergeledger_protocol::archive::ArchiveVote;
 use mergeledger_protocol::{
-    config::AdminCommand, cut::ReplicaReport, extensible, flow::LoadReport, routes::Routes,
-    rules::RulesVersion,
+    config::AdminCommand, cut::ReplicaReport, extensible, flow::LoadReport, positional,
+    routes::Routes, rules::RulesVersion,
 };
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, Principal};
 use serde::{Deserialize, Serialize};
@@ -15,6 +17,7 @@ use crate::ancestry::{Ancestry, PromisedBallots};
 use crate::attestation::Attestation;
 use crate::marker::Marker;
 use crate::membership::{Member, MemberId};
+use crate::recovery::RecoveryBlocker;
 use crate::state::{Ballot, LogPosition, State};
 use crate::voter_log::LogSummary;
 
@@ -25,29 +28,31 @@ pub(crate) enum Message {
     /// Asks any node for the committed entries after a position, or for a snapshot.
     FetchFeed(Option<LogPosition>),
     /// From a node to each of its relays.
-    RelayReport(NodeReport),
+    RelayReport(#[serde(with = "positional")] NodeReport),
     /// From a node or a relay to the leader.
-    Reports(Vec<NodeReport>),
+    Reports(#[serde(with = "positional")] Vec<NodeReport>),
     /// Takes effect only while the node has had exactly `previous_count` registrations, so that a
     /// delayed request of a dead process cannot supersede its successor.
     Register {
         boot_nonce: u64,
         previous_count: u64,
     },
-    /// Only before rules version 4, because the leader cannot check it.
-    Command {
-        id: RequestId,
-        command: AdminCommand,
-    },
+    CommandRequest(RequestId, CommandRequest),
+    CommandOutdated(RequestId),
     FetchCurrentBlock(RequestId),
     CurrentBlock {
         id: RequestId,
         block: BlockNumber,
+        config_version: u64,
     },
     /// The recipient has been removed from the cluster.
     Removed,
     Probe(ProbeId),
-    ProbeResponse(ProbeId, Box<RecoveryStatus>),
+    ProbeResponse {
+        id: ProbeId,
+        status: Box<RecoveryStatus>,
+        log_origin: Option<LogOrigin>,
+    },
     /// Asks the process with `boot_nonce` to leave its Raft group and to promise `ballot`.
     Fence {
         ballot: Ballot,
@@ -71,17 +76,6 @@ pub(crate) enum Message {
     },
     /// From a node to the leader.
     ArchiveVotes(Vec<ArchiveVote>),
-    /// Replaces `ProbeResponse` if the probe accepts it. The last field is
-    /// [`RecoveryStatus::declaration_position`].
-    ProbeResponseWithOrigin(ProbeId, Box<RecoveryStatus>, Option<LogOrigin>, Option<LogPosition>),
-    CommandRequest(RequestId, CommandRequest),
-    CommandOutdated(RequestId),
-    /// Replaces `CurrentBlock` from rules version 4 on.
-    CurrentState {
-        id: RequestId,
-        block: BlockNumber,
-        config_version: u64,
-    },
 }
 
 /// A command, and what the leader checks before it proposes it.
@@ -103,12 +97,10 @@ impl Message {
                 | Self::Reports(_)
                 | Self::ArchiveVotes(_)
                 | Self::Register { .. }
-                | Self::Command { .. }
                 | Self::FetchCurrentBlock(_)
                 | Self::CurrentBlock { .. }
                 | Self::CommandRequest(..)
                 | Self::CommandOutdated(_)
-                | Self::CurrentState { .. }
         )
     }
 }
@@ -126,6 +118,8 @@ pub(crate) struct RaftEnvelope {
     pub ballot_floor: Ballot,
     pub from: Member,
     pub to: Member,
+    /// Counts the messages of `from`.
+    pub sequence: u64,
     /// The sender's wall clock.
     pub unix_micros: u64,
     pub payload: Bytes,
@@ -153,7 +147,7 @@ pub(crate) enum FeedContent {
         base: LogPosition,
         entries: Vec<Bytes>,
     },
-    Snapshot(#[serde(with = "extensible")] Arc<State>),
+    Snapshot(Arc<State>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -178,7 +172,8 @@ pub(crate) enum Route {
     FromRelay { is_primary: bool },
 }
 
-/// Replaces every report of the same process with a lower sequence number.
+/// Replaces every report of the same process with a lower sequence number. It is encoded by position,
+/// because the leader decodes those of all nodes in every block.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct NodeReport {
     pub node: NodeId,
@@ -186,9 +181,14 @@ pub(crate) struct NodeReport {
     pub replicas: Vec<ReplicaReport>,
     pub load: LoadReport,
     pub voter: VoterStatus,
+    #[serde(with = "extensible")]
+    pub details: ReportDetails,
+}
+
+/// The part of a report that is encoded by name, so that a later release can add a field.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ReportDetails {
     pub max_rules_version: RulesVersion,
-    /// Unused. A leader of peer protocol 2 serves a node directly if this names a missed push.
-    pub stalled_push_sequence: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -203,25 +203,16 @@ pub(crate) struct VoterStatus {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct ProbeId {
     pub boot_nonce: u64,
-    /// From peer protocol 4 on, plus `ProbeId::ORIGIN_FLAG`.
     pub send_time: Duration,
 }
 
 impl ProbeId {
-    /// No process runs this long. A recovery precedes the rise of the rules version, so the probe
-    /// itself says which response its sender decodes, in a field that older peers only echo.
-    const ORIGIN_FLAG: Duration = Duration::from_secs(1 << 34);
-
     pub fn new(boot_nonce: u64, send_time: MonotonicTime) -> Self {
-        Self { boot_nonce, send_time: send_time.0 + Self::ORIGIN_FLAG }
-    }
-
-    pub fn accepts_origin(&self) -> bool {
-        self.send_time >= Self::ORIGIN_FLAG
+        Self { boot_nonce, send_time: send_time.0 }
     }
 
     pub fn get_send_time(&self) -> MonotonicTime {
-        MonotonicTime(self.send_time.saturating_sub(Self::ORIGIN_FLAG))
+        MonotonicTime(self.send_time)
     }
 }
 
@@ -249,16 +240,16 @@ pub(crate) struct RecoveryStatus {
     pub stored_block: BlockNumber,
     /// The sender's own, and then those that it was handed.
     pub attestations: Vec<Attestation>,
-    /// An operator has permitted this process to found a ledger.
     /// Present if the process may found a ledger: 0 for an empty one, or that of its restore.
     pub permitted_plan_hash: Option<u64>,
     /// Declared by an operator through this node.
     pub lost_nodes: Vec<NodeId>,
-    /// The end of the newest log when the first of `lost_nodes` was declared. The encoding of this
-    /// struct is fixed, so it is sent separately, and not by a peer of protocol 3.
-    #[serde(skip)]
+    /// The end of the newest log when the first of `lost_nodes` was declared.
     pub declaration_position: Option<LogPosition>,
-    pub waiting_for: Option<String>,
+    /// A variant of a later release decodes as `None`.
+    #[serde(serialize_with = "extensible::serialize")]
+    #[serde(deserialize_with = "extensible::deserialize_or_default")]
+    pub blocker: Option<RecoveryBlocker>,
 }
 
 impl RecoveryStatus {
@@ -277,6 +268,5 @@ pub(crate) struct Promise {
     pub is_durable: bool,
     pub status: RecoveryStatus,
     /// The state after the last entry of the log, committed or not.
-    #[serde(with = "extensible")]
     pub final_state: Option<State>,
 }

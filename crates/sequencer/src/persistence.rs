@@ -20,11 +20,11 @@ use serde::{Deserialize, Serialize};
 use crate::SequencerOutput;
 use crate::ancestry::PromisedBallots;
 use crate::context::Context;
-use crate::disk_v1::{migrate_marker_file, migrate_record};
 use crate::marker::Marker;
+use crate::released::{self, LogConverter};
 use crate::revocations::Revocations;
-use crate::state::Ballot;
-use crate::voter_log::{LogAppend, VoterLog};
+use crate::state::{Ballot, State};
+use crate::voter_log::{LogAppend, LogEntry, VoterLog};
 
 const FORMAT_VERSION: u8 = mergeledger_storage::FORMAT_VERSION as u8;
 const LOG_NAME_PREFIX: &str = "sequencer-log";
@@ -41,7 +41,7 @@ pub(crate) struct MarkerFile {
 }
 
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
-struct Record {
+pub(crate) struct Record {
     /// With `sequence`, identifies the previous record.
     boot_nonce: u64,
     sequence: u64,
@@ -59,6 +59,8 @@ pub(crate) struct StoredState {
     pub log: Option<VoterLog>,
     /// The boot nonce and sequence number of the last record in `log`.
     last_record_id: (u64, u64),
+    /// Present while the entries of `log` have a released format.
+    converter: Option<LogConverter>,
 }
 
 impl StoredState {
@@ -74,7 +76,7 @@ impl StoredState {
         }
     }
 
-    fn replay_record(&mut self, record: Record) {
+    fn replay_record(&mut self, format_version: u8, record: Record) {
         self.promised_ballot = self.promised_ballot.max(record.promised_ballot);
         if record.snapshot.is_some() {
             self.promised_ballots = PromisedBallots::default();
@@ -87,15 +89,23 @@ impl StoredState {
         }
         let is_continuous =
             record.snapshot.is_some() || self.last_record_id == (id.0, id.1.wrapping_sub(1));
-        if record.snapshot.is_some() {
-            self.log = record.snapshot;
+        if let Some(mut log) = record.snapshot {
+            self.converter = (format_version <= released::LAST_FORMAT_VERSION)
+                .then(|| LogConverter::convert_snapshot(&mut log.state));
+            self.log = Some(log);
         }
         let Some(log) = &mut self.log else { return };
         if is_continuous {
             self.last_record_id = id;
         }
+        // One process writes a snapshot and its appends, so they have one format.
+        let mut apply_entry = |state: &mut State, entry: &LogEntry| match &mut self.converter {
+            Some(converter) => converter.apply_entry(state, entry),
+            None => state.apply_entry(&entry.decode()),
+        };
         for append in record.appends {
-            log.is_corrupt = log.is_corrupt || !is_continuous || !log.replay_append(append);
+            log.is_corrupt =
+                log.is_corrupt || !is_continuous || !log.replay_append(append, &mut apply_entry);
         }
     }
 }
@@ -196,12 +206,18 @@ impl WriteQueue {
             let version = header.first().copied().unwrap_or_default();
             newest_version = newest_version.max(version);
             if newest_version == FORMAT_VERSION {
-                let payload = if version == 1 { &migrate_record(payload)? } else { payload };
-                stored.replay_record(extensible::decode(payload)?);
+                let record = match version {
+                    ..=released::LAST_FORMAT_VERSION => released::decode_record(version, payload)?,
+                    _ => extensible::decode(payload)?,
+                };
+                stored.replay_record(version, record);
             }
             Ok(())
         })?;
         check_format_version(LOG_NAME_PREFIX, newest_version.into())?;
+        if let Some((converter, log)) = stored.converter.take().zip(stored.log.as_mut()) {
+            converter.convert_tail(log)?;
+        }
         let queue = Self {
             idle_write: Some(Box::new(Write { disk, log, record: None, marker_file: None })),
             pending_record: None,
@@ -335,21 +351,22 @@ fn read_marker_file(disk: &dyn Disk) -> Result<MarkerFile, StorageError> {
     };
     let Some((&version, body)) = bytes.split_first() else { return Ok(corrupt_file) };
     check_format_version(MARKER_FILE_NAME, version.into())?;
-    let body = if version == 1 { &migrate_marker_file(body).unwrap_or_default() } else { body };
-    Ok(extensible::decode(body).unwrap_or(corrupt_file))
+    let file =
+        if version == 1 { released::decode_marker_file_v1(body) } else { extensible::decode(body) };
+    Ok(file.unwrap_or(corrupt_file))
 }
 
 #[cfg(test)]
 mod tests {
-    use mergeledger_protocol::{config::ClusterConfig, decode, encode};
+    use mergeledger_protocol::config::ClusterConfig;
+    use mergeledger_protocol::extensible::{decode, encode};
     use mergeledger_storage::MemoryDisk;
     use mergeledger_types::{ClusterId, ShardCount};
     use proptest::prelude::*;
 
     use super::*;
-    use crate::message::Message;
-    use crate::state::{Entry, State};
-    use crate::voter_log::LogEntry;
+    use crate::fixtures::{create_entries, create_messages};
+    use crate::state::Entry;
 
     fn create_snapshot_record() -> Record {
         let node =
@@ -372,8 +389,8 @@ mod tests {
     /// Returns the terms of the entries, and whether the log is corrupt.
     fn replay_after_snapshot(records: impl IntoIterator<Item = Record>) -> (Vec<u64>, bool) {
         let mut stored = StoredState::default();
-        stored.replay_record(create_snapshot_record());
-        records.into_iter().for_each(|record| stored.replay_record(record));
+        stored.replay_record(FORMAT_VERSION, create_snapshot_record());
+        records.into_iter().for_each(|record| stored.replay_record(FORMAT_VERSION, record));
         let log = stored.log.unwrap();
         (log.tail.iter().map(|entry| entry.term).collect(), log.is_corrupt)
     }
@@ -416,14 +433,24 @@ mod tests {
             prop_assert_eq!(extensible::decode(&extensible::encode(&record)), Ok(record));
         }
 
-        /// Small bytes are valid tags and lengths, so decoding goes deep.
         #[test]
-        fn garbage_is_rejected_or_round_trips(bytes in prop::collection::vec(0..14u8, 0..64)) {
-            fn check_decoder<T: Serialize + serde::de::DeserializeOwned + PartialEq>(bytes: &[u8]) -> bool {
-                decode::<T>(bytes).ok().is_none_or(|value| decode(&encode(&value)) == Ok(value))
+        fn corrupted_encoding_is_rejected_or_round_trips(index: prop::sample::Index, byte: u8) {
+            fn check_decoder<T>(value: T, index: prop::sample::Index, byte: u8) -> bool
+            where
+                T: Serialize + serde::de::DeserializeOwned + PartialEq,
+            {
+                let mut bytes = encode(&value);
+                *index.get_mut(&mut bytes) = byte;
+                decode::<T>(&bytes).ok().is_none_or(|value| decode(&encode(&value)) == Ok(value))
             }
-            prop_assert!(check_decoder::<Record>(&bytes) && check_decoder::<MarkerFile>(&bytes));
-            prop_assert!(check_decoder::<Message>(&bytes) && check_decoder::<Entry>(&bytes));
+            prop_assert!(check_decoder(create_snapshot_record(), index, byte));
+            prop_assert!(check_decoder(MarkerFile::default(), index, byte));
+            for message in create_messages() {
+                prop_assert!(check_decoder(message, index, byte));
+            }
+            for entry in create_entries() {
+                prop_assert!(check_decoder(entry, index, byte));
+            }
         }
     }
 }

@@ -75,7 +75,8 @@ impl ProxySelector {
 mod tests {
     use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-    use mergeledger_protocol::{config::ClusterConfig, decode, encode};
+    use mergeledger_protocol::config::ClusterConfig;
+    use mergeledger_protocol::extensible::{decode, encode};
     use mergeledger_storage::MemoryDisk;
     use mergeledger_types::{ClusterId, ShardCount};
 

@@ -82,7 +82,10 @@ impl ReportTable {
 
     /// Returns the newest rules that every node's current process supports, once all have reported.
     pub fn find_common_rules_version(&self) -> Option<RulesVersion> {
-        self.nodes.values().map(|health| Some(health.report.as_ref()?.max_rules_version)).min()?
+        self.nodes
+            .values()
+            .map(|health| Some(health.report.as_ref()?.details.max_rules_version))
+            .min()?
     }
 
     /// Yields the replica reports of the current epochs.

@@ -10,7 +10,7 @@ use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, Principal};
 
 use crate::SequencerOutput;
 use crate::context::Context;
-use crate::message::{CommandRequest, Message, NodeReport, RequestId, VoterStatus};
+use crate::message::{CommandRequest, Message, NodeReport, ReportDetails, RequestId, VoterStatus};
 use crate::revocations::Revocations;
 use crate::router::Router;
 use crate::state::State;
@@ -102,8 +102,7 @@ impl Reporter {
                 replicas: self.replicas.clone(),
                 load: self.load,
                 voter,
-                max_rules_version: context.limits.max_rules_version,
-                stalled_push_sequence: None,
+                details: ReportDetails { max_rules_version: context.limits.max_rules_version },
             };
             router.send_report(context, report);
         }
@@ -219,12 +218,7 @@ impl CommandQueue {
             && context.poll_timer(&mut self.retry_timer, context.limits.retry_interval)
         {
             let id = RequestId { boot_nonce: context.boot_nonce, sequence: queued.sequence };
-            let message = if state.is_some_and(State::has_protocol_4) {
-                Message::CommandRequest(id, queued.content.clone())
-            } else {
-                Message::Command { id, command: queued.content.command.clone() }
-            };
-            context.send_message(leader, message);
+            context.send_message(leader, Message::CommandRequest(id, queued.content.clone()));
         }
     }
 }
@@ -241,8 +235,7 @@ struct SentRequest {
 struct AnsweredRequest {
     sent: SentRequest,
     block: BlockNumber,
-    /// `None` before rules version 4. The cut of `block` is then the best bound.
-    config_version: Option<u64>,
+    config_version: u64,
 }
 
 /// Batches current-block requests: those that arrive during a round trip share the next one.
@@ -297,7 +290,7 @@ impl CurrentBlockQueue {
         context: &Context,
         id: RequestId,
         block: BlockNumber,
-        config_version: Option<u64>,
+        config_version: u64,
     ) {
         if id.boot_nonce != context.boot_nonce {
             return;
@@ -307,18 +300,10 @@ impl CurrentBlockQueue {
         }
     }
 
-    /// `delivered_state` is the configuration version and the last block of the previous update.
-    pub fn finish_requests(
-        &mut self,
-        context: &mut Context,
-        delivered_state: Option<(u64, BlockNumber)>,
-    ) {
-        let is_delivered = |answered: &mut AnsweredRequest| {
-            delivered_state.is_some_and(|(version, block)| match answered.config_version {
-                Some(required_version) => version >= required_version,
-                None => block >= answered.block,
-            })
-        };
+    /// `delivered_version` is the configuration version of the previous update.
+    pub fn finish_requests(&mut self, context: &mut Context, delivered_version: Option<u64>) {
+        let is_delivered =
+            |answered: &mut AnsweredRequest| delivered_version >= Some(answered.config_version);
         let timeout = context.limits.request_timeout;
         loop {
             if let Some(AnsweredRequest { sent, block, .. }) =

@@ -11,7 +11,7 @@ use mergeledger_protocol::archive::{ArchiveState, ArchiveVote};
 use mergeledger_protocol::config::{AdminCommand, ClusterConfig, ShardPlacement};
 use mergeledger_protocol::cut::{Cut, StreamId, StreamRange};
 use mergeledger_protocol::rules::{RulesActivation, RulesVersion};
-use mergeledger_protocol::{DecodeError, decode, encode};
+use mergeledger_protocol::{DecodeError, extensible};
 use mergeledger_types::{BlockNumber, Lineage, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +37,7 @@ pub(crate) struct LogPosition {
     pub index: u64,
 }
 
+/// Encoded by name, so a new field needs `#[serde(default)]`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Entry {
     /// Changes nothing. Its commit shows that the proposer still led.
@@ -62,8 +63,6 @@ pub(crate) enum Entry {
     /// Governs the blocks that are cut after it.
     RaiseRulesVersion(RulesVersion),
     ArchiveVotes(Vec<ArchiveVote>),
-    /// Only a leader of protocol version 2 proposes it.
-    SetSlowdowns(Vec<(NodeId, u16)>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,12 +79,12 @@ pub(crate) enum MoveStep {
 
 impl Entry {
     pub fn encode(&self) -> Bytes {
-        encode(self).into()
+        extensible::encode(self).into()
     }
 
     /// A new Raft leader's empty entry decodes as a barrier.
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        if bytes.is_empty() { Ok(Self::Barrier) } else { decode(bytes) }
+        if bytes.is_empty() { Ok(Self::Barrier) } else { extensible::decode(bytes) }
     }
 }
 
@@ -100,7 +99,7 @@ pub(crate) struct Registration {
     pub last_command_result: Result<(), String>,
 }
 
-/// Raft snapshots encode it by position. Adding or removing a field needs a new peer protocol.
+/// Encoded by name, so a new field needs `#[serde(default)]`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct State {
     /// `None` until the first generation starts.
@@ -133,14 +132,9 @@ pub(crate) struct State {
     pub archive: Arc<ArchiveState>,
     #[serde(default)]
     pub idle_blocks: IdleBlocks,
-    /// Percentages other than 100. Only a leader of protocol version 2 reads them.
-    #[serde(default)]
-    slowdowns: BTreeMap<NodeId, u16>,
     /// By shard and writer, the last cut position in the current epoch.
     stream_positions: BTreeMap<(ShardId, NodeId), u64>,
-    /// Must stay last. A Raft snapshot omits it, as older peers require, and its message has it.
-    #[serde(default, skip_serializing_if = "Ancestry::is_empty")]
-    #[serde(deserialize_with = "Ancestry::deserialize_if_present")]
+    #[serde(default)]
     pub ancestry: Ancestry,
 }
 
@@ -165,7 +159,6 @@ impl State {
             cuts: VecDeque::new(),
             archive: Arc::default(),
             idle_blocks: IdleBlocks::default(),
-            slowdowns: BTreeMap::new(),
             stream_positions: BTreeMap::new(),
             ancestry: Ancestry::default(),
         }
@@ -194,11 +187,6 @@ impl State {
 
     pub fn find_registration(&self, node: NodeId, boot_nonce: u64) -> Option<&Registration> {
         self.registrations.get(&node).filter(|registration| registration.boot_nonce == boot_nonce)
-    }
-
-    /// Returns whether every node accepts the messages of peer protocol 4.
-    pub fn has_protocol_4(&self) -> bool {
-        self.config.get_rules_version(self.last_block + 1) >= RulesVersion::PROTOCOL_4
     }
 
     pub fn get_registration_count(&self, node: NodeId) -> u64 {
@@ -238,10 +226,6 @@ impl State {
             Entry::ChangeMembership(membership) => self.membership = membership.clone(),
             Entry::RaiseBallotFloor(ballot) => self.ballot_floor = self.ballot_floor.max(*ballot),
             Entry::Move(shard, step) => self.apply_move_step(*shard, *step),
-            Entry::SetSlowdowns(changes) => {
-                self.slowdowns.extend(changes.iter().copied());
-                self.slowdowns.retain(|_, percent| *percent != 100);
-            }
             Entry::DropNode(node) => self.drop_node(*node),
             Entry::ArchiveVotes(votes) => apply_votes(self, votes),
             &Entry::RaiseRulesVersion(version) => {
@@ -338,9 +322,10 @@ impl State {
     }
 
     fn drop_node(&mut self, node: NodeId) {
-        self.edit_config().nodes.retain(|record| record.id != node);
+        let config = self.edit_config();
+        config.nodes.retain(|record| record.id != node);
+        config.max_removed_node = config.max_removed_node.max(Some(node));
         self.registrations.remove(&node);
-        self.slowdowns.remove(&node);
         self.lost_nodes.remove(&node);
         self.removing_nodes.remove(&node);
         self.removed_nodes.insert(node);

@@ -268,8 +268,15 @@ mod tests {
 
         for (ballot_floor, is_fenced) in [(generation, true), (promised_ballot, false)] {
             let payload = Default::default();
-            let envelope =
-                RaftEnvelope { generation, ballot_floor, from, to, unix_micros: 0, payload };
+            let envelope = RaftEnvelope {
+                generation,
+                ballot_floor,
+                from,
+                to,
+                sequence: 0,
+                unix_micros: 0,
+                payload,
+            };
             voter.handle_envelope(&mut context, &envelope);
             assert_eq!(voter.is_fenced(promised_ballot), is_fenced, "{ballot_floor:?}");
         }

@@ -81,7 +81,11 @@ impl VoterLog {
     }
 
     /// Returns false, and changes nothing, if `append` does not continue this log.
-    pub fn replay_append(&mut self, append: LogAppend) -> bool {
+    pub fn replay_append(
+        &mut self,
+        append: LogAppend,
+        mut apply_entry: impl FnMut(&mut State, &LogEntry),
+    ) -> bool {
         let applied_index = self.state.position.index;
         let kept_count = append.first_index.checked_sub(applied_index + 1);
         let Some(kept_count) = kept_count.filter(|&count| count <= self.tail.len() as u64) else {
@@ -91,7 +95,7 @@ impl VoterLog {
         self.tail.extend(append.entries);
         let committed_count = append.commit_index.saturating_sub(applied_index) as usize;
         for entry in self.tail.drain(..committed_count.min(self.tail.len())) {
-            self.state.apply_entry(&entry.decode());
+            apply_entry(&mut self.state, &entry);
             self.state_term = entry.term;
         }
         true

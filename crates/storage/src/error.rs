@@ -21,6 +21,11 @@ pub enum StorageError {
          to {FORMAT_VERSION}; upgrade mergeledger"
     )]
     NewerFormat { file_name: String, version: u32 },
+    #[error(
+        "release 0.4.0 has locked this ledger for `backup replay`, which this release lacks; start \
+         the cluster with 0.4.0, finish the replay, and upgrade once no node reports the lock"
+    )]
+    UnfinishedReplay,
     /// The writer and this build disagree on the format, so the node must stop.
     #[error(
         "the record at offset {offset} of file {file_name} passes its checksum but does not \

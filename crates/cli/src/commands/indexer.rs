@@ -5,7 +5,7 @@ use std::{net::SocketAddr, path::PathBuf, sync::Arc};
 use anyhow::{Context, ensure};
 use mergeledger_indexer::store::{ClickHouseStore, SqliteStore, Store};
 use mergeledger_indexer::{IndexerSettings, run_indexer};
-use mergeledger_protocol::config::{AdminCommand, NO_INDEXER_ADDRESS};
+use mergeledger_protocol::config::AdminCommand;
 
 use crate::exit::{CommandResult, ExitStatus, run_admin_command};
 use crate::options::GlobalOptions;
@@ -37,7 +37,7 @@ pub struct Arguments {
 
 pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> CommandResult {
     if arguments.unregister {
-        let command = AdminCommand::SetIndexer { address: NO_INDEXER_ADDRESS.to_owned() };
+        let command = AdminCommand::SetIndexer { address: None };
         run_admin_command(&options.connect_client().await?, command).await?;
         print_result(options, &serde_json::json!({"indexer": null}), "the cluster has no indexer")?;
         return Ok(ExitStatus::Success);

@@ -12,7 +12,7 @@ use protobuf::Message as _;
 use raft::eraftpb::{Message as RaftMessage, MessageType};
 use raft::{ProgressState, Raft, RawNode, SnapshotStatus};
 
-use super::storage::{MemoryStorage, attach_ancestry};
+use super::storage::MemoryStorage;
 use crate::context::Context;
 use crate::membership::{Member, MemberId, Membership};
 use crate::message::{Message, RaftEnvelope};
@@ -20,9 +20,6 @@ use crate::state::Ballot;
 
 /// The context of a heartbeat whose response is not sent.
 const NO_RESPONSE: &[u8] = &[0];
-/// The protobuf field that numbers a member's messages. raft-rs does not define it, so a peer of
-/// protocol 3 skips it, and sends none.
-const SEQUENCE_FIELD_NUMBER: u32 = 1000;
 
 #[derive(Default)]
 struct FollowerTimes {
@@ -62,11 +59,11 @@ impl Links {
         &mut self,
         now: MonotonicTime,
         sender: Member,
+        sequence: u64,
         message: &RaftMessage,
     ) -> bool {
         self.last_senders.insert(sender.node, sender);
-        let field = message.unknown_fields.get(SEQUENCE_FIELD_NUMBER);
-        let id = (sender.id, field.and_then(|field| field.varint.first().copied()).unwrap_or(0));
+        let id = (sender.id, sequence);
         let newest_id = self.newest_messages.entry(sender.node).or_insert(id);
         if id < *newest_id {
             return false;
@@ -156,16 +153,13 @@ impl Links {
             _ => true,
         };
         if should_send {
-            if let Some(state) = state {
-                attach_ancestry(&mut message, state);
-            }
             self.sent_count += 1;
-            message.unknown_fields.add_varint(SEQUENCE_FIELD_NUMBER, self.sent_count);
             let envelope = RaftEnvelope {
                 generation: self.generation,
                 ballot_floor: state.map_or(self.generation, |state| state.ballot_floor),
                 from: self.identity,
                 to,
+                sequence: self.sent_count,
                 unix_micros: context.unix_micros,
                 payload: message.write_to_bytes().expect("encoding cannot fail").into(),
             };

@@ -17,7 +17,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use mergeledger_protocol::decode;
+use mergeledger_protocol::extensible::decode;
 use mergeledger_protocol::routes::Routes;
 use mergeledger_types::MonotonicTime;
 use protobuf::Message as _;
@@ -255,9 +255,8 @@ impl RaftMember {
         writes: &WriteQueue,
         envelope: &RaftEnvelope,
     ) {
-        let RaftEnvelope { from: sender, unix_micros, ref payload, .. } = *envelope;
-        let Ok(mut message) = RaftMessage::parse_from_carllerche_bytes(payload) else { return };
-        storage::restore_ancestry(&mut message);
+        let RaftEnvelope { from: sender, sequence, unix_micros, ref payload, .. } = *envelope;
+        let Ok(message) = RaftMessage::parse_from_carllerche_bytes(payload) else { return };
         if message.from != sender.id.0 || !self.can_accept(&message, writes.has_log_failed(context))
         {
             return;
@@ -267,7 +266,7 @@ impl RaftMember {
             assert!(!context.limits.panics_on_invalid_raft_message, "{message_type:?}: {reason}");
             return tracing::error!(sender = %sender.node, ?message_type, reason, "dropped a Raft message");
         }
-        let is_newest = self.links.record_message(context.now, sender, &message);
+        let is_newest = self.links.record_message(context.now, sender, sequence, &message);
         if is_newest {
             self.clocks.record_sample(context.now, sender.node, unix_micros);
         }

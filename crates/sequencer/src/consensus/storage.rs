@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use mergeledger_protocol::encode;
+use mergeledger_protocol::extensible::encode;
 use protobuf::Message as _;
 use raft::eraftpb::{
     self, ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState,
@@ -10,7 +10,6 @@ use raft::eraftpb::{
 };
 use raft::{GetEntriesContext, RaftState, StorageError};
 
-use crate::ancestry::Ancestry;
 use crate::membership::{Member, Membership};
 use crate::state::{Entry, State};
 use crate::voter_log::{LogEntry, VoterLog};
@@ -122,28 +121,12 @@ impl raft::Storage for MemoryStorage {
     /// Built on demand, because raft-rs ignores a snapshot whose membership omits the recipient.
     fn snapshot(&self, _request_index: u64, _to: u64) -> raft::Result<Snapshot> {
         let state = self.state.as_ref().ok_or(StorageError::SnapshotTemporarilyUnavailable)?;
-        let mut state = state.clone();
-        state.ancestry = Ancestry::default();
-        let mut snapshot = Snapshot { data: encode(&state).into(), ..Snapshot::default() };
+        let mut snapshot = Snapshot { data: encode(state).into(), ..Snapshot::default() };
         let metadata = snapshot.mut_metadata();
         metadata.index = state.position.index;
         metadata.term = self.get_applied_term();
         metadata.set_conf_state(create_conf_state(&state.membership));
         Ok(snapshot)
-    }
-}
-
-/// Puts the ancestry in the `context` of a snapshot's message, which older peers ignore.
-pub(super) fn attach_ancestry(message: &mut eraftpb::Message, state: &State) {
-    if message.has_snapshot() {
-        message.context = encode(&state.ancestry).into();
-    }
-}
-
-/// Reverses [`attach_ancestry`]: the snapshot's data gets its last field back.
-pub(super) fn restore_ancestry(message: &mut eraftpb::Message) {
-    if let Some(snapshot) = message.snapshot.as_mut() {
-        snapshot.data = [&snapshot.data[..], &message.context].concat().into();
     }
 }
 

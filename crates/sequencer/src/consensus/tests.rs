@@ -2,7 +2,7 @@
 
 use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_protocol::cut::Cut;
-use mergeledger_protocol::encode;
+use mergeledger_protocol::extensible::encode;
 use mergeledger_storage::MemoryDisk;
 use mergeledger_types::{BlockNumber, ClusterId, ShardCount};
 use protobuf::ProtobufEnum;
@@ -68,6 +68,7 @@ impl Harness {
             ballot_floor: generation,
             from: Member { id: MemberId(message.from), ..to },
             to,
+            sequence: 0,
             unix_micros: 0,
             payload: message.write_to_bytes().unwrap().into(),
         };

@@ -1,7 +1,7 @@
 //! Rejects the messages that no correct member sends. raft-rs trusts its peers, and panics on a
 //! message that contradicts its log. Raft tolerates the loss of any message.
 
-use mergeledger_protocol::decode;
+use mergeledger_protocol::extensible::decode;
 use raft::eraftpb::{Message as RaftMessage, MessageType};
 use raft::{Raft, StateRole};
 

@@ -10,6 +10,7 @@
 //! This is one round of Paxos, with all voters in place of a majority because some may have lost
 //! data without knowing it.
 
+mod blocker;
 mod plan;
 mod prober;
 mod witnesses;
@@ -20,10 +21,9 @@ use std::time::Duration;
 use mergeledger_protocol::config::{ClusterConfig, NodeRecord};
 use mergeledger_types::{MonotonicTime, NodeId};
 
+pub(crate) use self::blocker::RecoveryBlocker;
 pub(crate) use self::plan::has_all_revocations;
-use self::plan::{
-    RecoveryPlan, Statuses, VoterView, check_voter_answers, is_missing_answers, plan_recovery,
-};
+use self::plan::{RecoveryPlan, Statuses, VoterView, check_voter_answers, plan_recovery};
 use self::prober::{Prober, get_full_round_delay};
 use self::witnesses::Witnesses;
 use crate::consensus::ClockSample;
@@ -106,7 +106,7 @@ pub(crate) struct Recovery {
     takeover: Option<Takeover>,
     /// Each surviving member's last extrapolation of block time. A fenced node has none any more.
     block_times: BTreeMap<NodeId, ClockSample>,
-    waiting_for: Option<String>,
+    blocker: Option<RecoveryBlocker>,
 }
 
 impl Recovery {
@@ -120,8 +120,8 @@ impl Recovery {
         *self = Self { lost_nodes, last_round, unused_ballot, ..Self::default() };
     }
 
-    pub fn get_waiting_for(&self) -> Option<&String> {
-        self.waiting_for.as_ref()
+    pub fn get_blocker(&self) -> Option<&RecoveryBlocker> {
+        self.blocker.as_ref()
     }
 
     pub fn declare_node_lost(&mut self, now: MonotonicTime, node: NodeId) {
@@ -187,12 +187,7 @@ impl Recovery {
         self.statuses.insert(from, (request_time, status));
     }
 
-    pub fn handle_promise(&mut self, from: NodeId, mut promise: Promise) {
-        if let Some((_, status)) = self.statuses.get(&from)
-            && status.lost_nodes == promise.status.lost_nodes
-        {
-            promise.status.declaration_position = status.declaration_position;
-        }
+    pub fn handle_promise(&mut self, from: NodeId, promise: Promise) {
         if let Some(attempt) = self.attempt.as_mut().filter(|a| a.ballot == promise.ballot) {
             attempt.promises.insert(from, promise);
         }
@@ -211,7 +206,7 @@ impl Recovery {
         self.witnesses.advance_time(context);
 
         let statuses = self.collect_statuses();
-        let view = VoterView::new(&statuses, &self.witnesses, genesis);
+        let view = VoterView::new(&statuses, genesis);
         let first_candidate = view.candidates.first().copied();
         let takeover =
             list_replaceable_processes(context.node, &statuses, &view).map(|boot_nonces| {
@@ -231,8 +226,8 @@ impl Recovery {
             // Only the coordinator probes all nodes, so it knows best what is missing. A voter that
             // is about to take over must not repeat that, or later voters would take over too.
             let coordinator = first_candidate.filter(|_| takeover_time.is_none());
-            let explanation = coordinator.and_then(|node| statuses[&node].waiting_for.clone());
-            Err(explanation.unwrap_or_else(|| "contact with the sequencer's voters".into()))
+            let blocker = coordinator.and_then(|node| statuses[&node].blocker.clone());
+            Err(blocker.unwrap_or(RecoveryBlocker::NoCoordinator))
         };
         let mut targets = view.collect_voters();
         targets.extend(view.newest_log.map(|(node, _)| node));
@@ -242,9 +237,9 @@ impl Recovery {
 
         match plan {
             Ok(plan) => self.execute_plan(context, &plan),
-            Err(explanation) => {
+            Err(blocker) => {
                 (self.plan_time, self.voting_quorum_time, self.attempt) = (None, None, None);
-                self.waiting_for = Some(explanation);
+                self.blocker = Some(blocker);
                 None
             }
         }
@@ -264,7 +259,7 @@ impl Recovery {
         context: &mut Context,
         plan: &RecoveryPlan,
     ) -> Option<RecoveredState> {
-        self.waiting_for = Some("the sequencer's voters to elect a leader".into());
+        self.blocker = Some(RecoveryBlocker::Election);
         let plan_time = *self.plan_time.get_or_insert(context.now);
         let is_voting = |node: &NodeId| plan.voting_nodes.contains(node);
         self.voting_quorum_time = has_majorities(&plan.voter_sets, is_voting)
@@ -278,7 +273,7 @@ impl Recovery {
         {
             return None;
         }
-        self.waiting_for = Some("the sequencer's voters to write a recovery to disk".into());
+        self.blocker = Some(RecoveryBlocker::MissingPromises);
         self.renew_ballot(context);
         let attempt = self.attempt.as_mut().expect("renew_ballot starts an attempt");
         if attempt.is_complete(plan) {
@@ -366,6 +361,9 @@ fn list_replaceable_processes(
 ) -> Option<Vec<u64>> {
     let index = view.candidates.iter().position(|&candidate| candidate == node)?;
     let earlier = view.candidates[..index].iter().map(|candidate| statuses[candidate]);
+    let is_missing_answers = |status: &RecoveryStatus| {
+        matches!(status.blocker, Some(RecoveryBlocker::MissingAnswers { .. }))
+    };
     (index > 0
         && earlier.clone().all(is_missing_answers)
         && check_voter_answers(statuses, view).is_ok())

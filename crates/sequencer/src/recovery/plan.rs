@@ -10,21 +10,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_types::NodeId;
 
+use super::blocker::{NodeList, RecoveryBlocker};
 use super::witnesses::Witnesses;
 use crate::attestation::is_log_attested;
 use crate::marker::Marker;
 use crate::membership::{Member, Membership, is_majority};
 use crate::message::{LogOrigin, RecoveryStatus};
 use crate::voter_log::LogSummary;
-
-const WRONG_DIRECTORY_ADVICE: &str = "stop each node whose directory is from a copy of the cluster, \
-    and start it on its own directory or an empty one";
-
-const NEWER_NODE_ADVICE: &str =
-    "either the voters' data is old, or that node's is from a copy of the cluster";
-
-/// Part of the peer protocol: it tells the other voters that the sender cannot coordinate.
-const MISSING_ANSWER_PREFIX: &str = "an answer from ";
 
 pub(super) type Statuses<'a> = BTreeMap<NodeId, &'a RecoveryStatus>;
 
@@ -54,7 +46,7 @@ pub(super) struct VoterView<'a> {
 }
 
 impl<'a> VoterView<'a> {
-    pub fn new(statuses: &Statuses<'a>, witnesses: &Witnesses, genesis: &ClusterConfig) -> Self {
+    pub fn new(statuses: &Statuses<'a>, genesis: &ClusterConfig) -> Self {
         let logs = statuses.iter().filter_map(|(&node, status)| Some((node, status.log.as_ref()?)));
         // Of equal logs, the one with the fewest voter sets knows of the most commits.
         let newest_log =
@@ -71,10 +63,7 @@ impl<'a> VoterView<'a> {
         let floor = newest_log.map(|(_, log)| log.ballot_floor).unwrap_or_default();
         let promised = statuses.values().map(|status| status.promised_ballot).max();
         if let Some(ballot) = promised.filter(|&ballot| ballot > floor) {
-            // A peer of protocol 3 always defers to the first voter.
-            candidates.sort_by_key(|&node| {
-                statuses[&node].boot_nonce != ballot.boot_nonce || !witnesses.has_log_origin(node)
-            });
+            candidates.sort_by_key(|node| statuses[node].boot_nonce != ballot.boot_nonce);
         }
         Self { newest_log, voter_sets, candidates }
     }
@@ -100,17 +89,16 @@ pub(crate) fn has_all_revocations(statuses: &Statuses, known_voters: &[NodeId]) 
     is_majority(informative_voters.count(), voters.len())
 }
 
-/// Returns the plan, or what an operator should know about why there is none. `awaited_nodes` is
-/// the result of [`Witnesses::list_awaited_nodes`].
+/// `awaited_nodes` is the result of [`Witnesses::list_awaited_nodes`].
 pub(super) fn plan_recovery(
     statuses: &Statuses,
     view: &VoterView,
     witnesses: &Witnesses,
     awaited_nodes: Option<Vec<NodeId>>,
     genesis: &ClusterConfig,
-) -> Result<RecoveryPlan, String> {
-    if let Some((node, _)) = statuses.iter().find(|(_, status)| status.is_active) {
-        return Err(format!("the sequencer's leader, with which node {node} is in contact"));
+) -> Result<RecoveryPlan, RecoveryBlocker> {
+    if let Some((&node, _)) = statuses.iter().find(|(_, status)| status.is_active) {
+        return Err(RecoveryBlocker::ActiveLeader { node });
     }
     let founding_check = check_founding(statuses, genesis);
     let is_founding = founding_check.is_ok();
@@ -130,11 +118,11 @@ pub(super) fn plan_recovery(
     }
     // Without attestations, only the other nodes' blocks can show that every log is old.
     if let Some((_, log)) = founded_log.filter(|_| !is_attested && !is_founding) {
-        let nodes = awaited_nodes.ok_or("the nodes to report their newest blocks")?;
+        let nodes = awaited_nodes.ok_or(RecoveryBlocker::UndiscoveredNodes)?;
         let is_member = |node: &NodeId| !log.revocations.removed_nodes.contains(node);
-        if let Some(awaited) = format_nodes(filter_awaited_nodes(statuses, nodes).filter(is_member))
-        {
-            return Err(format!("{awaited} to report the newest block, or to time out"));
+        let nodes = filter_awaited_nodes(statuses, nodes).filter(is_member);
+        if let Some(nodes) = NodeList::from_nodes(nodes) {
+            return Err(RecoveryBlocker::MissingBlockReports { nodes });
         }
     }
 
@@ -156,33 +144,25 @@ pub(super) fn plan_recovery(
 
 /// Requires an answer or a loss declaration for every voter, unless a handover makes up for them.
 /// Returns whether the newest log is attested.
-pub(super) fn check_voter_answers(statuses: &Statuses, view: &VoterView) -> Result<bool, String> {
+pub(super) fn check_voter_answers(
+    statuses: &Statuses,
+    view: &VoterView,
+) -> Result<bool, RecoveryBlocker> {
     let voters = view.collect_voters();
     // Only `voters` count, because only they are fenced, which ends their attestations' other uses.
     let attestations = voters.iter().filter_map(|node| Some(&statuses.get(node)?.attestations));
     let has_handover = attestations.clone().any(|list| list.len() > 1);
     let attestations: Vec<_> = attestations.flatten().copied().collect();
     let is_attested = view.newest_log.is_some_and(|(_, log)| is_log_attested(log, &attestations));
-    if let Some(awaited) = format_nodes(filter_awaited_nodes(statuses, voters.iter().copied()))
+    if let Some(awaited) =
+        NodeList::from_nodes(filter_awaited_nodes(statuses, voters.iter().copied()))
         && !(has_handover && is_attested)
     {
         let is_corrupt = |node: &NodeId| statuses.get(node).is_some_and(|s| !has_intact_log(s));
-        let advice = match format_nodes(voters.iter().copied().filter(is_corrupt)) {
-            Some(corrupt) => format!(
-                "lost voters must stay a minority, and the log is already empty or corrupt on {corrupt}"
-            ),
-            None => "start each one, or declare it lost if its data is gone".into(),
-        };
-        return Err(format!(
-            "{MISSING_ANSWER_PREFIX}{awaited}: the sequencer has no quorum, and needs every voter \
-             to recover; {advice}"
-        ));
+        let voters_without_log = NodeList::from_nodes(voters.iter().copied().filter(is_corrupt));
+        return Err(RecoveryBlocker::MissingAnswers { voters: awaited, voters_without_log });
     }
     Ok(is_attested)
-}
-
-pub(super) fn is_missing_answers(status: &RecoveryStatus) -> bool {
-    status.waiting_for.as_ref().is_some_and(|text| text.starts_with(MISSING_ANSWER_PREFIX))
 }
 
 /// Yields those of `nodes` that have neither answered nor been declared lost.
@@ -204,39 +184,36 @@ fn filter_awaited_nodes(
 
 /// A first start looks the same as a cluster whose voters were all emptied, except on the other
 /// nodes. So every first node must confirm that it has never followed a sequencer.
-fn check_founding(statuses: &Statuses, genesis: &ClusterConfig) -> Result<(), String> {
+fn check_founding(statuses: &Statuses, genesis: &ClusterConfig) -> Result<(), RecoveryBlocker> {
     let followers = statuses
         .iter()
         .filter(|(_, status)| status.marker != Marker::Absent || status.stored_block.0 > 0);
-    if let Some(followers) = format_nodes(followers.map(|(&node, _)| node)) {
-        return Err(format!(
-            "a voter that has the sequencer's log: no reachable node has it, and the data on \
-             {followers} forbids founding a new cluster"
-        ));
+    if let Some(nodes_with_data) = NodeList::from_nodes(followers.map(|(&node, _)| node)) {
+        return Err(RecoveryBlocker::MissingLog { nodes_with_data });
     }
     if genesis.version > 0 {
-        return Err("contact with the cluster to which this node was added".into());
+        return Err(RecoveryBlocker::UnreachableCluster);
     }
     let awaited =
         genesis.nodes.iter().map(|record| record.id).filter(|node| !statuses.contains_key(node));
-    match format_nodes(awaited) {
-        Some(awaited) => Err(format!("{awaited} to start: founding a cluster needs every node")),
+    match NodeList::from_nodes(awaited) {
+        Some(nodes) => Err(RecoveryBlocker::MissingFounders { nodes }),
         None => Ok(()),
     }
 }
 
 /// Empty nodes cannot tell a first start from a missing volume, so only an operator founds a ledger.
 /// A permit ends with its process, and a disk cannot be emptied without a restart.
-fn check_founding_permits(statuses: &Statuses, genesis: &ClusterConfig) -> Result<(), String> {
+fn check_founding_permits(
+    statuses: &Statuses,
+    genesis: &ClusterConfig,
+) -> Result<(), RecoveryBlocker> {
     let hashes = genesis.nodes.iter().map(|record| statuses[&record.id].permitted_plan_hash);
     match hashes.collect::<Option<BTreeSet<_>>>() {
-        Some(hashes) if hashes.len() == 1 => return Ok(()),
-        Some(_) => return Err("all nodes to restore the same backup; repeat the restore".into()),
-        None => {}
+        Some(hashes) if hashes.len() == 1 => Ok(()),
+        Some(_) => Err(RecoveryBlocker::DifferentBackups),
+        None => Err(RecoveryBlocker::MissingFoundingPermit),
     }
-    Err("a node with data: every data directory is empty; check the directories or, for a new \
-         cluster, run `mergeledger bootstrap`"
-        .into())
 }
 
 /// Detects a log that lacks entries which a node has seen committed.
@@ -244,37 +221,33 @@ fn check_markers(
     witnesses: &Witnesses,
     (source, log): (NodeId, &LogSummary),
     origin: Option<&LogOrigin>,
-) -> Result<(), String> {
+) -> Result<(), RecoveryBlocker> {
     let is_excluded = |marker: Marker| {
         (origin.zip(marker.get_position())).is_some_and(|(origin, position)| {
             origin.ancestry.excludes_position(origin.start, position)
         })
     };
     let diverged = witnesses.iter_progress().filter(|&(_, marker, _)| is_excluded(marker));
-    if let Some(diverged) = format_nodes(diverged.map(|(node, ..)| node)) {
-        return Err(format!(
-            "the right data directories: node {source} and {diverged} have different histories; \
-             {WRONG_DIRECTORY_ADVICE}"
-        ));
+    if let Some(nodes) = NodeList::from_nodes(diverged.map(|(node, ..)| node)) {
+        return Err(RecoveryBlocker::DifferentHistories { log_node: source, nodes });
     }
     if let Some((node, _, stored_block)) =
         witnesses.iter_progress().find(|&(.., stored_block)| stored_block > log.last_block)
     {
-        return Err(format!(
-            "a voter that has the sequencer's log: node {node} has block {stored_block}, and the \
-             newest reachable log ends at block {}; {NEWER_NODE_ADVICE}",
-            log.last_block
-        ));
+        return Err(RecoveryBlocker::BlockBeyondLog {
+            node,
+            stored_block,
+            log_block: log.last_block,
+        });
     }
     for (node, marker, _) in witnesses.iter_progress() {
         let Marker::Present { lineage, position } = marker else { continue };
         if position > log.last_position || Some(lineage) != log.lineage {
-            return Err(format!(
-                "a voter that has the sequencer's log: node {node} has followed it to index {}, \
-                 and the newest reachable log (index {}) is older or of another lineage; \
-                 {NEWER_NODE_ADVICE}",
-                position.index, log.last_position.index
-            ));
+            return Err(RecoveryBlocker::MarkerBeyondLog {
+                node,
+                marker_index: position.index,
+                log_index: log.last_position.index,
+            });
         }
     }
     Ok(())
@@ -288,7 +261,7 @@ fn check_generation_is_known(
     witnesses: &Witnesses,
     (source, log): (NodeId, &LogSummary),
     origin: Option<&LogOrigin>,
-) -> Result<(), String> {
+) -> Result<(), RecoveryBlocker> {
     let generation = log.last_position.generation;
     let has_only_older_data = |node: NodeId| {
         let Some(status) = statuses.get(&node) else { return false };
@@ -307,11 +280,10 @@ fn check_generation_is_known(
     for members in &log.member_sets {
         let unaware = members.iter().filter(is_unaware).map(|member| member.node);
         if is_majority(unaware.clone().count(), members.len()) {
-            return Err(format!(
-                "the right data directories: node {source} has a sequencer log that {} never took \
-                 part in, unless their data is old; {WRONG_DIRECTORY_ADVICE}",
-                format_nodes(unaware).unwrap_or_default()
-            ));
+            return Err(RecoveryBlocker::UnknownGeneration {
+                log_node: source,
+                nodes: NodeList(unaware.collect()),
+            });
         }
     }
     Ok(())
@@ -321,7 +293,7 @@ fn check_intact_majority(
     statuses: &Statuses,
     voter_set: &[NodeId],
     is_founding: bool,
-) -> Result<(), String> {
+) -> Result<(), RecoveryBlocker> {
     let is_intact = |node: &NodeId| {
         statuses.get(node).is_some_and(|status| is_founding || has_intact_log(status))
     };
@@ -329,31 +301,14 @@ fn check_intact_majority(
     if is_majority(voter_set.len() - failed.len(), voter_set.len()) {
         return Ok(());
     }
-    Err(format!(
-        "a majority of the sequencer's {} voters with their data: lost, empty or corrupt on {}",
-        voter_set.len(),
-        format_nodes(failed.into_iter()).unwrap_or_default()
-    ))
+    Err(RecoveryBlocker::LostMajority {
+        voter_count: voter_set.len(),
+        failed_voters: NodeList(failed),
+    })
 }
 
 fn has_intact_log(status: &RecoveryStatus) -> bool {
     status.log.as_ref().is_some_and(|log| !log.is_corrupt)
-}
-
-/// Returns text such as "node 4" or "nodes 1, 2", or `None` for no nodes.
-fn format_nodes(nodes: impl Iterator<Item = NodeId>) -> Option<String> {
-    const MAX_LISTED_COUNT: usize = 10;
-    let names: Vec<_> = nodes.map(|node| node.to_string()).collect();
-    match names.len() {
-        0 => None,
-        1 => Some(format!("node {}", names[0])),
-        2..=MAX_LISTED_COUNT => Some(format!("nodes {}", names.join(", "))),
-        count => Some(format!(
-            "nodes {} and {} more",
-            names[..MAX_LISTED_COUNT].join(", "),
-            count - MAX_LISTED_COUNT
-        )),
-    }
 }
 
 #[cfg(test)]
@@ -397,7 +352,7 @@ mod tests {
     }
 
     #[test]
-    fn only_a_peer_of_protocol_4_coordinates_because_of_its_unfinished_attempt() {
+    fn voter_with_an_unfinished_attempt_coordinates() {
         let state = create_final_state();
         let voters = [1, 2, 3].map(NodeId);
         let statuses = voters.map(|node| {
@@ -407,20 +362,7 @@ mod tests {
             status.log.as_mut().unwrap().final_voters = voters.to_vec();
             status
         });
-        let origin = LogOrigin {
-            start: state.get_generation_start(),
-            ancestry: state.ancestry.clone(),
-            promised_ballots: Default::default(),
-            block_time_micros: None,
-        };
-        for (origin, expected) in [(None, NodeId(1)), (Some(origin), NodeId(2))] {
-            let mut witnesses = Witnesses::default();
-            witnesses.record_status(NodeId(2), &statuses[1], origin);
-            let statuses = voters.into_iter().zip(&statuses).collect();
-            assert_eq!(
-                VoterView::new(&statuses, &witnesses, &state.config).candidates[0],
-                expected
-            );
-        }
+        let statuses = voters.into_iter().zip(&statuses).collect();
+        assert_eq!(VoterView::new(&statuses, &state.config).candidates, [2, 1, 3].map(NodeId));
     }
 }

@@ -68,14 +68,10 @@ impl Witnesses {
         self.by_node.iter().map(|(&node, witness)| (node, witness.marker, witness.stored_block))
     }
 
-    /// Returns the origin of the log of `node`, if that is of `generation`. An older peer sends none.
+    /// Returns the origin of the log of `node`, if that is of `generation`.
     pub fn find_log_origin(&self, node: NodeId, generation: Ballot) -> Option<&LogOrigin> {
         let origin = self.by_node.get(&node)?.log_origin.as_ref();
         origin.filter(|origin| origin.start.generation == generation)
-    }
-
-    pub fn has_log_origin(&self, node: NodeId) -> bool {
-        self.by_node.get(&node).is_some_and(|witness| witness.log_origin.is_some())
     }
 
     /// Returns the known nodes that may still answer, or `None` while unknown nodes may.

@@ -1,11 +1,11 @@
 //! Passes each message from another node to the role that it addresses.
 
-use mergeledger_protocol::{decode, encode};
+use mergeledger_protocol::extensible::{decode, encode};
 use mergeledger_types::NodeId;
 
 use super::Sequencer;
 use crate::follower::stop_removed_node;
-use crate::message::{Feed, Message, RecoveryStatus};
+use crate::message::{Feed, Message};
 
 impl Sequencer {
     pub(super) fn dispatch_encoded_message(
@@ -52,11 +52,8 @@ impl Sequencer {
                 }
             }
             Message::RelayReport(report) => self.router.relay.collect_report(report),
-            Message::CurrentBlock { id, block } => {
-                self.current_blocks.handle_response(context, id, block, None)
-            }
-            Message::CurrentState { id, block, config_version } => {
-                self.current_blocks.handle_response(context, id, block, Some(config_version))
+            Message::CurrentBlock { id, block, config_version } => {
+                self.current_blocks.handle_response(context, id, block, config_version)
             }
             Message::CommandOutdated(id) => self.commands.handle_outdated(context, id),
             Message::Removed => stop_removed_node(context),
@@ -68,20 +65,12 @@ impl Sequencer {
                     self.recovery.handle_probe(context, &self.directory, from, has_log);
                 }
                 let status = Box::new(self.create_recovery_status());
-                let origin =
+                let log_origin =
                     status.log.as_ref().and_then(|_| self.voter.get_log_origin(&self.context));
-                let position = status.declaration_position;
-                let response = if id.accepts_origin() && (origin.is_some() || position.is_some()) {
-                    Message::ProbeResponseWithOrigin(id, status, origin, position)
-                } else {
-                    Message::ProbeResponse(id, status)
-                };
-                self.context.send_message(from, response);
+                self.context.send_message(from, Message::ProbeResponse { id, status, log_origin });
             }
-            Message::ProbeResponse(id, status) => self.handle_status(from, id, *status, None),
-            Message::ProbeResponseWithOrigin(id, status, origin, declaration_position) => {
-                let status = RecoveryStatus { declaration_position, ..*status };
-                self.handle_status(from, id, status, origin)
+            Message::ProbeResponse { id, status, log_origin } => {
+                self.handle_status(from, id, *status, log_origin)
             }
             Message::Fence { ballot, boot_nonce, is_founding } => {
                 if boot_nonce == context.boot_nonce && !is_active {
@@ -113,7 +102,6 @@ impl Sequencer {
             | Message::Reports(_)
             | Message::ArchiveVotes(_)
             | Message::Register { .. }
-            | Message::Command { .. }
             | Message::CommandRequest(..)
             | Message::FetchCurrentBlock(_) => {
                 if let Some(leader) = &mut self.leader {

@@ -28,7 +28,6 @@ use crate::recovery::Recovery;
 use crate::relay::REPORT_DELAY_DIVISOR;
 use crate::requests::{CommandQueue, CurrentBlockQueue, Reporter};
 use crate::router::Router;
-use crate::state::State;
 use crate::voter::Voter;
 use crate::{FoundingPermit, SequencerOptions, SequencerOutput};
 
@@ -154,9 +153,7 @@ impl Sequencer {
 
     /// Returns whether a barrier can confirm the configuration even if no block is cut.
     pub fn can_confirm_config(&self) -> bool {
-        self.has_feed()
-            && self.router.find_report_loss_time(&self.context).is_none()
-            && self.follower.get_state().is_some_and(State::has_protocol_4)
+        self.has_feed() && self.router.find_report_loss_time(&self.context).is_none()
     }
 
     /// The votes may be lost. Their effect shows in a later update.
@@ -230,8 +227,9 @@ impl Sequencer {
 
     pub fn get_status(&self) -> SequencerStatus {
         let has_feed = self.has_feed();
+        let blocker = self.recovery.get_blocker().map(ToString::to_string);
         let waiting_for = if !has_feed {
-            Some(self.recovery.get_waiting_for().map_or("the sequencer's leader", |text| text))
+            Some(blocker.as_deref().unwrap_or("the sequencer's leader"))
         } else if self.is_voter_behind_proxy() {
             Some("a direct link between the sequencer's leader and each voter")
         } else if self.voter.writes.has_log_failed(&self.context)
@@ -428,7 +426,8 @@ impl Sequencer {
         {
             self.current_blocks.record_confirmation(time);
         }
-        self.current_blocks.finish_requests(context, self.follower.get_delivered_state());
+        let delivered_version = self.follower.get_delivered_state().map(|(version, _)| version);
+        self.current_blocks.finish_requests(context, delivered_version);
         self.current_blocks.poll(context, leader);
     }
 }

@@ -55,7 +55,7 @@ impl Sequencer {
             permitted_plan_hash: self.founding_permit.as_ref().map(FoundingPermit::get_plan_hash),
             lost_nodes: self.list_current_lost_nodes(),
             declaration_position: self.recovery.find_declaration_position(),
-            waiting_for: self.recovery.get_waiting_for().cloned(),
+            blocker: self.recovery.get_blocker().cloned(),
         }
     }
 

@@ -78,7 +78,7 @@ fn partitioned_node_answers_no_read_of_a_revoked_certificate() {
 
 #[test]
 fn copy_of_a_command_has_no_effect_after_a_later_change_also_under_a_new_leader() {
-    let set_indexer = |address: &str| AdminCommand::SetIndexer { address: address.into() };
+    let set_indexer = |address: &str| AdminCommand::SetIndexer { address: Some(address.into()) };
     run_scenario(3, |ledger| {
         ledger.cluster.run_command(ledger.client, create_token_command(1));
         let base_version = ledger.cluster.get_config().version;
