@@ -164,17 +164,6 @@ tests:
           - {labels: '{alertname="MergeledgerArchiveError"}', value: 1}
           - {labels: '{alertname="MergeledgerBackupOutdated"}', value: 1}
 
-  - name: an interrupted replay
-    interval: 1m
-    input_series:
-      - {series: 'mergeledger_watermark_block{instance="a"}', values: 0+300x60}
-      - {series: 'mergeledger_locked_for_replay{instance="a"}', values: 1x60}
-    promql_expr_test:
-      - expr: *firing
-        eval_time: 5m
-        exp_samples:
-          - {labels: '{alertname="MergeledgerLockedForReplay"}', value: 1}
-
   - name: failing checkpoint uploads
     interval: 1m
     input_series:

@@ -129,13 +129,6 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot extend the backup, or found it incomplete. `mergeledger status` shows why."
 
-      - alert: MergeledgerLockedForReplay
-        expr: max(mergeledger_locked_for_replay) > 0
-        for: 2m
-        labels: {severity: critical}
-        annotations:
-          summary: "The ledger accepts no new payment until `mergeledger backup replay` has succeeded."
-
       - alert: MergeledgerBackupOutdated
         expr: time() - max(mergeledger_restorable_time_seconds) > 120 and on() count(mergeledger_archive_lag_seconds) > 0
         for: 2m

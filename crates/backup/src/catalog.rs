@@ -45,28 +45,6 @@ pub(crate) fn list_gaps(point: &RestorePoint, points: &[RestorePoint]) -> Vec<Ra
     gaps
 }
 
-/// Returns the last block that `points` have of the ledger of `point`. A successor can have a later one.
-pub(crate) fn find_last_backup_block(point: &RestorePoint, points: &[RestorePoint]) -> BlockNumber {
-    let origins = points.iter().filter_map(|other| other.origin);
-    let origins = origins.filter(|origin| origin.lineage == point.lineage);
-    origins.map(|origin| origin.restored_block).fold(point.get_block(), BlockNumber::max)
-}
-
-/// Returns the last block of a successor of the ledger of `point` among `points`, which ascend.
-pub(crate) fn find_last_successor_block(
-    point: &RestorePoint,
-    points: &[RestorePoint],
-) -> Option<BlockNumber> {
-    let (mut lineages, mut block) = (vec![point.lineage], None);
-    for other in points {
-        if other.origin.is_some_and(|origin| lineages.contains(&origin.lineage)) {
-            lineages.push(other.lineage);
-            block = Some(other.get_block());
-        }
-    }
-    block
-}
-
 /// Chooses among `points`, which ascend. Without `lineage`, the choice must not be a guess: one
 /// ledger has to be the successor of all others that have `block`.
 pub(crate) fn select_point(
@@ -156,7 +134,6 @@ mod tests {
             inherited: Vec::new(),
             replay_start_block: None,
             suspension_periods: Vec::new(),
-            restores: Vec::new(),
             block_interval: Default::default(),
             last_cut_block: BlockNumber(block),
             last_cut_micros: block,

@@ -12,7 +12,6 @@ mod offline;
 mod parallel;
 mod plan;
 mod repairs;
-mod replay;
 mod restore;
 mod source;
 mod supply;
@@ -23,10 +22,6 @@ pub use catalog::{Backup, list_backups};
 pub use objects::{PointName, RestorePoint};
 pub use offline::back_up_directories;
 pub use plan::{RestoreTarget, plan_restore};
-pub use replay::{
-    LedgerModel, ReplayPlan, ReplayPlanner, ReplayScope, ReplayStep, RowHistory, Suspension,
-    SuspensionPhase, UpdateOrder, list_named_accounts,
-};
 pub use restore::restore_shards;
 pub use source::{RestoreSource, find_restore_point};
 pub use supply::{SupplyPlan, WrongSupply, check_supply};

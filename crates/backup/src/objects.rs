@@ -8,7 +8,7 @@ use std::{ops::Range, time::Duration};
 use anyhow::ensure;
 use mergeledger_archive::{Archive, ArchiveError, ObjectEntry};
 use mergeledger_protocol::archive::{ArchivePosition, InheritedHistory};
-use mergeledger_protocol::backup::{Origin, RestoreRecord};
+use mergeledger_protocol::backup::Origin;
 use mergeledger_protocol::config::{Asset, ClusterConfig};
 use mergeledger_protocol::extensible;
 use mergeledger_protocol::replay_lock::SuspensionPeriod;
@@ -55,9 +55,6 @@ pub struct RestorePoint {
     pub replay_start_block: Option<BlockNumber>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub suspension_periods: Vec<SuspensionPeriod>,
-    /// See [`ClusterConfig::list_restores`].
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub restores: Vec<RestoreRecord>,
     pub block_interval: Duration,
     /// The newest block that was cut when the point was written.
     pub last_cut_block: BlockNumber,
@@ -93,7 +90,6 @@ impl RestorePoint {
             inherited: Vec::new(),
             replay_start_block: config.find_replay_start_block(),
             suspension_periods: config.list_suspension_periods(),
-            restores,
             block_interval: config.block_interval,
             last_cut_block,
             last_cut_micros,

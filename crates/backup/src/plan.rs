@@ -7,13 +7,13 @@ use mergeledger_archive::{Archive, ArchiveUrl};
 use mergeledger_protocol::archive::{
     ArchivePosition, ArchiveState, InheritedHistory, ShardArchive, ShardBlocks,
 };
-use mergeledger_protocol::backup::{Origin, OriginDetails, RestoreRecord, RestoreRequest};
+use mergeledger_protocol::backup::{Origin, OriginDetails, RestoreRequest};
 use mergeledger_protocol::extensible;
 use mergeledger_types::{BlockNumber, Lineage, ShardId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::catalog::{find_last_backup_block, find_last_successor_block, list_gaps};
+use crate::catalog::list_gaps;
 use crate::history::ShardHistory;
 use crate::objects::{BackupObjects, RestorePoint};
 use crate::parallel::{REQUEST_THREAD_COUNT, map_in_parallel};
@@ -121,31 +121,7 @@ pub fn plan_restore(
     let archive_state = create_archive_state(point, &plan.forks);
     let mut earlier_gaps = list_gaps(point, points);
     earlier_gaps.retain(|gap| gap.start <= restored_block);
-    let periods = point.suspension_periods.iter();
-    let suspension_periods =
-        Vec::from_iter(periods.filter_map(|it| it.truncate_to_block(restored_block)));
-    let earlier_restores = match point.origin {
-        _ if suspension_periods.is_empty() => Vec::new(),
-        // Release 0.3.0 made that restore. A replay uses only the gaps of its details.
-        Some(origin) if point.restores.is_empty() => {
-            let earlier_gaps = point.earlier_gaps.clone();
-            vec![RestoreRecord { earlier_gaps, ..RestoreRecord::new(origin, None) }]
-        }
-        _ => point.restores.clone(),
-    };
-    let origin_details = OriginDetails {
-        shard_count: point.get_shard_count(),
-        earlier_gaps,
-        last_backup_block: find_last_backup_block(point, points),
-        last_successor_block: find_last_successor_block(point, points),
-        replay_start_block: point.replay_start_block,
-        // The other half of the margin is for the clocks.
-        min_skipped_block_count: convert_to_block_count(point, CLOCK_MARGIN / 2),
-        losses: plan.losses.clone(),
-        earlier_restores,
-        suspension_periods,
-        supply_differences: Vec::new(),
-    };
+    let origin_details = OriginDetails { earlier_gaps, supply_differences: Vec::new() };
     let plan = extensible::encode(&plan);
 
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();

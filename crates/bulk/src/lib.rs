@@ -7,7 +7,6 @@ mod encoder;
 pub mod export;
 pub mod import;
 mod rows;
-pub mod saved_outcomes;
 
 use std::{io, path::PathBuf};
 

@@ -44,8 +44,6 @@ pub struct ClusterHealth {
     /// The ledger that this one was restored from, and its last restored block.
     pub restored_lineage: Option<Lineage>,
     pub restored_block: Option<BlockNumber>,
-    /// Only `backup replay` can submit new IDs.
-    pub is_locked_for_replay: bool,
     pub indexer: Option<IndexerHealth>,
     /// Nodes that have found an ID with two outcomes since their start.
     pub duplicate_id_nodes: Vec<NodeId>,
@@ -201,7 +199,6 @@ impl ClusterHealth {
             backup_error,
             restored_lineage: config.origin.map(|origin| origin.lineage),
             restored_block: config.origin.map(|origin| origin.restored_block),
-            is_locked_for_replay: config.find_replay_lock().is_some(),
             indexer: None,
             duplicate_id_nodes,
             nodes,
@@ -273,12 +270,6 @@ impl fmt::Display for ClusterHealth {
         writeln!(output, "Sequencer   leader {leader}, voters {}", join_items(&self.voters))?;
         if let Some((lineage, block)) = self.restored_lineage.zip(self.restored_block) {
             writeln!(output, "Restored    from lineage {lineage}, through block {block}")?;
-        }
-        if self.is_locked_for_replay {
-            writeln!(
-                output,
-                "Locked      no new ID gets an outcome until `backup replay` has ended"
-            )?;
         }
         if self.archive.is_none() && self.nodes.iter().any(|node| node.status.is_some()) {
             writeln!(output, "Archive     none: this ledger has no archive, and so no backup")?;

@@ -15,7 +15,6 @@ mod local_cluster;
 mod logging;
 mod options;
 mod output;
-mod replay_lock;
 mod stop_signal;
 mod submission;
 

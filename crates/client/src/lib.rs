@@ -64,8 +64,8 @@ pub use profile::Profile;
 pub use results::{AccountAtBlock, AccountsAtBlock, BatchResult, SubmitResult};
 pub use scan::AccountScan;
 pub use settlement::{
-    LegPortion, MAX_SETTLEMENT_COUNT, PaymentLeg, Settlement, SettlementError, SettlementReplay,
-    SettlementReplayError, SettlementRequest, SettlementState, find_settled_payment,
+    LegPortion, MAX_SETTLEMENT_COUNT, PaymentLeg, Settlement, SettlementError, SettlementRequest,
+    SettlementState, find_settled_payment,
 };
 use uuid::{ContextV7, Timestamp, Uuid};
 

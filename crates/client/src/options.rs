@@ -24,9 +24,6 @@ pub struct ClientOptions {
     /// Bounds the operations without a result and the keys of unfinished reads,
     /// at about 60 bytes per operation.
     pub max_pending_count: usize,
-    /// Only for `backup replay`, whose operations a locked ledger accepts.
-    #[doc(hidden)]
-    pub replay_lock_holder: Option<u64>,
 }
 
 impl ClientOptions {
@@ -52,7 +49,6 @@ impl Default for ClientOptions {
             preferred_row: None,
             flushes_per_block: None,
             max_pending_count: 1 << 22,
-            replay_lock_holder: None,
         }
     }
 }

@@ -7,7 +7,6 @@ use mergeledger_protocol::backup::BackupStatus;
 use mergeledger_protocol::client::{Rejection, Request, RequestFrame, Response};
 use mergeledger_protocol::config::AdminCommand;
 use mergeledger_protocol::flow::compute_batch_cost;
-use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_sequencer::{CommandRequest, Sequencer};
 use mergeledger_types::{Lineage, Principal, Role, ShardId};
 
@@ -147,10 +146,6 @@ impl RequestHandler {
         if *unmetered_count >= MAX_UNMETERED_REQUEST_COUNT {
             return Err(Rejection::Overloaded);
         }
-        let replay_lock_holder = match request {
-            Request::SubmitReplay { holder, .. } => Some(holder),
-            _ => None,
-        };
         match request {
             Request::Ping => context.outgoing.send_response(address, Response::Pong),
             Request::GetStatus => {
@@ -246,7 +241,7 @@ impl RequestHandler {
                     address,
                     (principal, role),
                     shard,
-                    (batch, replay_lock_holder),
+                    batch,
                     roles.replicas,
                     context,
                 )?;
@@ -276,7 +271,7 @@ impl RequestHandler {
         address: ReplyAddress,
         (principal, role): (&Principal, Role),
         shard: ShardId,
-        (bytes, replay_lock_holder): (Bytes, Option<u64>),
+        bytes: Bytes,
         replicas: &mut ReplicaSet,
         context: &mut Context,
     ) -> Result<(), Rejection> {
@@ -300,9 +295,7 @@ impl RequestHandler {
         self.credits.record_admission(address.connection, principal, cost);
         self.unflushed_bytes += bytes.len();
         self.has_unreported_batches = true;
-        let mut part = BatchPart::from_batch(address, bytes, operations, cost, context.now);
-        part.replay_lock_holder = replay_lock_holder;
-        replica.queue_batch(part);
+        replica.queue_batch(BatchPart::from_batch(address, bytes, operations, cost, context.now));
         Ok(())
     }
 }
@@ -341,10 +334,6 @@ fn authorize_command(
     }
     let is_available = match command {
         AdminCommand::DeclareNodeLost(_) => sequencer.knows_all_revocations(),
-        AdminCommand::SetReplayLock { .. } => {
-            let rules_version = context.feed.config.get_rules_version(context.feed.last_block);
-            context.feed.is_registered() && rules_version >= RulesVersion::PROTOCOL_4
-        }
         _ => context.feed.is_registered(),
     };
     if is_available { Ok(()) } else { Err(Rejection::Unavailable) }

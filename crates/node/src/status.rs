@@ -34,7 +34,6 @@ pub(crate) fn collect_status(
         admission_limit: sequencer.get_admission_limit(),
         rules_version: context.feed.config.get_rules_version(context.feed.last_block).0,
         watermark: context.feed.watermark,
-        is_locked_for_replay: context.feed.config.find_replay_lock().is_some(),
         log_bytes: context.log.get_total_bytes(),
         disk_free_bytes: context.log.get_disk_free_bytes(),
         bypassed_nodes: exchange.list_bypassed_nodes(context),

@@ -6,9 +6,8 @@ use bytes::Bytes;
 use mergeledger_types::{AssetId, BlockNumber, Lineage, ShardCount};
 use serde::{Deserialize, Serialize};
 
-use crate::archive::{ArchiveState, ShardBlocks};
+use crate::archive::ArchiveState;
 use crate::config::Asset;
-use crate::replay_lock::SuspensionPeriod;
 
 /// The backup from which a ledger was founded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,32 +37,8 @@ impl Origin {
 /// Extends [`Origin`], whose encoding is fixed. Only the nodes that took part in the restore have it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OriginDetails {
-    /// Of the origin. It determines the order of one block's account updates.
-    pub shard_count: ShardCount,
     /// The blocks before the restored one that earlier restores have skipped.
     pub earlier_gaps: Vec<Range<BlockNumber>>,
-    /// The last block that the archive had of the origin. The restore has discarded the blocks from
-    /// the restored one to this one. 0.3.0 recorded no further field.
-    #[serde(default)]
-    pub last_backup_block: BlockNumber,
-    /// The last block that the archive had of the origin's successors, whose blocks are discarded too.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub last_successor_block: Option<BlockNumber>,
-    /// The origin's [`crate::config::ClusterConfig::find_replay_start_block`].
-    #[serde(default)]
-    pub replay_start_block: Option<BlockNumber>,
-    /// Any restore of the origin skips at least this many blocks after the origin's last one.
-    #[serde(default)]
-    pub min_skipped_block_count: u64,
-    /// The declared losses through the restored block. A lookup of their IDs gets no answer.
-    #[serde(default)]
-    pub losses: Vec<ShardBlocks>,
-    /// Those of the origin, as they were at the restored block.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub suspension_periods: Vec<SuspensionPeriod>,
-    /// Empty without such a period. Otherwise those of the origin's configuration.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub earlier_restores: Vec<RestoreRecord>,
     /// Only in a node's status: the balances of the shards that it has restored, minus their supply.
     #[serde(default)]
     pub supply_differences: Vec<(AssetId, i64)>,
@@ -81,26 +56,6 @@ pub struct RestoreRecord {
     pub replay_start_block: Option<BlockNumber>,
     pub min_skipped_block_count: u64,
     pub earlier_gaps: Vec<Range<BlockNumber>>,
-}
-
-impl RestoreRecord {
-    pub fn new(origin: Origin, details: Option<&OriginDetails>) -> Self {
-        let Origin { restored_block, base_block, .. } = origin;
-        let last_backup_block = restored_block;
-        let Some(details) = details else {
-            return Self { restored_block, base_block, last_backup_block, ..Self::default() };
-        };
-        Self {
-            restored_block,
-            base_block,
-            shard_count: Some(details.shard_count),
-            last_backup_block: details.last_backup_block.max(last_backup_block),
-            last_successor_block: details.last_successor_block,
-            replay_start_block: details.replay_start_block,
-            min_skipped_block_count: details.min_skipped_block_count,
-            earlier_gaps: details.earlier_gaps.clone(),
-        }
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -48,8 +48,6 @@ pub struct NodeStatus {
     pub backup: Option<crate::backup::BackupStatus>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub origin_details: Option<crate::backup::OriginDetails>,
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub is_locked_for_replay: bool,
     /// The free space is below the reserve, so the node rejects batches.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub has_full_disk: bool,

@@ -3,10 +3,9 @@
 use std::sync::Arc;
 
 use mergeledger_protocol::archive::ArchiveState;
-use mergeledger_protocol::backup::{Origin, RestoreRecord};
+use mergeledger_protocol::backup::Origin;
 use mergeledger_protocol::config::{Asset, ClusterConfig};
 use mergeledger_protocol::cut::Cut;
-use mergeledger_protocol::replay_lock::SuspensionPeriod;
 use mergeledger_storage::{Disk, StorageError};
 use mergeledger_types::{BlockNumber, Lineage, NodeId};
 
@@ -22,8 +21,6 @@ pub struct FoundingPermit {
     pub origin: Option<Origin>,
     pub assets: Vec<Asset>,
     pub archive: ArchiveState,
-    pub suspension_periods: Vec<SuspensionPeriod>,
-    pub restores: Vec<RestoreRecord>,
 }
 
 impl FoundingPermit {
@@ -39,9 +36,6 @@ impl FoundingPermit {
         state.archive = Arc::new(self.archive.clone());
         let config = state.edit_config();
         (config.origin, config.assets) = (self.origin, self.assets.clone());
-        // A retry that precedes the replay can get another outcome than it had, and that is final.
-        // The genesis may have the rules version of an earlier release's `init`, which rises later.
-        config.set_initial_replay_lock(&self.suspension_periods, &self.restores);
     }
 }
 

@@ -47,7 +47,6 @@ const GAUGES: &[Gauge] = &[
     ("restorable_block", "The last restore point that the node wrote; take the maximum over all nodes", |status| status.backup.as_ref().map_or(0, |backup| backup.restorable_block.0)),
     ("restorable_time_seconds", "The approximate Unix time of that block", |status| status.backup.as_ref().map_or(0, |backup| backup.restorable_time_seconds)),
     ("backup_error", "1 while the node has a backup error, which `status` describes", |status| status.backup.as_ref().is_some_and(|backup| backup.error.is_some()).into()),
-    ("locked_for_replay", "1 while the ledger accepts new IDs only from `backup replay`", |status| status.is_locked_for_replay.into()),
     ("max_account_entries", "The most entries merged for one account in one block", |status| status.counters.max_account_entry_count),
 ];
 

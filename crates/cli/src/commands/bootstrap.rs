@@ -5,7 +5,7 @@ use serde_json::json;
 use crate::deployment::{DeploymentOption, RestoreOptions, describe_origin};
 use crate::exit::{CommandResult, ExitStatus};
 use crate::options::GlobalOptions;
-use crate::output::{print_diagnostic, print_result};
+use crate::output::print_result;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -29,15 +29,6 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
         value["restored_block"] = json!(origin.restored_block);
         value["restored_lineage"] = json!(origin.lineage);
         text = format!("{text}\n{}", describe_origin(origin));
-        if config.find_replay_lock().is_some() {
-            text += "\nThe ledger is locked until `mergeledger backup replay FILE` has succeeded. \
-                     Without a saved feed, run `mergeledger backup replay --skip`.";
-        } else {
-            print_diagnostic!(
-                "warning: a node of an earlier release has founded the ledger without a lock; stop \
-                 all callers until `mergeledger backup replay FILE` has succeeded"
-            );
-        }
     }
     print_result(options, &value, text)?;
     Ok(ExitStatus::Success)

@@ -96,11 +96,6 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
     bar.finish_and_clear();
     let report = report.with_context(|| format!("cannot import {}", file.display()))?;
     print_result(options, &report, ReportText(&report))?;
-    if report.unknown > 0 && client.get_cached_config().find_replay_lock().is_some() {
-        print_diagnostic!(
-            "error: the ledger is locked until `mergeledger backup replay` has succeeded"
-        );
-    }
     if let Some(error) = report.errors.first() {
         print_diagnostic!("error: {} has invalid rows, first at {error}", file.display());
     }

@@ -6,10 +6,8 @@ use anyhow::ensure;
 use mergeledger_backup::RestoreTarget;
 use mergeledger_client::{Client, ClientOptions};
 use mergeledger_protocol::backup::Origin;
-use mergeledger_protocol::replay_lock::ReplayLock;
 
 use super::{ATTEMPT_TIMEOUT, LocalCluster, POLL_INTERVAL};
-use crate::replay_lock::LockState;
 
 impl LocalCluster {
     pub(super) fn set_restore_target(&mut self, target: RestoreTarget) -> anyhow::Result<()> {
@@ -64,12 +62,6 @@ impl LocalCluster {
             self.deployment.load_lineage()?.ok_or(error)?;
         }
         let client = Client::connect(&profile, ClientOptions { timeout, ..Default::default() });
-        let client = client.await?;
-        let mut state = LockState::read(&client).await?;
-        // A local cluster is ready for use when the command returns.
-        if state.lock == Some(ReplayLock::default()) {
-            state.set_lock(None).await?;
-        }
-        Ok(client.get_current_config().await?.origin)
+        Ok(client.await?.get_current_config().await?.origin)
     }
 }

@@ -103,6 +103,13 @@ async fn start_node_restore(cluster: &TestCluster, archive: &str) {
     assert_eq!(progress, RestoreProgress::Running { permille: 0 });
 }
 
+#[tokio::main]
+pub async fn submit_bodies(cluster: &TestCluster, bodies: impl IntoIterator<Item = Body>) {
+    let operations = bodies.into_iter().map(|body| Operation { id: generate_payment_id(), body });
+    let results = cluster.connect_client().await.submit_batch(operations.collect()).await;
+    assert!(results.iter_results().all(|result| result.get_outcome().is_some()));
+}
+
 #[test]
 fn repeated_restore_does_not_fail_with_the_error_of_an_earlier_attempt() {
     let origin = TestCluster::start(&format!("{SMALL_CLUSTER} --archive archive"));
@@ -355,18 +362,14 @@ fn bootstrap_continues_an_interrupted_restore() {
     assert!(cluster.run_json(&bootstrap)["restored_block"].is_u64());
     LedgerContent::read(&cluster).assert_equal(&content);
     assert!(cluster.run_text(&bootstrap, 1).contains("already founded"));
-    let creation = "account create 987654321 --asset 1 --id first";
-    assert!(cluster.run_text(creation, 4).contains("backup replay --skip"));
-    assert_eq!(cluster.get_health()["is_locked_for_replay"], true);
-    cluster.run_json("backup replay --skip");
-    cluster.run_json(creation);
+    cluster.run_json("account create 987654321 --asset 1 --id first");
     let error = restore_node(&cluster, NODES[0], &archive, Some(BlockNumber(1))).unwrap_err();
     assert!(error.to_string().contains("node 1 belongs to a ledger"), "{error}");
     cluster.assert_audit_passes();
 }
 
 #[test]
-fn node_files_of_an_earlier_release_found_a_locked_ledger() {
+fn node_files_of_an_earlier_release_found_a_restored_ledger() {
     let origin = TestCluster::start(&format!("{SMALL_CLUSTER} --archive archive"));
     origin.import_accounts([(1, 100), (2, 0)]);
     create_backup(&origin);
@@ -387,8 +390,7 @@ fn node_files_of_an_earlier_release_found_a_locked_ledger() {
     wait_until("the node runs", || cluster.get_node_statuses().len() == 1);
 
     let bootstrap = format!("bootstrap --restore-from {}", get_archive_path(&origin));
-    assert!(cluster.run_text(&bootstrap, 0).contains("is locked"));
-    cluster.run_json("backup replay --skip");
+    cluster.run_json(&bootstrap);
     cluster.run_json("pay --from 1 --to 2 --amount 1 --asset 1");
 }
 

@@ -189,7 +189,6 @@ fn outdated_copy_is_extended_once_it_is_recreated() {
 #[test]
 fn archive_with_the_only_copy_is_started_again_after_a_declaration() {
     let (cluster, content) = create_cluster_with_deleted_history(get_archive_path);
-    let feed = cluster.run_command("export payments --format jsonl").stdout;
     remove_archive(&cluster, "lost");
     assert!(cluster.run_text("backup recreate --timeout 10s", 1).contains("is missing"));
     assert!(cluster.get_health()["restorable_block"].is_null());
@@ -219,9 +218,6 @@ fn archive_with_the_only_copy_is_started_again_after_a_declaration() {
     }
     let balances = content.accounts.values().map(|account| (account.id.0, account.balance));
     assert!(restored.export_balances().into_iter().eq(balances));
-    restored.write_file("feed.jsonl", feed);
-    let replay_report = restored.run_json("backup replay feed.jsonl");
-    assert_eq!(replay_report["already_stored"], content.operations.len());
     restored.run_json("account create 987654321 --asset 1");
     create_backup(&restored);
     assert_eq!(restored.run_json("backup verify")["declared_losses"], report["declared_losses"]);

@@ -32,7 +32,6 @@ fn create_ledger_with_wrong_supply(origin: &TestCluster) -> (TestCluster, Backgr
     let request = create_restore_request(&archive, None, true, supply);
     execute_restore_request(&cluster, NodeId(1), request).unwrap();
     cluster.run_json("bootstrap");
-    cluster.run_json("backup replay --skip");
     cluster.run_json("pay --from 1 --to 2 --amount 5 --asset 1");
     assert!(cluster.run_text("audit", 1).contains("2007 was minted"));
     (cluster, process)

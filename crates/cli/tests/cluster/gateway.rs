@@ -12,10 +12,8 @@ use mergeledger_schema::OperationId;
 use mergeledger_types::NodeId;
 use serde_json::{Value, json};
 
-use crate::backup::SMALL_CLUSTER;
 use crate::harness::{TIMEOUT, TestCluster, wait_until};
 use crate::http_client::HttpClient;
-use crate::replay::create_origin_and_copy;
 
 /// Starts a cluster in which account 1 has the balance 100, and accounts 2 and 3 have 0.
 fn start_cluster() -> (TestCluster, HttpClient) {
@@ -194,26 +192,6 @@ fn creation_without_a_key_stays_cancelled() {
     http.send_request(&cancel_route, None, Value::Null).expect_status(200);
     http.send_request("POST /v1/accounts", None, body.clone()).assert_problem(422, "cancelled");
     http.send_request("POST /v1/accounts", Some("key"), body).expect_status(201);
-}
-
-#[test]
-fn creation_without_a_key_stays_committed_after_a_replay_has_cancelled_its_refusal() {
-    let (origin, copy) = create_origin_and_copy(SMALL_CLUSTER, SMALL_CLUSTER);
-    let create_account = |cluster| {
-        HttpClient::new(cluster, 0).send_request(
-            "POST /v1/accounts",
-            None,
-            json!({"id": 70, "asset": 9}),
-        )
-    };
-    create_account(&origin).assert_problem(422, "asset_not_found");
-    for cluster in [&origin, &copy] {
-        cluster.run_json("asset create --id 9 --code CHF --scale 2");
-    }
-    let result = create_account(&origin).expect_status(201);
-    copy.write_file("feed.jsonl", origin.run_text("export payments --format jsonl", 0));
-    copy.run_json("backup replay feed.jsonl --cancel-refusals");
-    assert_eq!(create_account(&copy).expect_status(200)["id"], result["id"]);
 }
 
 #[test]

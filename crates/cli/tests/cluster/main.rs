@@ -30,8 +30,6 @@ mod malformed_files;
 mod membership;
 mod operations;
 mod releases;
-mod replay;
-mod replay_chains;
 mod request_checks;
 mod resources;
 mod restore_chains;

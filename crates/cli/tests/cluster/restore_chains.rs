@@ -9,11 +9,11 @@ use rand::prelude::*;
 
 use crate::backup::{
     SMALL_CLUSTER, create_backup, get_archive_path, parse_block, read_files, restore_cluster,
+    submit_bodies,
 };
 use crate::backup_loss::flip_last_bit;
 use crate::harness::{TestCluster, wait_until};
 use crate::ledger_content::LedgerContent;
-use crate::replay::submit_bodies;
 
 const ASSET: AssetId = AssetId(1);
 const ACCOUNT_COUNT: u64 = 40;
@@ -132,23 +132,6 @@ fn run_restore_chain(seed: u64) {
             content.assert_equal(snapshot);
         }
         content.assert_operations_replay(&restored);
-        if matches!(kind, Create | Status | StoppedNode) {
-            cluster.restart_nodes();
-            submit_random_operations(&cluster, random);
-            let export = format!("export payments --format jsonl --from-block {}", block + 1);
-            restored.write_file("feed.jsonl", cluster.run_command(&export).stdout);
-            restored.run_json("backup replay feed.jsonl");
-            let (actual, expected) =
-                (LedgerContent::read(&restored), LedgerContent::read(&cluster));
-            let list_refusals = |content: &LedgerContent| {
-                Vec::from_iter(
-                    content.operations.iter().map(|(&id, it)| (id, it.0.outcome.get_refusal())),
-                )
-            };
-            assert_eq!(actual.accounts, expected.accounts);
-            assert_eq!(list_refusals(&actual), list_refusals(&expected));
-            snapshots.push(actual);
-        }
         // The audit compares the supply with the balances.
         restored.assert_audit_passes();
         cluster = restored;

@@ -8,12 +8,12 @@ use mergeledger_protocol::flow::NodeProgress;
 use mergeledger_protocol::timing::Timing;
 use mergeledger_types::MonotonicTime;
 
+use super::CallerId;
 use super::credit::Credit;
 use super::health::{ClusterProgress, Health, HealthState};
 use super::pacer::Pacer;
 use super::queue::Queue;
 use super::task::{TaskId, TaskKind};
-use super::{CallerId, ClientOutput};
 
 /// The ID of every health probe. A link has at most one in flight.
 pub const PROBE_REQUEST_ID: RequestId = 0;
@@ -106,18 +106,6 @@ impl Link {
 
     pub fn request_probe(&mut self, now: MonotonicTime, progress: &ClusterProgress) {
         self.needs_probe |= self.health.start_probe(now, progress);
-    }
-}
-
-/// Turns each `Submit` request of `outputs` into a `SubmitReplay` of `holder`.
-pub fn mark_replay_batches(outputs: &mut [ClientOutput], holder: u64) {
-    for output in outputs {
-        let ClientOutput::Send { frame, .. } = output else { continue };
-        for (_, request) in &mut frame.requests {
-            if let Request::Submit { shard, batch } = request {
-                *request = Request::SubmitReplay { holder, shard: *shard, batch: batch.clone() };
-            }
-        }
     }
 }
 

@@ -487,9 +487,6 @@ impl ClientCore {
             self.seal_stages(now, node);
             self.dispatcher.flush_link(now, schedule, node, outputs);
         }
-        if let Some(holder) = self.options.replay_lock_holder {
-            link::mark_replay_batches(outputs, holder);
-        }
         next_time
     }
 

@@ -6,7 +6,6 @@
 
 mod encoding;
 mod error;
-mod replay;
 mod request;
 mod state;
 #[cfg(test)]
@@ -17,7 +16,6 @@ use mergeledger_types::{BlockNumber, Operation, PaymentId, RefusalReason, Stored
 
 use self::encoding::{Fingerprint, SettlementRecord};
 pub use self::error::SettlementError;
-pub use self::replay::{SettlementReplay, SettlementReplayError};
 pub use self::request::{LegPortion, SettlementRequest};
 pub use self::state::{PaymentLeg, SettlementState};
 use crate::{BatchResult, Client, ClientError, Consistency, SubmitResult};

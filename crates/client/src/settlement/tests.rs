@@ -11,7 +11,6 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use tokio::task::yield_now;
 
 use super::encoding::derive_settlement_id;
-use super::replay::plan_settlement_replay;
 use super::*;
 
 const PAYMENT: PaymentId = PaymentId(1);
@@ -283,44 +282,6 @@ async fn replayed_row_counts_after_a_gap_and_without_its_reference() {
         None,
     );
     assert_eq!(list_legs(&ledger.refund_amount(0, None).await.unwrap().stored), [(HOLDS, 1, 40)]);
-}
-
-/// Returns the refunds of `amounts` from a payment of 100, with keys from 0.
-async fn create_saved_refunds(amounts: &[u64]) -> Vec<StoredOperation> {
-    let (ledger, mut refunds) = (FakeLedger::new(&[(1, HOLDS, 100)]), Vec::new());
-    for (key, &amount) in (0..).zip(amounts) {
-        refunds.push(ledger.refund_amount(key, Some(amount)).await.unwrap().stored);
-    }
-    refunds
-}
-
-#[tokio::test]
-async fn replay_repeats_no_key_and_exceeds_no_leg() {
-    let saved = &create_saved_refunds(&[10, 40]).await[1..];
-    let [first, second] = [0, 1].map(|index| derive_settlement_id(PAYMENT, index));
-    let exceeds_payment = SettlementReplayError::ExceedsPayment { payment: PAYMENT, leg_index: 0 };
-    for (key, amount, expected) in [
-        (1, 40, Err(SettlementReplayError::DuplicateKey(first, second, PAYMENT))),
-        (7, 61, Err(exceeds_payment)),
-        (7, 60, Ok(SettlementReplay { ids: [second].into(), gap_ids: Vec::new() })),
-    ] {
-        let ledger = FakeLedger::new(&[(1, HOLDS, 100)]);
-        ledger.refund_amount(key, Some(amount)).await.unwrap();
-        assert_eq!(plan_settlement_replay(&ledger, saved).await, expected);
-    }
-}
-
-#[tokio::test]
-async fn replayed_settlement_is_read_after_any_number_of_unused_indices() {
-    for (key, saved) in (0..).zip(create_saved_refunds(&[5; 14]).await) {
-        let ledger = FakeLedger::new(&[(1, HOLDS, 100)]);
-        let replay = plan_settlement_replay(&ledger, std::slice::from_ref(&saved)).await.unwrap();
-        for id in replay.gap_ids {
-            ledger.store_operation(id, Body::Cancel, Some(RefusalReason::Cancelled));
-        }
-        ledger.execute_operation(saved.operation);
-        assert!(ledger.refund_amount(key, Some(5)).await.unwrap().is_replay, "key {key}");
-    }
 }
 
 #[tokio::test]

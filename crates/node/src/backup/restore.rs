@@ -8,9 +8,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use bytes::Bytes;
 use mergeledger_executor::HashSeed;
-use mergeledger_protocol::backup::{
-    Origin, OriginDetails, RestoreProgress, RestoreRecord, RestoreRequest,
-};
+use mergeledger_protocol::backup::{Origin, OriginDetails, RestoreProgress, RestoreRequest};
 use mergeledger_protocol::client::Rejection;
 use mergeledger_protocol::extensible;
 use mergeledger_sequencer::{FoundingPermit, Sequencer};
@@ -137,15 +135,8 @@ impl Restore {
         match &self.stage {
             Stage::Absent => Ok(FoundingPermit::default()),
             Stage::Complete(request) => {
-                let RestoreRequest { origin, origin_details, assets, archive, .. } =
-                    *request.clone();
-                let restore = RestoreRecord::new(origin, origin_details.as_ref());
-                let (suspension_periods, mut restores) = origin_details
-                    .map(|details| (details.suspension_periods, details.earlier_restores))
-                    .unwrap_or_default();
-                restores.push(restore);
-                let origin = Some(origin);
-                Ok(FoundingPermit { origin, assets, archive, suspension_periods, restores })
+                let RestoreRequest { origin, assets, archive, .. } = *request.clone();
+                Ok(FoundingPermit { origin: Some(origin), assets, archive })
             }
             _ => Err(Rejection::Invalid(
                 "a restore is incomplete; repeat it, or empty the data directories".to_owned(),

@@ -91,10 +91,6 @@ impl ArchiveQueue {
         (!parts.is_empty()).then_some(parts)
     }
 
-    pub fn iter_parts(&self) -> impl Iterator<Item = &BatchPart> {
-        self.parts.iter().map(|(_, part)| part)
-    }
-
     pub fn take_expired_parts(&mut self, now: MonotonicTime) -> Vec<BatchPart> {
         self.take_parts_while(|arrival_time, _| now - arrival_time >= MAX_QUEUE_DURATION)
     }

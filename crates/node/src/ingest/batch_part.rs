@@ -25,8 +25,6 @@ pub(crate) struct BatchPart {
     pub ids: Vec<PaymentId>,
     /// No block up to this one decided any of `ids`.
     pub checked_block: Option<BlockNumber>,
-    /// Of a `SubmitReplay` request.
-    pub replay_lock_holder: Option<u64>,
     /// The blocks that have skipped the part because its check had expired.
     pub skip_count: u8,
     /// The index of each operation in the client's batch, ascending. `None` for a whole batch.
@@ -54,7 +52,6 @@ impl BatchPart {
             bytes,
             ids: operations.get_rows().iter().map(|row| row.id).collect(),
             checked_block: None,
-            replay_lock_holder: None,
             skip_count: 0,
             client_indices: None,
             first_response: Some(FirstResponse { arrival_time, cost, other_results: Vec::new() }),
@@ -106,7 +103,6 @@ impl BatchPart {
             bytes: bytes.into_boxed_slice().into(),
             ids: indices.iter().map(|&index| self.ids[index as usize]).collect(),
             checked_block: self.checked_block,
-            replay_lock_holder: self.replay_lock_holder,
             skip_count: self.skip_count,
             client_indices: Some(indices.iter().map(|&it| self.get_client_index(it)).collect()),
             first_response: None,
@@ -134,19 +130,6 @@ impl BatchPart {
         }
         successor.first_response = Some(response);
         true
-    }
-
-    /// Sends the stored results that wait for the first response. The part's own stay `Deferred`.
-    pub(super) fn send_stored_results(&mut self, context: &mut Context) {
-        let mut results = self.first_response.iter().flat_map(|response| &response.other_results);
-        if let Some(block) = self.checked_block
-            && results.any(|entry| entry.1 != OperationResult::Deferred)
-        {
-            let indices = 0..self.ids.len() as u32;
-            let deferred =
-                Vec::from_iter(indices.clone().map(|it| (it, OperationResult::Deferred)));
-            self.send_results(block, indices, &deferred, context);
-        }
     }
 
     /// Sends the results of `block` for the ascending `indices`, and returns those that remain

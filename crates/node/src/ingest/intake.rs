@@ -3,7 +3,7 @@
 //! A flush checks their IDs in memory. An ID that needs a read waits in its connection's cold
 //! queue, and the rest of its batch goes on. Only a part with a recent check is appended.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 
 use mergeledger_protocol::client::{ArchiveReadState, Rejection};
@@ -13,14 +13,11 @@ use super::archive_queue::{ArchiveQueue, send_archive_states};
 use super::batch_part::BatchPart;
 use super::id_check::{COLD_PART_ID_COUNT, IdCheckResult, LookupScope};
 use crate::context::Context;
-use crate::outgoing::{ConnectionId, ReplyAddress};
+use crate::outgoing::ConnectionId;
 
 /// The IDs of one connection in one cold job, over all shards. It bounds how long one caller's
 /// reads delay another's.
 const COLD_JOB_ID_COUNT: usize = 8 * COLD_PART_ID_COUNT;
-
-const LOCKED_MESSAGE: &str = "the restored ledger is locked until `mergeledger backup replay FILE` \
-     has succeeded; without a saved feed, run `mergeledger backup replay --skip`";
 
 /// The IDs that each connection has in the cold job that is being created.
 pub(crate) type ColdJobUsage = BTreeMap<ConnectionId, usize>;
@@ -37,10 +34,6 @@ pub(crate) struct Intake {
     /// The last cut when that check started.
     check_start_block: BlockNumber,
     is_cold_check_running: bool,
-    /// The number of running checks on disk or in the archive that have a part of each batch.
-    check_counts: BTreeMap<ReplyAddress, usize>,
-    /// The batches whose new IDs the replay lock has excluded, until their other IDs are checked.
-    locked_addresses: BTreeSet<ReplyAddress>,
 }
 
 #[derive(Default)]
@@ -122,29 +115,11 @@ impl Intake {
             !queue.parts.is_empty()
         });
         self.is_cold_check_running = !parts.is_empty();
-        self.record_check_start(&parts);
         self.is_cold_check_running.then_some(parts)
     }
 
     pub fn take_archive_parts(&mut self) -> Option<Vec<BatchPart>> {
-        self.archive_queue.take_task_parts().inspect(|parts| self.record_check_start(parts))
-    }
-
-    fn record_check_start(&mut self, parts: &[BatchPart]) {
-        for address in BTreeSet::from_iter(parts.iter().map(|part| part.address)) {
-            *self.check_counts.entry(address).or_default() += 1;
-        }
-    }
-
-    fn record_check_end(&mut self, result: &IdCheckResult) {
-        let answered_parts = result.answers.iter().map(|(part, _)| part);
-        let parts =
-            [&result.new_parts, &result.cold_parts, &result.failed_parts].into_iter().flatten();
-        for address in BTreeSet::from_iter(parts.chain(answered_parts).map(|part| part.address)) {
-            if let Some(count @ 2..) = self.check_counts.remove(&address) {
-                self.check_counts.insert(address, count - 1);
-            }
-        }
+        self.archive_queue.take_task_parts()
     }
 
     pub fn expire_archive_parts(&mut self, context: &mut Context) {
@@ -153,9 +128,6 @@ impl Intake {
     }
 
     pub fn handle_check_result(&mut self, result: IdCheckResult, context: &mut Context) {
-        if result.scope != LookupScope::Memory {
-            self.record_check_end(&result);
-        }
         match result.scope {
             LookupScope::Memory => self.checking_cost = None,
             LookupScope::Disk => {
@@ -196,37 +168,6 @@ impl Intake {
             rejected_parts.extend(result.cold_parts);
         }
         let addresses = rejected_parts.iter().map(|part| part.address);
-        context.outgoing.send_rejections(addresses, &Rejection::Unavailable);
-    }
-
-    /// Rejects the checked parts that the replay lock excludes. Stored IDs get their outcomes first.
-    pub fn enforce_replay_lock(&mut self, context: &mut Context) {
-        let lock = context.feed.config.find_replay_lock();
-        let is_excluded = |part: &mut BatchPart| match (lock, part.replay_lock_holder) {
-            _ if part.checked_block.is_none() => false,
-            (_, None) => lock.is_some(),
-            (_, holder) => lock.is_none_or(|lock| lock.holder != holder),
-        };
-        let (caller_parts, replay_parts): (Vec<_>, Vec<_>) = (self.queued)
-            .extract_if(.., is_excluded)
-            .partition(|part| part.replay_lock_holder.is_none());
-        for mut part in caller_parts {
-            part.send_stored_results(context);
-            self.locked_addresses.insert(part.address);
-        }
-        if !self.locked_addresses.is_empty() {
-            // A rejection ends the request, so it must follow the answers of the batch's other parts.
-            let cold_parts = self.cold_queues.values().flat_map(|queue| &queue.parts);
-            let parts = cold_parts.chain(self.archive_queue.iter_parts());
-            let unchecked = BTreeSet::from_iter(parts.map(|part| part.address));
-            let addresses = self.locked_addresses.extract_if(.., |address| {
-                !unchecked.contains(address) && !self.check_counts.contains_key(address)
-            });
-            let rejection = Rejection::Invalid(LOCKED_MESSAGE.to_owned());
-            context.outgoing.send_rejections(addresses, &rejection);
-        }
-        // This node may not know of the holder yet.
-        let addresses = replay_parts.iter().map(|part| part.address);
         context.outgoing.send_rejections(addresses, &Rejection::Unavailable);
     }
 

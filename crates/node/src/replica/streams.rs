@@ -59,7 +59,6 @@ impl Streams {
         log: &mut ShardLog,
         context: &mut Context,
     ) -> bool {
-        self.intake.enforce_replay_lock(context);
         let margin_block_count = context.feed.config.get_id_window() / 4;
         // Behind a longer backlog, every entry would expire and be appended at its end again.
         if self.writer.count_pending_cuts(context.limits.max_cut_bytes) > margin_block_count {

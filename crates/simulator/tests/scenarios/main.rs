@@ -30,7 +30,6 @@ mod malformed;
 mod overload;
 mod rejected_effects;
 mod relay;
-mod replay_lock;
 mod retention;
 mod routes;
 mod scrub;

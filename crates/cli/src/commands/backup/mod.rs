@@ -2,7 +2,6 @@
 
 mod create;
 mod recreate;
-mod replay;
 mod verify;
 
 use std::path::PathBuf;
@@ -55,8 +54,6 @@ pub enum Arguments {
         #[arg(long)]
         declare_lost: bool,
     },
-    /// After a restore, give the lost operations their saved outcomes again, before callers return
-    Replay(replay::Arguments),
 }
 
 #[derive(clap::Args)]
@@ -106,7 +103,6 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
         Arguments::Recreate { declare_lost } => {
             recreate::recreate_archive(options, declare_lost).await?
         }
-        Arguments::Replay(arguments) => return replay::run_command(options, arguments).await,
     }
     Ok(ExitStatus::Success)
 }
