@@ -204,6 +204,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [known-7](bug-known-7-retry-before-replay-refunds-twice.md),
 [known-8](bug-known-8-killed-replay-leaves-limits-lifted.md),
 [known-9](bug-known-9-old-index-store-gives-wrong-balance.md),
+[known-10](bug-known-10-import-reason-spelling-truncation.md),
 [known-11](bug-known-11-status-misreports.md),
 [known-12](bug-known-12-check-misjudges-incomplete-history.md),
 [known-13](bug-known-13-moved-segments-logged-as-corrupt.md),
@@ -307,6 +308,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [review-6](bug-review-6-bench-ignores-timeout.md),
 [rounds-1](bug-rounds-1-digest-request-to-failed-sibling.md),
 [rounds-3](bug-rounds-3-stalling-follower-delays-payments.md),
+[safety-2](bug-safety-2-init-puts-all-replicas-on-one-host.md),
 [simulator-1](bug-simulator-1-gap-beside-distant-node.md),
 [simulator-2](bug-simulator-2-partial-response-cancels-retry.md),
 [spills-1](bug-spills-1-inherited-lock-misses-later-suspensions.md),
@@ -364,7 +366,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [known-1](bug-known-1-outdated-archive-copy-accepted.md),
 [known-4](bug-known-4-follower-votes-unchecked.md),
 [known-6](bug-known-6-audit-misses-silent-corruption.md),
-[known-10](bug-known-10-import-reason-spelling-truncation.md),
 [known-16](bug-known-16-failure-during-recovery-halts.md),
 [known-19](bug-known-19-many-clients-collapse.md),
 [known-20](bug-known-20-archive-falls-behind.md),

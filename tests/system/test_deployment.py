@@ -153,8 +153,9 @@ def test_node_whose_name_has_only_an_ipv6_address_is_reachable():
 
 
 def test_node_whose_own_name_is_a_loopback_address_listens_like_its_peers():
-    bind_file("/etc/hosts", "127.0.0.1 localhost\n127.0.1.1 ledger-1.test\nfd00::2 ledger-2.test\n")
-    cluster = Deployment([{"host": f"ledger-{min(node, 2)}.test"} for node in (1, 2, 3)])
+    peers = "fd00::2 ledger-2.test\nfd00::3 ledger-3.test\n"
+    bind_file("/etc/hosts", f"127.0.0.1 localhost\n127.0.1.1 ledger-1.test\n{peers}")
+    cluster = Deployment([{"host": f"ledger-{node}.test"} for node in (1, 2, 3)])
     cluster.start_nodes(1)
     wait_until(lambda: "listening" in cluster.read_log(1), 60, "node 1 to listen")
     check_promise("[::]" in cluster.read_log(1), "node 1 listens only on IPv4")

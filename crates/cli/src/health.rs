@@ -9,6 +9,7 @@ use mergeledger_types::{BlockNumber, Lineage, NodeId};
 use serde::Serialize;
 
 use crate::archive_health::{ArchiveHealth, find_restorable_block};
+use crate::deployment::ensure_one_row_per_host;
 use crate::indexer_health::IndexerHealth;
 use crate::output::{Table, join_items};
 
@@ -47,6 +48,8 @@ pub struct ClusterHealth {
     pub indexer: Option<IndexerHealth>,
     /// Nodes that have found an ID with two outcomes since their start.
     pub duplicate_id_nodes: Vec<NodeId>,
+    /// Nodes whose host also has a node of another row, which `init` permitted before 0.5.0.
+    pub shared_host_nodes: Vec<NodeId>,
     pub nodes: Vec<NodeHealth>,
 }
 
@@ -153,7 +156,12 @@ impl ClusterHealth {
 
         let restorable_block = find_restorable_block(statuses());
         let backup_error = statuses().find_map(|status| status.backup.as_ref()?.error.clone());
+        let shares_host =
+            |node: &&NodeRecord| ensure_one_row_per_host(node, &config.nodes).is_err();
+        let shared_host_nodes: Vec<_> =
+            config.nodes.iter().filter(shares_host).map(|node| node.id).collect();
         let has_fault = has_corruption
+            || !shared_host_nodes.is_empty()
             || has_archive_error
             || !failed_links.is_empty()
             || backup_error.is_some()
@@ -201,6 +209,7 @@ impl ClusterHealth {
             restored_block: config.origin.map(|origin| origin.restored_block),
             indexer: None,
             duplicate_id_nodes,
+            shared_host_nodes,
             nodes,
         }
     }
@@ -289,6 +298,13 @@ impl fmt::Display for ClusterHealth {
             writeln!(
                 output,
                 "Duplicates  nodes {nodes} found an ID with two outcomes; run `audit`"
+            )?;
+        }
+        if !self.shared_host_nodes.is_empty() {
+            let nodes = join_items(&self.shared_host_nodes);
+            writeln!(
+                output,
+                "Hosts       nodes {nodes} share a host with another row; replace them"
             )?;
         }
         for reason in &self.waiting_for {

@@ -42,7 +42,8 @@ class Deployment(Cluster):
         self.node_prefixes: dict[int, Sequence[object]] = {}
         self.topology_file = resolve_path(f"{name}.toml")
         tables = [f"[[nodes]]\n{format_settings(self.allocate_node(node))}" for node in nodes]
-        self.topology_file.write_text(format_settings(settings) + "".join(tables))
+        defaults = {"archive": "none", "row_count": 1 if len(nodes) < 3 else 3}
+        self.topology_file.write_text(format_settings(defaults | settings) + "".join(tables))
         run_command("init", self.topology_file, "--output-directory", self.directory)
         self.token = (self.directory / "admin.token").read_text().strip()
 

@@ -11,10 +11,10 @@ use crate::options::GlobalOptions;
 use crate::output::{Table, print_result};
 
 const TOPOLOGY_HELP: &str = r#"Topology file:
+  archive = "s3://b/ledger" # a bucket or shared directory for history and backups, or "none"
   block_interval = "200ms"  # optional
   shard_count = 60          # optional and permanent; bounds the nodes per row
-  row_count = 3             # optional: 1, 3 or 5 full copies of the ledger
-  archive = "s3://b/ledger" # optional: a bucket or shared directory for history and backups
+  row_count = 3             # optional: 1, 3 or 5 full copies of the ledger; no two share a host
 
   [[nodes]]                 # once per node
   host = "ledger-1.example.com"
@@ -39,7 +39,7 @@ pub struct Arguments {
 pub fn run_command(options: &GlobalOptions, arguments: Arguments) -> CommandResult {
     let describe_error = || format!("cannot read {}", arguments.topology.display());
     let text = std::fs::read_to_string(&arguments.topology).with_context(describe_error)?;
-    let topology: Topology = toml::from_str(&text).with_context(describe_error)?;
+    let topology = Topology::parse_toml(&text).with_context(describe_error)?;
     let deployment = Deployment { directory: arguments.output_directory };
     let genesis = deployment.create_cluster(&topology)?;
 

@@ -3,6 +3,7 @@
 //! All of them hold secrets, so they get mode 0600, and `init` overwrites none.
 
 mod bootstrap;
+mod hosts;
 mod restore;
 mod topology;
 
@@ -18,6 +19,7 @@ use mergeledger_transport::{CertificateAuthority, parse_secret_toml};
 use mergeledger_types::{ClusterId, NodeId, Principal, Role};
 use serde::Serialize;
 
+pub use self::hosts::{ensure_one_row_per_host, iter_colocated_nodes};
 pub use self::restore::{RestoreOptions, describe_origin};
 pub use self::topology::{MAX_BLOCK_INTERVAL, NodeSpecification, Topology};
 use crate::durable_file::{create_directory, create_file, replace_file};

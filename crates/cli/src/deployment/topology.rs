@@ -11,7 +11,9 @@ use mergeledger_client::{ClusterConfig, NodeRecord};
 use mergeledger_protocol::config::DEFAULT_BLOCK_INTERVAL;
 use mergeledger_server::RereplicationTimeout;
 use mergeledger_types::{ClusterId, NodeId, ShardCount};
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer, de::Error};
+
+use super::hosts::{assign_hosts_to_rows, ensure_one_row_per_host};
 
 pub const MAX_BLOCK_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -33,6 +35,7 @@ pub struct Topology {
     pub shard_count: Option<NonZeroU16>,
     #[serde(default, with = "humantime_serde")]
     pub block_interval: Option<Duration>,
+    #[serde(default, deserialize_with = "deserialize_archive")]
     pub archive: Option<ArchiveUrl>,
     /// Node IDs count from 1 in this order.
     pub nodes: Vec<NodeSpecification>,
@@ -77,6 +80,13 @@ pub struct NodeSpecification {
     /// Has no effect; files and scripts of version 0.2 may set it
     #[arg(long, hide = true)]
     pub speed_placement: Option<bool>,
+}
+
+fn deserialize_archive<'de, D: Deserializer<'de>>(
+    input: D,
+) -> Result<Option<ArchiveUrl>, D::Error> {
+    let text = String::deserialize(input)?;
+    (text != "none").then(|| text.parse().map_err(D::Error::custom)).transpose()
 }
 
 fn get_default_port() -> u16 {
@@ -135,6 +145,16 @@ impl NodeSpecification {
 }
 
 impl Topology {
+    pub fn parse_toml(text: &str) -> anyhow::Result<Self> {
+        let topology = toml::from_str(text)?;
+        ensure!(
+            text.parse::<toml::Table>()?.contains_key("archive"),
+            "archive is missing; add `archive = \"URL\"` as the first line, with a shared directory \
+             or s3://BUCKET/PREFIX, or `archive = \"none\"` for a ledger without backups"
+        );
+        Ok(topology)
+    }
+
     pub fn create_genesis(&self, cluster_id: ClusterId) -> anyhow::Result<ClusterConfig> {
         self.validate_addresses()?;
         self.nodes
@@ -149,11 +169,16 @@ impl Topology {
         let mut nodes: Vec<_> = (self.nodes.iter().zip(rows).zip(1..))
             .map(|((node, row), id)| node.create_record(NodeId(id), row))
             .collect();
+        nodes.iter().try_for_each(|node| ensure_one_row_per_host(node, &nodes))?;
         if self.shard_count.is_none() {
             dedicate_voter_nodes(&mut nodes, row_count);
         }
         let min_row_size = find_min_row_size(&nodes, row_count);
-        ensure!(min_row_size > 0, "each of {row_count} rows needs a node without sequencer_only");
+        ensure!(
+            min_row_size > 0,
+            "each of {row_count} rows needs a node without sequencer_only, and no two rows can share \
+             a host; add hosts, or set `row_count = 1` for a ledger without replication"
+        );
         let shard_count = match self.shard_count {
             Some(count) => count.get(),
             // The smallest row limits capacity, so its nodes get equal shares.
@@ -189,7 +214,6 @@ impl Topology {
     fn assign_rows(&self) -> anyhow::Result<(u8, Vec<u8>)> {
         let zones = BTreeSet::from_iter(self.nodes.iter().map(|node| node.zone.as_deref()));
         let zone_count = zones.len();
-        let storage_node_count = self.nodes.iter().filter(|node| !node.sequencer_only).count();
         let row_count = match self.row_count.map(usize::from) {
             _ if zone_count > 1 && zones.contains(&None) => {
                 bail!("zone must be on all nodes or none")
@@ -199,16 +223,15 @@ impl Topology {
             }
             Some(count) => count,
             None if zone_count > 1 => zone_count,
-            None if storage_node_count >= 3 => 3,
-            None => 1,
+            None => 3,
         };
         ensure!(matches!(row_count, 1 | 3 | 5), "expected 1, 3 or 5 rows (zones), got {row_count}");
 
-        let mut rows_by_kind = [(0..row_count).cycle(), (0..row_count).cycle()];
-        let assign_row = |node: &NodeSpecification| match zone_count {
-            1 => rows_by_kind[usize::from(node.sequencer_only)].next(),
-            _ => zones.iter().position(|zone| *zone == node.zone.as_deref()),
-        };
+        if zone_count <= 1 {
+            return Ok((row_count as u8, assign_hosts_to_rows(&self.nodes, row_count as u8)));
+        }
+        let assign_row =
+            |node: &NodeSpecification| zones.iter().position(|zone| *zone == node.zone.as_deref());
         let rows = self.nodes.iter().filter_map(assign_row).map(|row| row as u8);
         Ok((row_count as u8, rows.collect()))
     }
@@ -239,13 +262,13 @@ mod tests {
     use super::*;
 
     fn create_genesis(text: &str) -> anyhow::Result<ClusterConfig> {
-        toml::from_str::<Topology>(text)?.create_genesis(ClusterId(1))
+        Topology::parse_toml(&format!("archive = 'none'\n{text}"))?.create_genesis(ClusterId(1))
     }
 
     #[test]
     fn default_shard_count_is_multiple_of_smallest_row_without_its_dedicated_voters() {
         for (node_count, expected) in [
-            (1, (1, 60, 0)),
+            (3, (3, 60, 0)),
             (16, (3, 60, 0)),
             (21, (3, 84, 0)),
             (36, (3, 144, 0)),
@@ -278,6 +301,50 @@ mod tests {
         assert!(genesis.shards.iter().all(|shard| shard.replicas == [2, 1, 3].map(NodeId)));
     }
 
+    /// Each node is `HOST`, or `HOST/ZONE`.
+    fn assign_rows(nodes: &str) -> anyhow::Result<Vec<u8>> {
+        let format_node = |(node, port): (&str, u16)| {
+            let (host, zone) = node.split_once('/').unwrap_or((node, ""));
+            format!("{{host = '{host}', zone = '{zone}', port = {port}, http_port = 1{port}}},")
+        };
+        let nodes = String::from_iter(nodes.split(' ').zip(100..).map(format_node));
+        let genesis = create_genesis(&format!("nodes = [{nodes}]"))?;
+        Ok(genesis.nodes.iter().map(|node| node.row).collect())
+    }
+
+    #[test]
+    fn all_nodes_of_a_host_are_in_one_row() {
+        for (nodes, expected) in [
+            ("a a a b b b c c c", &[0, 0, 0, 1, 1, 1, 2, 2, 2][..]),
+            ("a b c c d d", &[2, 2, 0, 0, 1, 1]),
+            ("a A. fd00::1 FD00:0::1 10.0.0.1 ::ffff:10.0.0.1", &[0, 0, 1, 1, 2, 2]),
+            ("127.0.0.1 127.0.0.1 127.0.0.2 127.0.0.3", &[0, 0, 1, 2]),
+            ("localhost localhost localhost localhost", &[0, 1, 2, 0]),
+            ("::1/x ::1/y ::1/z", &[0, 1, 2]),
+        ] {
+            assert_eq!(assign_rows(nodes).unwrap(), expected, "{nodes}");
+        }
+        for (nodes, expected) in [
+            ("a a a", "no two rows can share a host"),
+            ("a a b b", "no two rows can share a host"),
+            ("a/x A/y b/z", "host a would have node 2 of row 1 and node 1 of row 0"),
+        ] {
+            let message = assign_rows(nodes).unwrap_err().to_string();
+            assert!(message.contains(expected), "{nodes} gave {message:?}");
+        }
+    }
+
+    #[test]
+    fn archive_is_required_and_may_be_none() {
+        let parse_archive = |line| {
+            Topology::parse_toml(&format!("{line}\nnodes = []")).map(|topology| topology.archive)
+        };
+        assert!(parse_archive("").unwrap_err().to_string().contains("archive is missing"));
+        assert!(parse_archive("archive = ''").is_err());
+        assert_eq!(parse_archive("archive = 'none'").unwrap(), None);
+        assert_eq!(parse_archive("archive = '/none'").unwrap(), "/none".parse().ok());
+    }
+
     #[test]
     fn invalid_topology_names_cause() {
         for (text, expected) in [
@@ -287,6 +354,8 @@ mod tests {
             ("nodes = [{host = 'a', zone = 'x'}, {host = 'b'}]", "all nodes or none"),
             ("nodes = [{host = 'a', zone = 'x'}, {host = 'b', zone = 'y'}]", "1, 3 or 5 rows"),
             ("row_count = 3\nnodes = [{host = 'a'}]", "needs a node"),
+            ("nodes = [{host = 'a'}, {host = 'b'}]", "set `row_count = 1`"),
+            ("nodes = [{host = '127.0.0.1'}]", "set `row_count = 1`"),
             ("block_interval = '0s'\nnodes = [{host = 'a'}]", "block_interval"),
             ("shard_count = 0\nnodes = [{host = 'a'}]", "nonzero"),
             ("nodes = [{host = 'a', rereplication_timeout = '0s'}]", "at least 1s"),

@@ -45,6 +45,8 @@ pub struct LocalLayout {
 impl LocalLayout {
     pub(super) fn create_topology(&self) -> anyhow::Result<Topology> {
         let node_count = usize::from(self.nodes.unwrap_or(3));
+        let has_enough_nodes = self.rows.is_none_or(|count| usize::from(count) <= node_count);
+        anyhow::ensure!(has_enough_nodes, "each row needs a node, but --rows exceeds --nodes");
         let cores_per_node = NonZeroUsize::new(count_available_cores().get() / node_count);
         let create_node = |ports: &[u16]| NodeSpecification {
             host: Ipv4Addr::LOCALHOST.to_string(),
@@ -57,7 +59,7 @@ impl LocalLayout {
             ..NodeSpecification::default()
         };
         Ok(Topology {
-            row_count: self.rows,
+            row_count: self.rows.or((node_count < 3).then_some(1)),
             shard_count: self.shards,
             block_interval: self.block_interval,
             archive: self.archive.clone(),

@@ -378,7 +378,10 @@ fn node_files_of_an_earlier_release_found_a_restored_ledger() {
     let (port, http_port) = (file.listen_address.port(), file.http_address.port());
     let node =
         format!("{{host = '127.0.0.1', port = {port}, http_port = {http_port}, worker_count = 1}}");
-    origin.write_file("topology.toml", format!("row_count = 1\nshard_count = 4\nnodes = [{node}]"));
+    origin.write_file(
+        "topology.toml",
+        format!("archive = 'none'\nrow_count = 1\nshard_count = 4\nnodes = [{node}]"),
+    );
     let cluster = TestCluster::create_directory();
     let directory = cluster.get_directory().display();
     origin.run_json(&format!("init topology.toml --output-directory {directory}"));

@@ -12,7 +12,7 @@ use crate::harness::{TestCluster, create_command, get_stderr, parse_output, wait
 #[test]
 fn init_writes_private_files_and_never_overwrites_them() {
     let directory = tempfile::tempdir().unwrap();
-    let topology = "nodes = [{host = 'a.example'}, {host = 'b.example'}, {host = 'c.example'}]";
+    let topology = "archive = 'none'\nnodes = [{host = 'a.example'}, {host = 'b.example'}, {host = 'c.example'}]";
     fs::write(directory.path().join("topology.toml"), topology).unwrap();
     let mut command = create_command("init topology.toml --output-directory output --json");
     command.current_dir(directory.path());

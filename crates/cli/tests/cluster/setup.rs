@@ -81,3 +81,17 @@ fn default_node_id_skips_a_removed_node_without_a_node_file() {
         .unwrap();
     assert_eq!(cluster.run_json("node add --host 127.0.0.1 --port 9992")["id"], 3);
 }
+
+/// The name is reserved, so it never resolves.
+#[test]
+fn added_node_joins_the_row_of_its_host() {
+    let cluster = TestCluster::start("--shards 1");
+    let format_arguments = |port: u16| {
+        format!("node add --host Ledger.invalid --port {port} --http-port {}", port + 1)
+    };
+    assert_eq!(cluster.run_json("node add --host ledger.invalid --row 1")["row"], 1);
+    assert_eq!(cluster.run_json(&format_arguments(7402))["row"], 1);
+    let text = cluster.run_text(&format!("{} --row 2", format_arguments(7404)), 1);
+    assert!(text.contains("would have node 4 of row 1 and node 6 of row 2"), "{text}");
+    assert!(!cluster.get_directory().join("node-6.toml").exists());
+}

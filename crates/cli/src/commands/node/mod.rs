@@ -13,7 +13,9 @@ use mergeledger_types::NodeId;
 use serde_json::json;
 
 use super::backup::get_statuses;
-use crate::deployment::{Deployment, DeploymentOption, NodeSpecification};
+use crate::deployment::{
+    Deployment, DeploymentOption, NodeSpecification, ensure_one_row_per_host, iter_colocated_nodes,
+};
 use crate::exit::{CommandResult, ExitStatus, run_admin_command};
 use crate::health::ClusterHealth;
 use crate::options::GlobalOptions;
@@ -42,7 +44,8 @@ pub enum Arguments {
 pub struct AddArguments {
     #[command(flatten)]
     node: NodeSpecification,
-    /// The row, which should match the node's zone [default: the row with the fewest nodes]
+    /// The row, which should match the node's zone [default: that of the host's other nodes, or
+    /// else the row with the fewest nodes]
     #[arg(long)]
     row: Option<u8>,
     /// An ID that no node has ever had [default: the next one]
@@ -105,6 +108,7 @@ async fn add_node(
     let mut default_id = NodeId(config.nodes.last().map_or(0, |node| node.id.0) + 1);
     let (id, row, path) = loop {
         let record = create_record(&config, &deployment, &arguments, default_id);
+        ensure_one_row_per_host(&record, &config.nodes)?;
         let (id, row, path) = (record.id, record.row, deployment.get_node_file_path(record.id));
         ensure!(!path.exists(), "node {id} already has the node file {}", path.display());
         let is_removed =
@@ -193,6 +197,8 @@ fn create_record(
         config.nodes.iter().filter(is_same_kind).filter(|node| node.row == *row).count()
     };
     let smallest_row = (0..config.row_count).min_by_key(count_row_nodes).unwrap_or(0);
-    let row = arguments.row.or(admitted.map(|node| node.row)).unwrap_or(smallest_row);
+    let default_record = arguments.node.create_record(id, smallest_row);
+    let host_node = admitted.or(iter_colocated_nodes(&default_record, &config.nodes).next());
+    let row = arguments.row.or(host_node.map(|node| node.row)).unwrap_or(smallest_row);
     arguments.node.create_record(id, row)
 }
