@@ -16,7 +16,6 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::body::RequestText;
-use crate::keyless_creation::submit_keyless_creation;
 use crate::limits::MAX_READ_ACCOUNT_COUNT;
 use crate::openapi::{LookupProblems, NewAccountRequest, WriteProblems};
 use crate::reads::{ReadConsistency, ReadParameters};
@@ -26,12 +25,12 @@ use crate::{SharedGateway, problem::Problem};
 
 /// Create an account
 ///
-/// Without `Idempotency-Key`, the content is the key: a request with the same values is a repeat.
+/// It needs `Idempotency-Key`, which distinguishes a retry from another caller's request for the same ID.
 #[utoipa::path(
     post,
     path = "/v1/accounts",
     tag = "accounts",
-    params(("Idempotency-Key" = Option<String>, Header, nullable = false, min_length = 1, max_length = 255)),
+    params(("Idempotency-Key" = String, Header, min_length = 1, max_length = 255)),
     request_body = NewAccountRequest,
     responses(
         (status = CREATED, description = "Committed", body = ResultResponse),
@@ -40,16 +39,12 @@ use crate::{SharedGateway, problem::Problem};
     )
 )]
 pub(crate) async fn create_account(
-    State(gateway): State<SharedGateway>,
     Extension(caller): Extension<Caller>,
     key: IdempotencyKey,
     request: RequestText,
 ) -> SubmitResponse {
     let body = parse_new_account(&request.text)?;
-    match key.0 {
-        Some(id) => submit_operation(&caller, id, body).await,
-        None => submit_keyless_creation(&gateway.client, &caller, body).await,
-    }
+    submit_operation(&caller, key.require_key("be taken for another caller's request")?, body).await
 }
 
 /// Change an account's limits or freezes

@@ -11,7 +11,6 @@ mod batch_body;
 mod body;
 mod body_budget;
 mod feed;
-mod keyless_creation;
 mod lazy_gateway;
 pub mod limits;
 mod metrics;

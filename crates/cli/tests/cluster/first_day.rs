@@ -16,7 +16,7 @@ fn engineer_migrates_pays_traces_freezes_and_reconciles() {
 
     // Pay over HTTP.
     for id in ["1", "2"] {
-        http.send_request("POST /v1/accounts", None, json!({"id": id, "asset": 1}))
+        http.send_request("POST /v1/accounts", Some(id), json!({"id": id, "asset": 1}))
             .expect_status(201);
     }
     cluster.run_text("mint --to 1 --amount 100", 0);

@@ -161,37 +161,16 @@ fn resent_patch_does_not_undo_a_later_change() {
 }
 
 #[test]
-fn resent_creation_without_a_key_reports_its_commit() {
+fn creation_needs_a_key_that_separates_a_retry_from_another_caller() {
     let (cluster, http) = start_cluster();
-    let create_account = |body| http.send_request("POST /v1/accounts", None, body);
-    let first = create_account(json!({"id": 70, "asset": 1})).expect_status(201);
-    let repeat = HttpClient::new(&cluster, 1)
-        .send_request("POST /v1/accounts", None, json!({"id": "70", "asset": 1, "floor": 0}))
-        .expect_status(200);
+    let create_account = |http: &HttpClient, key| {
+        http.send_request("POST /v1/accounts", key, json!({"id": 70, "asset": 1}))
+    };
+    assert_eq!(create_account(&http, None).expect_status(400)["field"], "Idempotency-Key");
+    let first = create_account(&http, Some("first")).expect_status(201);
+    let repeat = create_account(&HttpClient::new(&cluster, 1), Some("first")).expect_status(200);
     assert_eq!((&repeat["block"], &repeat["replayed"]), (&first["block"], &json!(true)));
-    create_account(json!({"id": 70, "asset": 1, "reference": 9}))
-        .assert_problem(422, "account_exists");
-
-    // A refusal does not outlast its cause.
-    let body = json!({"id": 71, "asset": 77});
-    create_account(body.clone()).assert_problem(422, "asset_not_found");
-    cluster.run_json("asset create --id 77 --code LATE --scale 2");
-    create_account(body.clone()).expect_status(201);
-    create_account(body).expect_status(200);
-}
-
-#[test]
-fn creation_without_a_key_stays_cancelled() {
-    let (_cluster, http) = start_cluster();
-    let body = json!({"id": 70, "asset": 1});
-    // The ID derives from the content, so another ledger reveals it.
-    let (_other_cluster, other_http) = start_cluster();
-    let result =
-        other_http.send_request("POST /v1/accounts", None, body.clone()).expect_status(201);
-    let cancel_route = format!("POST /v1/payments/{}/cancel", result["id"].as_str().unwrap());
-    http.send_request(&cancel_route, None, Value::Null).expect_status(200);
-    http.send_request("POST /v1/accounts", None, body.clone()).assert_problem(422, "cancelled");
-    http.send_request("POST /v1/accounts", Some("key"), body).expect_status(201);
+    create_account(&http, Some("second")).assert_problem(422, "account_exists");
 }
 
 #[test]

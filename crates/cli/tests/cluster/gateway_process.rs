@@ -61,7 +61,7 @@ fn gateway_enforces_roles_and_counts_requests() {
     let payment = json!({"from": 1, "to": 2, "amount": 5, "asset": 1});
     http.send_request("POST /v1/payments", Some("a"), payment).expect_status(201);
     let account = json!({"id": 3, "asset": 1});
-    http.send_request("POST /v1/accounts", None, account).expect_status(201);
+    http.send_request("POST /v1/accounts", Some("creation"), account).expect_status(201);
     let mint = json!({"type": "mint", "to": 2, "amount": 5, "asset": 1});
     http.send_request("POST /v1/payments", Some("b"), mint).assert_problem(403, "forbidden");
     http.with_token("wrong").get_path("/v1/assets").assert_problem(401, "invalid_token");
