@@ -133,12 +133,32 @@ def test_only_the_remainders_of_expired_holds_are_released(recipes, client, acco
         assert get_balances(client, *accounts, recipes.HOLDS) == [55, 25, 10_020]
 
 
-def test_closing_pays_out_open_holds_after_a_crash_at_each_write(
-    recipes, client, accounts, monkeypatch
+@pytest.mark.parametrize("is_concurrent", [False, True])
+def test_closing_leaves_held_money_to_the_merchant(
+    recipes, client, accounts, monkeypatch, is_concurrent
 ):
+    (customer, payout_account), merchant = accounts, next(ACCOUNT_IDS)
+    client.submit(CreateAccount(merchant, 1))
+    hold, sweep_account = Transfer([Leg(customer, recipes.HOLDS, 80, 1)]), recipes.sweep_account
+
+    def hold_and_sweep(*arguments):
+        client.submit(hold)
+        sweep_account(*arguments)
+
+    monkeypatch.setattr(recipes, "sweep_account", hold_and_sweep)
+    if not is_concurrent:
+        client.submit(hold)
+    for _ in range(2):
+        assert recipes.close_account(customer, payout_account) == [hold.id]
+    recipes.commit_capture("a", hold.id, to_account=merchant, amount=70, release_remainder=True)
+    assert recipes.close_account(customer, payout_account) == []
+    assert get_balances(client, *accounts, merchant, recipes.HOLDS) == [0, 30, 70, 10_000]
+    assert client.get_account(customer).ceiling == 0
+
+
+def test_closing_pays_out_once_after_a_crash_at_each_write(recipes, client, accounts, monkeypatch):
     customer, payout_account = accounts
-    holds = [commit_transfer(recipes, customer, recipes.HOLDS, 20) for _ in range(2)]
-    recipes.commit_refund("a", holds[0], amount=5)
+    recipes.commit_refund("a", commit_transfer(recipes, customer, recipes.HOLDS, 20))
     send_request, sent_writes = recipes.client._transport.send_request, set()
 
     def crash_after_new_write(path, body, *arguments, **options):
@@ -149,7 +169,7 @@ def test_closing_pays_out_open_holds_after_a_crash_at_each_write(
         return reply
 
     monkeypatch.setattr(recipes.client._transport, "send_request", crash_after_new_write)
-    for _ in range(5):
+    for _ in range(3):
         with pytest.raises(InterruptedError):
             recipes.close_account(customer, payout_account)
     assert recipes.close_account(customer, payout_account) == []
