@@ -292,6 +292,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [reports-2](bug-reports-2-blocked-log-halts-ledger.md),
 [reports-3](bug-reports-3-block-time-stops-beside-down-voter.md),
 [reports-4](bug-reports-4-ipv6-host-name-unreachable.md),
+[reports-5](bug-reports-5-clickhouse-ttl-gives-wrong-balances.md),
 [restores-1](bug-restores-1-partly-replayed-ledger-reverses-freeze.md),
 [restores-2](bug-restores-2-abandoned-restore-makes-lost-rows-discarded.md),
 [restores-3](bug-restores-3-old-init-restores-without-lock.md),

@@ -49,4 +49,4 @@ For a failed writeback, SQLite now syncs each commit and checkpoint, and an I/O 
 
 **Cost,** not measured: each start reads all columns of the whole store, ClickHouse scans use `FINAL`, and an older store is compared once with the whole feed.
 
-**Unnoticed until the next audit:** a copy over a running SQLite file that starts and ends within one checkpoint, and a change of ClickHouse's columns that is no mutation.
+**Unnoticed until the next audit:** a copy over a running SQLite file that starts and ends within one checkpoint. [reports-5](bug-reports-5-clickhouse-ttl-gives-wrong-balances.md) has the checks of ClickHouse since 0.5.0.

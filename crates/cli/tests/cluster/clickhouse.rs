@@ -35,6 +35,8 @@ fn can_bind_port(port: u16) -> bool {
 
 struct IndexProcesses<'a> {
     cluster: &'a TestCluster,
+    /// The program in `scripts` that runs the server.
+    script_name: &'static str,
     server_port: u16,
     server: Option<BackgroundProcess>,
     indexer: Option<BackgroundProcess>,
@@ -48,8 +50,17 @@ impl<'a> IndexProcesses<'a> {
     }
 
     fn start_server(cluster: &'a TestCluster) -> Self {
-        let mut processes =
-            Self { cluster, server_port: find_free_port(), server: None, indexer: None };
+        Self::start_script(cluster, "run-clickhouse")
+    }
+
+    fn start_script(cluster: &'a TestCluster, script_name: &'static str) -> Self {
+        let mut processes = Self {
+            cluster,
+            script_name,
+            server_port: find_free_port(),
+            server: None,
+            indexer: None,
+        };
         processes.restart_server();
         processes
     }
@@ -72,7 +83,7 @@ impl<'a> IndexProcesses<'a> {
 
     fn restart_server(&mut self) {
         self.server = None;
-        let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/run-clickhouse");
+        let script = format!("{}/../../scripts/{}", env!("CARGO_MANIFEST_DIR"), self.script_name);
         let mut command = Command::new(script);
         command
             .arg(self.cluster.get_directory().join("clickhouse"))
@@ -338,4 +349,92 @@ fn column_that_is_cleared_and_merged_during_a_pause_is_indexed_again() {
     let read_entries = || HttpClient::new(&cluster, 0).get_path("/v1/accounts/1/entries");
     wait_until("the indexer answers", || read_entries().status == 200);
     assert_eq!(read_entries().expect_status(200)["entries"][0]["amount"], "100");
+}
+
+/// Each case has a change, which runs while the indexer is paused, and the statements after which the
+/// index must answer again. `$` stands for `mergeledger.entries`.
+fn assert_changes_give_right_answer_or_error(processes: &IndexProcesses, cases: &[(&str, &str)]) {
+    let (cluster, indexer) = (processes.cluster, processes.indexer.as_ref().unwrap());
+    let run_statements = |text: &str| {
+        for sql in text.replace('$', "mergeledger.entries").split_terminator(';') {
+            processes.send_statement(sql).unwrap_or_else(|error| panic!("{sql}: {error}"));
+        }
+    };
+    cluster.import_accounts([(1, 100), (2, 0)]);
+    cluster.run_json("pay --from 1 --to 2 --amount 5 --code 9 --reference 42");
+    let (http, path) = (HttpClient::new(cluster, 0), "/v1/accounts/1/entries");
+    let expected = http.get_path(path).expect_status(200)["entries"].take();
+    for (change, remedy) in cases {
+        let read_status = || {
+            let reply = http.get_path(path);
+            assert!(
+                reply.status == 503 || reply.body["entries"] == expected,
+                "{change}: {}",
+                reply.body
+            );
+            reply.status
+        };
+        indexer.send_signal(rustix::process::Signal::STOP);
+        run_statements(change);
+        indexer.send_signal(rustix::process::Signal::CONT);
+        if !remedy.is_empty() {
+            assert_eq!(read_status(), 503, "{change}");
+            assert_eq!(cluster.get_health()["state"], "degraded", "{change}");
+            run_statements(remedy);
+        }
+        wait_until(change, || read_status() == 200);
+    }
+}
+
+const COMMON_CHANGES: [(&str, &str); 6] = [
+    ("ALTER TABLE $ ADD COLUMN note FixedString(84) AFTER account", ""),
+    ("ALTER TABLE $ DROP COLUMN note", ""),
+    (
+        "INSERT INTO $ (account, block, row_index, amount) SELECT account, block, row_index, 7 FROM $; \
+         OPTIMIZE TABLE $ FINAL",
+        "",
+    ),
+    ("ALTER TABLE $ MODIFY COLUMN amount Float64", "DROP TABLE $"),
+    ("ALTER TABLE $ DROP COLUMN code; ALTER TABLE $ ADD COLUMN code UInt16 AFTER account", ""),
+    (
+        "RENAME TABLE $ TO $_old; CREATE TABLE $ AS $_old ENGINE = ReplacingMergeTree ORDER BY account",
+        "DROP TABLE $",
+    ),
+];
+
+#[test]
+#[ignore = "needs the variables from scripts/unpack-clickhouse"]
+fn changed_table_gives_the_right_answer_or_an_error() {
+    let cluster = TestCluster::start("--nodes 1 --shards 6 --block-interval 20ms");
+    assert_changes_give_right_answer_or_error(&IndexProcesses::start(&cluster), &COMMON_CHANGES);
+}
+
+#[test]
+#[ignore = "needs the variables from scripts/unpack-clickhouse"]
+fn changed_table_of_a_current_engine_gives_the_right_answer_or_an_error() {
+    let cluster = TestCluster::start("--nodes 1 --shards 6 --block-interval 20ms");
+    let mut processes = IndexProcesses::start_script(&cluster, "run-embedded-clickhouse");
+    processes.restart_indexer();
+    let changes = [
+        ("ALTER TABLE $ MODIFY TTL toDateTime(4000000000 + code)", "ALTER TABLE $ REMOVE TTL"),
+        ("ALTER TABLE $ MODIFY COLUMN amount TTL toDateTime(4000000000 + code)", "DROP TABLE $"),
+        (
+            "ALTER TABLE $ MODIFY TTL toDateTime(if(code = 9, 1, 4000000000)) \
+             SETTINGS materialize_ttl_after_modify = 0; OPTIMIZE TABLE $ FINAL; ALTER TABLE $ REMOVE TTL",
+            "",
+        ),
+        ("ALTER TABLE $ MODIFY COLUMN amount Int64 FIRST", ""),
+        ("DELETE FROM $ WHERE code = 9", ""),
+        ("ALTER TABLE $ UPDATE amount = 1 WHERE 1 SETTINGS mutations_sync = 1", ""),
+        (
+            "CREATE TABLE $_new AS $; INSERT INTO $_new SELECT * FROM $ WHERE code = 0; EXCHANGE TABLES $ AND $_new",
+            "",
+        ),
+        ("SET read_overflow_mode = 'break'", "SET read_overflow_mode = 'throw'"),
+        ("CREATE ROW POLICY recent ON $ USING code = 9 TO ALL", "DROP ROW POLICY recent ON $"),
+    ];
+    assert_changes_give_right_answer_or_error(
+        &processes,
+        &[&changes[..], &COMMON_CHANGES].concat(),
+    );
 }

@@ -20,3 +20,14 @@ pub(super) fn format_columns(table: &str) -> String {
         _ => panic!("unknown table {table}"),
     }
 }
+
+/// Yields each column as its name, a space and its type.
+pub(super) fn iter_columns(table: &str) -> impl Iterator<Item = String> {
+    Vec::from_iter(format_columns(table).split(", ").map(str::to_owned)).into_iter()
+}
+
+/// In the order in which rows are decoded, whatever the table's own order.
+pub(super) fn format_column_names(table: &str) -> String {
+    let columns = format_columns(table);
+    Vec::from_iter(columns.split(", ").filter_map(|column| column.split(' ').next())).join(", ")
+}

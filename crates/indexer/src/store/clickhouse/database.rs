@@ -108,6 +108,12 @@ impl Database {
         self.run_query(&format!("SELECT {columns} FROM {}", self.qualify_table(source)))
     }
 
+    /// Returns each row as text, with tabs between its values.
+    pub fn read_lines(&self, sql: &str) -> Result<Vec<String>, StoreError> {
+        let body = self.send_statement(format!("{sql} FORMAT TabSeparated"))?;
+        Ok(String::from_utf8_lossy(&body).lines().map(str::to_owned).collect())
+    }
+
     pub fn run_query<T: Row>(&self, sql: &str) -> Result<Vec<T>, StoreError> {
         self.run_query_with_timeout(sql, self.timeout)
     }
@@ -146,12 +152,13 @@ impl Database {
     /// `source` is ordered by its key. With `DISTINCT` or `LIMIT BY`, the server would sort all rows.
     pub fn select_distinct_rows<T: Row + PartialEq>(
         &self,
+        columns: &str,
         source: &str,
         limit: usize,
     ) -> Result<Vec<T>, StoreError> {
         let mut row_limit = limit;
         loop {
-            let mut rows = self.select_rows("*", &format!("{source} LIMIT {row_limit}"))?;
+            let mut rows = self.select_rows(columns, &format!("{source} LIMIT {row_limit}"))?;
             let has_all_rows = rows.len() < row_limit;
             rows.dedup();
             if has_all_rows || rows.len() >= limit {

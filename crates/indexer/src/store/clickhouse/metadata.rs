@@ -1,11 +1,11 @@
 //! Shows from the server's metadata whether anything but this indexer and merges has changed a table.
 
 use std::hash::{BuildHasher, RandomState};
+use std::{thread, time::Duration};
 
 use super::columns::format_columns;
 use super::database::Database;
-use super::schema::{MERGED_PART_LIFETIME_SECONDS, PARTITION_BLOCK_COUNT};
-use crate::batch::BlockSummary;
+use super::schema::MERGED_PART_LIFETIME_SECONDS;
 use crate::store::{StoreError, TABLE_NAMES};
 
 /// The server numbers its inserts. A merge replaces parts with one that spans their numbers.
@@ -32,6 +32,9 @@ pub(super) struct Metadata {
     /// A row of the table `audits`, which the server empties when it restarts. 0 if it is missing.
     pub audit_id: u64,
     mutation_hash: u64,
+    /// Covers the tables' definitions with their modification times, and the user's settings.
+    definition_hash: u64,
+    last_definition_seconds: u64,
     /// A hash of each part that lacks a column, and of how many it has.
     incomplete_parts: Vec<u64>,
     /// The server's time before and after it listed `incomplete_parts`, and that of its last merge.
@@ -39,47 +42,65 @@ pub(super) struct Metadata {
     end_seconds: u64,
     last_merge_seconds: u64,
     parts: Vec<Part>,
-    /// With duplicates, so merges can only reduce them.
-    row_counts: [u64; 3],
+    /// By table. Every insert, mutation and attached part takes the next number, and merges keep it.
+    last_numbers: [u64; 3],
+    /// `last_numbers` at the audit, plus the parts that this indexer has inserted since.
+    own_numbers: [u64; 3],
 }
 
 impl Metadata {
     pub fn register_audit(database: &Database) -> Result<Self, StoreError> {
         let audit_id = RandomState::new().hash_one(0) | 1;
         database.insert_rows("audits", [audit_id])?;
-        Ok(Self { audit_id, ..Self::fetch(database, audit_id)? })
+        let metadata = Self::fetch(database, audit_id)?;
+        // A change of a definition and its reversal show only in a time with whole seconds.
+        if metadata.last_definition_seconds >= metadata.start_seconds {
+            thread::sleep(Duration::from_secs(1));
+        }
+        Ok(Self { audit_id, own_numbers: metadata.last_numbers, ..metadata })
     }
 
     pub fn fetch(database: &Database, audit_id: u64) -> Result<Self, StoreError> {
         let mut metadata = Self::default();
+        let (name, tables) = (&database.name, TABLE_NAMES.join("', '"));
         let sql = format!(
-            "SELECT toUInt64(indexOf(['{}'], table) - 1), toUInt64OrZero(partition), \
-             toUInt64(min_block_number), toUInt64(max_block_number), toUInt64(rows) FROM {}",
-            TABLE_NAMES.join("', '"),
-            database.format_parts_source(),
+            "SELECT toUInt64(indexOf(['{tables}'], table) - 1), toUInt64OrZero(partition), \
+             toUInt64(min_block_number), toUInt64(max_block_number), toUInt64(data_version), \
+             toUInt64(active AND rows > 0) \
+             FROM system.parts WHERE database = '{name}' AND table IN ('{tables}')"
         );
-        for [table_index, partition, first_insert, last_insert, row_count] in
-            database.run_query::<[u64; 5]>(&sql)?
+        for [table_index, partition, first_insert, last_insert, mutation_number, has_rows] in
+            database.run_query::<[u64; 6]>(&sql)?
         {
             let table_index = table_index as usize;
-            metadata.parts.push(Part { table_index, partition, first_insert, last_insert });
-            metadata.row_counts[table_index] += row_count;
+            let part = Part { table_index, partition, first_insert, last_insert };
+            metadata.parts.extend((has_rows == 1).then_some(part));
+            let last_number = &mut metadata.last_numbers[table_index];
+            *last_number = last_insert.max(mutation_number).max(*last_number);
         }
         // Later servers make a scalar subquery nullable.
         let sql = format!(
             "SELECT toUInt64(assumeNotNull((SELECT max(id) FROM {} WHERE id = {audit_id}))), \
              toUInt64(assumeNotNull((SELECT sum(cityHash64(table, mutation_id, parts_to_do)) \
-             FROM system.mutations WHERE database = '{}'))), toUInt64(now())",
+             FROM system.mutations WHERE database = '{name}'))), \
+             toUInt64(assumeNotNull((SELECT sum(cityHash64(name, create_table_query, \
+             metadata_modification_time)) FROM system.tables WHERE database = '{name}') + \
+             (SELECT sum(cityHash64(name, value)) FROM system.settings WHERE changed))), \
+             toUInt64(assumeNotNull((SELECT max(toUInt64(metadata_modification_time)) \
+             FROM system.tables WHERE database = '{name}'))), toUInt64(now())",
             database.qualify_table("audits"),
-            database.name,
         );
-        [metadata.audit_id, metadata.mutation_hash, metadata.start_seconds] =
-            database.run_query(&sql)?.pop().unwrap_or_default();
+        [
+            metadata.audit_id,
+            metadata.mutation_hash,
+            metadata.definition_hash,
+            metadata.last_definition_seconds,
+            metadata.start_seconds,
+        ] = database.run_query(&sql)?.pop().unwrap_or_default();
         // `CLEAR COLUMN` of 18.16 is no mutation. A merge fills the column with zeros, but its
         // inputs stay listed as inactive parts.
         let column_counts =
             TABLE_NAMES.map(|table| format_columns(table).split(',').count().to_string());
-        let tables = TABLE_NAMES.join("', '");
         metadata.incomplete_parts = database.run_query(&format!(
             "SELECT cityHash64(table, name, count()) FROM system.parts_columns \
              WHERE database = '{}' AND table IN ('{tables}') GROUP BY table, name \
@@ -101,6 +122,9 @@ impl Metadata {
         if actual.audit_id != self.audit_id {
             return Some("the server has restarted".to_owned());
         }
+        if actual.definition_hash != self.definition_hash {
+            return Some("a table's definition or a setting has changed".to_owned());
+        }
         if actual.mutation_hash != self.mutation_hash
             || actual.incomplete_parts.iter().any(|hash| !self.incomplete_parts.contains(hash))
         {
@@ -113,18 +137,25 @@ impl Metadata {
         {
             return Some(format!("parts were merged during {gap_seconds} s without a check"));
         }
-        let part = self.parts.iter().find(|part| !part.is_covered(&actual.parts))?;
-        Some(format!(
-            "partition {} of {} lacks a part",
-            part.partition, TABLE_NAMES[part.table_index]
-        ))
+        let lacks_part = |&table_index: &usize| {
+            let is_of_table = |part: &&Part| part.table_index == table_index;
+            let has_insert = |number| {
+                let mut parts = actual.parts.iter().filter(is_of_table);
+                parts.any(|part| (part.first_insert..=part.last_insert).contains(&number))
+            };
+            self.parts.iter().filter(is_of_table).any(|part| !part.is_covered(&actual.parts))
+                || !(self.last_numbers[table_index] + 1..=self.own_numbers[table_index])
+                    .all(has_insert)
+        };
+        let table_index = (0..TABLE_NAMES.len()).find(lacks_part)?;
+        Some(format!("the table {} lacks a part", TABLE_NAMES[table_index]))
     }
 
-    /// `self` must follow the reply with `actual`.
-    pub fn find_foreign_insert(&self, actual: &Self) -> Option<String> {
+    /// Also reports an insert of this indexer that ends after `self` was copied.
+    pub fn find_foreign_write(&self, actual: &Self) -> Option<String> {
         let index = (0..TABLE_NAMES.len())
-            .find(|&index| actual.row_counts[index] > self.row_counts[index])?;
-        Some(format!("another process has inserted rows into {}", TABLE_NAMES[index]))
+            .find(|&index| actual.last_numbers[index] > self.own_numbers[index])?;
+        Some(format!("another process has written rows of {}", TABLE_NAMES[index]))
     }
 
     /// Concurrent checks can end in any order, so this keeps the parts that `actual` lacks.
@@ -132,25 +163,38 @@ impl Metadata {
         self.start_seconds = actual.start_seconds;
         self.parts.retain(|part| !part.is_covered(&actual.parts));
         self.parts.extend(actual.parts);
-    }
-
-    pub fn record_insert_start(&mut self, blocks: &[BlockSummary]) {
-        for summary in blocks {
-            let counts = self.row_counts.iter_mut().zip(summary.get_row_counts());
-            counts.for_each(|(total, count)| *total += count);
+        for (number, actual) in self.last_numbers.iter_mut().zip(actual.last_numbers) {
+            *number = actual.max(*number);
         }
     }
 
-    /// The numbers of the new parts are unknown, so any part of their partition covers them.
-    pub fn record_insert_end(&mut self, blocks: &[BlockSummary]) {
-        for summary in blocks {
-            let partition = summary.block.0 / PARTITION_BLOCK_COUNT;
-            for (table_index, row_count) in summary.get_row_counts().into_iter().enumerate() {
-                let part = Part { table_index, partition, first_insert: u64::MAX, last_insert: 0 };
-                if row_count > 0 && !part.is_covered(&self.parts) {
-                    self.parts.push(part);
-                }
-            }
+    pub fn record_insert(&mut self, table: &str, part_count: usize) {
+        let index = TABLE_NAMES.iter().position(|&name| name == table);
+        self.own_numbers[index.expect("the table is checked")] += part_count as u64;
+    }
+}
+
+/// Returns a table of which queries see other rows than its parts have, as under a row policy. A
+/// concurrent insert or merge has the same effect. Listing the policies would need a privilege.
+pub(super) fn find_filtered_table(database: &Database) -> Result<Option<&'static str>, StoreError> {
+    let sql = "SELECT toUInt64(version() LIKE '18.%'), countIf(name = 'apply_deleted_mask') \
+               FROM system.settings";
+    let settings = match database.run_query::<[u64; 2]>(sql)?[..] {
+        // It has no filters, and unlike later versions it reads every row for a count.
+        [[1, _]] => return Ok(None),
+        // The parts include the rows of a lightweight `DELETE`, which is a mutation.
+        [[_, 1]] => "SETTINGS apply_deleted_mask = 0",
+        _ => "",
+    };
+    for table in TABLE_NAMES {
+        let (source, parts) = (database.qualify_table(table), database.format_parts_source());
+        let sql = format!(
+            "SELECT toUInt64(assumeNotNull((SELECT count() FROM {source}) = \
+             (SELECT sum(rows) FROM {parts} AND table = '{table}'))) {settings}"
+        );
+        if database.run_query::<u64>(&sql)? != [1] {
+            return Ok(Some(table));
         }
     }
+    Ok(None)
 }

@@ -10,6 +10,7 @@
 mod audit;
 mod columns;
 mod database;
+mod definitions;
 mod metadata;
 mod native;
 mod resolver;
@@ -23,10 +24,11 @@ use mergeledger_types::{AccountId, BlockNumber, Lineage};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use self::columns::format_column_names;
 use self::database::Database;
-use self::metadata::Metadata;
+use self::metadata::{Metadata, find_filtered_table};
 use self::row::Row;
-use self::schema::INDEX_GRANULARITY;
+use self::schema::{INDEX_GRANULARITY, PARTITION_BLOCK_COUNT};
 use super::{Scan, Store, StoreError, StoredBlocks};
 use crate::batch::{IndexBatch, sort_entry_keys};
 
@@ -42,6 +44,8 @@ pub struct ClickHouseStore {
     database: Database,
     /// `None` while an audit is due.
     expected_metadata: Mutex<Option<Metadata>>,
+    /// Held from the start of an insert until `expected_metadata` has its parts.
+    insert_lock: Mutex<()>,
 }
 
 impl ClickHouseStore {
@@ -50,12 +54,70 @@ impl ClickHouseStore {
         Ok(Self {
             database: Database::new(url, database, REQUEST_TIMEOUT)?,
             expected_metadata: Mutex::default(),
+            insert_lock: Mutex::default(),
         })
     }
 
     fn lock_metadata(&self) -> Result<MappedMutexGuard<'_, Metadata>, StoreError> {
         MutexGuard::try_map(self.expected_metadata.lock(), Option::as_mut)
             .map_err(|_| StoreError::from_due_audit())
+    }
+
+    /// Makes an audit due.
+    fn report_change(&self, reason: String) -> StoreError {
+        *self.expected_metadata.lock() = None;
+        StoreError::Changed(reason)
+    }
+
+    /// Returns a difference that a concurrent insert of this indexer would explain too.
+    fn compare_metadata(&self) -> Result<Option<String>, StoreError> {
+        let earlier = self.lock_metadata()?.clone();
+        let actual = Metadata::fetch(&self.database, earlier.audit_id)?;
+        let mut guard = self.expected_metadata.lock();
+        let current = guard.as_mut().filter(|current| current.audit_id == earlier.audit_id);
+        let current = current.ok_or_else(StoreError::from_due_audit)?;
+        if let Some(reason) = earlier.find_loss(&actual) {
+            *guard = None;
+            return Err(StoreError::Changed(reason));
+        }
+        let difference = earlier.find_foreign_write(&actual);
+        if difference.is_none() {
+            current.add_parts(actual);
+        }
+        Ok(difference)
+    }
+
+    /// Returns what `find_change` also finds while no insert is in flight.
+    fn confirm_change<T>(
+        &self,
+        find_change: impl Fn() -> Result<Option<T>, StoreError>,
+    ) -> Result<Option<T>, StoreError> {
+        if find_change()?.is_none() {
+            return Ok(None);
+        }
+        let _guard = self.insert_lock.lock();
+        find_change()
+    }
+
+    fn check_visibility(&self) -> Result<(), StoreError> {
+        let Some(table) = self.confirm_change(|| find_filtered_table(&self.database))? else {
+            return Ok(());
+        };
+        Err(self.report_change(format!("a row policy or a filter hides rows of {table}")))
+    }
+
+    /// `insert` must add `part_count` parts to `table`: one per statement and partition.
+    fn track_insert(
+        &self,
+        table: &str,
+        part_count: usize,
+        insert: impl FnOnce() -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
+        let guard = self.insert_lock.lock();
+        insert()?;
+        self.lock_metadata()?.record_insert(table, part_count);
+        MutexGuard::unlock_fair(guard);
+        Ok(())
     }
 
     /// Inserts `create_rows` of each chunk of `items`. `get_key` returns a row's first column and
@@ -67,15 +129,23 @@ impl ClickHouseStore {
         get_key: impl Fn(&T) -> (u128, RowPosition),
         create_rows: impl Fn(&'a mut [T]) -> I + Copy + Send,
     ) -> Result<(), StoreError> {
-        let samples: Vec<_> = items.iter().map(get_key).filter(|key| is_sampled(key.1)).collect();
+        let samples: Vec<_> = items.iter().map(&get_key).filter(|key| is_sampled(key.1)).collect();
         let chunk_count = items.len().div_ceil(TARGET_INSERT_ROW_COUNT);
         let chunk_size = items.len().div_ceil(chunk_count.clamp(1, MAX_CONCURRENT_INSERT_COUNT));
-        thread::scope(|scope| {
-            let start_insert =
-                |chunk| scope.spawn(move || self.database.insert_rows(table, create_rows(chunk)));
-            let inserts: Vec<_> = items.chunks_mut(chunk_size.max(1)).map(start_insert).collect();
-            self.database.insert_rows(&format!("{table}_samples"), samples)?;
-            inserts.into_iter().try_for_each(|insert| insert.join().expect("an insert panicked"))
+        let count_chunk_parts = |chunk: &[T]| count_partitions(chunk, |item| get_key(item).1.block);
+        let part_count = items.chunks(chunk_size.max(1)).map(count_chunk_parts).sum();
+        self.track_insert(table, part_count, move || {
+            thread::scope(move |scope| {
+                let start_insert = |chunk| {
+                    scope.spawn(move || self.database.insert_rows(table, create_rows(chunk)))
+                };
+                let inserts: Vec<_> =
+                    items.chunks_mut(chunk_size.max(1)).map(start_insert).collect();
+                self.database.insert_rows(&format!("{table}_samples"), samples)?;
+                inserts
+                    .into_iter()
+                    .try_for_each(|insert| insert.join().expect("an insert panicked"))
+            })
         })
     }
 
@@ -93,8 +163,11 @@ impl ClickHouseStore {
         // The range through this many samples is expected to hold more than two pages.
         let mut sample_count = 2 + 2 * limit / INDEX_GRANULARITY as usize;
         loop {
-            let samples: Vec<(u128, RowPosition)> =
-                self.database.select_distinct_rows(&sample_source, sample_count)?;
+            let samples: Vec<(u128, RowPosition)> = self.database.select_distinct_rows(
+                "key, block, row_index",
+                &sample_source,
+                sample_count,
+            )?;
             let bound = samples.get(sample_count - 1).map(|sample| sample.1);
             let range = format_range(match (bound, scan.order) {
                 (Some(last), Order::OldestFirst) => Scan { last, ..scan },
@@ -102,13 +175,21 @@ impl ClickHouseStore {
                 (None, _) => scan,
             });
             let source = format!("{table} FINAL WHERE {condition} AND {range} LIMIT {limit}");
-            let rows = self.database.select_rows("*", &source)?;
+            let rows = self.database.select_rows(&format_column_names(table), &source)?;
             if rows.len() == limit || bound.is_none() {
                 return Ok(rows);
             }
             sample_count *= 2;
         }
     }
+}
+
+/// `rows` are in block order.
+fn count_partitions<T>(rows: &[T], get_block: impl Fn(&T) -> BlockNumber) -> usize {
+    let get_partition = |row| get_block(row).0 / PARTITION_BLOCK_COUNT;
+    let boundaries =
+        rows.windows(2).filter(|pair| get_partition(&pair[0]) != get_partition(&pair[1]));
+    boundaries.count() + usize::from(!rows.is_empty())
 }
 
 /// Selects one position in `INDEX_GRANULARITY`. A stride could miss an account in a regular pattern.
@@ -138,6 +219,8 @@ impl Store for ClickHouseStore {
         schema::create_missing_tables(&self.database)?;
         // This comes first, so that a replacement of the claimed database fails the next check.
         let metadata = Metadata::register_audit(&self.database)?;
+        definitions::check_definitions(&self.database)?;
+        self.check_visibility()?;
         schema::claim_database(&self.database, lineage)?;
         *self.expected_metadata.lock() = Some(metadata);
         Ok(())
@@ -152,17 +235,10 @@ impl Store for ClickHouseStore {
     }
 
     fn check_integrity(&self) -> Result<(), StoreError> {
-        let earlier = self.lock_metadata()?.clone();
-        let actual = Metadata::fetch(&self.database, earlier.audit_id)?;
-        let mut guard = self.expected_metadata.lock();
-        let current = guard.as_mut().filter(|current| current.audit_id == earlier.audit_id);
-        let current = current.ok_or_else(StoreError::from_due_audit)?;
-        if let Some(reason) = earlier.find_loss(&actual).or(current.find_foreign_insert(&actual)) {
-            *guard = None;
-            return Err(StoreError::Changed(reason));
+        if let Some(reason) = self.confirm_change(|| self.compare_metadata())? {
+            return Err(self.report_change(reason));
         }
-        current.add_parts(actual);
-        Ok(())
+        self.check_visibility()
     }
 
     fn get_max_batch_bytes(&self) -> usize {
@@ -172,7 +248,6 @@ impl Store for ClickHouseStore {
     fn write_batch(&self, batch: &mut IndexBatch) -> Result<(), StoreError> {
         // Another ledger's indexer may have claimed the database after a `DROP DATABASE`.
         self.check_integrity()?;
-        self.lock_metadata()?.record_insert_start(batch.get_new_blocks());
         let (source, lineage) = (&batch.entry_source, batch.lineage);
         self.insert_with_samples(
             "entries",
@@ -197,8 +272,8 @@ impl Store for ClickHouseStore {
             .get_new_blocks()
             .iter()
             .map(|summary| [summary.block.0, summary.timestamp_micros, lineage.0]);
-        self.database.insert_rows("blocks", rows)?;
-        self.lock_metadata()?.record_insert_end(batch.get_new_blocks());
+        let part_count = count_partitions(batch.get_new_blocks(), |summary| summary.block);
+        self.track_insert("blocks", part_count, || self.database.insert_rows("blocks", rows))?;
         let sizes = batch.blocks.iter().map(|summary| {
             let [entry_count, reference_count, _] = summary.get_row_counts();
             let (block, previous_block) = (summary.block.0, summary.previous_block.0);

@@ -14,16 +14,25 @@ pub(super) const MERGED_PART_LIFETIME_SECONDS: u32 = 10;
 /// Partitioning also gives each part a range of blocks, by which scans skip it.
 pub(super) const PARTITION_BLOCK_COUNT: u64 = 1 << 22;
 
+/// Each table with its sorting key.
+pub(super) const TABLE_KEYS: [(&str, &str); 6] = [
+    ("entries", "account, block, row_index"),
+    ("payment_references", "reference, block, row_index"),
+    ("entries_samples", "key, block, row_index"),
+    ("payment_references_samples", "key, block, row_index"),
+    ("blocks", "timestamp_micros, block"),
+    ("block_sizes", "block"),
+];
+
+pub(super) fn format_engine(key: &str) -> String {
+    format!(
+        "ReplacingMergeTree PARTITION BY intDiv(block, {PARTITION_BLOCK_COUNT}) ORDER BY ({key})"
+    )
+}
+
 pub(super) fn create_missing_tables(database: &Database) -> Result<(), StoreError> {
     database.send_statement(format!("CREATE DATABASE IF NOT EXISTS `{}`", database.name))?;
-    for (table, key) in [
-        ("entries", "account, block, row_index"),
-        ("payment_references", "reference, block, row_index"),
-        ("entries_samples", "key, block, row_index"),
-        ("payment_references_samples", "key, block, row_index"),
-        ("blocks", "timestamp_micros, block"),
-        ("block_sizes", "block"),
-    ] {
+    for (table, key) in TABLE_KEYS {
         create_table(database, table, key)?;
     }
     let sql = format!(
@@ -42,10 +51,9 @@ pub(super) fn create_missing_tables(database: &Database) -> Result<(), StoreErro
 }
 
 fn create_table(database: &Database, table: &str, key: &str) -> Result<(), StoreError> {
-    let columns = format_columns(table);
+    let (columns, engine) = (format_columns(table), format_engine(key));
     let sql = format!(
-        "CREATE TABLE IF NOT EXISTS {} ({columns}) ENGINE = ReplacingMergeTree \
-         PARTITION BY intDiv(block, {PARTITION_BLOCK_COUNT}) ORDER BY ({key}) \
+        "CREATE TABLE IF NOT EXISTS {} ({columns}) ENGINE = {engine} \
          SETTINGS index_granularity = {INDEX_GRANULARITY}, \
          old_parts_lifetime = {MERGED_PART_LIFETIME_SECONDS}",
         database.qualify_table(table)
