@@ -12,11 +12,16 @@ const ACCESS_KEY: &str = "faulty-s3-test";
 
 /// Credentials come from the environment, so the current test runs again in a process that has them.
 fn run_with_credentials(run_test: fn()) {
+    run_with_environment(&[], run_test);
+}
+
+fn run_with_environment(variables: &[(&str, &str)], run_test: fn()) {
     if env::var("AWS_ACCESS_KEY_ID").is_ok_and(|key| key == ACCESS_KEY) {
         return run_test();
     }
     let mut command = Command::new(env::current_exe().unwrap());
     command.args(["--exact", thread::current().name().unwrap()]).env_clear();
+    command.envs(variables.iter().copied());
     command.env("AWS_ACCESS_KEY_ID", ACCESS_KEY).env("AWS_SECRET_ACCESS_KEY", "secret");
     let stdout = String::from_utf8(command.output().unwrap().stdout).unwrap();
     assert!(stdout.contains("ok. 1 passed"), "{stdout}");
@@ -122,13 +127,57 @@ fn listing_omits_directory_markers_and_foreign_keys() {
             let prefixes = ["a/", "/", "b&#xA;/"].map(|name| {
                 format!("<CommonPrefixes><Prefix>prefix/{name}</Prefix></CommonPrefixes>")
             });
-            let content = objects.concat() + &prefixes.concat();
+            let content =
+                objects.concat() + &prefixes.concat() + "<IsTruncated>false</IsTruncated>";
             write_response(stream, 200, &format!("<ListBucketResult>{content}</ListBucketResult>"));
         });
         let entries = archive.list_objects("a").unwrap();
         assert_eq!(Vec::from_iter(entries.iter().map(|entry| &entry.name)), ["a/1"]);
         assert_eq!(archive.list_directories("").unwrap(), ["a"]);
     });
+}
+
+#[test]
+fn incomplete_listing_is_an_error() {
+    fn write_page(stream: &mut BufReader<TcpStream>, token: &str) {
+        let paging = format!("<IsTruncated>true</IsTruncated>{token}");
+        write_response(stream, 200, &format!("<ListBucketResult>{paging}</ListBucketResult>"));
+    }
+    run_with_credentials(|| {
+        let assert_rejected = |expected, respond| {
+            let archive = start_server(respond);
+            assert_unavailable(archive.list_objects("a"), expected);
+            assert_unavailable(archive.list_directories(""), expected);
+        };
+        assert_rejected("Token is missing", |it| write_page(it, "<NextMarker>a</NextMarker>"));
+        assert_rejected("Token is missing", |it| write_page(it, "<NextContinuationToken/>"));
+        assert_rejected("repeats the request's token", |stream| {
+            write_page(stream, "<NextContinuationToken>a/+=</NextContinuationToken>");
+        });
+        assert_rejected("IsTruncated", |it| write_response(it, 200, "<ListBucketResult/>"));
+        assert_rejected("malformed listing", |stream| {
+            write_response(stream, 200, "<ListBucketResult><IsTruncated>false</IsTruncated>");
+        });
+    });
+}
+
+#[test]
+fn plain_http_uses_no_proxy_and_follows_no_redirect() {
+    let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", proxy.local_addr().unwrap());
+    let names = ["http_proxy", "HTTP_PROXY", "all_proxy", "ALL_PROXY", "AWS_PROXY_URL"];
+    run_with_environment(&names.map(|name| (name, url.as_str())), || {
+        let archive = start_server(|stream| write_response(stream, 200, "content"));
+        assert_eq!(archive.read_object("object").unwrap(), "content");
+        let archive = start_server(|stream| {
+            let headers =
+                format!("Location: {}\r\nContent-Length: 0", env::var("http_proxy").unwrap());
+            write!(stream.get_mut(), "HTTP/1.1 307 \r\n{headers}\r\n\r\n").unwrap();
+        });
+        assert_unavailable(archive.read_object("object"), "307");
+    });
+    proxy.set_nonblocking(true).unwrap();
+    assert!(proxy.accept().is_err(), "the proxy got a connection");
 }
 
 #[test]

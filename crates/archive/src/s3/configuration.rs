@@ -50,6 +50,11 @@ fn configure_s3(
         check_encryption(&endpoint)?;
         builder = builder.with_config(AmazonS3ConfigKey::S3Endpoint, endpoint);
     }
+    // Otherwise `AWS_ALLOW_HTTP` would turn off the proxy of an HTTPS endpoint.
+    let endpoint = builder.get_config_value(&AmazonS3ConfigKey::S3Endpoint);
+    if !endpoint.is_some_and(|endpoint| endpoint.starts_with("http://")) {
+        builder = builder.with_allow_http(false);
+    }
     if let Some(region) = &location.region {
         builder = builder.with_region(region);
     }

@@ -1,7 +1,8 @@
-//! Removes the keys that no object can have from a page of `ListObjectsV2`.
+//! Checks a page of `ListObjectsV2`, and removes the keys that no object can have.
 //!
 //! `object_store` fails the whole listing for a key with `//` or a control character, and takes the
-//! directory marker `NAME/` for the object `NAME`.
+//! directory marker `NAME/` for the object `NAME`. It also ignores `IsTruncated`, so any page
+//! without a continuation token would end the listing.
 
 use object_store::client::{HttpError, HttpErrorKind};
 use object_store::path::Path;
@@ -16,6 +17,7 @@ enum Document {
         contents: Vec<ListedObject>,
         #[serde(default)]
         common_prefixes: Vec<ListedPrefix>,
+        is_truncated: bool,
         #[serde(skip_serializing_if = "Option::is_none")]
         next_continuation_token: Option<String>,
     },
@@ -37,15 +39,35 @@ struct ListedPrefix {
     prefix: String,
 }
 
-pub fn remove_foreign_keys(xml: &[u8]) -> Result<String, HttpError> {
+/// `query` is that of the page's request.
+pub fn sanitize_page(xml: &[u8], query: &str) -> Result<String, HttpError> {
     let mut document = quick_xml::de::from_reader(xml).map_err(create_decode_error)?;
-    let Document::ListBucketResult { contents, common_prefixes, .. } = &mut document;
+    let Document::ListBucketResult {
+        contents,
+        common_prefixes,
+        is_truncated,
+        next_continuation_token,
+    } = &mut document;
+    next_continuation_token.take_if(|token| token.is_empty());
+    let mut parameters = url::form_urlencoded::parse(query.as_bytes());
+    match next_continuation_token {
+        None if *is_truncated => {
+            return Err(create_decode_error(
+                "IsTruncated is true, but NextContinuationToken is missing; the server must \
+                 support ListObjectsV2",
+            ));
+        }
+        Some(token) if parameters.any(|it| it.0 == "continuation-token" && it.1 == *token) => {
+            return Err(create_decode_error("NextContinuationToken repeats the request's token"));
+        }
+        _ => {}
+    }
     let is_name = |key: &str| Path::parse(key).is_ok_and(|path| path.as_ref() == key);
     contents.retain(|object| is_name(&object.key));
     common_prefixes.retain(|listed| listed.prefix.strip_suffix('/').is_some_and(is_name));
     quick_xml::se::to_string(&document).map_err(create_decode_error)
 }
 
-fn create_decode_error(error: impl std::error::Error) -> HttpError {
+fn create_decode_error(error: impl std::fmt::Display) -> HttpError {
     HttpError::new_boxed(HttpErrorKind::Decode, format!("malformed listing: {error}").into())
 }

@@ -16,9 +16,10 @@ use object_store::client::{
     HttpResponse, HttpResponseBody, HttpService,
 };
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
+use reqwest::redirect::Policy;
 use tokio::{sync::Notify, time};
 
-use super::listing::remove_foreign_keys;
+use super::listing::sanitize_page;
 use crate::pacing::TransferRate;
 use crate::progress::ProgressMonitor;
 
@@ -38,11 +39,15 @@ pub struct Connector {
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let allows_http = options.get_config_value(&ClientConfigKey::AllowHttp);
-        let client = reqwest::Client::builder()
+        let builder = match allows_http.as_deref() {
+            // A proxy or a redirect would take unencrypted payments and credentials off the machine.
+            Some("true") => reqwest::Client::builder().no_proxy().redirect(Policy::none()),
+            _ => reqwest::Client::builder().https_only(true),
+        };
+        let client = builder
             .connect_timeout(CONNECT_TIMEOUT)
             .dns_resolver(SharedResolver)
             .http1_only()
-            .https_only(allows_http.as_deref() != Some("true"))
             .user_agent("mergeledger")
             .build()
             .map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() })?;
@@ -73,7 +78,8 @@ struct Transport {
 #[async_trait::async_trait]
 impl HttpService for Transport {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type=2"));
+        let query = request.uri().query().unwrap_or_default().to_owned();
+        let is_listing = query.contains("list-type=2");
         let (head, body) = http::Response::from(self.send_request(request).await?).into_parts();
         let body = StreamBody::new(receive_frames(body, self.monitor.clone()));
         let body = match head.status.is_success() {
@@ -82,7 +88,7 @@ impl HttpService for Transport {
                 let document = Limited::new(body, MAX_DOCUMENT_BYTES).collect().await;
                 let convert_error = |error| HttpError::new_boxed(HttpErrorKind::Interrupted, error);
                 let document = document.map_err(convert_error)?.to_bytes();
-                if is_success { remove_foreign_keys(&document)?.into() } else { document.into() }
+                if is_success { sanitize_page(&document, &query)?.into() } else { document.into() }
             }
         };
         Ok(HttpResponse::from_parts(head, body))
