@@ -11,10 +11,11 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 const LOG_OPTIONS: LogOptions = LogOptions { name_prefix: "log", segment_bytes: 1 << 20 };
 const LOG_NAME: &str = "log-000000000001-0000000000000000.log";
 const LOG_CHECKSUM_SEED: u64 = 1 << 40;
-const MANIFEST_NAME: &str = "shard-00003-manifest";
-const CHECKPOINT_NAME: &str = "shard-00003-checkpoint";
-const INDEX_NAME: &str = "shard-00003-000000000001-000000000001.index";
-const SEGMENT_NAME: &str = "shard-00003-000000000001-000000000001.segment";
+const CHECKPOINT_NAME: &str = "shard-00003-0-8192-deb10b9e05da5eb2.checkpoint";
+const INDEX_NAME: &str = "shard-00003-000000000001-000000000001.0-4096-1d913a2899abcc18.index";
+const SEGMENT_NAME: &str = "shard-00003-000000000001-000000000001.0-8192-88454ea59a06c5b2.segment";
+const CATALOG_NAME: &str = "shard-00003-000000000001-000000000001.0-4096-462859617a94f86a.catalog";
+const FILTER_NAME: &str = "shard-00003-000000000001-000000000001.0-4096-4cbc421d9408bc9e.filter";
 const OBJECT_NAME: &str = "0000000000000005/history/00003/000000000001";
 
 fn create_block(block: u64) -> DecidedBlock {
@@ -99,7 +100,6 @@ fn files_have_fixed_bytes() {
         (INDEX_NAME, 0xf0aa_a518_7a17_69de),
         (SEGMENT_NAME, 0x0a25_d5c0_dc5a_314f),
         (CHECKPOINT_NAME, 0xf7a2_8838_5858_c06c),
-        (MANIFEST_NAME, 0x31b8_0675_2af8_526e),
         ("state", 0x91ba_9e95_d0e9_4e9f),
     ];
     assert_eq!(digests, BTreeMap::from(expected));
@@ -113,10 +113,9 @@ fn index_with_the_default_filter_size_has_fixed_bytes() {
     let (history, _) = store.open_shard(ShardId(3)).unwrap();
     history.append_block(create_block(1));
     history.flush_blocks(BlockNumber(1)).unwrap();
-    assert_eq!(
-        xxh3_64(&fs::read(directory.path().join(INDEX_NAME)).unwrap()),
-        0x9ca4_d8d3_819d_c94f
-    );
+    let mut paths = fs::read_dir(directory.path()).unwrap().map(|entry| entry.unwrap().path());
+    let path = paths.find(|path| path.extension() == Some("index".as_ref())).unwrap();
+    assert_eq!(xxh3_64(&fs::read(path).unwrap()), 0x9ca4_d8d3_819d_c94f);
 }
 
 /// Writes the sample files to `path`, and archives their blocks as one object.
@@ -148,7 +147,7 @@ fn archive_object_and_catalog_have_fixed_bytes_and_a_newer_object_is_refused() {
         DeletionTask { chain, is_paced: false, retained_block_count: 0, time_micros: 1 << 55 };
     history.delete_oldest_segment(&task).unwrap();
     let mut bytes = archive.read_object(OBJECT_NAME).unwrap().to_vec();
-    let catalog = fs::read(directory.path().join(SEGMENT_NAME).with_extension("catalog")).unwrap();
+    let catalog = fs::read(directory.path().join(CATALOG_NAME)).unwrap();
     assert_eq!(
         [xxh3_64(&bytes), xxh3_64(&catalog)],
         [0x8102_00af_cfbe_50c7, 0x7331_6745_b1bc_8131]
@@ -185,7 +184,7 @@ fn repair_objects_and_id_filter_have_fixed_names_and_bytes() {
 
     let read_repair =
         |name| archive.read_object(&format!("0000000000000005/repairs/00003/{name}")).unwrap();
-    let filter = fs::read(directory.path().join(SEGMENT_NAME).with_extension("filter")).unwrap();
+    let filter = fs::read(directory.path().join(FILTER_NAME)).unwrap();
     let samples = [
         read_repair("000000000001-000000000001.ids"),
         read_repair("000000000001-000000000001.lost"),
@@ -250,13 +249,13 @@ fn snapshot_messages_match_fixtures() {
 
 #[test]
 fn newer_format_is_refused_and_kept() {
-    for name in ["state", LOG_NAME, MANIFEST_NAME, CHECKPOINT_NAME, INDEX_NAME, SEGMENT_NAME] {
+    for name in ["state", LOG_NAME, CHECKPOINT_NAME, INDEX_NAME, SEGMENT_NAME] {
         let directory = tempfile::tempdir().unwrap();
         write_sample_files(directory.path());
         let path = directory.path().join(name);
         let mut bytes = fs::read(&path).unwrap();
         let (header_range, seed) = match name {
-            "state" | MANIFEST_NAME => (0..28, 0),
+            "state" => (0..28, 0),
             LOG_NAME => (0..44, 1 << 40),
             _ => (bytes.len() - 32..bytes.len(), 0),
         };
@@ -348,6 +347,6 @@ proptest! {
         let names = FileDisk::open(directory.path()).unwrap().list_files("").unwrap();
         let index_name = format!("quarantine-{INDEX_NAME}.1");
         let list_name = "shard-00003-corrupt-files";
-        prop_assert_eq!(names, [LOG_NAME, &index_name, SEGMENT_NAME, CHECKPOINT_NAME, list_name, "state"]);
+        prop_assert_eq!(names, [LOG_NAME, &index_name, CHECKPOINT_NAME, SEGMENT_NAME, list_name, "state"]);
     }
 }

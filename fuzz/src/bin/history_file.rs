@@ -1,4 +1,6 @@
 //! Segments, index runs and checkpoint files: the input replaces one file of a valid history.
+//!
+//! That file gets a name that records its end, or its base name, which the migration then reads.
 
 #![no_main]
 
@@ -16,8 +18,6 @@ const TRAILER_BYTES: usize = 32;
 static FILES: LazyLock<Vec<(String, Vec<u8>)>> = LazyLock::new(|| {
     let disk = MemoryDisk::new(0);
     write_history(&disk);
-    // With a manifest, no changed list of parts would reach its decoder.
-    disk.remove_file("shard-00000-manifest").unwrap();
     let names = disk.list_files("").unwrap();
     names.iter().map(|name| (name.clone(), read_file(&disk, name))).collect()
 });
@@ -26,20 +26,31 @@ static FILES: LazyLock<Vec<(String, Vec<u8>)>> = LazyLock::new(|| {
 fn create_seeds() -> Vec<Vec<u8>> {
     let create_seed = |(index, (_, bytes)): (_, &(_, Vec<u8>))| {
         let (content, trailer) = bytes.split_at(bytes.len() - TRAILER_BYTES);
-        prepend_selector(index, &[trailer, trim_padding(content)].concat())
+        let mut seed = [trailer, trim_padding(content)].concat();
+        if index >= FILES.len() {
+            seed[8..12].copy_from_slice(&2_u32.to_le_bytes());
+        }
+        prepend_selector(index, &seed)
     };
-    FILES.iter().enumerate().map(create_seed).collect()
+    FILES.iter().chain(&*FILES).enumerate().map(create_seed).collect()
+}
+
+/// Replaces the generation and the end in `name`. An empty `version` gives the base name.
+fn replace_version(name: &str, version: &str) -> String {
+    let (stem, extension) = name.rsplit_once('.').unwrap();
+    let start = stem.find('.').map_or("shard-00000-".len(), |index| index + 1);
+    format!("{}{version}{extension}", &stem[..start])
 }
 
 /// Corrects the checksums of the directory and the trailer, so that the input reaches their decoders.
-fn assemble_file(name: &str, input: &[u8]) -> Option<Vec<u8>> {
+fn assemble_file(base_name: &str, input: &[u8]) -> Option<Vec<u8>> {
     let (&(mut trailer), content) = input.split_first_chunk::<TRAILER_BYTES>()?;
     let mut bytes = content.to_vec();
     bytes.resize((bytes.len() + TRAILER_BYTES).next_multiple_of(PAGE_BYTES) - TRAILER_BYTES, 0);
     let mut fields = &trailer[12..];
     let (offset, length) = (fields.get_u64_le() as usize, fields.get_u32_le() as usize);
     if let Some(directory) = bytes.get(offset..offset.saturating_add(length)) {
-        let checksum = xxh3_64_with_seed(directory, xxh3_64(name.as_bytes()));
+        let checksum = xxh3_64_with_seed(directory, xxh3_64(base_name.as_bytes()));
         trailer[24..].copy_from_slice(&checksum.to_le_bytes());
     }
     bytes.extend(xxh3_64(&trailer[8..]).to_le_bytes());
@@ -48,11 +59,19 @@ fn assemble_file(name: &str, input: &[u8]) -> Option<Vec<u8>> {
 }
 
 fn run_input(input: &[u8]) -> Option<()> {
-    let (replaced_index, input) = split_selector(input, FILES.len())?;
-    let replacement = assemble_file(&FILES[replaced_index].0, input)?;
+    let (selector, input) = split_selector(input, 2 * FILES.len())?;
+    let replaced_name = &FILES[selector % FILES.len()].0;
+    let mut new_name = replace_version(replaced_name, "");
+    let replacement = assemble_file(&new_name, input)?;
+    if selector < FILES.len() {
+        let checksum = u64::from_le_bytes(*replacement.last_chunk()?);
+        new_name =
+            replace_version(replaced_name, &format!("0-{}-{checksum:016x}.", replacement.len()));
+    }
     let disk = MemoryDisk::new(0);
-    for (index, (name, bytes)) in FILES.iter().enumerate() {
-        write_file(&disk, name, if index == replaced_index { &replacement } else { bytes });
+    write_file(&disk, &new_name, &replacement);
+    for (name, bytes) in FILES.iter().filter(|(name, _)| name != replaced_name) {
+        write_file(&disk, name, bytes);
     }
     read_history(&disk).ok()
 }

@@ -21,9 +21,10 @@ fn read_metric(cluster: &TestCluster, name: &str) -> u64 {
     metrics.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap().parse().unwrap()
 }
 
-/// Omits the last block, which changes when the node appends to the segment.
+/// Omits the last block and the end, which change when the node appends to the segment.
 fn get_name_prefix(segment_path: &Path) -> &str {
-    segment_path.file_name().unwrap().to_str().unwrap().rsplit_once('-').unwrap().0
+    let name = segment_path.file_name().unwrap().to_str().unwrap();
+    name.split_once('.').unwrap().0.rsplit_once('-').unwrap().0
 }
 
 /// Returns the path and the new content of the node's oldest segment. Until the node finds the

@@ -260,7 +260,8 @@ mod tests {
             store.append_block(DecidedBlock { block, operations, ..DecidedBlock::default() });
         }
         store.flush_blocks(BlockNumber(2)).unwrap();
-        disk.corrupt_byte("shard-00000-000000000001-000000000002.segment", 0);
+        let name = disk.peek_file_names().into_iter().find(|name| name.ends_with(".segment"));
+        disk.corrupt_byte(&name.unwrap(), 0);
         let (operations, mut bytes) = (create_operations(0..20), Vec::new());
         encode_batches(&operations, &mut bytes);
         let address = ReplyAddress { connection: 1, request: 1 };

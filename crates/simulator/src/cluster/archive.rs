@@ -59,7 +59,7 @@ impl Cluster {
     ) -> Vec<(ShardId, RangeInclusive<BlockNumber>)> {
         let parse_name = |name: String| {
             let stem = name.strip_prefix("shard-")?.strip_suffix(extension)?.strip_suffix('.')?;
-            let (shard, range) = stem.split_once('-')?;
+            let (shard, range) = stem.split_once('.')?.0.split_once('-')?;
             let (first, last) = range.split_once('-')?;
             Some((ShardId(shard.parse().ok()?), first.parse().ok()?..=last.parse().ok()?))
         };

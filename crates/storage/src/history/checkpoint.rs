@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::block::MemoryBlock;
-use super::container::{Directory, Extent, find_contiguous_end, write_directory, write_section};
+use super::container::{ContainerReader, Extent, write_directory, write_section};
 use super::files::{FileKind, ShardFiles};
-use super::part::{BlockDirectory, iter_block_sections, write_blocks};
+use super::part::{BlockDirectory, write_blocks};
 use super::state::View;
 use crate::StorageError;
 
@@ -45,16 +45,6 @@ pub(super) struct CheckpointDirectory {
     pub tail: BlockDirectory,
 }
 
-impl Directory for CheckpointDirectory {
-    fn list_sections(&self) -> Option<Vec<Extent>> {
-        let sections = self.chunks.iter().copied().chain(iter_block_sections(&self.tail));
-        Some(Vec::from_iter(sections)).filter(|sections| {
-            find_contiguous_end(0, &self.chunks) == Some(self.id.length)
-                && find_contiguous_end(0, sections).is_some()
-        })
-    }
-}
-
 pub(super) struct LoadedCheckpoint {
     pub checkpoint: Checkpoint,
     pub segment_block: BlockNumber,
@@ -83,12 +73,13 @@ pub(super) fn write_checkpoint_file(
             tail: write_blocks(writer, view.get_memory_blocks_through(block))?,
         };
         let byte_count = writer.get_offset();
-        write_directory(writer, name, &directory).map(|_| byte_count)
+        write_directory(writer, name, &directory).map(|end| (end, byte_count))
     })
 }
 
-pub(super) fn read_checkpoint_file(files: &ShardFiles) -> Result<LoadedCheckpoint, StorageError> {
-    let reader = files.create_reader(FileKind::Checkpoint);
+pub(super) fn read_checkpoint_file(
+    reader: ContainerReader,
+) -> Result<LoadedCheckpoint, StorageError> {
     let CheckpointDirectory { id, segment_block, tail, .. } = reader.read_directory()?;
     let bytes = reader.read_span(0, id.length)?;
     if CheckpointId::new(id.block, &bytes) != id {

@@ -5,12 +5,10 @@
 //! (8), length (4) and checksum (8) of the directory. Each section's checksum is stored with its
 //! location in its parent, so every byte that a reader uses is verified back to the trailer.
 //!
-//! The directory's checksum is seeded with the file's name, which binds the content to its shard
-//! and its block range.
+//! The directory's checksum is seeded with the file's base name, which binds the content to its
+//! shard and its block range.
 //!
-//! Sections hold callers' bytes, and all checksums are predictable. So the end of a torn or truncated
-//! file can imitate a trailer. The end of a segment or run is therefore in the
-//! [`manifest`](super::manifest), and the [`Directory`] of another file must account for the bytes before it.
+//! A reader takes the trailer's position from the [`FileName`], never from the file's length.
 
 use std::{cell::OnceCell, io, sync::Arc};
 
@@ -19,12 +17,13 @@ use mergeledger_protocol::{decode, encode};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::files::ShardFiles;
+use super::file_name::{FileEnd, FileName};
+use super::files::{FileKind, ShardFiles};
 use crate::disk::SequentialWriter;
 use crate::error::check_format_version;
 use crate::{Disk, FORMAT_VERSION, FileReader, PAGE_BYTES, StorageError};
 
-const TRAILER_BYTES: usize = 32;
+pub(super) const TRAILER_BYTES: usize = 32;
 
 /// The location and checksum of a section.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,40 +55,13 @@ impl Extent {
     }
 }
 
-/// Returns the end of `sections`, if they follow each other from `start` on without a gap.
-pub(super) fn find_contiguous_end(start: u64, sections: &[Extent]) -> Option<u64> {
-    (sections.iter())
-        .try_fold(start, |end, extent| (extent.offset == end).then(|| extent.get_end()))
-}
-
-/// The directory of a file that is written once, and ends with its trailer.
-pub(super) trait Directory: DeserializeOwned {
-    /// Returns the sections that it names, in file order; `None` if no writer lays them out so.
-    fn list_sections(&self) -> Option<Vec<Extent>>;
-}
-
-/// The directory of a file with one section.
-impl Directory for Extent {
-    fn list_sections(&self) -> Option<Vec<Extent>> {
-        (self.offset == 0).then(|| vec![*self])
-    }
-}
-
 #[derive(Clone, Copy)]
 pub(super) struct Trailer {
     /// May be a caller's bytes, until the trailer is known to be the writer's.
     pub version: u32,
     /// Has the seeded checksum.
     pub directory: Extent,
-    pub location: TrailerLocation,
-}
-
-/// Identifies one trailer of a file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct TrailerLocation {
-    /// The length of the file through the trailer.
-    pub file_bytes: u64,
-    pub directory_checksum: u64,
+    pub end: FileEnd,
 }
 
 pub(super) fn write_section(
@@ -101,69 +73,83 @@ pub(super) fn write_section(
     Ok(extent)
 }
 
-/// Ends the file that will be named `name`.
+/// Ends the file. Its name must then record the result.
 pub(super) fn write_directory(
     writer: &mut SequentialWriter,
-    name: &str,
+    base_name: &str,
     directory: &impl Serialize,
-) -> Result<TrailerLocation, StorageError> {
+) -> Result<FileEnd, StorageError> {
     let bytes = encode(directory);
     let mut fields = Vec::with_capacity(TRAILER_BYTES);
     fields.put_u32_le(FORMAT_VERSION);
     fields.put_u64_le(writer.get_offset());
     fields.put_u32_le(u32::try_from(bytes.len()).expect("a directory is below 4 GiB"));
-    let directory_checksum = compute_directory_checksum(name, &bytes);
+    let directory_checksum = compute_directory_checksum(base_name, &bytes);
     fields.put_u64_le(directory_checksum);
     writer.append_bytes(&bytes)?;
     let padding_bytes = (writer.get_offset() as usize + TRAILER_BYTES).wrapping_neg() % PAGE_BYTES;
     writer.append_bytes(&[0; PAGE_BYTES][..padding_bytes])?;
     writer.append_bytes(&xxh3_64(&fields).to_le_bytes())?;
     writer.append_bytes(&fields)?;
-    Ok(TrailerLocation { file_bytes: writer.get_offset(), directory_checksum })
+    Ok(FileEnd { file_bytes: writer.get_offset(), directory_checksum })
 }
 
-/// A segment keeps its checksum when it is retained.
-pub(super) fn compute_directory_checksum(name: &str, bytes: &[u8]) -> u64 {
-    xxh3_64_with_seed(bytes, xxh3_64(name.trim_end_matches("-retained").as_bytes()))
+fn compute_directory_checksum(base_name: &str, bytes: &[u8]) -> u64 {
+    xxh3_64_with_seed(bytes, xxh3_64(base_name.as_bytes()))
 }
 
 /// Reads one file for the duration of one call. The file is opened at the first read, so no
 /// descriptor outlives a call, and a call that the cache answers opens none.
 pub(super) struct ContainerReader<'a> {
-    disk: &'a dyn Disk,
-    name: String,
+    files: &'a ShardFiles,
+    kind: FileKind,
     is_uncached: bool,
-    /// The end of the trailer, if that may differ from the end of the file.
-    committed_bytes: Option<u64>,
-    /// Knows the file's current name, if the file may have been renamed.
-    shard_files: Option<&'a ShardFiles>,
-    file: OnceCell<Arc<dyn FileReader>>,
+    /// Overrides the end in the file's name.
+    end: Option<FileEnd>,
+    file: OnceCell<(FileName, Arc<dyn FileReader>)>,
 }
 
 impl<'a> ContainerReader<'a> {
-    pub fn new(disk: &'a dyn Disk, name: String) -> Self {
-        let (committed_bytes, shard_files, file) = Default::default();
-        Self { disk, name, is_uncached: false, committed_bytes, shard_files, file }
+    pub fn new(files: &'a ShardFiles, kind: FileKind) -> Self {
+        Self { files, kind, is_uncached: false, end: None, file: OnceCell::new() }
     }
 
-    pub fn new_uncached(disk: &'a dyn Disk, name: String) -> Self {
-        Self { is_uncached: true, ..Self::new(disk, name) }
+    pub fn without_cache(self) -> Self {
+        Self { is_uncached: true, ..self }
     }
 
-    /// Reads a segment as it was at a length of `committed_bytes`, even if it has grown since.
-    pub fn follow_segment(self, files: &'a ShardFiles, committed_bytes: u64) -> Self {
-        Self { committed_bytes: Some(committed_bytes), shard_files: Some(files), ..self }
+    /// Reads a segment as it was when it ended at `end`, even if it has grown since.
+    pub fn with_end(self, end: FileEnd) -> Self {
+        Self { end: Some(end), ..self }
     }
 
-    pub fn get_length(&self) -> Result<u64, StorageError> {
-        if let Some(length) = self.committed_bytes {
-            return Ok(length);
-        }
+    /// Returns the name under which the file was opened.
+    pub fn get_name(&self) -> Result<FileName, StorageError> {
+        Ok(self.open_named_file()?.0)
+    }
+
+    pub fn get_end(&self) -> Result<FileEnd, StorageError> {
+        (self.end.or(self.get_name()?.version.map(|version| version.end)))
+            .ok_or_else(|| self.create_corruption_error("its name records no end"))
+    }
+
+    /// Includes the bytes of an interrupted append.
+    pub fn get_stored_bytes(&self) -> Result<u64, StorageError> {
         self.open_file()?.get_length().map_err(|error| self.classify_error(error))
     }
 
-    /// Reads the trailer that ends at `file_bytes`. Its directory must directly precede it.
-    pub fn read_trailer(&self, file_bytes: u64) -> Result<Trailer, StorageError> {
+    /// Reads the writer's trailer, and checks its format version.
+    pub fn read_trailer(&self) -> Result<Trailer, StorageError> {
+        let end = self.get_end()?;
+        let trailer = self.read_trailer_at(end.file_bytes)?;
+        if trailer.end != end {
+            return Err(self.create_corruption_error("its name records another trailer"));
+        }
+        check_format_version(&self.format_name(), trailer.version).map(|()| trailer)
+    }
+
+    /// Reads what may be a caller's imitation of a trailer. Its directory must directly precede it.
+    pub fn read_trailer_at(&self, file_bytes: u64) -> Result<Trailer, StorageError> {
         let trailer_offset = file_bytes.saturating_sub(TRAILER_BYTES as u64);
         let mut trailer = &self.read_span(trailer_offset, TRAILER_BYTES as u64)?[..];
         if trailer.get_u64_le() != xxh3_64(trailer) {
@@ -180,49 +166,19 @@ impl<'a> ContainerReader<'a> {
         if padding_bytes.is_none_or(|byte_count| byte_count >= PAGE_BYTES as u64) {
             return Err(self.create_corruption_error("the trailer does not follow its directory"));
         }
-        let location = TrailerLocation { file_bytes, directory_checksum };
-        Ok(Trailer { version, directory, location })
+        Ok(Trailer { version, directory, end: FileEnd { file_bytes, directory_checksum } })
     }
 
-    pub fn read_last_trailer(&self) -> Result<Trailer, StorageError> {
-        self.read_trailer(self.get_length()?)
+    pub fn read_directory<T: DeserializeOwned>(&self) -> Result<T, StorageError> {
+        self.decode_directory(self.read_trailer()?)
     }
 
-    pub fn check_version(&self, trailer: Trailer) -> Result<(), StorageError> {
-        check_format_version(&self.name, trailer.version)
-    }
-
-    pub fn read_directory<T: Directory>(&self) -> Result<T, StorageError> {
-        let trailer = self.read_last_trailer()?;
-        let (directory, sections) = self.decode_directory(trailer)?;
-        if let Err(error) = self.check_version(trailer) {
-            sections.iter().try_for_each(|&section| self.read_section(section).map(drop))?;
-            return Err(error);
-        }
-        Ok(directory)
-    }
-
-    /// Also returns its sections. Does not check the format version.
-    pub fn decode_directory<T: Directory>(
+    pub fn decode_directory<T: DeserializeOwned>(
         &self,
         trailer: Trailer,
-    ) -> Result<(T, Vec<Extent>), StorageError> {
-        let directory: T = decode(&self.read_directory_bytes(trailer)?.1)
-            .map_err(|error| self.create_corruption_error(error))?;
-        let create_error = || self.create_corruption_error("the sections do not cover the file");
-        let sections = directory.list_sections().ok_or_else(create_error)?;
-        let end = sections.last().map_or(0, |it| it.get_end());
-        if !self.is_padding(end, trailer.directory.offset)? {
-            return Err(create_error());
-        }
-        Ok((directory, sections))
-    }
-
-    /// A merge of runs pads the output of each step with zeros to a whole page.
-    pub fn is_padding(&self, start: u64, end: u64) -> Result<bool, StorageError> {
-        Ok(start == end
-            || Some(end) == start.checked_next_multiple_of(PAGE_BYTES as u64)
-                && self.read_span(start, end - start)?.iter().all(|&byte| byte == 0))
+    ) -> Result<T, StorageError> {
+        decode(&self.read_directory_bytes(trailer)?.1)
+            .map_err(|error| self.create_corruption_error(error))
     }
 
     /// Also returns an extent with which the directory can be read as a section.
@@ -232,7 +188,8 @@ impl<'a> ContainerReader<'a> {
     ) -> Result<(Extent, Vec<u8>), StorageError> {
         let Extent { offset, length, .. } = trailer.directory;
         let bytes = self.read_span(offset, length.into())?;
-        if trailer.location.directory_checksum != compute_directory_checksum(&self.name, &bytes) {
+        let base_name = self.files.format_base_name(self.kind.to_unretained());
+        if trailer.end.directory_checksum != compute_directory_checksum(&base_name, &bytes) {
             return Err(self.create_corruption_error("directory checksum mismatch"));
         }
         Ok((Extent::new(offset, &bytes), bytes))
@@ -278,7 +235,7 @@ impl<'a> ContainerReader<'a> {
     pub fn read_span(&self, offset: u64, length: u64) -> Result<Vec<u8>, StorageError> {
         /// A shorter read skips the system call for the file's length, and fails at its end.
         const MAX_UNCHECKED_BYTES: u64 = 4 << 20;
-        if length > MAX_UNCHECKED_BYTES && length > self.get_length()? {
+        if length > MAX_UNCHECKED_BYTES && length > self.get_stored_bytes()? {
             return Err(self.create_corruption_error(format!("length {length} exceeds the file")));
         }
         let mut bytes = vec![0; length as usize];
@@ -289,7 +246,7 @@ impl<'a> ContainerReader<'a> {
     }
 
     pub fn create_corruption_error(&self, reason: impl std::fmt::Display) -> StorageError {
-        StorageError::new_corrupt(&self.name, reason)
+        StorageError::new_corrupt(&self.format_name(), reason)
     }
 
     fn verify_section<'b>(
@@ -304,35 +261,47 @@ impl<'a> ContainerReader<'a> {
     }
 
     fn open_file(&self) -> Result<&dyn FileReader, StorageError> {
+        Ok(&*self.open_named_file()?.1)
+    }
+
+    fn open_named_file(&self) -> Result<&(FileName, Arc<dyn FileReader>), StorageError> {
         if let Some(file) = self.file.get() {
-            return Ok(&**file);
+            return Ok(file);
         }
         let open = if self.is_uncached { Disk::open_uncached_reader } else { Disk::open_reader };
-        let result = open(self.disk, &self.name).or_else(|error| match self.shard_files {
-            Some(files) if error.kind() == io::ErrorKind::NotFound => {
-                files.open_renamed_file(&self.name, |name| open(self.disk, name))
+        let open_name = |name: FileName| Ok((name, open(&*self.files.disk, &name.format())?));
+        let result = open_name(self.files.get_name(self.kind)).or_else(|error: io::Error| {
+            match error.kind() {
+                io::ErrorKind::NotFound => self.files.open_renamed_file(self.kind, open_name),
+                _ => Err(error),
             }
-            _ => Err(error),
         });
         let file = result.map_err(|error| self.classify_error(error))?;
-        Ok(&**self.file.get_or_init(|| file))
+        Ok(self.file.get_or_init(|| file))
+    }
+
+    fn format_name(&self) -> String {
+        self.file.get().map_or_else(|| self.files.get_name(self.kind), |file| file.0).format()
     }
 
     fn classify_error(&self, error: io::Error) -> StorageError {
-        StorageError::from_read_error(&self.name, error)
+        StorageError::from_read_error(&self.format_name(), error)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use mergeledger_types::ShardId;
+
     use super::*;
-    use crate::{MemoryDisk, write_atomic_file};
+    use crate::{MemoryDisk, Store};
 
     #[test]
     fn span_longer_than_the_file_is_rejected_before_allocation() {
-        let disk = MemoryDisk::new(0);
-        write_atomic_file(&disk, "file", b"content").unwrap();
-        let result = ContainerReader::new(&disk, "file".into()).read_span(0, u64::MAX);
+        let store = Store::new(Arc::new(MemoryDisk::new(0)), Default::default());
+        let (history, _) = store.open_shard(ShardId(0)).unwrap();
+        history.write_checkpoint(Default::default(), b"content").unwrap();
+        let result = history.get_files().create_reader(FileKind::Checkpoint).read_span(0, u64::MAX);
         assert!(matches!(result, Err(StorageError::Corrupt { .. })));
     }
 }

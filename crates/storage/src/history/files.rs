@@ -1,4 +1,4 @@
-//! The names of a shard's files, and the resources that are needed to read and write them.
+//! The kinds of a shard's files, and the resources that are needed to read and write them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -8,13 +8,12 @@ use mergeledger_types::{BlockNumber, ShardId};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
+use super::file_name::{FileName, SHARD_PREFIX, format_shard_prefix};
+use super::file_table::FileTable;
 use super::index::IndexMemory;
-use super::manifest::Manifest;
 use super::segment_merge::MergeThrottle;
 use super::{HistoryOptions, cache::Cache, container::ContainerReader};
 use crate::{Disk, ObjectStore, StorageError};
-
-const SHARD_PREFIX: &str = "shard-";
 
 /// An inclusive range of blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -60,8 +59,12 @@ impl BlockRange {
     /// Also returns the extension.
     pub fn parse_file_name(name: &str) -> Option<(Self, &str)> {
         let (range, extension) = name.split_once('.')?;
-        let (first, last) = range.split_once('-')?;
-        Some((Self { first: first.parse().ok()?, last: last.parse().ok()? }, extension))
+        Some((Self::parse(range)?, extension))
+    }
+
+    pub fn parse(text: &str) -> Option<Self> {
+        let (first, last) = text.split_once('-')?;
+        Some(Self { first: first.parse().ok()?, last: last.parse().ok()? })
     }
 }
 
@@ -84,19 +87,9 @@ impl FileKind {
         }
     }
 
-    fn parse_suffix(suffix: &str) -> Option<Self> {
-        if suffix == "checkpoint" {
-            return Some(Self::Checkpoint);
-        }
-        let (range, extension) = BlockRange::parse_file_name(suffix)?;
-        match extension {
-            "segment" => Some(Self::Segment(range)),
-            "index" => Some(Self::IndexRun(range)),
-            "catalog" => Some(Self::Catalog(range)),
-            "segment-retained" => Some(Self::RetainedSegment(range)),
-            "filter" => Some(Self::IdFilter(range)),
-            _ => None,
-        }
+    /// Returns the kind with which the file was written.
+    pub fn to_unretained(self) -> Self {
+        self.get_segment_range().map_or(self, Self::Segment)
     }
 }
 
@@ -110,7 +103,7 @@ pub(super) struct ShardFiles {
     pub options: HistoryOptions,
     /// See [`super::Store::without_index`].
     pub has_index: bool,
-    pub manifest: Manifest,
+    pub table: Arc<FileTable>,
     /// Answers the first listing, if no file of the shard has changed since the node's start.
     pub startup_names: Mutex<Option<Vec<String>>>,
     /// The files in which a read has failed since the shard was opened, until they are replaced.
@@ -128,42 +121,35 @@ pub(super) struct ShardFiles {
 }
 
 impl ShardFiles {
-    pub fn format_name(&self, kind: FileKind) -> String {
-        let prefix = self.format_prefix();
-        let (range, extension) = match kind {
-            FileKind::Checkpoint => return prefix + "checkpoint",
-            FileKind::Segment(range) => (range, "segment"),
-            FileKind::IndexRun(range) => (range, "index"),
-            FileKind::Catalog(range) => (range, "catalog"),
-            FileKind::RetainedSegment(range) => (range, "segment-retained"),
-            FileKind::IdFilter(range) => (range, "filter"),
-        };
-        prefix + &range.format_file_name(extension)
+    /// Returns the current name, or the base name if `kind` has no file.
+    pub fn get_name(&self, kind: FileKind) -> FileName {
+        self.table.find_name(kind).unwrap_or(FileName { shard: self.shard, kind, version: None })
     }
 
-    /// Returns every file of the shard, sorted by name. A temporary or unknown file has no kind.
-    pub fn list_files(&self) -> Result<Vec<(String, Option<FileKind>)>, StorageError> {
-        let names = match self.startup_names.lock().take() {
-            Some(names) => names,
-            None => self.disk.list_files(&self.format_prefix())?,
-        };
-        let attach_kind = |name: String| {
-            let kind = self.parse_name(&name);
-            (name, kind)
-        };
-        Ok(names.into_iter().map(attach_kind).collect())
+    pub fn format_name(&self, kind: FileKind) -> String {
+        self.get_name(kind).format()
+    }
+
+    pub fn format_base_name(&self, kind: FileKind) -> String {
+        FileName { shard: self.shard, kind, version: None }.format()
+    }
+
+    /// Returns every file of the shard, sorted. Some may be temporary, replaced or unknown.
+    pub fn list_files(&self) -> Result<Vec<String>, StorageError> {
+        let startup_names = self.startup_names.lock().take();
+        Ok(startup_names.map_or_else(|| self.disk.list_files(&self.format_prefix()), Ok)?)
     }
 
     pub fn parse_name(&self, name: &str) -> Option<FileKind> {
-        FileKind::parse_suffix(name.strip_prefix(&self.format_prefix())?)
+        FileName::parse(name).filter(|name| name.shard == self.shard).map(|name| name.kind)
     }
 
     pub fn create_reader(&self, kind: FileKind) -> ContainerReader<'_> {
-        ContainerReader::new(&*self.disk, self.format_name(kind))
+        ContainerReader::new(self, kind)
     }
 
     pub fn format_prefix(&self) -> String {
-        format!("{SHARD_PREFIX}{:05}-", self.shard)
+        format_shard_prefix(self.shard)
     }
 }
 

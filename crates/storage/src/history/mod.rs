@@ -20,6 +20,8 @@ mod comparison;
 mod container;
 mod dense_range;
 mod export;
+mod file_name;
+mod file_table;
 mod files;
 mod filter;
 mod index;
@@ -27,7 +29,7 @@ mod index_rebuild;
 mod key;
 mod lookup;
 mod maintenance;
-mod manifest;
+mod migration;
 mod page;
 mod part;
 mod quarantine;
@@ -43,7 +45,6 @@ mod shard;
 mod snapshot;
 mod sort;
 mod state;
-mod trailer_search;
 mod version_check;
 mod window_filter;
 
@@ -60,6 +61,7 @@ pub use self::archive::{
     create_progress_marker, declare_blocks_lost, has_verification_marker, record_verification,
 };
 pub use self::checkpoint::Checkpoint;
+use self::file_table::FileTable;
 use self::files::ShardFiles;
 pub use self::lookup::MemoryLookup;
 pub use self::scrub::{ScrubPosition, ScrubStep};
@@ -125,6 +127,8 @@ pub struct Store {
     /// Of the shards that have not been opened yet. A listing per shard would read the whole
     /// directory each time.
     startup_names: Arc<Mutex<files::ShardFileNames>>,
+    /// Shared with the open shards, so that a reader follows the replacements of a checkpoint.
+    file_tables: Arc<Mutex<BTreeMap<ShardId, Arc<FileTable>>>>,
     open_shards: Arc<Mutex<BTreeMap<ShardId, WeakShardStore>>>,
 }
 
@@ -146,6 +150,7 @@ impl Store {
             index_memory,
             merge_throttle: Arc::default(),
             startup_names: Arc::default(),
+            file_tables: Arc::default(),
             open_shards: Arc::default(),
         }
     }
@@ -170,7 +175,9 @@ impl Store {
         self.archive.is_some()
     }
 
-    /// Removes incomplete files, and returns the checkpoint if history is complete up to its block.
+    /// Removes incomplete files, and renames those of older disk formats.
+    ///
+    /// Returns the checkpoint if history is complete up to its block.
     /// Otherwise the shard is at block 0, and its files are kept for the [`repair`].
     /// Fails only with [`StorageError::NewerFormat`] or [`StorageError::Io`].
     ///
@@ -180,7 +187,7 @@ impl Store {
         shard: ShardId,
     ) -> Result<(ShardStore, Option<Checkpoint>), StorageError> {
         self.close_shard(shard);
-        let mut files = self.get_shard_files(shard);
+        let mut files = self.load_shard_files(shard)?;
         *files.startup_names.get_mut() = self.startup_names.lock().remove(&shard);
         let (shard_store, checkpoint) = ShardStore::open(files)?;
         let mut open_shards = self.open_shards.lock();
@@ -193,7 +200,9 @@ impl Store {
         self.close_shard(shard);
         self.startup_names.lock().remove(&shard);
         self.index_memory.set_shard_count(self.open_shards.lock().len());
-        for (name, _) in self.get_shard_files(shard).list_files()? {
+        let files = self.get_shard_files(shard);
+        files.table.load_names(&[]);
+        for name in files.list_files()? {
             self.disk.remove_file(&name)?;
         }
         self.disk.sync_directory()
@@ -207,11 +216,11 @@ impl Store {
     pub fn check_format_versions(&self) -> Result<(), StorageError> {
         assert!(self.open_shards.lock().is_empty(), "format versions are checked before any open");
         let names = files::list_shard_files(&*self.disk)?;
-        for (&shard, names) in &names {
-            version_check::check_format_versions(&self.get_shard_files(shard), names)?;
-        }
+        let shards = Vec::from_iter(names.keys().copied());
         *self.startup_names.lock() = names;
-        Ok(())
+        (shards.into_iter()).try_for_each(|shard| {
+            version_check::check_format_versions(&self.load_shard_files(shard)?)
+        })
     }
 
     /// Returns the shards that have any file, sorted.
@@ -221,32 +230,22 @@ impl Store {
 
     /// Returns the newest block of any readable checkpoint; 0 if there is none.
     pub fn find_last_checkpoint_block(&self) -> Result<BlockNumber, StorageError> {
-        let find_verified_block = |shard| {
-            let files = self.get_shard_files(shard);
-            let reader = files.create_reader(files::FileKind::Checkpoint);
-            let directory: checkpoint::CheckpointDirectory = reader.read_directory().ok()?;
-            // A truncated file can end with a caller's directory, which lacks the state's checksum.
-            directory.chunks.first().map(|&chunk| reader.read_section(chunk)).transpose().ok()?;
-            Some(directory.id.block)
-        };
-        Ok(self
-            .list_shards()?
-            .into_iter()
-            .filter_map(find_verified_block)
-            .max()
-            .unwrap_or_default())
+        let shards = self.list_shards()?.into_iter();
+        Ok(shards.filter_map(|shard| self.find_checkpoint_block(shard)).max().unwrap_or_default())
     }
 
     /// Returns `None` unless the shard has a checkpoint file with a readable directory.
     pub fn find_checkpoint_block(&self, shard: ShardId) -> Option<BlockNumber> {
-        let files = self.get_shard_files(shard);
-        let reader = files.create_reader(files::FileKind::Checkpoint);
+        let files = self.load_shard_files(shard).ok()?;
+        let reader = migration::create_checkpoint_reader(&files).ok()?;
         Some(reader.read_directory::<checkpoint::CheckpointDirectory>().ok()?.id.block)
     }
 
     /// Works also while the shard is open, and its checkpoint is being replaced.
     pub fn read_checkpoint(&self, shard: ShardId) -> Result<Checkpoint, StorageError> {
-        Ok(checkpoint::read_checkpoint_file(&self.get_shard_files(shard))?.checkpoint)
+        let files = self.load_shard_files(shard)?;
+        let reader = migration::create_checkpoint_reader(&files)?;
+        Ok(checkpoint::read_checkpoint_file(reader)?.checkpoint)
     }
 
     pub fn get_cached_bytes(&self) -> u64 {
@@ -260,6 +259,19 @@ impl Store {
         }
     }
 
+    /// Lists the shard's files, unless their names are known.
+    fn load_shard_files(&self, shard: ShardId) -> Result<ShardFiles, StorageError> {
+        if !self.file_tables.lock().contains_key(&shard) {
+            let (table, names) =
+                (FileTable::default(), self.startup_names.lock().get(&shard).cloned());
+            let list_names = || self.disk.list_files(&file_name::format_shard_prefix(shard));
+            table.load_names(&names.map_or_else(list_names, Ok)?);
+            self.file_tables.lock().entry(shard).or_insert(Arc::new(table));
+        }
+        Ok(self.get_shard_files(shard))
+    }
+
+    /// The shard must have no files, or their names must be known.
     fn get_shard_files(&self, shard: ShardId) -> ShardFiles {
         let Self { disk, archive, options, cache, index_memory, merge_throttle, .. } = self.clone();
         let (startup_names, corrupt_files, grown_segments, replacement_lock) = Default::default();
@@ -272,7 +284,7 @@ impl Store {
             cache,
             index_memory,
             merge_throttle,
-            manifest: manifest::Manifest::default(),
+            table: Arc::clone(self.file_tables.lock().entry(shard).or_default()),
             startup_names,
             corrupt_files,
             is_released: false.into(),

@@ -8,6 +8,8 @@ use std::{collections::BTreeMap, io, sync::atomic::Ordering};
 use mergeledger_protocol::{decode, encode};
 use mergeledger_types::BlockNumber;
 
+use super::file_name::{FileEnd, FileName};
+use super::file_table::PendingRename;
 use super::files::{BlockRange, FileKind, ShardFiles};
 use crate::atomic_file::{read_atomic_file, write_atomic_file, write_temporary_file};
 use crate::{StorageError, disk::SequentialWriter};
@@ -68,38 +70,37 @@ impl ShardFiles {
     }
 
     /// Makes the segment of `range` a retained one. The caller must sync the directory.
-    pub fn retain_segment(&self, range: BlockRange) -> Result<(), StorageError> {
-        let new_name = self.format_name(FileKind::RetainedSegment(range));
-        Ok(self.disk.rename_file(&self.format_name(FileKind::Segment(range)), &new_name)?)
+    pub fn retain_segment(&self, range: BlockRange, end: FileEnd) -> Result<(), StorageError> {
+        let name = self.format_name(FileKind::Segment(range));
+        let rename = self.rename_file(&name, FileKind::RetainedSegment(range), end)?;
+        rename.replaced_name.map_or(Ok(()), |_| rename.commit(self))
     }
 
-    /// Commits an append to the segment of `range`. The caller must sync the directory.
+    /// Renames the segment of `range` after an append.
     pub fn rename_segment(
         &self,
         range: BlockRange,
         new_range: BlockRange,
-    ) -> Result<(), StorageError> {
+        end: FileEnd,
+    ) -> Result<PendingRename, StorageError> {
         let [kind, new_kind] = [range, new_range].map(FileKind::Segment);
-        let new_name = self.format_name(new_kind);
-        if self.is_corrupt(new_kind) {
-            self.create_quarantine_link(&new_name)?;
-        }
+        self.quarantine_corrupt_content(new_kind)?;
         let mut grown_segments = self.grown_segments.lock();
-        self.disk.rename_file(&self.format_name(kind), &new_name)?;
+        let rename = self.rename_file(&self.format_name(kind), new_kind, end)?;
         grown_segments.insert(new_range.first, new_range.last);
         let mut corrupt_files = self.corrupt_files.lock();
         corrupt_files.remove(&new_kind);
         if corrupt_files.remove(&kind) {
             corrupt_files.insert(new_kind);
         }
-        Ok(())
+        Ok(rename)
     }
 
-    /// Calls `open_file` with the current name of the file that a reader's view knows as `name`.
-    pub fn open_renamed_file<T>(&self, name: &str, open_file: impl FnOnce(&str) -> T) -> T {
+    /// Calls `open_file` with the current name of the file that a reader's view knows as `kind`.
+    pub fn open_renamed_file<T>(&self, kind: FileKind, open_file: impl FnOnce(FileName) -> T) -> T {
         let grown_segments = self.grown_segments.lock();
-        let kind = self.parse_name(name).expect("a reader has the name of a history file");
-        open_file(&self.format_name(get_current_kind(&grown_segments, kind)))
+        let _rename_guard = self.table.rename_lock.lock();
+        open_file(self.get_name(get_current_kind(&grown_segments, kind)))
     }
 
     pub fn is_corrupt(&self, kind: FileKind) -> bool {
@@ -116,31 +117,34 @@ impl ShardFiles {
         self.list_corrupt_files().into_iter().filter_map(get_range).collect()
     }
 
-    /// Creates or replaces the file atomically and durably. `write_content` receives its name.
+    /// Creates or replaces the file atomically and durably. `write_content` receives its base name.
     pub fn replace_file<T>(
         &self,
         kind: FileKind,
-        write_content: impl FnOnce(&mut SequentialWriter, &str) -> Result<T, StorageError>,
+        write_content: impl FnOnce(&mut SequentialWriter, &str) -> Result<(FileEnd, T), StorageError>,
     ) -> Result<T, StorageError> {
-        let name = self.format_name(kind);
-        let (temporary_name, value) =
+        let name = self.format_base_name(kind);
+        let (temporary_name, (end, value)) =
             write_temporary_file(&*self.disk, &name, |writer| write_content(writer, &name))?;
-        if self.is_corrupt(kind) {
-            self.create_quarantine_link(&name)?;
-        }
-        self.disk.rename_file(&temporary_name, &name)?;
-        self.disk.sync_directory()?;
+        self.commit_temporary_file(&temporary_name, kind, end).map(|()| value)
+    }
+
+    /// Durably makes the synced file `temporary_name` the file of `kind`.
+    pub fn commit_temporary_file(
+        &self,
+        temporary_name: &str,
+        kind: FileKind,
+        end: FileEnd,
+    ) -> Result<(), StorageError> {
+        self.quarantine_corrupt_content(kind)?;
+        self.rename_file(temporary_name, kind, end)?.commit(self)?;
         self.corrupt_files.lock().remove(&kind);
-        Ok(value)
+        Ok(())
     }
 
     pub fn remove_file(&self, kind: FileKind) -> Result<(), StorageError> {
-        let name = self.format_name(kind);
-        if self.is_corrupt(kind) {
-            self.create_quarantine_link(&name)?;
-        }
-        self.disk.remove_file(&name)?;
-        self.manifest.remove_entries(kind);
+        self.quarantine_corrupt_content(kind)?;
+        self.unlink_file(kind)?;
         if let FileKind::Segment(BlockRange { first, last }) = kind {
             self.grown_segments.lock().extract_if(first..=first, |_, end| *end == last).count();
         }
@@ -151,6 +155,13 @@ impl ShardFiles {
     pub fn quarantine_file(&self, kind: FileKind) -> Result<(), StorageError> {
         self.corrupt_files.lock().insert(kind);
         self.remove_file(kind)
+    }
+
+    fn quarantine_corrupt_content(&self, kind: FileKind) -> Result<(), StorageError> {
+        match self.is_corrupt(kind) {
+            true => self.create_quarantine_link(&self.format_name(kind)),
+            false => Ok(()),
+        }
     }
 
     /// Unlike a rename, a link leaves no state in which a crash finds `name` missing.

@@ -15,10 +15,11 @@ use parking_lot::Mutex;
 
 use super::archive::{Catalog, find_unindexed_ranges, open_catalog, open_retained_segments};
 use super::checkpoint::{Checkpoint, LoadedCheckpoint, read_checkpoint_file};
+use super::file_name::FileName;
 use super::files::{BlockRange, FileKind, ShardFiles};
 use super::index::Run;
 use super::maintenance::{Maintenance, index_outliers, remove_superseded_segments};
-use super::manifest::get_manifest_key;
+use super::migration::migrate_files;
 use super::segment::Segment;
 use super::segment_merge::{choose_segments, contains_copy};
 use super::state::{HistoryState, UnusableCheckpoint};
@@ -63,54 +64,44 @@ impl FoundFiles {
         files: &ShardFiles,
         last_usable_block: BlockNumber,
     ) -> Result<Self, StorageError> {
-        // A killed process may have left renames that are only in the page cache.
-        files.disk.sync_directory()?;
+        recover_file_table(files)?;
         let (mut found, mut catalog_ranges) = (Self::default(), Vec::new());
         let (mut retained_ranges, mut id_filters) = (BTreeSet::new(), Vec::new());
-        let names = files.list_files()?;
-        let ranges = names.iter().filter_map(|(_, kind)| (*kind)?.get_segment_range());
-        let segment_ranges = BTreeSet::from_iter(ranges);
-        let keys =
-            BTreeSet::from_iter(names.iter().filter_map(|(_, kind)| kind.map(get_manifest_key)));
-        files.manifest.read_file(files, |kind| keys.contains(&kind))?;
+        let names = files.table.list_names();
         let mut later_names = names.iter().skip(1);
         later_names
             .by_ref()
             .take(PREFETCH_FILE_COUNT)
-            .for_each(|(name, _)| prefetch_trailer(files, name));
-        for &(ref name, kind) in &names {
-            later_names.next().inspect(|(name, _)| prefetch_trailer(files, name));
+            .for_each(|name| prefetch_trailer(files, name));
+        for &FileName { kind, .. } in &names {
+            later_names.next().inspect(|name| prefetch_trailer(files, name));
             let result = match kind {
-                Some(FileKind::Segment(range)) => {
-                    let next_range = segment_ranges.range(range..).nth(1).copied();
-                    Segment::open(files, range, next_range).map(|it| found.segments.push(it))
+                FileKind::Segment(range) => {
+                    Segment::open_file(files, kind, range).map(|it| found.segments.push(it))
                 }
-                Some(FileKind::IndexRun(range)) => {
+                FileKind::IndexRun(range) => {
                     Run::open(files, range).map(|run| found.runs.push_back(run))
                 }
-                Some(FileKind::Catalog(range)) => {
+                FileKind::Catalog(range) => {
                     catalog_ranges.push(range);
                     Ok(())
                 }
-                Some(FileKind::RetainedSegment(range)) => {
+                FileKind::RetainedSegment(range) => {
                     retained_ranges.insert(range);
                     Ok(())
                 }
-                Some(FileKind::IdFilter(range)) => {
+                FileKind::IdFilter(range) => {
                     id_filters.push((range, files.cache.allocate_file_id()));
                     Ok(())
                 }
-                Some(FileKind::Checkpoint) => {
-                    read_checkpoint_file(files).map(|loaded| found.checkpoint = Some(loaded))
-                }
-                None if name.ends_with(TEMPORARY_SUFFIX) => Ok(files.disk.remove_file(name)?),
-                None => Ok(()),
+                FileKind::Checkpoint => read_checkpoint_file(files.create_reader(kind))
+                    .map(|loaded| found.checkpoint = Some(loaded)),
             };
             match result {
                 Err(error @ StorageError::Corrupt { .. }) => {
                     files.record_corruption(&error);
-                    if let Some(run @ FileKind::IndexRun(_)) = kind {
-                        files.remove_file(run)?;
+                    if let FileKind::IndexRun(_) = kind {
+                        files.remove_file(kind)?;
                     }
                 }
                 result => result?,
@@ -123,11 +114,6 @@ impl FoundFiles {
         found.remove_overlapping_segments(files)?;
         found.chain_end = found.find_chain_end().min(last_usable_block);
         found.remove_unusable_runs(files, found.chain_end)?;
-        match files.manifest.write_file(files) {
-            // The next start searches for the trailers again.
-            Ok(()) | Err(StorageError::NoSpace) => {}
-            Err(error) => return Err(error),
-        }
         // The removals must be durable before new files cover the same blocks.
         files.disk.sync_directory()?;
         Ok(found)
@@ -142,7 +128,7 @@ impl FoundFiles {
     ) -> Result<(), StorageError> {
         let archived_block = self.catalog.get_last_block();
         for segment in self.segments.extract_if(.., |it| it.blocks.first <= archived_block) {
-            files.retain_segment(segment.blocks)?;
+            files.retain_segment(segment.blocks, segment.get_end())?;
             retained_ranges.insert(segment.blocks);
         }
         self.retained_segments = open_retained_segments(files, retained_ranges)?;
@@ -241,10 +227,22 @@ impl FoundFiles {
     }
 }
 
+/// Leaves one file of each kind, and loads their names.
+fn recover_file_table(files: &ShardFiles) -> Result<(), StorageError> {
+    // A killed process may have left renames that are only in the page cache.
+    files.disk.sync_directory()?;
+    let names = files.list_files()?;
+    files.table.load_names(&names);
+    let mut temporary_names = names.iter().filter(|name| name.ends_with(TEMPORARY_SUFFIX));
+    temporary_names.try_for_each(|name| files.disk.remove_file(name))?;
+    files.remove_replaced_files(&names)?;
+    migrate_files(files, &names)
+}
+
 /// An error is left to the read that follows.
-fn prefetch_trailer(files: &ShardFiles, name: &str) {
-    if let Ok(file) = files.disk.open_reader(name)
-        && let Ok(length) = file.get_length()
+fn prefetch_trailer(files: &ShardFiles, name: &FileName) {
+    if let Some(length) = name.version.map(|version| version.end.file_bytes)
+        && let Ok(file) = files.disk.open_reader(&name.format())
     {
         file.prefetch_range(length.saturating_sub(PAGE_BYTES as u64)..length);
     }

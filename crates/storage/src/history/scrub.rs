@@ -21,7 +21,7 @@ use crate::{PAGE_BYTES, StorageError};
 
 /// The next byte to verify in a shard. The default is the start of a pass.
 ///
-/// A pass visits the manifest, the checkpoint, the index runs, the segments and the catalog. Each goes from newest
+/// A pass visits the checkpoint, the index runs, the segments and the catalog. Each goes from newest
 /// to oldest, so a pass ends even if history grows faster than it is verified.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ScrubPosition {
@@ -68,10 +68,6 @@ impl ShardStore {
         byte_limit: u64,
     ) -> Result<ScrubStep, StorageError> {
         let has_checkpoint = self.get_checkpoint_block().is_some();
-        let mut corrupt_manifest_name = None;
-        if position == ScrubPosition::default() {
-            corrupt_manifest_name = self.get_files().manifest.verify_file(self.get_files())?;
-        }
         let step = self.read_view(|files, view| {
             let current_file = match position.file {
                 FileKind::Checkpoint => has_checkpoint.then_some(position.file),
@@ -101,10 +97,7 @@ impl ShardStore {
         if self.get_files().is_released.load(Ordering::SeqCst) {
             return Ok(ScrubStep { corrupt_file_name: None, ..step });
         }
-        Ok(ScrubStep {
-            corrupt_file_name: step.corrupt_file_name.or(corrupt_manifest_name),
-            ..step
-        })
+        Ok(step)
     }
 }
 
@@ -164,7 +157,7 @@ fn verify_window(
     file: FileKind,
     window: &Range<u64>,
 ) -> Result<(u64, bool), StorageError> {
-    let mut reader = ContainerReader::new_uncached(&*files.disk, files.format_name(file));
+    let mut reader = files.create_reader(file).without_cache();
     let mut sections = match file {
         FileKind::Checkpoint => {
             let CheckpointDirectory { chunks, tail, .. } = reader.read_directory()?;
@@ -186,7 +179,7 @@ fn verify_window(
     sections.sort_unstable_by_key(|section| (section.offset, section.length));
     reader.visit_sections(&sections, |_, _| Ok(()))?;
     let section_bytes: u64 = sections.iter().map(|section| u64::from(section.length)).sum();
-    let directory_bytes = reader.get_length()?.saturating_sub(sections_end);
+    let directory_bytes = reader.get_end()?.file_bytes.saturating_sub(sections_end);
     Ok((section_bytes + directory_bytes, window.end < sections_end))
 }
 

@@ -2,8 +2,7 @@
 //!
 //! A segment is a sequence of [`Part`]s, and its directory lists them. It grows by appending parts
 //! and a new directory, so no stored byte is ever overwritten. The rename to the longer block range
-//! commits an append. The [`manifest`](super::manifest) has the trailer of each range, so recovery
-//! reads no byte of an interrupted append.
+//! and the new end commits an append, so recovery reads no byte of an interrupted one.
 //!
 //! Only an 80-byte summary of each segment stays in memory. Directories are read on demand.
 //! See `journal/segment-growth.md`.
@@ -15,15 +14,15 @@ use mergeledger_protocol::{DecodeError, decode};
 use super::block::{MemoryBlock, OPERATION_BYTES};
 use super::cache::{CacheKey, FileId};
 use super::container::{ContainerReader, Trailer, write_directory};
+use super::file_name::FileEnd;
 use super::files::{BlockRange, FileKind, ShardFiles};
 use super::key::{IndexEntry, KeyRange};
 use super::part::{BlockDirectory, Part};
-use super::trailer_search::search_trailer;
 use crate::{StorageError, disk::SequentialWriter};
 
 /// Precedes the list of parts. In disk format 1 a segment has one part, whose block directory is
 /// the file's directory. That starts with its length, so this byte is never followed by others.
-const PART_LIST_MARKER: u8 = 0;
+pub(super) const PART_LIST_MARKER: u8 = 0;
 
 #[derive(Clone, Copy)]
 pub(super) struct Segment {
@@ -34,6 +33,7 @@ pub(super) struct Segment {
     is_retained: bool,
     /// The end of its trailer. The file is longer during an append, and after an interrupted one.
     pub file_bytes: u64,
+    directory_checksum: u64,
     /// Stays the same when the segment grows, because its sections do.
     pub file_id: FileId,
 }
@@ -49,46 +49,27 @@ impl Segment {
     ) -> Result<Self, StorageError> {
         files.replace_file(FileKind::Segment(range), |writer, _| {
             let parts = write_parts(files, writer, range, blocks)?;
-            let file_bytes = write_part_list(files, writer, range, &parts)?;
-            Ok(Self::summarize_parts(range, &parts, file_bytes, files.cache.allocate_file_id()))
+            let end = write_part_list(files, writer, range, &parts)?;
+            Ok((end, Self::summarize_parts(range, &parts, end, files.cache.allocate_file_id())))
         })
     }
 
     /// Verifies only the list of parts. Other sections are verified whenever they are read.
-    /// `next_range` is that of the shard's next segment file.
-    pub fn open(
-        files: &ShardFiles,
-        range: BlockRange,
-        next_range: Option<BlockRange>,
-    ) -> Result<Self, StorageError> {
-        Self::open_with_successor(files, FileKind::Segment(range), range, next_range)
-    }
-
     pub fn open_file(
         files: &ShardFiles,
         kind: FileKind,
         range: BlockRange,
     ) -> Result<Self, StorageError> {
-        Self::open_with_successor(files, kind, range, None)
+        let reader = files.create_reader(kind);
+        let trailer = reader.read_trailer()?;
+        let parts = read_part_list(&reader, range, trailer)?;
+        let file_id = files.cache.allocate_file_id();
+        let is_retained = kind == FileKind::RetainedSegment(range);
+        Ok(Self { is_retained, ..Self::summarize_parts(range, &parts, trailer.end, file_id) })
     }
 
-    fn open_with_successor(
-        files: &ShardFiles,
-        kind: FileKind,
-        range: BlockRange,
-        next_range: Option<BlockRange>,
-    ) -> Result<Self, StorageError> {
-        let reader = files.create_reader(kind);
-        let trailer = match files.manifest.read_trailer(&reader, kind)? {
-            Some(trailer) => trailer,
-            None => search_trailer(files, &reader, range, next_range)?,
-        };
-        reader.check_version(trailer)?;
-        let parts = read_part_list(&reader, range, trailer)?;
-        files.manifest.insert_entry(kind, trailer.location);
-        let (file_bytes, file_id) = (trailer.location.file_bytes, files.cache.allocate_file_id());
-        let is_retained = kind == FileKind::RetainedSegment(range);
-        Ok(Self { is_retained, ..Self::summarize_parts(range, &parts, file_bytes, file_id) })
+    pub fn get_end(&self) -> FileEnd {
+        FileEnd { file_bytes: self.file_bytes, directory_checksum: self.directory_checksum }
     }
 
     pub fn get_file_kind(&self) -> FileKind {
@@ -112,17 +93,13 @@ impl Segment {
             let mut writer = SequentialWriter::resume(&*files.disk, &name, self.file_bytes)?;
             parts.extend(write_parts(&mut writer)?);
             let blocks = BlockRange { last: parts[parts.len() - 1].blocks.last, ..self.blocks };
-            write_part_list(files, &mut writer, blocks, &parts)?;
-            let file_bytes = writer.finish()?;
-            files.rename_segment(self.blocks, blocks)?;
-            Ok(Self::summarize_parts(blocks, &parts, file_bytes, self.file_id))
+            let end = write_part_list(files, &mut writer, blocks, &parts)?;
+            writer.finish()?;
+            let rename = files.rename_segment(self.blocks, blocks, end)?;
+            Ok((rename, Self::summarize_parts(blocks, &parts, end, self.file_id)))
         };
         match append_and_rename() {
-            Ok(segment) => {
-                files.disk.sync_directory()?;
-                files.manifest.remove_entries(FileKind::Segment(self.blocks));
-                Ok(segment)
-            }
+            Ok((rename, segment)) => rename.commit(files).map(|()| segment),
             // The file may have either name, and the node stops.
             Err(error @ StorageError::Io(_)) => Err(error),
             Err(error) => {
@@ -154,12 +131,11 @@ impl Segment {
     }
 
     pub fn create_uncached_reader<'a>(&self, files: &'a ShardFiles) -> ContainerReader<'a> {
-        let name = files.format_name(FileKind::Segment(self.blocks));
-        ContainerReader::new_uncached(&*files.disk, name).follow_segment(files, self.file_bytes)
+        self.create_reader(files).without_cache()
     }
 
     pub fn read_parts(&self, reader: &ContainerReader) -> Result<Vec<Part>, StorageError> {
-        read_part_list(reader, self.blocks, reader.read_last_trailer()?)
+        read_part_list(reader, self.blocks, reader.read_trailer()?)
     }
 
     /// Caches the sections that rule out a late time-ordered ID in the blocks of `range`.
@@ -209,7 +185,7 @@ impl Segment {
     }
 
     fn create_reader<'a>(&self, files: &'a ShardFiles) -> ContainerReader<'a> {
-        files.create_reader(self.get_file_kind()).follow_segment(files, self.file_bytes)
+        files.create_reader(self.get_file_kind()).with_end(self.get_end())
     }
 
     /// No section starts at the last byte of a trailer.
@@ -220,13 +196,21 @@ impl Segment {
     fn summarize_parts(
         blocks: BlockRange,
         parts: &[Part],
-        file_bytes: u64,
+        FileEnd { file_bytes, directory_checksum }: FileEnd,
         file_id: FileId,
     ) -> Self {
         let mut dense_range = KeyRange::EMPTY;
         parts.iter().for_each(|part| dense_range.include_range(part.dense_range));
         let has_outliers = parts.iter().any(|part| part.has_outliers);
-        Self { blocks, dense_range, has_outliers, is_retained: false, file_bytes, file_id }
+        Self {
+            blocks,
+            dense_range,
+            has_outliers,
+            is_retained: false,
+            file_bytes,
+            directory_checksum,
+            file_id,
+        }
     }
 }
 
@@ -285,18 +269,15 @@ pub(super) fn write_parts(
     }
 }
 
-/// Ends the file that will be the segment of `range`, and returns its length.
+/// Ends the file that will be the segment of `range`.
 fn write_part_list(
     files: &ShardFiles,
     writer: &mut SequentialWriter,
     range: BlockRange,
     parts: &[Part],
-) -> Result<u64, StorageError> {
-    let name = files.format_name(FileKind::Segment(range));
-    let location = write_directory(writer, &name, &(PART_LIST_MARKER, parts))?;
-    files.manifest.insert_entry(FileKind::Segment(range), location);
-    files.manifest.write_file(files)?;
-    Ok(location.file_bytes)
+) -> Result<FileEnd, StorageError> {
+    let base_name = files.format_base_name(FileKind::Segment(range));
+    write_directory(writer, &base_name, &(PART_LIST_MARKER, parts))
 }
 
 pub(super) fn read_part_list(

@@ -287,7 +287,6 @@ impl ShardStore {
                 // It has blocks that its replacement lacks, so it is quarantined.
                 files.corrupt_files.lock().insert(FileKind::Checkpoint);
             }
-            files.manifest.write_file(files)?;
             let byte_count = write_checkpoint_file(files, &view, block, bytes)?;
             let mut state = state.lock();
             (state.checkpoint_block, state.unusable_checkpoint) = (Some(block), None);

@@ -103,9 +103,7 @@ fn corrupt_byte_never_causes_a_missed_hit() {
     for name in original.list_files("") {
         let mut detected_count = 0;
         let length = original.disk.open_reader(&name).unwrap().get_length().unwrap() as usize;
-        let is_manifest = name.ends_with("manifest");
-        let header_or_trailer = if is_manifest { 0..32 } else { length - 32..length };
-        for offset in (0..length).step_by(11).chain(header_or_trailer) {
+        for offset in (0..length).step_by(11).chain(length - 32..length) {
             let disk = original.disk.create_deep_copy();
             disk.corrupt_byte(&name, offset);
             let mut replica = Replica::open(disk, TINY_OPTIONS).unwrap();
@@ -117,10 +115,6 @@ fn corrupt_byte_never_causes_a_missed_hit() {
                 detected_count += 1;
             }
             detected_count += usize::from(replica.applied_block == BlockNumber(0));
-            if is_manifest {
-                let [rebuilt, expected] = [&replica, &original].map(|it| it.read_file(&name));
-                detected_count += usize::from(rebuilt == expected);
-            }
             replica.apply_through(&chain, chain.get_last_block()).unwrap();
             replica.verify_history(&chain).unwrap();
         }

@@ -3,15 +3,14 @@
 use std::sync::Arc;
 
 use mergeledger_storage::*;
-use mergeledger_types::{AccountId, AssetId, BlockNumber, Leg, Operation, PaymentId};
+use mergeledger_types::{AccountId, AssetId, BlockNumber, DecidedBlock, Leg, Operation, PaymentId};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::chain::{Chain, IdKind, list_ids};
-use crate::replica::{GROWING_OPTIONS, Replica, TINY_OPTIONS};
+use crate::migration::{FileNaming, convert_files, get_base_name};
+use crate::replica::{GROWING_OPTIONS, Replica, SHARD, TINY_OPTIONS};
 
-const MANIFEST_NAME: &str = "shard-00007-manifest";
-const CHECKPOINT_NAME: &str = "shard-00007-checkpoint";
 /// The directory of a segment of disk format 1 without blocks, or of a run without entries.
 const EMPTY_DIRECTORY: &[u8] = &[0];
 
@@ -24,18 +23,15 @@ fn generate_chain(seed: u64, kind: IdKind) -> Chain {
     chain
 }
 
-/// Returns a replica with one grown segment, and that segment's name. Releases up to 0.3.0 wrote
-/// the same files without a manifest.
-fn create_replica(chain: &Chain, has_manifest: bool) -> (Replica, String) {
+/// Returns a replica with one grown segment, and that segment's name.
+fn create_replica(chain: &Chain, naming: FileNaming) -> (Replica, String) {
     let replica = Replica::create_at_block(chain, 5, GROWING_OPTIONS);
-    if !has_manifest {
-        replica.disk.remove_file(MANIFEST_NAME).unwrap();
-    }
+    convert_files(&replica, naming);
     let [name] = replica.list_files(".segment").try_into().unwrap();
     (replica, name)
 }
 
-fn write_file(replica: &Replica, name: &str, bytes: &[u8]) {
+pub fn write_file(replica: &Replica, name: &str, bytes: &[u8]) {
     let mut writer = replica.disk.open_writer(name, WriteMode::Create).unwrap();
     for (offset, page) in (0..).step_by(PAGE_BYTES).zip(bytes.chunks(PAGE_BYTES)) {
         writer.write_pages(offset, &Page(page.try_into().unwrap()).0).unwrap();
@@ -52,13 +48,18 @@ fn forge_directory_at(bytes: &mut [u8], offset: usize, name: &str, version: u32,
         &version.to_le_bytes()[..],
         &(offset as u64).to_le_bytes(),
         &(directory.len() as u32).to_le_bytes(),
-        &xxh3_64_with_seed(directory, xxh3_64(name.as_bytes())).to_le_bytes(),
+        &xxh3_64_with_seed(directory, xxh3_64(get_base_name(name).as_bytes())).to_le_bytes(),
     ]
     .concat();
     let trailer_offset = bytes.len() - 32;
     bytes[offset..][..directory.len()].copy_from_slice(directory);
     bytes[trailer_offset..]
         .copy_from_slice(&[&xxh3_64(&fields).to_le_bytes()[..], &fields].concat());
+}
+
+/// Returns each naming with each forged format version.
+fn list_cases() -> impl Iterator<Item = (FileNaming, u32)> {
+    FileNaming::ALL.into_iter().flat_map(|naming| [(naming, 2), (naming, 99)])
 }
 
 fn restart_with_version_check(replica: &mut Replica) {
@@ -78,16 +79,15 @@ fn assert_repair_is_needed(replica: &mut Replica, chain: &Chain) {
 #[test]
 fn forged_trailer_in_an_interrupted_append_is_ignored() {
     let chain = generate_chain(1, IdKind::TimeOrdered);
-    for (has_manifest, version) in [(true, 2), (true, 99), (false, 2), (false, 99)] {
+    for (naming, version) in list_cases() {
         for later_page_count in [0, 1] {
-            let (mut replica, name) = create_replica(&chain, has_manifest);
+            let (mut replica, name) = create_replica(&chain, naming);
             let mut bytes = [replica.read_file(&name), vec![1; PAGE_BYTES]].concat();
             forge_trailer(&mut bytes, &name, version, EMPTY_DIRECTORY);
             write_file(&replica, &name, &[bytes, vec![1; later_page_count * PAGE_BYTES]].concat());
             restart_with_version_check(&mut replica);
             assert_eq!(replica.applied_block, chain.get_last_block());
             replica.verify_history(&chain).unwrap();
-            assert_eq!(replica.list_files("manifest"), [MANIFEST_NAME]);
         }
     }
 }
@@ -95,8 +95,8 @@ fn forged_trailer_in_an_interrupted_append_is_ignored() {
 #[test]
 fn segment_that_is_truncated_after_a_forged_trailer_is_corrupt() {
     let chain = generate_chain(1, IdKind::TimeOrdered);
-    for (has_manifest, version) in [(true, 2), (true, 99), (false, 2), (false, 99)] {
-        let (mut replica, name) = create_replica(&chain, has_manifest);
+    for (naming, version) in list_cases() {
+        let (mut replica, name) = create_replica(&chain, naming);
         let bytes = &mut replica.read_file(&name)[..2 * PAGE_BYTES];
         forge_trailer(bytes, &name, version, EMPTY_DIRECTORY);
         write_file(&replica, &name, bytes);
@@ -104,14 +104,31 @@ fn segment_that_is_truncated_after_a_forged_trailer_is_corrupt() {
     }
 }
 
-/// No forgery is better than a well-formed segment of the same name.
+/// No forgery is better than a well-formed file of the same base name and length.
 #[test]
-fn well_formed_segment_with_another_trailer_than_the_manifest_is_corrupt() {
+fn well_formed_segment_with_another_trailer_than_the_recorded_one_is_corrupt() {
     let chain = generate_chain(1, IdKind::TimeOrdered);
-    let (mut replica, name) = create_replica(&chain, true);
-    let (other, _) = create_replica(&generate_chain(2, IdKind::TimeOrdered), true);
-    write_file(&replica, &name, &other.read_file(&name));
-    assert_repair_is_needed(&mut replica, &chain);
+    for naming in FileNaming::WITH_RECORDED_ENDS {
+        let (mut replica, name) = create_replica(&chain, naming);
+        let (other, other_name) = create_replica(&generate_chain(2, IdKind::TimeOrdered), naming);
+        assert_eq!(replica.read_file(&name).len(), other.read_file(&other_name).len());
+        write_file(&replica, &name, &other.read_file(&other_name));
+        assert_repair_is_needed(&mut replica, &chain);
+    }
+}
+
+#[test]
+fn checkpoint_that_is_truncated_after_a_well_formed_checkpoint_in_its_state_is_corrupt() {
+    let mut replica = Replica::new(1, HistoryOptions::default());
+    replica.write_checkpoint().unwrap();
+    let forged = replica.read_file(&replica.list_files(".checkpoint")[0]);
+    replica.history.write_checkpoint(BlockNumber(0), &forged).unwrap();
+    let [name] = replica.list_files(".checkpoint").try_into().unwrap();
+    write_file(&replica, &name, &replica.read_file(&name)[..forged.len()]);
+    assert_eq!(replica.read_file(&name), forged);
+    restart_with_version_check(&mut replica);
+    assert!(replica.history.has_corrupt_checkpoint());
+    assert_eq!(replica.store.find_checkpoint_block(SHARD), None);
 }
 
 /// Block 1 has one transfer for each 32 bytes of `rows`, which its page stores unchanged.
@@ -133,7 +150,7 @@ fn create_chain_with_forged_prefix(operation_count: u32) -> Chain {
     let mut rows = vec![0; PAGE_BYTES];
     // The first row gives each field the minimum 0.
     SmallRng::seed_from_u64(2).fill(&mut rows[32..]);
-    let (replica, name) = create_replica(&create_chain_with_rows(&rows), false);
+    let (replica, name) = create_replica(&create_chain_with_rows(&rows), FileNaming::Plain);
     let mut bytes = replica.read_file(&name);
     let rows_offset = bytes.windows(rows.len()).position(|window| window == rows).unwrap();
     // The block has 15 further fields, no filter, one page from offset 0, and the body offset 0.
@@ -156,38 +173,99 @@ fn create_chain_with_forged_prefix(operation_count: u32) -> Chain {
 }
 
 #[test]
-fn segment_opens_although_its_first_page_is_an_invalid_forged_segment() {
-    let chain = create_chain_with_forged_prefix(1);
-    for torn_page_count in [0, 1] {
-        let (mut replica, name) = create_replica(&chain, false);
+fn older_segment_opens_although_its_first_page_is_a_forged_segment() {
+    for (operation_count, torn_page_count) in [(1, 0), (1, 1), (128, 0), (128, 1)] {
+        let chain = create_chain_with_forged_prefix(operation_count);
+        let (mut replica, name) = create_replica(&chain, FileNaming::Plain);
         let bytes = [replica.read_file(&name), vec![1; torn_page_count * PAGE_BYTES]].concat();
         write_file(&replica, &name, &bytes);
         restart_with_version_check(&mut replica);
+        assert!(!replica.history.is_repair_due());
         assert_eq!(replica.history.get_last_block(), chain.get_last_block());
         replica.verify_history(&chain).unwrap();
     }
 }
 
-#[test]
-fn forged_prefix_never_replaces_a_corrupt_segment() {
-    let chain = create_chain_with_forged_prefix(128);
-    let (mut replica, name) = create_replica(&chain, false);
-    replica.disk.corrupt_byte(&name, PAGE_BYTES as _);
-    assert_repair_is_needed(&mut replica, &chain);
+/// Returns a replica whose only file is a segment with one block, and that segment's name. The block
+/// has a transfer for each of the first 128 rows of `row_bytes` in `bytes`.
+fn create_segment_from_rows(bytes: &[u8], row_bytes: usize) -> (Replica, String) {
+    let create_transfer = |row: &[u8]| {
+        let mut fields = [0; 48];
+        fields[..row_bytes].copy_from_slice(row);
+        let [low, high, from, to, amount, asset] =
+            std::array::from_fn(|index| u64::from_le_bytes(fields.as_chunks().0[index]));
+        let (from, to, asset) = (AccountId(from), AccountId(to), AssetId(asset as u32));
+        let id = PaymentId(u128::from(high) << 64 | u128::from(low));
+        Operation { id, body: Leg { from, to, amount: amount + 1, asset }.into() }
+    };
+    let operations = bytes.chunks(row_bytes).take(128).map(create_transfer).collect();
+    let (replica, block) = (Replica::new(1, GROWING_OPTIONS), BlockNumber(1));
+    replica.history.append_block(DecidedBlock { block, operations, ..DecidedBlock::default() });
+    replica.history.flush_blocks(block).unwrap();
+    convert_files(&replica, FileNaming::Plain);
+    replica.list_files(".index").iter().for_each(|name| replica.disk.remove_file(name).unwrap());
+    let [name] = replica.list_files("").try_into().unwrap();
+    (replica, name)
+}
+
+/// The segment's first page is exactly what the writer produces for a block with narrower rows.
+fn create_segment_with_exact_forgery() -> (Replica, String, Vec<DecidedBlock>) {
+    const PAGE_HEADER_BYTES: usize = 4;
+    let mut rows = vec![0; 2 * PAGE_BYTES];
+    SmallRng::seed_from_u64(2).fill(&mut rows[36..]);
+    let (mut other, name) = create_segment_from_rows(&rows, 24);
+    let forged = other.read_file(&name);
+    rows[..PAGE_BYTES - PAGE_HEADER_BYTES].copy_from_slice(&forged[PAGE_HEADER_BYTES..]);
+    let (replica, name) = create_segment_from_rows(&rows, 36);
+    assert_eq!(replica.read_file(&name).split_at(PAGE_BYTES).0, forged);
+    other.restart().unwrap();
+    let (forged_blocks, _) = other.history.read_blocks(BlockNumber(1), BlockNumber(1), 1).unwrap();
+    assert_eq!(forged_blocks.len(), 1, "the forgery alone is a valid segment");
+    (replica, name, forged_blocks)
 }
 
 #[test]
-#[should_panic(expected = "versions-1: an intact segment needs a repair")]
-fn known_bug_valid_forged_prefix_makes_an_older_segment_ambiguous() {
-    let (mut replica, _) = create_replica(&create_chain_with_forged_prefix(128), false);
+fn older_segment_opens_although_its_first_page_is_an_exact_forgery() {
+    let (mut replica, _, forged_blocks) = create_segment_with_exact_forgery();
     restart_with_version_check(&mut replica);
-    assert!(!replica.history.is_repair_due(), "versions-1: an intact segment needs a repair");
+    let (blocks, _) = replica.history.read_blocks(BlockNumber(1), BlockNumber(1), 1).unwrap();
+    assert!(blocks.len() == 1 && blocks != forged_blocks);
+}
+
+/// The same bytes result if the first trailer is the writer's, and the second is in a torn append.
+#[test]
+fn older_segment_with_an_exact_forgery_and_a_torn_append_is_corrupt_and_kept() {
+    let (mut replica, name, _) = create_segment_with_exact_forgery();
+    write_file(&replica, &name, &[replica.read_file(&name), vec![1; PAGE_BYTES]].concat());
+    restart_with_version_check(&mut replica);
+    assert_eq!(replica.history.get_last_block(), BlockNumber(0));
+    assert!(replica.history.has_corrupt_file());
+    assert_eq!(replica.list_files(".segment"), [name]);
+}
+
+#[test]
+fn forged_prefix_never_replaces_a_corrupt_segment() {
+    let chain = create_chain_with_forged_prefix(128);
+    let (mut replica, name) = create_replica(&chain, FileNaming::Plain);
+    replica.disk.corrupt_byte(&name, PAGE_BYTES as _);
+    restart_with_version_check(&mut replica);
+    let result = replica.history.read_blocks(BlockNumber(1), BlockNumber(1), 1);
+    assert!(matches!(result, Err(StorageError::Corrupt { .. })), "{result:?}");
+    assert!(replica.history.is_repair_due());
+    replica.repair_from(&Replica::create_at_block(&chain, 5, TINY_OPTIONS)).unwrap();
+    assert_eq!(replica.applied_block, chain.get_last_block());
+    replica.verify_history(&chain).unwrap();
+
+    let (mut replica, name, _) = create_segment_with_exact_forgery();
+    replica.disk.corrupt_byte(&name, PAGE_BYTES);
+    restart_with_version_check(&mut replica);
+    assert_eq!(replica.history.get_last_block(), BlockNumber(0));
 }
 
 #[test]
 fn segment_without_a_manifest_entry_keeps_its_intact_blocks() {
     let chain = generate_chain(1, IdKind::TimeOrdered);
-    let (mut replica, name) = create_replica(&chain, false);
+    let (mut replica, name) = create_replica(&chain, FileNaming::Plain);
     replica.disk.corrupt_byte(&name, 0);
     replica.restart().unwrap();
     let (ids, block) = (list_ids(&chain.blocks[2]), BlockNumber(3));
@@ -200,11 +278,12 @@ fn checkpoint_or_run_that_ends_with_a_forged_trailer_is_corrupt() {
     // Block 1, a state of 0 bytes and its checksum, no chunk, no needed segment and no tail.
     let checkpoint_directory =
         mergeledger_protocol::encode(&(1_u64, 0_u64, xxh3_64(&[]), [0_u8; 3]));
-    for version in [2, 99] {
-        let (mut replica, _) = create_replica(&chain, true);
+    for (naming, version) in list_cases() {
+        let (mut replica, _) = create_replica(&chain, naming);
+        let checkpoint_name = &replica.list_files("checkpoint")[0];
         let run_name = replica.list_files(".index").pop().unwrap();
         for (name, directory) in
-            [(CHECKPOINT_NAME, &checkpoint_directory[..]), (&run_name, EMPTY_DIRECTORY)]
+            [(checkpoint_name, &checkpoint_directory[..]), (&run_name, EMPTY_DIRECTORY)]
         {
             let bytes = &mut replica.read_file(name)[..PAGE_BYTES];
             forge_trailer(bytes, name, version, directory);
@@ -218,21 +297,23 @@ fn checkpoint_or_run_that_ends_with_a_forged_trailer_is_corrupt() {
 }
 
 #[test]
-fn well_formed_run_with_another_trailer_than_the_manifest_is_rebuilt() {
+fn well_formed_run_with_another_trailer_than_the_recorded_one_is_rebuilt() {
     let chain = generate_chain(1, IdKind::Random);
-    let (mut replica, _) = create_replica(&chain, true);
-    let (other, _) = create_replica(&generate_chain(2, IdKind::Random), true);
-    let name = replica.list_files(".index").remove(0);
-    write_file(&replica, &name, &other.read_file(&name));
-    restart_with_version_check(&mut replica);
-    replica.verify_history(&chain).unwrap();
+    for naming in FileNaming::WITH_RECORDED_ENDS {
+        let (mut replica, _) = create_replica(&chain, naming);
+        let (other, _) = create_replica(&generate_chain(2, IdKind::Random), naming);
+        let [name, other_name] = [&replica, &other].map(|it| it.list_files(".index").remove(0));
+        write_file(&replica, &name, &other.read_file(&other_name));
+        restart_with_version_check(&mut replica);
+        replica.verify_history(&chain).unwrap();
+    }
 }
 
 #[test]
 fn run_that_is_truncated_after_a_forged_partition_is_rebuilt() {
     let chain = generate_chain(1, IdKind::Random);
-    for (has_manifest, version) in [(true, 2), (true, 99), (false, 2), (false, 99)] {
-        let (mut replica, _) = create_replica(&chain, has_manifest);
+    for (naming, version) in list_cases() {
+        let (mut replica, _) = create_replica(&chain, naming);
         let name = replica.list_files(".index").remove(0);
         let bytes = &mut replica.read_file(&name)[..PAGE_BYTES];
         let get_extent =
@@ -260,7 +341,7 @@ fn merged_runs_without_a_manifest_entry_are_intact() {
     let mut chain = Chain::new(1);
     (0..40).for_each(|_| _ = chain.push_block(200, &[IdKind::Random]));
     let mut replica = Replica::create_at_block(&chain, 40, TINY_OPTIONS);
-    replica.disk.remove_file(MANIFEST_NAME).unwrap();
+    convert_files(&replica, FileNaming::Plain);
     let names = replica.list_files(".index");
     assert!(names.iter().any(|name| replica.read_file(name).len() > 8 * PAGE_BYTES));
     restart_with_version_check(&mut replica);
@@ -271,14 +352,15 @@ fn merged_runs_without_a_manifest_entry_are_intact() {
 #[test]
 fn checkpoint_whose_directory_covers_only_its_first_byte_is_corrupt() {
     let chain = generate_chain(1, IdKind::Random);
-    for version in [2, 99] {
-        let (mut replica, _) = create_replica(&chain, true);
-        let bytes = &mut replica.read_file(CHECKPOINT_NAME)[..PAGE_BYTES];
+    for (naming, version) in list_cases() {
+        let (mut replica, _) = create_replica(&chain, naming);
+        let checkpoint_name = &replica.list_files("checkpoint")[0];
+        let bytes = &mut replica.read_file(checkpoint_name)[..PAGE_BYTES];
         let checksum = xxh3_64(&bytes[..1]);
         // Block 5, a state of one byte in one chunk, no needed segment and no tail.
         let directory = ([5_u8, 1], checksum, [1_u8, 0, 1], checksum.to_le_bytes(), [0_u8; 2]);
-        forge_trailer(bytes, CHECKPOINT_NAME, version, &mergeledger_protocol::encode(&directory));
-        write_file(&replica, CHECKPOINT_NAME, bytes);
+        forge_trailer(bytes, checkpoint_name, version, &mergeledger_protocol::encode(&directory));
+        write_file(&replica, checkpoint_name, bytes);
         restart_with_version_check(&mut replica);
         assert!(replica.history.has_corrupt_checkpoint());
     }
@@ -290,7 +372,7 @@ fn run_whose_forged_directory_extends_a_real_filter_is_rebuilt() {
     let mut chain = Chain::new(1);
     (0..3).for_each(|_| _ = chain.push_block(1000, &[IdKind::Random]));
     let mut replica = Replica::create_at_block(&chain, 3, TINY_OPTIONS);
-    replica.disk.remove_file(MANIFEST_NAME).unwrap();
+    convert_files(&replica, FileNaming::Plain);
     let name = replica.list_files(".index").remove(0);
     let mut bytes = replica.read_file(&name);
     let offset = u64::from_le_bytes(bytes[bytes.len() - 20..][..8].try_into().unwrap());

@@ -8,6 +8,7 @@ mod collisions;
 mod costs;
 mod faults;
 mod forgery;
+mod migration;
 mod model;
 mod repair;
 mod replica;

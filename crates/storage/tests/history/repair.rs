@@ -143,7 +143,7 @@ fn read_error_while_opening_a_shard_loses_no_file() {
 fn corrupt_runs_and_checkpoint_are_replaced_without_a_sibling() {
     let chain = generate_chain();
     let mut replica = Replica::create_at_block(&chain, 40, TINY_OPTIONS);
-    for name in [replica.list_files(".index"), replica.list_files("checkpoint")].concat() {
+    for name in [replica.list_files("checkpoint"), replica.list_files(".index")].concat() {
         let corrupt_bytes = corrupt_trailer(&replica, &name);
         assert_eq!(replica.run_scrub_pass(), [name.as_str()]);
         replica.complete_maintenance().unwrap();
@@ -236,7 +236,7 @@ proptest! {
         let chain = Chain::generate_mixed(seed, 60);
         let [mut replica, sibling] = options.map(|options| Replica::create_at_block(&chain, 60, options));
         // The prefix excludes the checkpoint, which only a snapshot replaces after a restart.
-        (0..corruption_count).for_each(|_| _ = replica.disk.corrupt_random_range("shard-00007-0"));
+        (0..corruption_count).for_each(|_| _ = replica.disk.corrupt_random_range("shard-00007-00"));
         if is_restarted {
             replica.restart().unwrap();
         }

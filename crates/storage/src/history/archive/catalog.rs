@@ -17,7 +17,7 @@ use super::chain::ChainCursor;
 use super::name::HistoryObjectId;
 use crate::StorageError;
 use crate::history::cache::{CacheValue, FileId};
-use crate::history::container::{Directory, Extent, write_directory, write_section};
+use crate::history::container::{Extent, write_directory, write_section};
 use crate::history::files::{BlockRange, FileKind, ShardFiles};
 use crate::history::key::KeyRange;
 
@@ -53,12 +53,6 @@ pub(in crate::history) struct CatalogDirectory {
     pub dense_range: KeyRange,
     /// Contains the outlier blocks of all entries.
     pub outlier_blocks: Option<BlockRange>,
-}
-
-impl Directory for CatalogDirectory {
-    fn list_sections(&self) -> Option<Vec<Extent>> {
-        self.entries.list_sections()
-    }
 }
 
 #[derive(Clone, Copy)]
@@ -98,8 +92,7 @@ impl CatalogFile {
         files.replace_file(FileKind::Catalog(blocks), |writer, name| {
             let entries = write_section(writer, &encode(&entries))?;
             let directory = CatalogDirectory { entries, dense_range, outlier_blocks };
-            write_directory(writer, name, &directory)?;
-            Ok(Self { blocks, directory, file_id })
+            Ok((write_directory(writer, name, &directory)?, Self { blocks, directory, file_id }))
         })
     }
 }

@@ -110,7 +110,7 @@ impl ShardStore {
         self.write_files(|_| {
             files.replace_file(FileKind::IdFilter(blocks), |writer, name| {
                 let extent = write_section(writer, &bytes)?;
-                write_directory(writer, name, &extent)
+                Ok((write_directory(writer, name, &extent)?, ()))
             })?;
             let catalog = &mut self.lock_state().view.catalog;
             Arc::make_mut(catalog).id_filters.insert(blocks, files.cache.allocate_file_id());

@@ -109,7 +109,7 @@ impl ShardStore {
             self.retain_segments_after_gap(end_block)?;
             // They index this replica's encoding of the blocks, which the entries do not describe.
             // Merges may have left their inputs.
-            for kind in files.list_files()?.into_iter().filter_map(|(_, kind)| kind) {
+            for kind in files.table.list_names().into_iter().map(|name| name.kind) {
                 if matches!(kind, FileKind::IndexRun(range) if range.last >= first_block) {
                     files.remove_file(kind)?;
                 }
@@ -132,11 +132,11 @@ impl ShardStore {
             if segment.blocks.first == next_block {
                 next_block = segment.blocks.last + 1;
             } else if segment.blocks.first > next_block {
-                files.retain_segment(segment.blocks)?;
+                files.retain_segment(segment.blocks, segment.get_end())?;
             }
         }
         // Merges may have left their inputs.
-        for kind in files.list_files()?.into_iter().filter_map(|(_, kind)| kind) {
+        for kind in files.table.list_names().into_iter().map(|name| name.kind) {
             if matches!(kind, FileKind::Segment(range) if range.first > next_block) {
                 files.remove_file(kind)?;
             }

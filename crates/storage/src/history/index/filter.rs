@@ -19,7 +19,7 @@ const BIT_MULTIPLIER: u64 = 0xbf58_476d_1ce4_e5b9;
 
 #[derive(Clone, Copy, Default)]
 #[repr(align(64))]
-pub(super) struct Line([u64; WORD_COUNT]);
+pub(in crate::history) struct Line([u64; WORD_COUNT]);
 
 impl Line {
     #[inline]
@@ -52,7 +52,7 @@ pub(super) fn visit_line_matches<T>(
     }
 }
 
-pub(super) enum Filter {
+pub(in crate::history) enum Filter {
     Lines(Box<[Line]>),
     /// Written by disk format 1.
     Buckets(Vec<u8>),

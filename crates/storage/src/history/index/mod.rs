@@ -8,7 +8,6 @@ mod bucket_filter;
 mod copy;
 mod fences;
 mod filter;
-mod layout;
 mod memory;
 mod merge;
 mod page;
@@ -18,7 +17,9 @@ mod writer;
 
 pub(super) use copy::{IndexCopy, IndexRequest, IndexResponse};
 pub(super) use fences::Fence;
+pub(super) use filter::Filter;
 pub(super) use memory::IndexMemory;
 pub(super) use merge::{Merge, choose_merge_inputs, copy_run_prefix};
+pub(super) use page::IndexPage;
 pub(super) use run::{Partition, Run};
 pub(super) use writer::create_run;

@@ -15,7 +15,7 @@ pub(super) fn encode_index_page(entries: &[IndexEntry], output: &mut Vec<u8>) {
 }
 
 /// A view of an encoded page, which a search does not have to decode.
-pub(super) struct IndexPage<'a> {
+pub(in crate::history) struct IndexPage<'a> {
     entry_count: usize,
     columns: [Column<'a>; 3],
 }

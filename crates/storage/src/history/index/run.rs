@@ -12,12 +12,11 @@ use serde::{Deserialize, Serialize};
 use super::bucket_filter::visit_filter_matches;
 use super::fences::FenceList;
 use super::filter::{Filter, select_line, visit_line_matches};
-use super::layout::verify_layout;
 use super::memory::ResidentSections;
 use super::reader::RunReader;
 use crate::StorageError;
 use crate::history::cache::FileId;
-use crate::history::container::{Directory, Extent};
+use crate::history::container::Extent;
 use crate::history::files::{BlockRange, FileKind, ShardFiles};
 use crate::history::key::{IndexEntry, KeyRange};
 use crate::history::query::{Query, QueryList};
@@ -38,13 +37,6 @@ impl Partition {
 
     pub(super) fn get_filter_bytes(&self) -> u64 {
         self.filter.length.into()
-    }
-}
-
-impl Directory for Vec<Partition> {
-    fn list_sections(&self) -> Option<Vec<Extent>> {
-        let is_valid = self.iter().all(|it| it.fences.get_end() == it.filter.offset);
-        is_valid.then(|| self.iter().flat_map(|it| [it.fences, it.filter]).collect())
     }
 }
 
@@ -89,16 +81,8 @@ impl Run {
     }
 
     pub fn open(files: &ShardFiles, blocks: BlockRange) -> Result<Self, StorageError> {
-        let kind = FileKind::IndexRun(blocks);
-        let reader = files.create_reader(kind);
-        let trailer = reader.read_last_trailer()?;
-        let partitions: Vec<Partition> = reader.decode_directory(trailer)?.0;
-        match files.manifest.read_trailer(&reader, kind)? {
-            Some(recorded) if recorded.location == trailer.location => {}
-            Some(_) => return Err(reader.create_corruption_error("bytes follow the trailer")),
-            None => verify_layout(&reader, &partitions, trailer.directory.offset)?,
-        }
-        reader.check_version(trailer)?;
+        let reader = files.create_reader(FileKind::IndexRun(blocks));
+        let partitions: Vec<Partition> = reader.read_directory()?;
         let mut sections = RunSections::default();
         for Partition { filter, entry_count, .. } in &partitions {
             if !Filter::is_valid_length(filter.length as usize, *entry_count as usize) {
@@ -108,8 +92,7 @@ impl Run {
             sections.fences.push_section(None);
             sections.filters.push_section(None);
         }
-        files.manifest.insert_entry(kind, trailer.location);
-        Ok(Self::new(files, blocks, trailer.location.file_bytes, partitions, sections))
+        Ok(Self::new(files, blocks, reader.get_end()?.file_bytes, partitions, sections))
     }
 
     pub fn create_reader<'a>(&'a self, files: &'a ShardFiles) -> RunReader<'a> {

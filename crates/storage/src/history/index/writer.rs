@@ -9,6 +9,7 @@ use super::filter::Filter;
 use super::page::{PAGE_ENTRY_COUNT, encode_index_page};
 use super::run::{Partition, Run, RunSections};
 use crate::history::container::{write_directory, write_section};
+use crate::history::file_name::FileEnd;
 use crate::history::files::{BlockRange, FileKind, ShardFiles};
 use crate::history::key::{IndexEntry, KeyRange};
 use crate::history::sort::sort_by_key;
@@ -64,18 +65,18 @@ impl ResumableRunWriter {
         files: &ShardFiles,
         step: Result<RunStep, StorageError>,
     ) -> Result<Option<Run>, StorageError> {
-        let name = files.format_name(FileKind::IndexRun(self.builder.blocks));
-        let temporary_name = format!("{name}{TEMPORARY_SUFFIX}");
-        let result = step.and_then(|step| self.append_entries(files, &temporary_name, step));
-        match &result {
-            Ok(None) => {}
-            Ok(Some(_)) => {
-                files.disk.rename_file(&temporary_name, &name)?;
-                files.disk.sync_directory()?;
+        let kind = FileKind::IndexRun(self.builder.blocks);
+        let temporary_name = files.format_base_name(kind) + TEMPORARY_SUFFIX;
+        match step.and_then(|step| self.append_entries(files, &temporary_name, step)) {
+            Ok(None) => Ok(None),
+            Ok(Some((end, run))) => {
+                files.commit_temporary_file(&temporary_name, kind, end).map(|()| Some(run))
             }
-            Err(_) => files.disk.remove_file(&temporary_name)?,
+            Err(error) => {
+                files.disk.remove_file(&temporary_name)?;
+                Err(error)
+            }
         }
-        result
     }
 
     fn append_entries(
@@ -83,7 +84,7 @@ impl ResumableRunWriter {
         files: &ShardFiles,
         temporary_name: &str,
         (entries, next_key): RunStep,
-    ) -> Result<Option<Run>, StorageError> {
+    ) -> Result<Option<(FileEnd, Run)>, StorageError> {
         let mut writer = match self.written_bytes {
             0 => SequentialWriter::create(&*files.disk, temporary_name)?,
             length => SequentialWriter::resume(&*files.disk, temporary_name, length)?,
@@ -131,14 +132,12 @@ impl RunBuilder {
         &mut self,
         files: &ShardFiles,
         writer: &mut SequentialWriter,
-    ) -> Result<Run, StorageError> {
-        let kind = FileKind::IndexRun(self.blocks);
-        let location = write_directory(writer, &files.format_name(kind), &self.partitions)?;
-        files.manifest.insert_entry(kind, location);
-        files.manifest.write_file(files)?;
+    ) -> Result<(FileEnd, Run), StorageError> {
+        let base_name = files.format_base_name(FileKind::IndexRun(self.blocks));
+        let end = write_directory(writer, &base_name, &self.partitions)?;
         let (partitions, sections) =
             (std::mem::take(&mut self.partitions), std::mem::take(&mut self.sections));
-        Ok(Run::new(files, self.blocks, location.file_bytes, partitions, sections))
+        Ok((end, Run::new(files, self.blocks, end.file_bytes, partitions, sections)))
     }
 
     fn write_partition(
