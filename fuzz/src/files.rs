@@ -48,12 +48,11 @@ pub fn write_history(disk: &MemoryDisk) -> ShardStore {
         // IDs that are far apart go to the index, and adjacent ones to the dense range.
         let operations =
             [create_operations((block * 30).into()), create_operations(1 << (block * 40))];
-        history.append_block(DecidedBlock {
-            block: BlockNumber(block),
-            timestamp_micros: block,
-            operations: operations.concat().into_iter().collect(),
-            refusals: Vec::new(),
-        });
+        history.append_block(DecidedBlock::new(
+            BlockNumber(block),
+            block,
+            operations.concat().into_iter().collect(),
+        ));
     }
     history.write_checkpoint(LAST_BLOCK, b"ledger").unwrap();
     history

@@ -18,14 +18,21 @@ pub fn create_operations(first_id: u128) -> Vec<Operation> {
     for index in 0..4 {
         let (account, asset) = (AccountId(index), ASSET);
         let amount = if index == 3 { MAX_AMOUNT } else { 100 };
-        let change = SupplyChange { account, amount, asset, code: 1, reference: 2 };
+        let change = SupplyChange {
+            account,
+            amount,
+            asset,
+            code: 1,
+            reference: 2,
+            memo: Default::default(),
+        };
         let legs = [create_leg(index, index ^ 1, amount), create_leg(index ^ 2, index, 70)];
         let patch = LimitsPatch { floor: Some(-5), ..LimitsPatch::default() };
         bodies.extend([
             Body::CreateAccount { account, asset, limits: Limits::default(), reference: 0 },
-            Body::Mint(change),
+            Body::Mint(change.clone()),
             legs[1].into(),
-            Body::Transfer { legs: legs.into(), code: 1, reference: 2 },
+            Body::Transfer { legs: legs.into(), code: 1, reference: 2, memo: Default::default() },
             Body::Burn(SupplyChange { amount: 1, ..change }),
             Body::UpdateAccount { account, patch },
             Body::Cancel,

@@ -177,15 +177,8 @@ impl NodeRestore<'_> {
         let DecidedBlock { block, timestamp_micros, .. } = parts[0];
         let mut selected = DecidedBlock { block, timestamp_micros, ..DecidedBlock::default() };
         for part in parts {
-            let mut refusals = part.refusals.iter().peekable();
-            for (index, row) in part.operations.get_rows().iter().enumerate() {
-                let refusal = refusals.next_if(|refusal| refusal.0 as usize == index);
-                if self.job.shard_count.get_payment_shard(row.id) == shard {
-                    let position = selected.operations.len() as u32;
-                    selected.refusals.extend(refusal.map(|refusal| (position, refusal.1)));
-                    selected.operations.push_from(&part.operations, index);
-                }
-            }
+            selected
+                .extend_selected(part, |it| self.job.shard_count.get_payment_shard(it.id) == shard);
         }
         selected
     }

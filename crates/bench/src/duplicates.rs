@@ -106,7 +106,7 @@ mod tests {
         let create_operation = |id| Operation { id: PaymentId(id), body: Body::Cancel };
         let mut source = DuplicateSource::default();
         for age in 0..4 {
-            let entry = (create_operation(age), Outcome::Committed { block: BlockNumber(1) });
+            let entry = (create_operation(age), Outcome::new(BlockNumber(1), None));
             let payment_count = ANY_AGE_PERIOD * MAX_RESERVOIR_COUNT;
             source.add_outcomes(DuplicatePolicy::AnyAge, payment_count, |_| entry.clone());
         }

@@ -131,12 +131,17 @@ fn generate_batch() -> OperationTable {
     operations.reserve_rows(BATCH_PAYMENT_COUNT);
     operations.reserve_legs(BATCH_PAYMENT_COUNT * MAX_LEG_COUNT);
     for _ in 0..BATCH_PAYMENT_COUNT {
-        let Ok(()) = operations.try_push_transfer(ids.generate_id(), (0, 0), MAX_LEG_COUNT, |_| {
-            let payer = random.random_range(0..ACCOUNT_COUNT);
-            let payee = (payer + random.random_range(1..ACCOUNT_COUNT)) % ACCOUNT_COUNT;
-            let (from, to) = (get_account_id(payer), get_account_id(payee));
-            Ok::<_, Infallible>(Leg { from, to, amount: 1, asset: ASSET })
-        });
+        let Ok(()) = operations.try_push_transfer(
+            ids.generate_id(),
+            Default::default(),
+            MAX_LEG_COUNT,
+            |_| {
+                let payer = random.random_range(0..ACCOUNT_COUNT);
+                let payee = (payer + random.random_range(1..ACCOUNT_COUNT)) % ACCOUNT_COUNT;
+                let (from, to) = (get_account_id(payer), get_account_id(payee));
+                Ok::<_, Infallible>(Leg { from, to, amount: 1, asset: ASSET })
+            },
+        );
     }
     operations
 }

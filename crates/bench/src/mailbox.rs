@@ -117,7 +117,12 @@ fn encode_parts(key: &str, bytes: &[u8]) -> OperationTable {
         let legs = offsets.step_by(3 * FIELD_BYTES).map(encode_leg).collect();
         Operation {
             id: derive_id(key, index),
-            body: Body::Transfer { legs, code: 0, reference: bytes.len() as u128 },
+            body: Body::Transfer {
+                legs,
+                code: 0,
+                reference: bytes.len() as u128,
+                memo: Default::default(),
+            },
         }
     };
     (0..count_parts(bytes.len())).map(encode_part).collect()
@@ -145,7 +150,7 @@ mod tests {
             let mut actual = Vec::new();
             for operation in encode_parts("key", &expected).iter_operations() {
                 prop_assert_eq!(operation.body.validate(), Ok(()));
-                let part = StoredOperation { operation, outcome: Outcome::Committed { block: BlockNumber(1) } };
+                let part = StoredOperation::new(operation, Outcome::new(BlockNumber(1), None));
                 prop_assert_eq!(decode_part(&part, &mut actual), Some(expected.len()));
             }
             prop_assert_eq!(&actual[..expected.len()], expected);

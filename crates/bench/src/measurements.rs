@@ -217,7 +217,7 @@ impl From<LatencyHistogram> for Vec<(u64, u64)> {
 mod tests {
     use super::*;
 
-    const COMMITTED: Option<Outcome> = Some(Outcome::Committed { block: BlockNumber(1) });
+    const COMMITTED: Option<Outcome> = Some(Outcome::new(BlockNumber(1), None));
 
     #[test]
     fn merges_serialized_measurements_without_hiding_a_stalled_client() {

@@ -238,7 +238,7 @@ impl Tracker {
         let TrackerState { pacer, result } = &mut *self.lock_state();
         for block in outcomes.find_commit_blocks(payment_count) {
             let is_committed = |index| {
-                index < payment_count && outcomes.get_outcome(index) == Outcome::Committed { block }
+                index < payment_count && outcomes.get_outcome(index) == Outcome::new(block, None)
             };
             result.totals.add_commits(
                 &self.plan,

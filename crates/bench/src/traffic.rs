@@ -5,7 +5,8 @@ use std::mem;
 use std::sync::Arc;
 
 use mergeledger_types::{
-    Account, AccountId, Body, BodyView, Leg, Operation, OperationTable, PaymentId, SupplyChange,
+    Account, AccountId, Body, BodyView, CallerData, Leg, Operation, OperationTable, PaymentId,
+    SupplyChange,
 };
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
@@ -76,8 +77,12 @@ impl TrafficGenerator {
             } else {
                 let extra_leg_count = scale_bits(self.random.next_u32(), max_leg_count);
                 let get_leg = |_| Ok::<_, Infallible>(self.generate_leg());
-                let Ok(()) =
-                    operations.try_push_transfer(id, (0, 0), extra_leg_count as usize + 1, get_leg);
+                let Ok(()) = operations.try_push_transfer(
+                    id,
+                    Default::default(),
+                    extra_leg_count as usize + 1,
+                    get_leg,
+                );
             }
         }
         operations
@@ -94,7 +99,8 @@ impl TrafficGenerator {
         let amount = (gross.amount * FEE_PER_MILLE).div_ceil(1000);
         let legs = &[gross, Leg { from: gross.to, to, amount, asset: ASSET }];
         let reference = self.random.next_u64().into();
-        operations.push_body(id, BodyView::Transfer { legs, code: CHECKOUT_CODE, reference });
+        let data = CallerData { code: CHECKOUT_CODE, reference, memo: "" };
+        operations.push_body(id, BodyView::Transfer { legs, data });
     }
 
     /// Returns the mints that are due for the payments generated since the last call.
@@ -162,7 +168,7 @@ pub fn create_sweeps(plan: &StepPlan, merchants: impl Iterator<Item = Account>) 
 }
 
 pub fn create_mint(account: AccountId, amount: u64) -> Body {
-    Body::Mint(SupplyChange { account, amount, asset: ASSET, code: 0, reference: 0 })
+    Body::Mint(SupplyChange::new(account, amount, ASSET))
 }
 
 /// Maps uniform `bits` to a number below `bound`, which is at most 2^32.

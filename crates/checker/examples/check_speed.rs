@@ -24,7 +24,7 @@ fn create_payment(index: u64) -> HistoryEvent {
             id: PaymentId(u128::from(block.0) << 64 | u128::from(bits)),
             body: leg.into(),
         },
-        result: SubmissionResult::Decided(Outcome::Committed { block }),
+        result: SubmissionResult::Decided(Outcome::new(block, None)),
     }
 }
 

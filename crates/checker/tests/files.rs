@@ -88,7 +88,7 @@ proptest! {
         let leg = Leg { from: AccountId(from), to: AccountId(!from), amount, asset: AssetId(1) };
         let (operation, block) = (Operation { id: PaymentId(id), body: leg.into() }, BlockNumber(block));
         let expected = vec![
-            HistoryEvent::Submission { operation, result: SubmissionResult::Decided(Outcome::Committed { block }) },
+            HistoryEvent::Submission { operation, result: SubmissionResult::Decided(Outcome::new(block, None)) },
             HistoryEvent::ScanEnd { min_block: block, block, account_count: amount, balance_sum },
         ];
         let file = tempfile::NamedTempFile::new().unwrap();

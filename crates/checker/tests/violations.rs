@@ -66,7 +66,7 @@ fn read_account(min_block: u64, block: u64, account: Account) -> HistoryEvent {
 fn look_up_payment(min_block: u64, id: u128, found: Option<HistoryEvent>) -> HistoryEvent {
     let stored = found.map(|event| match event {
         HistoryEvent::Submission { operation, result: SubmissionResult::Decided(outcome) } => {
-            StoredOperation { operation, outcome }
+            StoredOperation::new(operation, outcome)
         }
         event => panic!("expected a decided submission, got {event:?}"),
     });
@@ -75,8 +75,7 @@ fn look_up_payment(min_block: u64, id: u128, found: Option<HistoryEvent>) -> His
 
 /// After block 2, account 1 has a balance of 100, and account 2 of 0.
 fn create_history(events: &[HistoryEvent]) -> Vec<HistoryEvent> {
-    let mint =
-        SupplyChange { account: AccountId(1), amount: 100, asset: ASSET, code: 0, reference: 0 };
+    let mint = SupplyChange::new(AccountId(1), 100, ASSET);
     let setup = [
         create_account(101, 1, commit_in(1)),
         create_account(102, 2, commit_in(1)),
@@ -151,8 +150,8 @@ fn detects_an_unfunded_cycle() {
 
 #[test]
 fn nets_legs_only_from_rules_version_2() {
-    let legs = vec![create_leg(1, 2, 60), create_leg(2, 1, 5)].into();
-    let body = Body::Transfer { legs, code: 0, reference: 0 };
+    let legs = vec![create_leg(1, 2, 60), create_leg(2, 1, 5)];
+    let body = Body::create_transfer(legs);
     let [committed, refused] = [commit_in(3), refuse_in(3, InsufficientFunds, 2)]
         .map(|result| submit_body(1, body.clone(), result));
     assert_detects(&[activate_rules(1, 0)], refused.clone(), committed.clone(), LimitBroken);
@@ -206,7 +205,7 @@ fn detects_a_commit_on_a_frozen_missing_or_wrong_asset_account() {
 
 #[test]
 fn sums_the_legs_of_one_payment() {
-    let body = Body::Transfer { legs: vec![create_leg(1, 2, 60); 2].into(), code: 0, reference: 0 };
+    let body = Body::create_transfer(vec![create_leg(1, 2, 60); 2]);
     let refused = submit_body(1, body.clone(), refuse_in(3, InsufficientFunds, 1));
     assert_detects(&[], refused, submit_body(1, body, commit_in(3)), LimitBroken);
 }

@@ -4,9 +4,8 @@
 
 use std::{collections::VecDeque, ops::Range};
 
-use mergeledger_protocol::batch::decode_batches;
 use mergeledger_protocol::client::{Answer, BlockSelector, ExportedBlock, Query};
-use mergeledger_types::{AccountId, BlockNumber, DecidedBlock, OperationTable, ShardId};
+use mergeledger_types::{AccountId, BlockNumber, DecidedBlock, ShardId};
 use tokio::sync::{mpsc, watch};
 use tokio::{task::JoinSet, time::timeout};
 
@@ -258,9 +257,5 @@ pub(crate) fn merge_pages(pages: &[ShardPage]) -> (Vec<(ShardId, ExportedBlock)>
 }
 
 pub(crate) fn decode_block(exported: &ExportedBlock) -> Result<DecidedBlock, ClientError> {
-    let mut operations = OperationTable::default();
-    decode_batches(&exported.batches, &mut operations)
-        .map_err(|_| ClientError::UnexpectedResponse)?;
-    let ExportedBlock { block, timestamp_micros, .. } = *exported;
-    Ok(DecidedBlock { block, timestamp_micros, operations, refusals: exported.refusals.clone() })
+    exported.decode().map_err(|_| ClientError::UnexpectedResponse)
 }

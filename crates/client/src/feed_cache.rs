@@ -156,9 +156,8 @@ async fn acquire_permit<'a>(
 
 fn create_range(first_block: BlockNumber, pages: &[ShardPage]) -> FeedRange {
     let (blocks, end_block) = merge_pages(pages);
-    let count_bytes = |entry: &(ShardId, ExportedBlock)| {
-        size_of_val(entry) + entry.1.batches.len() + size_of_val(&entry.1.refusals[..])
-    };
+    let count_bytes =
+        |entry: &(ShardId, ExportedBlock)| size_of_val(entry) + entry.1.get_memory_bytes();
     let byte_count = blocks.iter().map(count_bytes).sum();
     FeedRange { block_numbers: first_block..end_block, blocks, byte_count }
 }

@@ -2,7 +2,7 @@
 //!
 //! | Part | Encoding |
 //! | --- | --- |
-//! | format | one byte; see [`encode_format`] |
+//! | format | one byte; see [`EffectsFormat`] |
 //! | block, previous digest, [`Decisions`] | postcard |
 //! | created accounts, with balance 0 | as in a checkpoint |
 //! | new limits, by ascending account index | postcard |
@@ -17,8 +17,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use mergeledger_protocol::column::{Column, encode_column};
+use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_protocol::{DecodeError, decode_prefix, encode_into};
-use mergeledger_types::{AssetId, BlockNumber, Body, Limits, OperationTable};
+use mergeledger_types::{AssetId, BlockNumber, Limits, Posting};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -28,8 +29,8 @@ use crate::table::{
 };
 use crate::worklist::{Disposition, Position};
 
-/// Returns the first byte of effects and of a checkpoint. Format 2 equals format 1, and also states
-/// that no shard has deferred payments after the block.
+/// Returns the first byte of a checkpoint, and of [`EffectsFormat::Released`]. Format 2 equals format
+/// 1, and also states that no shard has deferred payments after the block.
 pub fn encode_format(may_have_deferrals: bool) -> u8 {
     if may_have_deferrals { 1 } else { 2 }
 }
@@ -39,6 +40,36 @@ pub fn decode_format(format: u8) -> Result<bool, DecodeError> {
     let values = [true, false];
     (values.into_iter().find(|&value| encode_format(value) == format))
         .ok_or_else(|| DecodeError::from_value("format version", format, values.map(encode_format)))
+}
+
+/// Follows from a block's rules version, so that every release computes the same digest for it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum EffectsFormat {
+    /// Formats 1 and 2, of rules versions 1 to 4. The input checksum covers only IDs.
+    Released,
+    /// Formats 3 and 4. The input checksum covers whole operations.
+    #[default]
+    Current,
+}
+
+impl EffectsFormat {
+    pub fn from_rules(rules_version: RulesVersion) -> Self {
+        if rules_version < RulesVersion::WALLET { Self::Released } else { Self::Current }
+    }
+
+    fn encode(self, may_have_deferrals: bool) -> u8 {
+        2 * self as u8 + encode_format(may_have_deferrals)
+    }
+
+    /// Also returns `may_have_deferrals`.
+    fn decode(byte: u8) -> Result<(Self, bool), DecodeError> {
+        let format = match byte {
+            1..=2 => Self::Released,
+            3..=4 => Self::Current,
+            _ => return Err(DecodeError::from_value("format version", byte, 1..=4)),
+        };
+        Ok((format, byte == format.encode(true)))
+    }
 }
 
 /// The requester's share of the effects.
@@ -53,6 +84,8 @@ pub struct Decisions {
     /// Encoded in the format byte.
     #[serde(skip)]
     pub may_have_deferrals: bool,
+    #[serde(skip)]
+    pub format: EffectsFormat,
 }
 
 /// The amounts of the mints and burns that this shard committed.
@@ -65,18 +98,16 @@ pub struct Supply {
 pub type SupplyByAsset = BTreeMap<AssetId, Supply>;
 
 impl Supply {
-    /// Returns what the commit of `body` adds to the supply.
-    pub fn from_body(body: &Body) -> Option<(AssetId, Self)> {
-        let (asset, minted, burned) = match body {
-            Body::Mint(mint) => (mint.asset, mint.amount, 0),
-            Body::Burn(burn) => (burn.asset, 0, burn.amount),
-            Body::OpenAccount(account) => {
-                let balance = account.balance;
-                (account.asset, balance.max(0).unsigned_abs(), balance.min(0).unsigned_abs())
-            }
-            _ => return None,
-        };
-        Some((asset, Self { minted: minted.into(), burned: burned.into() }))
+    /// Returns what `posting` adds to the supply of its asset, if it has no counterparty.
+    #[inline]
+    pub fn from_posting(posting: Posting) -> Option<Self> {
+        posting.counterparty.is_none().then(|| Self::from_difference(posting.amount))
+    }
+
+    /// Counts `difference` as minted, or as burned if it is negative.
+    pub fn from_difference(difference: i64) -> Self {
+        let [minted, burned] = [difference.max(0), difference.min(0)].map(i64::unsigned_abs);
+        Self { minted: minted.into(), burned: burned.into() }
     }
 
     /// Wraps, so that no decoded value can panic. Real totals cannot: that takes 2^65 operations.
@@ -96,13 +127,6 @@ pub struct BalanceChange {
     pub account_index: AccountIndex,
     /// Modulo 2^64, because a balance can move by more than `i64::MAX` in one block.
     pub difference: i64,
-}
-
-/// Identifies the operations that effects belong to, by their IDs and order.
-pub fn compute_input_checksum(operations: &OperationTable) -> u64 {
-    operations.get_rows().iter().fold(operations.len() as u64, |checksum, row| {
-        checksum.rotate_left(1).wrapping_add(mix_words(row.id.0 as u64, (row.id.0 >> 64) as u64))
-    })
 }
 
 /// Adds each difference to its balance, and returns the checksum of the new balances.
@@ -219,7 +243,10 @@ pub fn encode_effects(
     let mut output = Vec::with_capacity(
         128 + decisions.dispositions.len() * 12 + changes.len() * 8 + created_accounts.len(),
     );
-    encode_into(&(encode_format(decisions.may_have_deferrals), link, &decisions), &mut output);
+    encode_into(
+        &(decisions.format.encode(decisions.may_have_deferrals), link, &decisions),
+        &mut output,
+    );
     output.extend_from_slice(&created_accounts);
     encode_into(&new_limits, &mut output);
     let columns_offset = output.len();
@@ -252,7 +279,7 @@ impl<'a> ReceivedEffects<'a> {
     pub fn decode(bytes: &'a Bytes) -> Result<Self, DecodeError> {
         let (mut input, digest) = bytes.split_last_chunk().ok_or(DecodeError::Truncated)?;
         let (content, digest) = (input, u128::from_le_bytes(*digest));
-        let may_have_deferrals = decode_format(decode_prefix(&mut input)?)?;
+        let (format, may_have_deferrals) = EffectsFormat::decode(decode_prefix(&mut input)?)?;
         if xxh3_128(content) != digest {
             return Err(DecodeError::from_value(
                 "digest of the effects",
@@ -261,7 +288,7 @@ impl<'a> ReceivedEffects<'a> {
             ));
         }
         let (link, decisions) = decode_prefix(&mut input)?;
-        let decisions = Decisions { may_have_deferrals, ..decisions };
+        let decisions = Decisions { may_have_deferrals, format, ..decisions };
         Ok(Self { link, decisions, bytes, account_changes: input, digest })
     }
 

@@ -3,11 +3,13 @@
 use mergeledger_protocol::DecodeError;
 use mergeledger_types::{
     Account, AssetId, Body, OperationTable, Refusal, RefusalReason, ShardCount, StoredOperation,
+    iter_postings,
 };
 
 use crate::deduplication::{Deduplication, resolve_repeats};
-use crate::effects::{Decisions, Supply, SupplyByAsset, compute_input_checksum};
+use crate::effects::{Decisions, EffectsFormat, Supply, SupplyByAsset};
 use crate::inbox::Inbox;
+use crate::input_checksum::compute_input_checksum;
 use crate::message::Outbox;
 use crate::options::{ExecutionOptions, LedgerOptions};
 use crate::owner::Owner;
@@ -24,7 +26,7 @@ pub struct StagedBlock {
     step: u8,
     operations: OperationTable,
     decisions: Decisions,
-    /// The admitted mints and burns.
+    /// Contains every admitted position that changes the supply.
     supply_positions: Vec<Position>,
     requester: Requester,
     owner: Owner,
@@ -41,7 +43,8 @@ impl StagedBlock {
     ) -> (Self, Outbox) {
         let options = options.select_rules(input.rules_version);
         let worklist = Worklist { queue: &DeferredQueue::default(), input: &input.operations };
-        let input_checksum = compute_input_checksum(&input.operations);
+        let format = EffectsFormat::from_rules(input.rules_version);
+        let input_checksum = compute_input_checksum(&input.operations, format);
         let (mut requests, supply_positions) =
             classify_operations(worklist, deduplication, &input.assets, options.shard_count);
         if options.has_netting() {
@@ -59,6 +62,7 @@ impl StagedBlock {
             input_checksum,
             dispositions: std::mem::take(&mut deduplication.dispositions),
             may_have_deferrals: false,
+            format,
             supply_changes: SupplyByAsset::new(),
         };
         let owner = Owner::new(options.shard_count, input.block);
@@ -103,9 +107,9 @@ impl StagedBlock {
                     *first += queue_length;
                 }
             }
-            let is_supply_change =
+            let may_change_supply =
                 |&position: &Position| worklist.get_item(position).get_other_body().is_some();
-            self.supply_positions.extend((0..queue_length).filter(is_supply_change));
+            self.supply_positions.extend((0..queue_length).filter(may_change_supply));
         }
         dispositions.extend(resolve_repeats(
             worklist,
@@ -171,9 +175,16 @@ impl StagedBlock {
             if find_disposition(dispositions, position).is_some() {
                 continue;
             }
-            let change = worklist.get_item(position).get_other_body().and_then(Supply::from_body);
-            let (asset, change) = change.expect("a supply position changes the supply");
-            supply_changes.entry(asset).or_default().add_supply(change);
+            let item = worklist.get_item(position);
+            if let Some(Body::OpenAccount(account)) = item.get_other_body() {
+                // Stored effects list the asset also for an opening balance of 0.
+                supply_changes.entry(account.asset).or_default();
+            }
+            for posting in iter_postings(item.get_body(), None) {
+                if let Some(change) = Supply::from_posting(posting) {
+                    supply_changes.entry(posting.asset).or_default().add_supply(change);
+                }
+            }
         }
         (self.operations, self.decisions, self.owner)
     }

@@ -10,10 +10,9 @@ use mergeledger_types::{
     StoredOperation,
 };
 
-use crate::effects::{
-    AppliedEffects, ChainLink, ReceivedEffects, compute_input_checksum, encode_effects,
-};
+use crate::effects::{AppliedEffects, ChainLink, ReceivedEffects, encode_effects};
 use crate::execution::StagedBlock;
+use crate::input_checksum::compute_input_checksum;
 use crate::options::LedgerOptions;
 use crate::pipeline::{BlockStarter, StartedBlock};
 use crate::requester::combine_queue;
@@ -206,7 +205,9 @@ impl ShardLedger {
             );
             return Err(DecodeError::InvalidValue(message.into()));
         }
-        if received.decisions.input_checksum != compute_input_checksum(&operations) {
+        if received.decisions.input_checksum
+            != compute_input_checksum(&operations, received.decisions.format)
+        {
             return Err(DecodeError::Malformed("effects belong to other operations"));
         }
         let worklist = Worklist { queue: &self.state.queue, input: &operations };

@@ -25,6 +25,7 @@ mod grants;
 mod hash;
 mod id_set;
 mod inbox;
+mod input_checksum;
 mod invariants;
 mod ledger;
 mod message;

@@ -5,6 +5,8 @@
 //! may have another count. Balance changes commute, and limit updates are sorted before they apply,
 //! so the outcomes may come in any order. That order decides only the accounts' indices.
 
+#![deny(clippy::wildcard_enum_match_arm)]
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -72,15 +74,6 @@ pub fn find_overlapping_shards(
     (shard * other_count / count) as u16..((shard + 1) * other_count).div_ceil(count) as u16
 }
 
-pub(crate) fn iter_commits(
-    decided: &DecidedBlock,
-) -> impl Iterator<Item = (PaymentId, BodyView<'_>)> {
-    let mut refusals = decided.refusals.iter().peekable();
-    let rows = (0..).zip(decided.operations.get_rows());
-    let rows = rows.filter(move |(index, _)| refusals.next_if(|it| it.0 == *index).is_none());
-    rows.map(|(_, row)| (row.id, decided.operations.get_body(row)))
-}
-
 impl Replay {
     pub fn new(
         checkpoint_blocks: Vec<BlockNumber>,
@@ -114,9 +107,12 @@ impl Replay {
     /// Counts `difference` as minted, or as burned if it is negative, in the first target shard.
     pub fn correct_supply(&mut self, asset: AssetId, difference: i64) {
         if let Some(target) = &mut self.targets[0] {
-            let [minted, burned] =
-                [difference.max(0), difference.min(0)].map(|it| it.unsigned_abs().into());
-            target.state.supply.entry(asset).or_default().add_supply(Supply { minted, burned });
+            target
+                .state
+                .supply
+                .entry(asset)
+                .or_default()
+                .add_supply(Supply::from_difference(difference));
         }
     }
 
@@ -193,13 +189,19 @@ impl Replay {
         source: ShardId,
         decided: &DecidedBlock,
     ) -> Result<(), ReplayError> {
-        for (id, body) in iter_commits(decided) {
-            match body {
-                BodyView::Other(body) => self.apply_body(source, decided.block, id, body)?,
-                transfer => transfer.get_legs().iter().for_each(|leg| {
-                    self.change_balance(decided.block, leg.from, -leg.amount.cast_signed());
-                    self.change_balance(decided.block, leg.to, leg.amount.cast_signed());
-                }),
+        let block = decided.block;
+        for record in decided.iter_records().filter(|record| record.refusal.is_none()) {
+            if let BodyView::Other(body) = record.body {
+                self.apply_account_operation(source, block, record.id, body)?;
+            }
+            for posting in record.iter_postings() {
+                self.change_balance(block, posting.account, posting.amount);
+                if let Some(change) = Supply::from_posting(posting)
+                    && block > self.supply_blocks[source.to_index()]
+                    && let Some(target) = self.find_supply_target(source)
+                {
+                    target.state.supply.entry(posting.asset).or_default().add_supply(change);
+                }
             }
         }
         self.targets.iter_mut().flatten().for_each(Target::apply_differences);
@@ -223,38 +225,30 @@ impl Replay {
         Ok(self.targets.into_iter().flatten().map(move |target| target.into_checkpoint(base_block)))
     }
 
-    fn apply_body(
+    /// Applies what `body` does besides its postings.
+    fn apply_account_operation(
         &mut self,
         source: ShardId,
         block: BlockNumber,
         id: PaymentId,
         body: &Body,
     ) -> Result<(), ReplayError> {
-        if let Some((asset, change)) = Supply::from_body(body)
-            && block > self.supply_blocks[source.to_index()]
-            && let Some(target) = self.find_supply_target(source)
-        {
-            target.state.supply.entry(asset).or_default().add_supply(change);
-        }
         match *body {
-            Body::Mint(mint) => self.change_balance(block, mint.account, mint.amount.cast_signed()),
-            Body::Burn(burn) => {
-                self.change_balance(block, burn.account, -burn.amount.cast_signed())
-            }
-            Body::UpdateAccount { account, patch }
-                if self.find_target(block, account).is_some() =>
-            {
-                let first_shard = compute_first_shard(self.get_source_count(), block);
-                let rank = source.0.wrapping_sub(first_shard.0);
-                self.updates.push(Update { account, block, rank, id, patch });
-            }
-            _ => {
-                if let Some(account) = body.get_created_account()
-                    && let Some(target) = self.find_target(block, account.id)
-                {
-                    target.insert_account(account)?;
+            Body::UpdateAccount { account, patch } => {
+                if self.find_target(block, account).is_some() {
+                    let first_shard = compute_first_shard(self.get_source_count(), block);
+                    let rank = source.0.wrapping_sub(first_shard.0);
+                    self.updates.push(Update { account, block, rank, id, patch });
                 }
             }
+            Body::CreateAccount { .. } | Body::OpenAccount(_) => {
+                let account = body.get_created_account().expect("the body is a creation");
+                if let Some(target) = self.find_target(block, account.id) {
+                    // An opening balance is a posting.
+                    target.insert_account(Account { balance: 0, ..account })?;
+                }
+            }
+            Body::Transfer { .. } | Body::Mint(_) | Body::Burn(_) | Body::Cancel => {}
         }
         Ok(())
     }

@@ -46,12 +46,7 @@ pub fn settle_block(
     let queue_length = worklist.get_queue_length();
     let first_input_entry = dispositions.partition_point(|entry| entry.0 < queue_length);
 
-    let mut decided = DecidedBlock {
-        block,
-        timestamp_micros: decisions.timestamp_micros,
-        operations,
-        refusals: Vec::new(),
-    };
+    let mut decided = DecidedBlock::new(block, decisions.timestamp_micros, operations);
     let mut removed_indices = Vec::new();
     for &(position, disposition) in &dispositions[first_input_entry..] {
         let index = position - queue_length;
@@ -132,7 +127,7 @@ fn get_result(
 /// Returns the outcome of a position that executed, or `None` if it is deferred.
 fn get_outcome(block: BlockNumber, disposition: Option<Disposition>) -> Option<Outcome> {
     match disposition {
-        None => Some(Outcome::Committed { block }),
+        None => Some(Outcome::new(block, None)),
         Some(Disposition::Refused(refusal)) => Some(Outcome::Refused { block, refusal }),
         Some(_) => None,
     }

@@ -3,12 +3,11 @@
 use std::collections::BTreeMap;
 
 use mergeledger_types::{
-    AccountId, AssetId, BlockNumber, Body, BodyView, DecidedBlock, ShardCount, ShardId,
+    AccountId, AssetId, BlockNumber, DecidedBlock, Posting, RecordView, ShardCount, ShardId,
 };
 
-use crate::effects::Supply;
 use crate::hash::HashSeed;
-use crate::replay::{Replay, ReplayError, iter_commits};
+use crate::replay::{Replay, ReplayError};
 
 pub struct SupplySum {
     /// Indexed by shard.
@@ -41,24 +40,11 @@ impl SupplySum {
     /// Needs every shard's blocks from the oldest checkpoint to the newest. Later ones add 0.
     pub fn add_block(&mut self, shard: ShardId, decided: &DecidedBlock) {
         let block = decided.block;
-        for (_, body) in iter_commits(decided) {
-            let BodyView::Other(body) = body else {
-                for leg in body.get_legs() {
-                    self.change_balance(block, leg.from, leg.asset, -leg.amount.cast_signed());
-                    self.change_balance(block, leg.to, leg.asset, leg.amount.cast_signed());
-                }
-                continue;
-            };
-            let Some((asset, Supply { minted, burned })) = Supply::from_body(body) else {
-                continue;
-            };
-            let account = match body {
-                Body::Mint(change) | Body::Burn(change) => change.account,
-                _ => body.get_created_account().expect("the body has an opening balance").id,
-            };
-            let amount = minted.wrapping_sub(burned) as i64;
+        for Posting { account, amount, asset, counterparty, .. } in
+            decided.iter_records().flat_map(RecordView::iter_postings)
+        {
             self.change_balance(block, account, asset, amount);
-            if block > self.checkpoint_blocks[shard.to_index()] {
+            if counterparty.is_none() && block > self.checkpoint_blocks[shard.to_index()] {
                 self.add_difference(asset, amount.wrapping_neg());
             }
         }

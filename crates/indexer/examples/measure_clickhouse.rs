@@ -65,7 +65,7 @@ fn create_block(block: u64) -> DecidedBlock {
         operations.push_plain_transfer(id, Leg { from, to, amount, asset: AssetId(1) });
     }
     let timestamp_micros = timestamp_millis * 1000;
-    DecidedBlock { block: BlockNumber(block), timestamp_micros, operations, refusals: Vec::new() }
+    DecidedBlock::new(BlockNumber(block), timestamp_micros, operations)
 }
 
 fn measure_reads(

@@ -2,7 +2,8 @@
 
 use mergeledger_protocol::index::{Entry, ReferenceRow, RowPosition};
 use mergeledger_types::{
-    AccountId, AssetId, BlockNumber, Body, BodyView, DecidedBlock, Lineage, OperationRow,
+    AccountId, BlockNumber, Body, BodyView, CallerData, DecidedBlock, Lineage, OperationRow,
+    Posting, iter_postings,
 };
 
 use crate::checksum::{TableHashes, compute_checksum, hash_block, hash_entry, hash_reference};
@@ -53,18 +54,11 @@ pub(crate) struct EntryKey {
     part_index: u32,
     row_index: u32,
     operation_index: u32,
-    change_index: u8,
+    posting_index: u8,
 }
 
 /// The parts of a batch, in the feed's order.
 pub(crate) struct EntrySource(Vec<DecidedBlock>);
-
-struct BalanceChange {
-    account: AccountId,
-    amount: i64,
-    asset: AssetId,
-    counterparty: Option<AccountId>,
-}
 
 impl IndexBatch {
     /// `parts` are in the feed's order, and hold all shards of each block.
@@ -85,7 +79,7 @@ impl IndexBatch {
     /// Returns an upper bound for the memory of a batch of `parts`.
     pub(crate) fn estimate_bytes(parts: &[DecidedBlock]) -> usize {
         let estimate_part_bytes =
-            |part @ DecidedBlock { operations, refusals, .. }: &DecidedBlock| {
+            |part @ DecidedBlock { operations, refusals, actual_legs, .. }: &DecidedBlock| {
                 let leg_bytes = size_of::<OperationRow>() + 2 * size_of::<EntryKey>();
                 let extended_bytes = size_of::<OperationRow>() + size_of::<ReferenceRow>();
                 let operation_bytes = usize::from(operations.may_have_extended_bodies())
@@ -94,6 +88,8 @@ impl IndexBatch {
                 operations.get_max_leg_count() * leg_bytes
                     + operations.len() * operation_bytes
                     + size_of_val(&refusals[..])
+                    + size_of_val(&actual_legs[..])
+                    + operations.get_memo_bytes()
                     + size_of_val(part)
             };
         parts.iter().map(estimate_part_bytes).sum()
@@ -143,11 +139,9 @@ impl IndexBatch {
         let mut summary = (self.blocks.pop_if(|summary| summary.block == block))
             .unwrap_or(BlockSummary { block, timestamp_micros, ..BlockSummary::default() });
         let part_index = self.entry_source.0.len() as u32;
-        let mut refusals = part.refusals.iter().peekable();
-        for (operation_index, row) in (0..).zip(part.operations.get_rows()) {
-            let body = part.operations.get_body(row);
-            if let (_, reference @ 1..) = get_caller_data(body) {
-                let is_opening = matches!(body, BodyView::Other(Body::OpenAccount(_)));
+        for (operation_index, record) in (0..).zip(part.iter_records()) {
+            if let reference @ 1.. = record.body.get_caller_data().reference {
+                let is_opening = matches!(record.body, BodyView::Other(Body::OpenAccount(_)));
                 let index = match is_opening {
                     true => FIRST_OPENING_REFERENCE_INDEX + summary.opening_reference_count,
                     false => summary.reference_count - summary.opening_reference_count,
@@ -155,18 +149,14 @@ impl IndexBatch {
                 summary.opening_reference_count += u32::from(is_opening);
                 let position = RowPosition { block, index };
                 let row =
-                    ReferenceRow { reference, position, timestamp_micros, payment_id: row.id };
+                    ReferenceRow { reference, position, timestamp_micros, payment_id: record.id };
                 self.references.push(row);
                 summary.reference_count += 1;
             }
-            if refusals.next_if(|refusal| refusal.0 == operation_index).is_some() {
-                continue;
-            }
-            for change_index in 0.. {
-                let Some(change) = get_balance_change(body, change_index) else { break };
-                let (account, row_index) = (change.account, summary.entry_count);
+            for (posting_index, posting) in (0..).zip(record.iter_postings()) {
+                let (account, row_index) = (posting.account, summary.entry_count);
                 let key =
-                    EntryKey { account, part_index, row_index, operation_index, change_index };
+                    EntryKey { account, part_index, row_index, operation_index, posting_index };
                 self.entry_keys.push(key);
                 summary.entry_count += 1;
             }
@@ -216,15 +206,16 @@ impl EntrySource {
     fn create_entry(&self, key: &EntryKey, row: &OperationRow) -> Entry {
         let part = &self.0[key.part_index as usize];
         let body = part.operations.get_body(row);
-        let (code, reference) = get_caller_data(body);
-        let BalanceChange { account, amount, asset, counterparty } =
-            get_balance_change(body, key.change_index).expect("the key is of this source");
+        let CallerData { code, reference, .. } = body.get_caller_data();
+        let mut postings = iter_postings(body, part.find_actual_legs(key.operation_index as usize));
+        let Posting { account, amount, asset, counterparty, leg_index, .. } =
+            postings.nth(key.posting_index.into()).expect("the key is of this source");
         Entry {
             account,
             position: self.get_position(key),
             timestamp_micros: part.timestamp_micros,
             payment_id: row.id,
-            leg_index: key.change_index / 2,
+            leg_index,
             amount,
             asset,
             counterparty,
@@ -232,48 +223,4 @@ impl EntrySource {
             reference,
         }
     }
-}
-
-/// Leg `n` has the debit `2n` and the credit `2n + 1`. Returns `None` after the last change.
-#[inline]
-fn get_balance_change(body: BodyView, change_index: u8) -> Option<BalanceChange> {
-    if let BodyView::Other(body) = body {
-        let (account, amount, asset) = get_supply_change(body).filter(|_| change_index == 0)?;
-        return Some(BalanceChange { account, amount, asset, counterparty: None });
-    }
-    let leg = *body.get_legs().get(usize::from(change_index / 2))?;
-    let (account, counterparty, sign) =
-        if change_index.is_multiple_of(2) { (leg.from, leg.to, -1) } else { (leg.to, leg.from, 1) };
-    let amount = sign * convert_amount(leg.amount);
-    Some(BalanceChange { account, amount, asset: leg.asset, counterparty: Some(counterparty) })
-}
-
-/// Returns a payment's code and reference.
-fn get_caller_data(body: BodyView) -> (u16, u128) {
-    match body {
-        BodyView::Transfer { code, reference, .. } => (code, reference),
-        BodyView::Other(Body::Mint(change) | Body::Burn(change)) => (change.code, change.reference),
-        BodyView::Other(Body::OpenAccount(account)) if account.balance != 0 => {
-            (0, account.reference)
-        }
-        BodyView::Plain(_) | BodyView::Other(_) => (0, 0),
-    }
-}
-
-fn get_supply_change(body: &Body) -> Option<(AccountId, i64, AssetId)> {
-    match body {
-        Body::Mint(mint) => Some((mint.account, convert_amount(mint.amount), mint.asset)),
-        Body::Burn(burn) => Some((burn.account, -convert_amount(burn.amount), burn.asset)),
-        Body::OpenAccount(account) => {
-            (account.balance != 0).then_some((account.id, account.balance, account.asset))
-        }
-        Body::Transfer { .. }
-        | Body::CreateAccount { .. }
-        | Body::UpdateAccount { .. }
-        | Body::Cancel => None,
-    }
-}
-
-fn convert_amount(amount: u64) -> i64 {
-    amount.try_into().expect("a committed amount is at most MAX_AMOUNT")
 }

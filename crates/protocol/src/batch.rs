@@ -3,16 +3,21 @@
 //! | Part | Encoding |
 //! | --- | --- |
 //! | format marker | a zero byte |
-//! | the operation count | a [varint](crate::varint) |
-//! | IDs, split like a UUIDv7 into 48, 16 and 64 bits | three [packed columns](crate::packed) |
+//! | the operation count, plus [`ACTORS_FLAG`] if any operation has an actor | a [varint](crate::varint) |
+//! | with that flag, the actors | a [packed column](crate::packed), so one value if they are equal |
+//! | IDs, split like a UUIDv7 into 48, 16 and 64 bits | three |
 //! | each operation's [`Shape`] | one |
 //! | codes, and the halves of references, of the transfers that have either | three |
 //! | the legs of all transfers | see `legs.rs` |
-//! | the other operations | [their bodies](crate::body) |
+//! | in order, the memos of transfers and the bodies of other operations | see [`crate::body`] |
+//!
+//! A batch of disk format 2 is one without actors and memos.
 
-use mergeledger_types::{BodyView, MAX_LEG_COUNT, OperationRow, OperationTable, PaymentId};
+use std::ops::Range;
 
-use crate::body::{decode_body_into, encode_body};
+use mergeledger_types::{ActorId, BodyView, CallerData, MAX_LEG_COUNT, OperationTable, PaymentId};
+
+use crate::body::{decode_body_into, decode_memo, encode_body, encode_memo, has_compact_form};
 use crate::legs::{decode_legs, encode_legs};
 use crate::packed::{PackedColumn, encode_packed};
 use crate::varint::{decode_varint, push_varint};
@@ -28,22 +33,28 @@ pub const MAX_FORMAT_1_OPERATION_COUNT: usize = 1 << 21;
 /// A batch of disk format 1 starts with its operation count, which is never 0.
 const FORMAT_MARKER: u8 = 0;
 
-/// Twice a transfer's leg count, plus 1 if it has a code or a reference.
+const ACTORS_FLAG: u64 = 2 * MAX_BATCH_OPERATION_COUNT as u64;
+
+/// Twice a transfer's leg count, plus 1 if it has a code or a reference, plus 64 if it has a memo.
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Shape(u8);
 
 impl Shape {
-    /// Not a transfer, or one whose leg count is invalid.
+    /// Not a transfer, or one whose leg count or memo is invalid.
     const OTHER: Self = Self(0);
-    const PLAIN: Self = Self::new(1, false);
-    const MAX: Self = Self::new(MAX_LEG_COUNT, true);
+    const PLAIN: Self = Self::new(1, false, false);
+    const MEMO_FLAG: u8 = 1 << 6;
 
-    const fn new(leg_count: usize, has_metadata: bool) -> Self {
-        Self((leg_count as u8) << 1 | has_metadata as u8)
+    const fn new(leg_count: usize, has_metadata: bool, has_memo: bool) -> Self {
+        Self((leg_count as u8) << 1 | has_metadata as u8 | (has_memo as u8 * Self::MEMO_FLAG))
     }
 
     fn get_leg_count(self) -> usize {
-        usize::from(self.0 >> 1)
+        usize::from((self.0 & !Self::MEMO_FLAG) >> 1)
+    }
+
+    fn has_memo(self) -> bool {
+        self.0 & Self::MEMO_FLAG != 0
     }
 
     fn has_metadata(self) -> bool {
@@ -53,25 +64,29 @@ impl Shape {
 
 /// Appends `operations` as one batch, or as several if they exceed [`MAX_BATCH_OPERATION_COUNT`].
 pub fn encode_batches(operations: &OperationTable, output: &mut Vec<u8>) {
-    for rows in operations.get_rows().chunks(MAX_BATCH_OPERATION_COUNT) {
-        encode_batch(operations, rows, output);
+    for start in (0..operations.len()).step_by(MAX_BATCH_OPERATION_COUNT) {
+        let end = operations.len().min(start + MAX_BATCH_OPERATION_COUNT);
+        encode_batch(operations, start..end, output);
     }
 }
 
-fn encode_batch(operations: &OperationTable, rows: &[OperationRow], output: &mut Vec<u8>) {
+fn encode_batch(operations: &OperationTable, indices: Range<usize>, output: &mut Vec<u8>) {
+    let rows = &operations.get_rows()[indices.clone()];
     let (mut legs, mut metadata, mut bodies) = (Vec::with_capacity(rows.len()), vec![], vec![]);
     let split_row = |row| match operations.get_body(row) {
         BodyView::Plain(leg) => {
             legs.push(leg);
             Shape::PLAIN
         }
-        BodyView::Transfer { legs: transfer_legs, code, reference }
-            if (1..=MAX_LEG_COUNT).contains(&transfer_legs.len()) =>
+        BodyView::Transfer { legs: transfer_legs, data }
+            if has_compact_form(transfer_legs, data) =>
         {
+            let CallerData { code, reference, memo } = data;
             let has_metadata = (code, reference) != (0, 0);
             legs.extend_from_slice(transfer_legs);
             metadata.extend(has_metadata.then_some((code, reference)));
-            Shape::new(transfer_legs.len(), has_metadata)
+            encode_memo(memo, &mut bodies);
+            Shape::new(transfer_legs.len(), has_metadata, !memo.is_empty())
         }
         body => {
             encode_body(body, &mut bodies);
@@ -81,7 +96,13 @@ fn encode_batch(operations: &OperationTable, rows: &[OperationRow], output: &mut
     let shapes: Vec<Shape> = rows.iter().map(split_row).collect();
     output.reserve(16 * (rows.len() + metadata.len()) + 12 * legs.len() + bodies.len() + 64);
     output.push(FORMAT_MARKER);
-    push_varint(rows.len() as u64, output);
+    let actors = indices.map(|index| operations.get_actor(index));
+    if operations.may_have_actors() && actors.clone().any(|actor| actor != ActorId::NONE) {
+        push_varint(rows.len() as u64 | ACTORS_FLAG, output);
+        encode_packed(actors.map(|actor| actor.0.into()), output);
+    } else {
+        push_varint(rows.len() as u64, output);
+    }
     encode_packed(rows.iter().map(|row| (row.id.0 >> 80) as u64), output);
     encode_packed(rows.iter().map(|row| u64::from((row.id.0 >> 64) as u16)), output);
     encode_packed(rows.iter().map(|row| row.id.0 as u64), output);
@@ -128,7 +149,8 @@ pub fn decode_stored_batches(
 pub fn decode_batch(input: &mut &[u8], operations: &mut OperationTable) -> Result<(), DecodeError> {
     *input = (input.strip_prefix(&[FORMAT_MARKER]))
         .ok_or(DecodeError::Malformed("batch does not start with the format marker 0"))?;
-    let operation_count = decode_varint(input)? as usize;
+    let header = decode_varint(input)?;
+    let operation_count = (header & !ACTORS_FLAG) as usize;
     if operation_count > MAX_BATCH_OPERATION_COUNT {
         return Err(DecodeError::from_value(
             "batch operation count",
@@ -136,6 +158,18 @@ pub fn decode_batch(input: &mut &[u8], operations: &mut OperationTable) -> Resul
             0..=MAX_BATCH_OPERATION_COUNT,
         ));
     }
+    let actor_count = if header & ACTORS_FLAG == 0 { 0 } else { operation_count };
+    let (actors, first_index) = (PackedColumn::decode(input, actor_count)?, operations.len());
+    decode_operations(input, operation_count, operations)?;
+    operations.set_actors(first_index, actors.iter_values().map(|value| ActorId(value as u32)));
+    Ok(())
+}
+
+fn decode_operations(
+    input: &mut &[u8],
+    operation_count: usize,
+    operations: &mut OperationTable,
+) -> Result<(), DecodeError> {
     let [id_high, id_middle, id_low, shapes] = decode_columns(input, operation_count)?;
     let counts = ShapeCounts::new(&shapes, operation_count)?;
     let [codes, reference_high, reference_low] = decode_columns(input, counts.metadata_count)?;
@@ -166,7 +200,9 @@ pub fn decode_batch(input: &mut &[u8], operations: &mut OperationTable) -> Resul
         (legs, unread_legs) = unread_legs.split_at(shape.get_leg_count());
         let metadata = if shape.has_metadata() { metadata.next() } else { None };
         let (code, reference) = metadata.unwrap_or_default();
-        operations.push_body(id, BodyView::Transfer { legs, code, reference });
+        let memo = if shape.has_memo() { decode_memo(input)? } else { "" };
+        let data = CallerData { code, reference, memo };
+        operations.push_body(id, BodyView::Transfer { legs, data });
     }
     Ok(())
 }
@@ -199,12 +235,10 @@ impl ShapeCounts {
         let mut counts = Self::default();
         for value in shapes.iter_values() {
             let shape = Shape(value as u8);
-            if value > Shape::MAX.0.into() || shape == Shape::new(0, true) {
-                return Err(DecodeError::from_value(
-                    "operation shape",
-                    value,
-                    format!("0..={}, except {}", Shape::MAX.0, Shape::new(0, true).0),
-                ));
+            let is_transfer = (1..=MAX_LEG_COUNT).contains(&shape.get_leg_count());
+            if value > u8::MAX.into() || !(is_transfer || shape == Shape::OTHER) {
+                let expected = format!("0, or that of 1 to {MAX_LEG_COUNT} legs");
+                return Err(DecodeError::from_value("operation shape", value, expected));
             }
             counts.plain_count += usize::from(shape == Shape::PLAIN);
             counts.leg_count += shape.get_leg_count();

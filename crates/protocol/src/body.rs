@@ -4,14 +4,19 @@
 //! and a group for each leg. A group is two bytes that hold each field's width in four bits, and
 //! then the fields in that many little-endian bytes. Unlike varints, a group is written, read and
 //! skipped without a branch on a value. Any other body is a zero byte and then postcard.
+//!
+//! With [`MEMO_FLAG`] in the leg count, the first group is followed by the memo: its length (one byte)
+//! and its UTF-8.
 
 use mergeledger_types::{
-    AccountId, AssetId, Body, BodyView, Leg, MAX_LEG_COUNT, Operation, OperationTable, PaymentId,
+    AccountId, AssetId, Body, BodyView, CallerData, Leg, MAX_LEG_COUNT, MAX_MEMO_BYTES, Operation,
+    OperationTable, PaymentId,
 };
 
 use crate::{DecodeError, decode_prefix, encode_into};
 
 const POSTCARD_TAG: u8 = 0;
+const MEMO_FLAG: u8 = 1 << 6;
 const FIELD_COUNT: usize = 4;
 const WIDTHS_BYTES: usize = 2;
 const WORD_BYTES: usize = 8;
@@ -33,24 +38,52 @@ const FIELD_MASKS: [u64; WORD_BYTES + 1] = {
 #[inline]
 pub fn encode_body<'a>(body: impl Into<BodyView<'a>>, output: &mut Vec<u8>) {
     match body.into() {
-        BodyView::Plain(leg) => encode_transfer(&[leg], 0, 0, output),
-        BodyView::Transfer { legs, code, reference }
-            if (1..=MAX_LEG_COUNT).contains(&legs.len()) =>
-        {
-            encode_transfer(legs, code, reference, output)
+        BodyView::Plain(leg) => encode_transfer(&[leg], CallerData::default(), output),
+        BodyView::Transfer { legs, data } if has_compact_form(legs, data) => {
+            encode_transfer(legs, data, output)
         }
+        BodyView::Other(body) => encode_into(&(POSTCARD_TAG, body), output),
         body => encode_into(&(POSTCARD_TAG, body.to_body()), output),
     }
 }
 
+/// Returns true for every valid transfer.
+#[inline(always)]
+pub(crate) fn has_compact_form(legs: &[Leg], data: CallerData) -> bool {
+    (1..=MAX_LEG_COUNT).contains(&legs.len()) && data.memo.len() <= MAX_MEMO_BYTES
+}
+
+/// Appends nothing for an empty memo.
+#[inline(always)]
+pub(crate) fn encode_memo(memo: &str, output: &mut Vec<u8>) {
+    if !memo.is_empty() {
+        output.push(memo.len() as u8);
+        output.extend_from_slice(memo.as_bytes());
+    }
+}
+
+pub(crate) fn decode_memo<'a>(input: &mut &'a [u8]) -> Result<&'a str, DecodeError> {
+    str::from_utf8(split_memo(input)?).map_err(|_| DecodeError::Malformed("memo is not UTF-8"))
+}
+
+fn split_memo<'a>(input: &mut &'a [u8]) -> Result<&'a [u8], DecodeError> {
+    let &length = input.split_off_first().ok_or(DecodeError::Truncated)?;
+    input.split_off(..usize::from(length)).ok_or(DecodeError::Truncated)
+}
+
 #[inline]
-fn encode_transfer(legs: &[Leg], code: u16, reference: u128, output: &mut Vec<u8>) {
-    output.push(legs.len() as u8);
+fn encode_transfer(
+    legs: &[Leg],
+    CallerData { code, reference, memo }: CallerData,
+    output: &mut Vec<u8>,
+) {
+    output.push(legs.len() as u8 | if memo.is_empty() { 0 } else { MEMO_FLAG });
     if (code, reference) == (0, 0) {
         output.extend_from_slice(&EMPTY_GROUP);
     } else {
         encode_group([code.into(), reference as u64, (reference >> 64) as u64, 0], output);
     }
+    encode_memo(memo, output);
     for &Leg { from, to, amount, asset } in legs {
         encode_group([from.0, to.0, amount, asset.0.into()], output);
     }
@@ -58,10 +91,10 @@ fn encode_transfer(legs: &[Leg], code: u16, reference: u128, output: &mut Vec<u8
 
 /// Decodes one body from the start of `input`, and advances `input` past it.
 pub fn decode_body(input: &mut &[u8]) -> Result<Body, DecodeError> {
-    let Some(leg_count) = decode_leg_count(input)? else { return decode_prefix(input) };
-    let (code, reference) = decode_code_and_reference(input)?;
+    let Some((leg_count, has_memo)) = decode_tag(input)? else { return decode_prefix(input) };
+    let CallerData { code, reference, memo } = decode_caller_data(input, has_memo)?;
     let legs = (0..leg_count).map(|_| decode_leg(input)).collect::<Result<_, _>>()?;
-    Ok(Body::Transfer { legs, code, reference })
+    Ok(Body::Transfer { legs, code, reference, memo: memo.into() })
 }
 
 /// Like [`decode_body`], but appends the operation to `operations`, which allocates no legs.
@@ -71,17 +104,26 @@ pub fn decode_body_into(
     id: PaymentId,
     operations: &mut OperationTable,
 ) -> Result<(), DecodeError> {
-    let Some(leg_count) = decode_leg_count(input)? else {
+    let Some((leg_count, has_memo)) = decode_tag(input)? else {
         return decode_prefix(input).map(|body| operations.push_operation(Operation { id, body }));
     };
-    let code_and_reference = decode_code_and_reference(input)?;
+    let data = decode_caller_data(input, has_memo)?;
     operations.try_push_transfer(
         id,
-        code_and_reference,
+        data,
         leg_count,
         #[inline(always)]
         |_| decode_leg(input),
     )
+}
+
+#[inline(always)]
+fn decode_caller_data<'a>(
+    input: &mut &'a [u8],
+    has_memo: bool,
+) -> Result<CallerData<'a>, DecodeError> {
+    let (code, reference) = decode_code_and_reference(input)?;
+    Ok(CallerData { code, reference, memo: if has_memo { decode_memo(input)? } else { "" } })
 }
 
 #[inline(always)]
@@ -104,24 +146,32 @@ fn decode_leg(input: &mut &[u8]) -> Result<Leg, DecodeError> {
 /// Advances `input` past one body, without validating the fields of a transfer.
 #[inline]
 pub fn skip_body(input: &mut &[u8]) -> Result<(), DecodeError> {
-    let Some(leg_count) = decode_leg_count(input)? else {
+    let Some((leg_count, has_memo)) = decode_tag(input)? else {
         return decode_prefix::<Body>(input).map(drop);
     };
-    for _ in 0..1 + leg_count {
-        let (&widths, fields) = input.split_first_chunk().ok_or(DecodeError::Truncated)?;
-        *input = fields.get(split_widths(widths).iter().sum()..).ok_or(DecodeError::Truncated)?;
+    skip_group(input)?;
+    if has_memo {
+        split_memo(input)?;
     }
+    (0..leg_count).try_for_each(|_| skip_group(input))
+}
+
+#[inline(always)]
+fn skip_group(input: &mut &[u8]) -> Result<(), DecodeError> {
+    let (&widths, fields) = input.split_first_chunk().ok_or(DecodeError::Truncated)?;
+    *input = fields.get(split_widths(widths).iter().sum()..).ok_or(DecodeError::Truncated)?;
     Ok(())
 }
 
-/// Returns `None` if the body is in postcard.
+/// Returns the leg count and whether there is a memo, or `None` if the body is in postcard.
 #[inline(always)]
-fn decode_leg_count(input: &mut &[u8]) -> Result<Option<usize>, DecodeError> {
+fn decode_tag(input: &mut &[u8]) -> Result<Option<(usize, bool)>, DecodeError> {
     let &tag = input.split_off_first().ok_or(DecodeError::Truncated)?;
-    if usize::from(tag) > MAX_LEG_COUNT {
-        return Err(DecodeError::from_value("leg count", tag, 0..=MAX_LEG_COUNT));
+    match usize::from(tag & !MEMO_FLAG) {
+        leg_count @ 1..=MAX_LEG_COUNT => Ok(Some((leg_count, tag & MEMO_FLAG != 0))),
+        _ if tag == POSTCARD_TAG => Ok(None),
+        leg_count => Err(DecodeError::from_value("leg count", leg_count, 1..=MAX_LEG_COUNT)),
     }
-    Ok((tag != POSTCARD_TAG).then_some(tag.into()))
 }
 
 #[inline(always)]

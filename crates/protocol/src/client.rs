@@ -2,12 +2,14 @@
 
 use bytes::Bytes;
 use mergeledger_types::{
-    Account, AccountId, BlockNumber, Lineage, Outcome, PaymentId, Refusal, Role, ShardId,
-    ShardSummary, StoredOperation,
+    Account, AccountId, BlockNumber, DecidedBlock, Legs, Lineage, OperationTable, Outcome,
+    PaymentId, Refusal, Role, ShardId, ShardSummary, StoredOperation,
 };
 use serde::{Deserialize, Serialize};
 
+use crate::DecodeError;
 use crate::backup::{RestoreProgress, RestoreRequest};
+use crate::batch::{decode_batches, encode_batches};
 use crate::config::{AdminCommand, ClusterConfig};
 use crate::flow::NodeProgress;
 use crate::status::NodeStatus;
@@ -264,9 +266,34 @@ pub struct ExportedBlock {
     pub timestamp_micros: u64,
     pub batches: Bytes,
     pub refusals: Vec<(u32, Refusal)>,
+    pub actual_legs: Vec<(u32, Legs)>,
 }
 
 impl ExportedBlock {
+    pub fn encode(decided: &DecidedBlock) -> Self {
+        let mut batches = Vec::new();
+        encode_batches(&decided.operations, &mut batches);
+        Self {
+            block: decided.block,
+            timestamp_micros: decided.timestamp_micros,
+            batches: batches.into(),
+            refusals: decided.refusals.clone(),
+            actual_legs: decided.actual_legs.clone(),
+        }
+    }
+
+    pub fn decode(&self) -> Result<DecidedBlock, DecodeError> {
+        let Self { block, timestamp_micros, batches, refusals, actual_legs } = self.clone();
+        let mut operations = OperationTable::default();
+        decode_batches(&batches, &mut operations)?;
+        Ok(DecidedBlock { block, timestamp_micros, operations, refusals, actual_legs })
+    }
+
+    /// Returns the size of its heap allocations, which is about that of its encoding or more.
+    pub fn get_memory_bytes(&self) -> usize {
+        self.batches.len() + size_of_val(&self.refusals[..]) + size_of_val(&self.actual_legs[..])
+    }
+
     pub fn compute_hash(&self) -> u128 {
         xxhash_rust::xxh3::xxh3_128(&crate::encode(self))
     }

@@ -11,7 +11,8 @@ use mergeledger_protocol::packed::{PackedColumn, encode_packed};
 use mergeledger_protocol::peer::PeerFrame;
 use mergeledger_protocol::{DecodeError, decode, encode};
 use mergeledger_types::{
-    AccountId, AssetId, Body, Leg, Limits, Operation, OperationTable, PaymentId, SupplyChange,
+    AccountId, ActorId, AssetId, Body, Leg, Limits, Operation, OperationTable, PaymentId,
+    SupplyChange,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -20,16 +21,22 @@ fn create_leg(from: u64, to: u64, amount: u64, asset: u32) -> Leg {
     Leg { from: AccountId(from), to: AccountId(to), amount, asset: AssetId(asset) }
 }
 
+/// Often empty, and sometimes too long.
+const MEMO: &str = "(.{0,100})?";
+
 fn generate_operations() -> impl Strategy<Value = OperationTable> {
     let account = || prop_oneof![0..4u64, generate_field()];
     let leg = (account(), account(), generate_field(), any::<u32>())
         .prop_map(|(from, to, amount, asset)| create_leg(from, to, amount, asset));
     let body = prop_oneof![
         4 => leg.clone().prop_map(Body::from),
-        1 => (vec(leg.clone(), 0..19), 0..2u16, prop_oneof![Just(0), any::<u128>()])
-            .prop_map(|(legs, code, reference)| Body::Transfer { legs: legs.into(), code, reference }),
-        1 => leg.clone().prop_map(|Leg { to, amount, asset, .. }| {
-            Body::Mint(SupplyChange { account: to, amount, asset, code: 1, reference: 2 })
+        1 => (vec(leg.clone(), 0..19), 0..2u16, prop_oneof![Just(0), any::<u128>()], MEMO)
+            .prop_map(|(legs, code, reference, memo)| Body::Transfer {
+                legs: legs.into(), code, reference, memo: memo.into(),
+            }),
+        1 => (leg.clone(), MEMO).prop_map(|(Leg { to, amount, asset, .. }, memo)| {
+            let memo = memo.into();
+            Body::Mint(SupplyChange { account: to, amount, asset, code: 1, reference: 2, memo })
         }),
         1 => leg.clone().prop_map(|Leg { to, asset, .. }| {
             Body::CreateAccount { account: to, asset, limits: Limits::default(), reference: 0 }
@@ -38,8 +45,14 @@ fn generate_operations() -> impl Strategy<Value = OperationTable> {
     ];
     let generate_table = |body: BoxedStrategy<Body>| {
         let create_operation = |(id, body)| Operation { id: PaymentId(id), body };
-        vec((any::<u128>(), body).prop_map(create_operation), 0..40)
-            .prop_map(OperationTable::from_iter)
+        let operations = vec((any::<u128>(), body).prop_map(create_operation), 0..40);
+        (operations, prop_oneof![Just(vec![]), vec(generate_field(), 1..40)]).prop_map(
+            |(operations, actors)| {
+                let mut table = OperationTable::from_iter(operations);
+                table.set_actors(0, actors.iter().take(table.len()).map(|&it| ActorId(it as u32)));
+                table
+            },
+        )
     };
     prop_oneof![generate_table(body.boxed()), generate_table(leg.prop_map(Body::from).boxed())]
 }
@@ -68,7 +81,7 @@ proptest! {
     ) {
         let legs = legs.into_iter().map(|[from, to, amount, asset]| create_leg(from, to, amount, asset as u32));
         let reference = u128::from(high) << 64 | u128::from(low);
-        let body = Body::Transfer { legs: legs.collect(), code: code as u16, reference };
+        let body = Body::Transfer { legs: legs.collect(), code: code as u16, reference, memo: Default::default() };
         let mut bytes = Vec::new();
         encode_body(&body, &mut bytes);
         let body_bytes = bytes.len();
@@ -139,7 +152,8 @@ proptest! {
     #[test]
     fn concatenated_batches_round_trip(first in generate_operations(), second in generate_operations()) {
         let bytes = [encode_table(&first), encode_table(&second)].concat();
-        let expected: OperationTable = first.iter_operations().chain(second.iter_operations()).collect();
+        let mut expected = first;
+        (0..second.len()).for_each(|index| expected.push_from(&second, index));
         prop_assert_eq!(decode_table(&bytes)?, expected);
     }
 
@@ -260,7 +274,10 @@ fn repeated_account_takes_about_one_byte() {
 fn transfer_body_format_is_stable() {
     let legs = vec![create_leg(7, 256, 5, 0)].into();
     let mut bytes = Vec::new();
-    encode_body(&Body::Transfer { legs, code: 9, reference: 3 << 64 }, &mut bytes);
+    encode_body(
+        &Body::Transfer { legs, code: 9, reference: 3 << 64, memo: Default::default() },
+        &mut bytes,
+    );
     assert_eq!(bytes, [&[1][..], &[0x01, 0x01, 9, 3], &[0x21, 0x01, 7, 0, 1, 5]].concat());
 }
 

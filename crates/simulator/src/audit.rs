@@ -4,13 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use mergeledger_checker::HistoryEvent;
-use mergeledger_protocol::batch::decode_batches;
 use mergeledger_protocol::client::{
     Answer, BlockSelector, ExportedBlock, Query, Request, Response,
 };
 use mergeledger_types::{
-    Account, AssetId, BlockNumber, DecidedBlock, NodeId, OperationTable, PaymentId, ShardId,
-    ShardSummary, StoredOperation,
+    Account, AssetId, BlockNumber, DecidedBlock, NodeId, PaymentId, ShardId, ShardSummary,
+    StoredOperation,
 };
 
 use crate::Cluster;
@@ -160,10 +159,7 @@ impl ReplicaReader {
 }
 
 fn decode_block(exported: ExportedBlock) -> DecidedBlock {
-    let ExportedBlock { block, timestamp_micros, batches, refusals } = exported;
-    let mut operations = OperationTable::default();
-    decode_batches(&batches, &mut operations).expect("an exported block decodes");
-    DecidedBlock { block, timestamp_micros, operations, refusals }
+    exported.decode().expect("an exported block decodes")
 }
 
 /// The export must be in time order, and hold exactly what the lookups return.

@@ -34,7 +34,7 @@ pub(crate) fn alter_digests(frame: &mut PeerFrame, fork_block: Option<BlockNumbe
                 for entry in &mut decisions.entries {
                     entry.exceptions.push((
                         u32::MAX,
-                        OperationResult::Replayed(Outcome::Committed { block: decisions.block }),
+                        OperationResult::Replayed(Outcome::new(decisions.block, None)),
                     ));
                 }
             }

@@ -255,7 +255,7 @@ mod tests {
         let refusal = Refusal { reason: RefusalReason::IdConflict, account: None };
         let conflict = SubmissionResult::Decided(Outcome::Refused { block, refusal });
         assert_eq!(record_submission(&conflicting, conflict), std::slice::from_ref(&original));
-        let commit = SubmissionResult::Decided(Outcome::Committed { block: block + 1 });
+        let commit = SubmissionResult::Decided(Outcome::new(block + 1, None));
         assert_eq!(record_submission(&original, commit), []);
     }
 }

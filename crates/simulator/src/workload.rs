@@ -94,7 +94,7 @@ impl Workload {
             let (asset, amount) = (MAIN_ASSET, self.random.draw_integer(1..=self.max_amount * 10));
             let limits = self.draw_limits();
             let creation = Body::CreateAccount { account, asset, limits, reference: 0 };
-            let mint = Body::Mint(SupplyChange { account, amount, asset, code: 0, reference: 0 });
+            let mint = Body::Mint(SupplyChange::new(account, amount, asset));
             for (list, body) in operations.iter_mut().zip([creation, mint]) {
                 list.push(Operation { id: self.draw_new_id(unix_millis), body });
             }
@@ -131,8 +131,8 @@ impl Workload {
         for (index, shard) in shards.into_iter().enumerate() {
             let mut ids = std::iter::repeat_with(|| self.draw_new_id(unix_millis));
             let id = ids.find(|&id| shard_count.get_payment_shard(id) == shard)?;
-            let legs = (index..).take(2).map(create_leg).collect();
-            operations.push(Operation { id, body: Body::Transfer { legs, code: 0, reference: 0 } });
+            let legs = (index..).take(2).map(create_leg);
+            operations.push(Operation { id, body: Body::create_transfer(legs) });
         }
         self.issued.extend_from_slice(&operations);
         Some(operations)
@@ -201,7 +201,12 @@ impl Workload {
                     .draw_log_uniform(1..=MAX_LEG_COUNT as u64)
                     .min(self.random.draw_integer(2..=MAX_LEG_COUNT as u64));
                 let legs = (0..leg_count).map(|_| self.draw_leg()).collect();
-                Body::Transfer { legs, code: 7, reference: self.random.draw_u128() }
+                Body::Transfer {
+                    legs,
+                    code: 7,
+                    reference: self.random.draw_u128(),
+                    memo: Default::default(),
+                }
             }
             OperationKind::Mint => Body::Mint(self.draw_supply_change()),
             OperationKind::Burn => Body::Burn(self.draw_supply_change()),
@@ -230,7 +235,7 @@ impl Workload {
 
     fn draw_supply_change(&mut self) -> SupplyChange {
         let Leg { to: account, amount, asset, .. } = self.draw_leg();
-        SupplyChange { account, amount, asset, code: 0, reference: 0 }
+        SupplyChange::new(account, amount, asset)
     }
 
     fn draw_amount(&mut self) -> u64 {

@@ -50,12 +50,11 @@ fn write_history(arguments: &Arguments) -> Result<()> {
             let millis = START_MILLIS + block * 200;
             let operation =
                 Operation { id: PaymentId(u128::from(millis) << 80), body: Body::Cancel };
-            history.append_block(DecidedBlock {
-                block: BlockNumber(block),
-                timestamp_micros: millis * 1000,
-                operations: [operation].into_iter().collect(),
-                refusals: Vec::new(),
-            });
+            history.append_block(DecidedBlock::new(
+                BlockNumber(block),
+                millis * 1000,
+                [operation].into_iter().collect(),
+            ));
             history.run_maintenance(BlockNumber(block))?;
         }
         history.write_checkpoint(BlockNumber(last_block), &[])?;

@@ -59,6 +59,16 @@ define_id! {
     AssetId(u32)
 }
 define_id! {
+    /// The credential that submitted an operation. Never reused.
+    ActorId(u32)
+}
+
+impl ActorId {
+    /// The actor of an operation whose credential is not recorded.
+    pub const NONE: Self = Self(0);
+}
+
+define_id! {
     /// Block 0 is the empty ledger; the first cut is block 1.
     BlockNumber(u64)
 }

@@ -2,11 +2,14 @@
 
 mod access;
 mod account;
+mod binary_form;
 mod host;
 mod ids;
 mod lineage;
 mod operation;
 mod outcome;
+mod posting;
+mod record;
 mod table;
 mod time;
 mod versions;
@@ -15,13 +18,18 @@ mod view;
 pub use access::{AuthenticationHook, Principal, Role};
 pub use account::{Account, AssetTotals, Limits, LimitsPatch, ShardSummary};
 pub use host::is_loopback_host;
-pub use ids::{AccountId, AssetId, BlockNumber, ClusterId, NodeId, PaymentId, ShardCount, ShardId};
+pub use ids::{
+    AccountId, ActorId, AssetId, BlockNumber, ClusterId, NodeId, PaymentId, ShardCount, ShardId,
+};
 pub use lineage::Lineage;
 pub use operation::{
-    Body, InvalidOperation, Leg, Legs, MAX_AMOUNT, MAX_LEG_COUNT, Operation, SupplyChange,
+    Body, InvalidOperation, Leg, Legs, MAX_AMOUNT, MAX_LEG_COUNT, MAX_MEMO_BYTES, Memo, Operation,
+    SupplyChange,
 };
-pub use outcome::{DecidedBlock, Outcome, Refusal, RefusalReason, StoredOperation};
+pub use outcome::{Outcome, Refusal, RefusalReason};
+pub use posting::{Posting, Postings, iter_postings};
+pub use record::{DecidedBlock, RecordView, StoredOperation};
 pub use table::{OperationRow, OperationTable};
 pub use time::{MonotonicTime, PhaseEstimator};
 pub use versions::ProtocolVersions;
-pub use view::BodyView;
+pub use view::{BodyView, CallerData};

@@ -7,6 +7,10 @@ use crate::{Account, AccountId, AssetId, BodyView, Limits, LimitsPatch, PaymentI
 
 pub const MAX_AMOUNT: u64 = i64::MAX as u64;
 pub const MAX_LEG_COUNT: usize = 16;
+pub const MAX_MEMO_BYTES: usize = 128;
+
+/// A caller's text of at most [`MAX_MEMO_BYTES`]. A payment without a memo has an empty one.
+pub type Memo = Box<str>;
 
 /// Two legs need no heap allocation. More inline legs would enlarge every [`Body`].
 pub type Legs = SmallVec<[Leg; 2]>;
@@ -17,14 +21,19 @@ pub struct Operation {
     pub body: Body,
 }
 
-/// The order of variants and fields is part of the wire and disk formats.
+/// A caller's request. All of it is compared for `id_conflict`.
+///
+/// The order of variants and fields is part of the wire and disk formats; see `binary_form.rs`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub enum Body {
     /// All legs apply, or none does.
     Transfer {
         legs: Legs,
         code: u16,
         reference: u128,
+        #[serde(default)]
+        memo: Memo,
     },
     Mint(SupplyChange),
     Burn(SupplyChange),
@@ -53,13 +62,22 @@ pub struct Leg {
 }
 
 /// The one credit of a mint, or the one debit of a burn.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SupplyChange {
     pub account: AccountId,
     pub amount: u64,
     pub asset: AssetId,
     pub code: u16,
     pub reference: u128,
+    #[serde(default)]
+    pub memo: Memo,
+}
+
+impl SupplyChange {
+    /// Creates a change without caller data.
+    pub fn new(account: AccountId, amount: u64, asset: AssetId) -> Self {
+        Self { account, amount, asset, code: 0, reference: 0, memo: Memo::default() }
+    }
 }
 
 /// Why an operation can never be executed. Nothing is stored for it.
@@ -77,6 +95,8 @@ pub enum InvalidOperation {
     Ceiling(i64),
     #[error("{balance} is outside floor {floor} and ceiling {ceiling}")]
     OpeningBalance { balance: i64, floor: i64, ceiling: i64 },
+    #[error("memo must have at most {MAX_MEMO_BYTES} bytes of UTF-8, got {0}")]
+    MemoLength(usize),
 }
 
 impl InvalidOperation {
@@ -88,15 +108,16 @@ impl InvalidOperation {
             Self::Floor(_) => "floor",
             Self::Ceiling(_) => "ceiling",
             Self::OpeningBalance { .. } => "opening_balance",
+            Self::MemoLength(_) => "memo",
         }
     }
 }
 
 impl From<Leg> for Body {
-    /// Creates a single-leg transfer without a code or a reference.
+    /// Creates a single-leg transfer without caller data.
     #[inline]
     fn from(leg: Leg) -> Self {
-        Self::Transfer { legs: smallvec![leg], code: 0, reference: 0 }
+        Self::Transfer { legs: smallvec![leg], code: 0, reference: 0, memo: Memo::default() }
     }
 }
 
@@ -111,17 +132,22 @@ impl Leg {
 }
 
 impl Body {
-    /// Creates a transfer without a code or a reference.
+    /// Creates a transfer without caller data.
     pub fn create_transfer(legs: impl IntoIterator<Item = Leg>) -> Self {
-        Self::Transfer { legs: legs.into_iter().collect(), code: 0, reference: 0 }
+        Self::Transfer {
+            legs: legs.into_iter().collect(),
+            code: 0,
+            reference: 0,
+            memo: Memo::default(),
+        }
     }
 
     pub fn create_mint(account: AccountId, amount: u64, asset: AssetId) -> Self {
-        Self::Mint(SupplyChange { account, amount, asset, code: 0, reference: 0 })
+        Self::Mint(SupplyChange::new(account, amount, asset))
     }
 
     pub fn create_burn(account: AccountId, amount: u64, asset: AssetId) -> Self {
-        Self::Burn(SupplyChange { account, amount, asset, code: 0, reference: 0 })
+        Self::Burn(SupplyChange::new(account, amount, asset))
     }
 
     /// Creates an account with the default limits and no reference.

@@ -4,25 +4,43 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, BlockNumber, Operation, OperationTable};
+use crate::{AccountId, BlockNumber};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub enum Outcome {
-    Committed { block: BlockNumber },
-    Refused { block: BlockNumber, refusal: Refusal },
+    Committed {
+        block: BlockNumber,
+        /// The amount that the ledger determined. `None` if the request states all amounts.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        amount: Option<u64>,
+    },
+    Refused {
+        block: BlockNumber,
+        refusal: Refusal,
+    },
 }
 
 impl Outcome {
-    pub fn new(block: BlockNumber, refusal: Option<Refusal>) -> Self {
+    /// Creates the outcome of an operation whose request states all amounts.
+    pub const fn new(block: BlockNumber, refusal: Option<Refusal>) -> Self {
         match refusal {
-            None => Self::Committed { block },
+            None => Self::Committed { block, amount: None },
             Some(refusal) => Self::Refused { block, refusal },
         }
     }
 
     pub fn get_block(&self) -> BlockNumber {
         match *self {
-            Self::Committed { block } | Self::Refused { block, .. } => block,
+            Self::Committed { block, .. } | Self::Refused { block, .. } => block,
+        }
+    }
+
+    /// Returns the amount of a commit, if the ledger determined it.
+    pub fn get_amount(&self) -> Option<u64> {
+        match *self {
+            Self::Committed { amount, .. } => amount,
+            Self::Refused { .. } => None,
         }
     }
 
@@ -86,51 +104,5 @@ impl RefusalReason {
 impl fmt::Display for RefusalReason {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.pad(self.as_str())
-    }
-}
-
-/// A history record. An ID that was cancelled before it was seen has the body `Cancel`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StoredOperation {
-    pub operation: Operation,
-    pub outcome: Outcome,
-}
-
-/// The operations of one shard that got their outcome in one block. Their IDs are distinct, and
-/// occur in no other block.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct DecidedBlock {
-    pub block: BlockNumber,
-    /// The block's time, in microseconds since the Unix epoch.
-    pub timestamp_micros: u64,
-    pub operations: OperationTable,
-    /// Sorted by index into `operations`. Every other operation committed.
-    pub refusals: Vec<(u32, Refusal)>,
-}
-
-impl DecidedBlock {
-    /// Returns the operations that name one of `sorted_accounts`.
-    pub fn select_accounts(&self, sorted_accounts: &[AccountId]) -> Self {
-        let is_selected = |account: &AccountId| sorted_accounts.binary_search(account).is_ok();
-        let mut selected =
-            Self { block: self.block, timestamp_micros: self.timestamp_micros, ..Self::default() };
-        for (index, row) in self.operations.get_rows().iter().enumerate() {
-            if self.operations.get_body(row).names_account(is_selected) {
-                let StoredOperation { operation, outcome } = self.get_stored_operation(index);
-                let position = selected.operations.len() as u32;
-                selected.refusals.extend(outcome.get_refusal().map(|refusal| (position, refusal)));
-                selected.operations.push_operation(operation);
-            }
-        }
-        selected
-    }
-
-    pub fn get_stored_operation(&self, index: usize) -> StoredOperation {
-        let position = self.refusals.binary_search_by_key(&index, |entry| entry.0 as usize);
-        let refusal = position.ok().map(|position| self.refusals[position].1);
-        StoredOperation {
-            operation: self.operations.get_operation(index),
-            outcome: Outcome::new(self.block, refusal),
-        }
     }
 }

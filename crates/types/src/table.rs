@@ -1,18 +1,22 @@
 //! The flat in-memory form of many operations, used on every hot path.
 
-use std::convert::Infallible;
+use std::{convert::Infallible, ops::Range};
 
-use crate::{AccountId, AssetId, Body, BodyView, Leg, Operation, PaymentId};
+use crate::{AccountId, ActorId, AssetId, Body, BodyView, CallerData, Leg, Operation, PaymentId};
 
 /// Bounds the memory that one unusual batch can reserve, as a multiple of its own legs.
 const MAX_RESERVATION_FACTOR: usize = 16;
 
-/// A list of operations with one row each. A plain transfer (one leg, no code, no reference) is only
-/// its row. The legs of all other transfers share one array, so no transfer allocates.
+/// A list of operations with one row each. A plain transfer (one leg, no caller data) is only its
+/// row. The legs and memos of all other transfers share two arrays, so no transfer allocates.
 #[derive(Clone, Debug, Default)]
 pub struct OperationTable {
     rows: Vec<OperationRow>,
     legs: Vec<Leg>,
+    memos: String,
+    memo_ranges: Vec<Range<usize>>,
+    /// By row. The rows after its end have [`ActorId::NONE`].
+    actors: Vec<ActorId>,
     /// The bodies that are not transfers.
     bodies: Vec<Body>,
     /// The rows that refer to `legs`.
@@ -28,9 +32,23 @@ pub struct OperationRow {
 /// The first variant spells out the fields of a [`Leg`], so that the tag takes its padding.
 #[derive(Clone, Copy, Debug)]
 enum RowContent {
-    Plain { from: AccountId, to: AccountId, amount: u64, asset: AssetId },
-    Transfer { first_leg: u32, leg_count: u32, code: u16, reference: u128 },
-    Other { body_index: u32 },
+    Plain {
+        from: AccountId,
+        to: AccountId,
+        amount: u64,
+        asset: AssetId,
+    },
+    /// `memo_number` is 0 without a memo, and otherwise 1 + an index into `memo_ranges`.
+    Transfer {
+        first_leg: u32,
+        leg_count: u32,
+        memo_number: u32,
+        code: u16,
+        reference: u128,
+    },
+    Other {
+        body_index: u32,
+    },
 }
 
 const _: () = assert!(size_of::<OperationRow>() == 48);
@@ -62,6 +80,9 @@ impl OperationTable {
     pub fn clear(&mut self) {
         self.rows.clear();
         self.legs.clear();
+        self.memos.clear();
+        self.memo_ranges.clear();
+        self.actors.clear();
         self.bodies.clear();
         self.transfer_row_count = 0;
     }
@@ -106,6 +127,32 @@ impl OperationTable {
         self.legs.len() + self.rows.len() - self.transfer_row_count
     }
 
+    /// Returns the total length of the transfers' memos, including those of removed rows.
+    pub fn get_memo_bytes(&self) -> usize {
+        self.memos.len()
+    }
+
+    /// Returns false only if every row has [`ActorId::NONE`].
+    pub fn may_have_actors(&self) -> bool {
+        !self.actors.is_empty()
+    }
+
+    #[inline(always)]
+    pub fn get_actor(&self, index: usize) -> ActorId {
+        self.actors.get(index).copied().unwrap_or(ActorId::NONE)
+    }
+
+    /// Sets the actors of the rows from `first_index` on, which must have none yet.
+    #[inline]
+    pub fn set_actors(&mut self, first_index: usize, actors: impl IntoIterator<Item = ActorId>) {
+        assert!(self.actors.len() <= first_index, "row {first_index} has an actor already");
+        for (index, actor) in (first_index..).zip(actors).filter(|it| it.1 != ActorId::NONE) {
+            assert!(index < self.rows.len(), "actor {actor} is for the missing row {index}");
+            self.actors.resize(index, ActorId::NONE);
+            self.actors.push(actor);
+        }
+    }
+
     /// Returns the body of a row of this table.
     #[inline(always)]
     pub fn get_body(&self, row: &OperationRow) -> BodyView<'_> {
@@ -113,9 +160,11 @@ impl OperationTable {
             RowContent::Plain { from, to, amount, asset } => {
                 BodyView::Plain(Leg { from, to, amount, asset })
             }
-            RowContent::Transfer { first_leg, leg_count, code, reference } => {
+            RowContent::Transfer { first_leg, leg_count, memo_number, code, reference } => {
                 let legs = &self.legs[first_leg as usize..][..leg_count as usize];
-                BodyView::Transfer { legs, code, reference }
+                let get_memo = |index| &self.memos[self.memo_ranges[index as usize].clone()];
+                let memo = memo_number.checked_sub(1).map_or("", get_memo);
+                BodyView::Transfer { legs, data: CallerData { code, reference, memo } }
             }
             RowContent::Other { body_index } => BodyView::Other(&self.bodies[body_index as usize]),
         }
@@ -152,11 +201,11 @@ impl OperationTable {
     pub fn try_push_transfer<E>(
         &mut self,
         id: PaymentId,
-        (code, reference): (u16, u128),
+        data @ CallerData { code, reference, memo }: CallerData,
         leg_count: usize,
         mut get_leg: impl FnMut(usize) -> Result<Leg, E>,
     ) -> Result<(), E> {
-        if (leg_count, code, reference) == (1, 0, 0) {
+        if leg_count == 1 && data.is_empty() {
             return get_leg(0).map(|leg| self.push_plain_transfer(id, leg));
         }
         let (first_leg, end) = (self.legs.len() as u32, self.legs.len() + leg_count);
@@ -165,19 +214,26 @@ impl OperationTable {
             self.legs.push(get_leg(index)?);
         }
         let leg_count = leg_count as u32;
-        let content = RowContent::Transfer { first_leg, leg_count, code, reference };
+        let memo_number = if memo.is_empty() { 0 } else { self.push_memo(memo) };
+        let content = RowContent::Transfer { first_leg, leg_count, memo_number, code, reference };
         self.rows.push(OperationRow { id, content });
         self.transfer_row_count += 1;
         Ok(())
+    }
+
+    fn push_memo(&mut self, memo: &str) -> u32 {
+        self.memo_ranges.push(self.memos.len()..self.memos.len() + memo.len());
+        self.memos.push_str(memo);
+        u32::try_from(self.memo_ranges.len()).expect("fewer than 2^32 memos")
     }
 
     #[inline(always)]
     pub fn push_body(&mut self, id: PaymentId, body: BodyView) {
         match body {
             BodyView::Plain(leg) => self.push_plain_transfer(id, leg),
-            BodyView::Transfer { legs, code, reference } => {
+            BodyView::Transfer { legs, data } => {
                 let get_leg = |index: usize| Ok::<_, Infallible>(legs[index]);
-                let Ok(()) = self.try_push_transfer(id, (code, reference), legs.len(), get_leg);
+                let Ok(()) = self.try_push_transfer(id, data, legs.len(), get_leg);
             }
             BodyView::Other(body) => {
                 let body_index = u32::try_from(self.bodies.len()).expect("fewer than 2^32 bodies");
@@ -192,23 +248,31 @@ impl OperationTable {
         self.push_body(operation.id, BodyView::from(&operation.body));
     }
 
-    /// Appends operation `index` of `source`.
+    /// Appends operation `index` of `source`, with its actor.
     #[inline]
     pub fn push_from(&mut self, source: &Self, index: usize) {
         let row = &source.rows[index];
         self.push_body(row.id, source.get_body(row));
+        if source.may_have_actors() {
+            self.set_actors(self.len() - 1, [source.get_actor(index)]);
+        }
     }
 
     /// Keeps the operations for whose index `predicate` holds, in order.
     pub fn retain_indices(&mut self, mut predicate: impl FnMut(usize) -> bool) {
-        let mut kept_count = 0;
+        let (mut kept_count, mut kept_actor_count) = (0, 0);
         for index in 0..self.rows.len() {
             let (row, is_kept) = (self.rows[index], predicate(index));
             let is_transfer = matches!(row.content, RowContent::Transfer { .. });
             self.transfer_row_count -= usize::from(is_transfer & !is_kept);
             self.rows[kept_count] = row;
             kept_count += usize::from(is_kept);
+            if let Some(&actor) = self.actors.get(index) {
+                self.actors[kept_actor_count] = actor;
+                kept_actor_count = kept_count;
+            }
         }
+        self.actors.truncate(kept_actor_count);
         self.rows.truncate(kept_count);
     }
 }
@@ -216,6 +280,7 @@ impl OperationTable {
 impl PartialEq for OperationTable {
     fn eq(&self, other: &Self) -> bool {
         self.iter_operations().eq(other.iter_operations())
+            && (0..self.len()).all(|index| self.get_actor(index) == other.get_actor(index))
     }
 }
 

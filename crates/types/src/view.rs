@@ -2,27 +2,42 @@
 //! allocating, and the rules that need no ledger state.
 
 use crate::{
-    Account, AccountId, Body, InvalidOperation, Leg, Limits, MAX_LEG_COUNT, PaymentId, Role,
-    operation::validate_amount,
+    Account, AccountId, Body, InvalidOperation, Leg, Limits, MAX_LEG_COUNT, MAX_MEMO_BYTES,
+    PaymentId, Role, SupplyChange, operation::validate_amount,
 };
 
 /// Each body has exactly one view, so equal views mean equal bodies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BodyView<'a> {
-    /// A transfer with one leg, no code and no reference.
+    /// A transfer with one leg and no caller data.
     Plain(Leg),
     /// Any other transfer.
-    Transfer { legs: &'a [Leg], code: u16, reference: u128 },
+    Transfer { legs: &'a [Leg], data: CallerData<'a> },
     /// Never a [`Body::Transfer`].
     Other(&'a Body),
+}
+
+/// The fields of a payment that the ledger stores and compares, but does not interpret.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CallerData<'a> {
+    pub code: u16,
+    pub reference: u128,
+    pub memo: &'a str,
+}
+
+impl CallerData<'_> {
+    #[inline(always)]
+    pub fn is_empty(&self) -> bool {
+        (self.code, self.reference, self.memo.len()) == (0, 0, 0)
+    }
 }
 
 impl<'a> From<&'a Body> for BodyView<'a> {
     #[inline]
     fn from(body: &'a Body) -> Self {
         match *body {
-            Body::Transfer { ref legs, code, reference } => {
-                Self::from_transfer(legs, code, reference)
+            Body::Transfer { ref legs, code, reference, ref memo } => {
+                Self::from_transfer(legs, CallerData { code, reference, memo })
             }
             _ => Self::Other(body),
         }
@@ -31,18 +46,18 @@ impl<'a> From<&'a Body> for BodyView<'a> {
 
 impl<'a> BodyView<'a> {
     #[inline]
-    pub fn from_transfer(legs: &'a [Leg], code: u16, reference: u128) -> Self {
-        match (legs, code, reference) {
-            (&[leg], 0, 0) => Self::Plain(leg),
-            _ => Self::Transfer { legs, code, reference },
+    pub fn from_transfer(legs: &'a [Leg], data: CallerData<'a>) -> Self {
+        match legs {
+            &[leg] if data.is_empty() => Self::Plain(leg),
+            _ => Self::Transfer { legs, data },
         }
     }
 
     pub fn to_body(self) -> Body {
         match self {
             Self::Plain(leg) => leg.into(),
-            Self::Transfer { legs, code, reference } => {
-                Body::Transfer { legs: legs.into(), code, reference }
+            Self::Transfer { legs, data: CallerData { code, reference, memo } } => {
+                Body::Transfer { legs: legs.into(), code, reference, memo: memo.into() }
             }
             Self::Other(body) => body.clone(),
         }
@@ -58,8 +73,36 @@ impl<'a> BodyView<'a> {
         }
     }
 
+    /// Returns no data unless the body is a payment. An opening balance is one.
+    #[inline]
+    #[deny(clippy::wildcard_enum_match_arm)]
+    pub fn get_caller_data(self) -> CallerData<'a> {
+        match self {
+            Self::Plain(_) => CallerData::default(),
+            Self::Transfer { data, .. } => data,
+            Self::Other(body) => match *body {
+                Body::Transfer { code, reference, ref memo, .. }
+                | Body::Mint(SupplyChange { code, reference, ref memo, .. })
+                | Body::Burn(SupplyChange { code, reference, ref memo, .. }) => {
+                    CallerData { code, reference, memo }
+                }
+                Body::OpenAccount(Account { balance, reference, .. }) if balance != 0 => {
+                    CallerData { reference, ..CallerData::default() }
+                }
+                Body::OpenAccount(_)
+                | Body::CreateAccount { .. }
+                | Body::UpdateAccount { .. }
+                | Body::Cancel => CallerData::default(),
+            },
+        }
+    }
+
     #[inline]
     pub fn validate(self) -> Result<(), InvalidOperation> {
+        let memo_bytes = self.get_caller_data().memo.len();
+        if memo_bytes > MAX_MEMO_BYTES {
+            return Err(InvalidOperation::MemoLength(memo_bytes));
+        }
         match self {
             Self::Plain(leg) => leg.validate(),
             Self::Transfer { legs, .. } if !(1..=MAX_LEG_COUNT).contains(&legs.len()) => {

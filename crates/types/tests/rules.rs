@@ -8,7 +8,7 @@ use mergeledger_types::{
 const LEG: Leg = Leg { from: AccountId(1), to: AccountId(2), amount: 5, asset: AssetId(1) };
 
 fn create_transfer(leg_count: usize) -> Body {
-    Body::Transfer { legs: vec![LEG; leg_count].into(), code: 0, reference: 0 }
+    Body::create_transfer(vec![LEG; leg_count])
 }
 
 fn create_account(limits: Limits) -> Body {
@@ -16,13 +16,7 @@ fn create_account(limits: Limits) -> Body {
 }
 
 fn create_mint(amount: u64) -> Body {
-    Body::Mint(SupplyChange {
-        account: AccountId(1),
-        amount,
-        asset: AssetId(1),
-        code: 0,
-        reference: 0,
-    })
+    Body::Mint(SupplyChange::new(AccountId(1), amount, AssetId(1)))
 }
 
 #[test]

@@ -8,8 +8,8 @@ use std::str::FromStr;
 use bytes::Bytes;
 use mergeledger_client::{AccountsAtBlock, SubmitResult};
 use mergeledger_types::{
-    Account, AccountId, AssetId, BlockNumber, Body, BodyView, Leg, Limits, OperationTable, Outcome,
-    PaymentId, Refusal, RefusalReason,
+    Account, AccountId, AssetId, BlockNumber, Body, BodyView, CallerData, Leg, Limits,
+    OperationTable, Outcome, PaymentId, Refusal, RefusalReason,
 };
 use serde::{Deserialize, Deserializer, de};
 use uuid::Uuid;
@@ -41,7 +41,7 @@ fn append_body(json: &mut String, body: BodyView) {
             json.push_str(r#""transfer","#);
             append_leg(json, &leg);
         }
-        BodyView::Transfer { legs, code, reference } => {
+        BodyView::Transfer { legs, data: CallerData { code, reference, .. } } => {
             append_number(json, r#""transfer","code":"#, code);
             append_number(json, r#","reference":""#, reference);
             for (index, leg) in legs.iter().enumerate() {

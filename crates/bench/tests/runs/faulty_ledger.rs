@@ -133,7 +133,7 @@ impl FaultyLedger {
                 self.history.contains_key(id) && !self.repeat_times.contains_key(id)
             });
             let get_outcome = |id| match due_repeats.contains_key(&id) {
-                true => Outcome::Committed { block: decided.block },
+                true => Outcome::new(decided.block, None),
                 false => self.history[&id].outcome,
             };
             let outcomes = resolved.map(|(index, id)| (index, get_outcome(id))).collect();

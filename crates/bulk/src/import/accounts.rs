@@ -74,7 +74,7 @@ impl AccountRecord {
     fn create_operation(&self, step: Step) -> Option<Operation> {
         let Self { account, asset, opening_balance, limits, reference } = *self;
         let amount = opening_balance.unsigned_abs().min(MAX_AMOUNT);
-        let change = SupplyChange { account, amount, asset, code: 0, reference: 0 };
+        let change = SupplyChange::new(account, amount, asset);
         let body = match step {
             Step::Create => {
                 Body::CreateAccount { account, asset, limits: self.get_opening_limits(), reference }
@@ -174,7 +174,7 @@ impl Record for AccountRecord {
         stored: Option<StoredOperation>,
         planner: &mut Planner,
     ) -> Prediction {
-        if let Some(StoredOperation { operation, outcome }) = stored {
+        if let Some(StoredOperation { operation, outcome, .. }) = stored {
             let has_same_content = operation == self.create_opening()
                 || Some(operation) == self.create_operation(Step::Create);
             return Prediction::from_stored(outcome, has_same_content);
@@ -258,7 +258,7 @@ async fn detect_removed_steps(
         return indices.iter().for_each(|&index| results[index] = Some(SubmitResult::Unknown));
     };
     for (index, operation) in indices.into_iter().zip(operations) {
-        if let Some(Outcome::Committed { block }) = operation.map(|stored| stored.outcome) {
+        if let Some(Outcome::Committed { block, .. }) = operation.map(|stored| stored.outcome) {
             let refusal = Refusal { reason: RefusalReason::IdConflict, account: None };
             let outcome = Outcome::Refused { block, refusal };
             results[index] = Some(SubmitResult::Decided { outcome, is_replay: false });

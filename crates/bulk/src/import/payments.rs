@@ -46,14 +46,19 @@ impl Record for PaymentRecord {
         let reference = row.parse_integer(REFERENCE)?.unwrap_or(0);
         let parse_change = |column, unused_column| match row.get_text(unused_column) {
             Some(_) => Err(row.create_error(unused_column, "must be empty for this kind")),
-            None => {
-                Ok(SupplyChange { account: parse_account(column)?, amount, asset, code, reference })
-            }
+            None => Ok(SupplyChange {
+                account: parse_account(column)?,
+                amount,
+                asset,
+                code,
+                reference,
+                memo: Default::default(),
+            }),
         };
         let body = match row.get_text(KIND).unwrap_or("transfer") {
             kind if kind.eq_ignore_ascii_case("transfer") => {
                 let leg = Leg { from: parse_account(FROM)?, to: parse_account(TO)?, amount, asset };
-                Body::Transfer { legs: smallvec![leg], code, reference }
+                Body::Transfer { legs: smallvec![leg], code, reference, memo: Default::default() }
             }
             kind if kind.eq_ignore_ascii_case("mint") => Body::Mint(parse_change(TO, FROM)?),
             kind if kind.eq_ignore_ascii_case("burn") => Body::Burn(parse_change(FROM, TO)?),
@@ -68,8 +73,8 @@ impl Record for PaymentRecord {
 
     fn append_row(&mut self, next: Self) -> Result<(), FieldError> {
         let (
-            Body::Transfer { legs, code, reference },
-            Body::Transfer { legs: next_legs, code: next_code, reference: next_reference },
+            Body::Transfer { legs, code, reference, .. },
+            Body::Transfer { legs: next_legs, code: next_code, reference: next_reference, .. },
         ) = (&mut self.0.body, next.0.body)
         else {
             return Err(FieldError::new(

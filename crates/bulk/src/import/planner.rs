@@ -9,8 +9,8 @@
 
 use foldhash::HashMap;
 use mergeledger_types::{
-    Account, AccountId, AssetId, BlockNumber, Body, Outcome, Refusal, RefusalReason,
-    StoredOperation,
+    Account, AccountId, AssetId, BlockNumber, Body, Outcome, Posting, Refusal, RefusalReason,
+    StoredOperation, iter_postings,
 };
 use smallvec::SmallVec;
 
@@ -169,14 +169,13 @@ impl Planner {
 
     /// Adds a row that another run has committed to the projections that were read before it.
     fn project_stored_operation(&mut self, stored: &StoredOperation) -> Result<(), BulkError> {
-        let Outcome::Committed { block } = stored.outcome else { return Ok(()) };
-        for Delta { account, gross, .. } in collect_deltas(&stored.operation.body) {
+        let Outcome::Committed { block, .. } = stored.outcome else { return Ok(()) };
+        for Posting { account, amount, .. } in stored.to_view().iter_postings() {
             if let Some(mut projection) =
                 self.projections.find_value(account.0)?.map(Projection::decode_bytes)
                 && projection.block < block
             {
-                let difference = gross[CREDIT].wrapping_sub(gross[DEBIT]) as i64;
-                projection.balance = projection.balance.wrapping_add(difference);
+                projection.balance = projection.balance.wrapping_add(amount);
                 self.projections.insert_value(account.0, projection.encode_bytes())?;
             }
         }
@@ -371,26 +370,15 @@ pub(super) fn iter_accounts(body: &Body) -> impl Iterator<Item = AccountId> + us
 /// Sorts by account, because a refusal names the lowest account that fails.
 fn collect_deltas(body: &Body) -> SmallVec<[Delta; 4]> {
     let mut deltas = SmallVec::<[Delta; 4]>::new();
-    let mut add_amount = |account, asset, side: usize, amount: u64| {
+    for Posting { account, amount, asset, .. } in iter_postings(body.into(), None) {
         let search =
             deltas.binary_search_by_key(&(account, asset), |delta| (delta.account, delta.asset));
         let index = search.unwrap_or_else(|index| {
             deltas.insert(index, Delta { account, asset, gross: [0; 2] });
             index
         });
-        deltas[index].gross[side] += u128::from(amount);
-    };
-    match body {
-        Body::Transfer { legs, .. } => {
-            for leg in legs {
-                add_amount(leg.from, leg.asset, DEBIT, leg.amount);
-                add_amount(leg.to, leg.asset, CREDIT, leg.amount);
-            }
-        }
-        Body::Mint(mint) => add_amount(mint.account, mint.asset, CREDIT, mint.amount),
-        Body::Burn(burn) => add_amount(burn.account, burn.asset, DEBIT, burn.amount),
-        // Only a stored operation can have another kind, and then it is no row of a payments file.
-        _ => {}
+        let side = if amount < 0 { DEBIT } else { CREDIT };
+        deltas[index].gross[side] += u128::from(amount.unsigned_abs());
     }
     deltas
 }

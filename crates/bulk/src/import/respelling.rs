@@ -124,7 +124,7 @@ impl SpellingSearch<'_> {
             }
             let operations = self.client.find_payments(&ids, Consistency::Session).await?;
             for ((entry, paid_id), stored) in candidates.into_iter().zip(operations) {
-                let Some(StoredOperation { operation, outcome }) = stored else { continue };
+                let Some(StoredOperation { operation, outcome, .. }) = stored else { continue };
                 self.stored_widths.insert(paid_id.len());
                 let body = entry.record.as_ref().ok().and_then(R::get_payment_body);
                 if outcome.get_refusal().is_none() && body == Some(&operation.body) {

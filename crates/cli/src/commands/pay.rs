@@ -89,8 +89,13 @@ pub async fn run_pay(options: &GlobalOptions, arguments: PayArguments) -> Comman
         let asset = resolve_asset(&client, leg.asset.as_deref(), leg.from).await?;
         legs.push(Leg { from: leg.from, to: leg.to, amount: leg.amount, asset });
     }
-    submit_operation(options, &client, id, Body::Transfer { legs: legs.into(), code, reference })
-        .await
+    submit_operation(
+        options,
+        &client,
+        id,
+        Body::Transfer { legs: legs.into(), code, reference, memo: Default::default() },
+    )
+    .await
 }
 
 pub async fn run_mint(options: &GlobalOptions, arguments: MintArguments) -> CommandResult {
@@ -109,6 +114,13 @@ async fn change_supply(
 ) -> CommandResult {
     let client = options.connect_client().await?;
     let asset = resolve_asset(&client, asset.as_deref(), account).await?;
-    let body = create_body(SupplyChange { account, amount, asset, code, reference });
+    let body = create_body(SupplyChange {
+        account,
+        amount,
+        asset,
+        code,
+        reference,
+        memo: Default::default(),
+    });
     submit_operation(options, &client, id, body).await
 }

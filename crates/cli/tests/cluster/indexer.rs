@@ -218,7 +218,7 @@ async fn backlog_of_sixteen_leg_payments_takes_bounded_memory() {
     for _ in 0..80 {
         let mut operations = OperationTable::default();
         for _ in 0..5000 {
-            let body = BodyView::Transfer { legs: &legs, code: 0, reference: 0 };
+            let body = BodyView::Transfer { legs: &legs, data: Default::default() };
             operations.push_body(generate_payment_id(), body);
         }
         let outcome = client.submit_batch(operations).await.get_result(0).get_outcome().unwrap();

@@ -91,7 +91,12 @@ fn settlement_of_a_pay_token_cannot_use_the_id_of_an_account_import() {
     let http = http.with_token(token.as_str().unwrap());
     let import_id = PaymentId::from_import_step(AccountId(100), 1);
     let leg = Leg { from: AccountId(2), to: AccountId(1), amount: 5, asset: AssetId(1) };
-    let body = Body::Transfer { legs: [leg].into_iter().collect(), code: 1, reference: 0 };
+    let body = Body::Transfer {
+        legs: [leg].into_iter().collect(),
+        code: 1,
+        reference: 0,
+        memo: Default::default(),
+    };
     let payment_id = find_settled_payment(&Operation { id: import_id, body }).unwrap().to_string();
     let transfer = json!({"from": 1, "to": 2, "amount": 5, "asset": 1});
     http.send_request("POST /v1/payments", Some(&payment_id), transfer).expect_status(201);

@@ -131,7 +131,7 @@ fn uploads_that_send_nothing_reserve_no_memory() {
 async fn send_large_retries(node: &LimitedNode, content: &LedgerContent) {
     let (from, to) = (AccountId(u64::MAX), AccountId(u64::MAX - 1));
     let legs = vec![Leg { from, to, amount: 1 << 58, asset: AssetId(1) }; 16];
-    let body = Body::Transfer { legs: legs.into(), code: 0, reference: 0 };
+    let body = Body::create_transfer(legs);
     let mut stored = Vec::from_iter(content.operations.values().map(|(stored, _)| stored));
     stored.sort_by_key(|stored| stored.outcome.get_block());
     let operations =
@@ -321,7 +321,7 @@ async fn block_above_the_frame_limit_is_exported_and_copied() {
     let submit_through_row = async |row: u8| {
         let create_operation = |index| Operation {
             id: PaymentId(u128::from(row) << 64 | index),
-            body: Body::Transfer { legs: (0..16).map(create_leg).collect(), code: 0, reference: 0 },
+            body: Body::create_transfer((0..16).map(create_leg)),
         };
         let operations = (0..CALL_OPERATION_COUNT).map(create_operation).collect();
         let client = cluster.connect_client_to_row(Some(row)).await;

@@ -30,7 +30,7 @@ enum RestoreKind {
 }
 
 fn create_supply_change(account: u64, amount: u64) -> SupplyChange {
-    SupplyChange { account: AccountId(account), amount, asset: ASSET, code: 0, reference: 0 }
+    SupplyChange::new(AccountId(account), amount, ASSET)
 }
 
 fn create_ceiling_update(account: u64, offset: i64) -> Body {
@@ -50,11 +50,7 @@ fn submit_random_operations(cluster: &TestCluster, random: &mut StdRng) {
             2 => Body::Burn(create_supply_change(account, 1 << 50)),
             3 => Body::create_account(AccountId(random.random_range(1 << 20..1 << 60)), ASSET),
             4 | 5 => create_ceiling_update(account, amount as i64),
-            _ => Body::Transfer {
-                legs: [Leg { from, to, amount, asset: ASSET }].into_iter().collect(),
-                code: 0,
-                reference: 0,
-            },
+            _ => Leg { from, to, amount, asset: ASSET }.into(),
         }
     };
     submit_bodies(cluster, Vec::from_iter((0..300).map(create_body)));

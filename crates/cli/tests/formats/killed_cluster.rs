@@ -106,7 +106,7 @@ impl Submissions {
         for event in events.iter().cloned() {
             let HistoryEvent::Submission { operation, result } = event else { continue };
             if let SubmissionResult::Decided(outcome) = result {
-                answered.insert(operation.id, StoredOperation { operation, outcome });
+                answered.insert(operation.id, StoredOperation::new(operation, outcome));
             } else {
                 deferred.push(operation.id);
             }
@@ -234,7 +234,7 @@ async fn wait_for_netting(client: &Client) -> BlockNumber {
 
 async fn commit_new_payment(client: &Client, legs: &[(AccountId, AccountId, u64)]) -> HistoryEvent {
     let legs = legs.iter().map(|&(from, to, amount)| Leg { from, to, amount, asset: AssetId(1) });
-    let body = Body::Transfer { legs: legs.collect(), code: 0, reference: 0 };
+    let body = Body::create_transfer(legs);
     let operation = Operation { id: generate_payment_id(), body };
     let result = client.submit(operation.clone()).await;
     let SubmitResult::Decided { outcome: outcome @ Outcome::Committed { .. }, .. } = result else {

@@ -59,7 +59,10 @@ impl Workload {
         let high_floor = LimitsPatch { floor: Some(1), ..LimitsPatch::default() };
         vec![
             (pay(SOURCE, SINK, 1250), None),
-            (Body::Transfer { legs, code: 300, reference: u128::MAX }, None),
+            (
+                Body::Transfer { legs, code: 300, reference: u128::MAX, memo: Default::default() },
+                None,
+            ),
             (Body::Burn(self.create_supply_change(SOURCE, 77)), None),
             (update(OTHER_ASSET, freeze), None),
             (pay(SOURCE, MISSING, 1), Some(AccountNotFound)),
@@ -82,8 +85,8 @@ impl Workload {
         // Owners grant in the order of the shards' reversed bits.
         let is_earlier = |other: &ShardId| other.0.reverse_bits() < shard.0.reverse_bits();
         let account = CHAIN_START + SHARD_COUNT.iter_shards().filter(is_earlier).count() as u64;
-        let legs = [account, account + 1].map(|from| self.create_leg(from, SINK, 1)).into();
-        Body::Transfer { legs, code: 0, reference: 0 }
+        let legs = [account, account + 1].map(|from| self.create_leg(from, SINK, 1));
+        Body::create_transfer(legs)
     }
 
     pub fn create_plain_transfer(&self, amount: u64) -> Body {
@@ -105,6 +108,13 @@ impl Workload {
 
     fn create_supply_change(&self, account: u64, amount: u64) -> SupplyChange {
         let account = self.get_id(account);
-        SupplyChange { account, amount, asset: ASSETS[0], code: 4, reference: 5 }
+        SupplyChange {
+            account,
+            amount,
+            asset: ASSETS[0],
+            code: 4,
+            reference: 5,
+            memo: Default::default(),
+        }
     }
 }

@@ -151,7 +151,7 @@ impl Submissions {
         block: BlockNumber,
         exceptions: &[(u32, OperationResult)],
     ) {
-        let outcome = Outcome::Committed { block };
+        let outcome = Outcome::new(block, None);
         let create_commit = move || SubmitResult::Decided { outcome, is_replay: false };
         let mut run_start = 0;
         for &(index, exception) in exceptions {

@@ -103,13 +103,18 @@ impl SettlementRecord {
             "code {code:#b} cannot represent the leg indices of {legs:?}"
         );
         let reference = pack_fields(fingerprint.key_hash, fingerprint.request_hash, index);
-        let body = Body::Transfer { legs: legs.iter().map(|leg| leg.1).collect(), code, reference };
+        let body = Body::Transfer {
+            legs: legs.iter().map(|leg| leg.1).collect(),
+            code,
+            reference,
+            memo: Default::default(),
+        };
         Operation { id: derive_settlement_id(payment, index), body }
     }
 
     /// A plain transfer may decode too. Its `payment` is then a pseudorandom, unused ID.
     pub fn decode_operation(operation: &Operation) -> Option<Self> {
-        let Body::Transfer { ref legs, code, reference } = operation.body else { return None };
+        let Body::Transfer { ref legs, code, reference, .. } = operation.body else { return None };
         let leg_indices = (0..MAX_LEG_COUNT).filter(|leg_index| code & 1 << leg_index != 0);
         let (key_hash, request_hash) = ((reference >> 64) as u64, (reference >> 32) as u32);
         let index = reference as u32;

@@ -125,7 +125,7 @@ async fn settle_payment(
                     && reason != Some(RefusalReason::Cancelled)
                 {
                     return Ok(Settlement {
-                        stored: StoredOperation { operation, outcome },
+                        stored: StoredOperation::new(operation, outcome),
                         is_replay,
                     });
                 }

@@ -48,9 +48,8 @@ impl FakeLedger {
             Outcome::new(block, reason.map(|reason| Refusal { reason, account: None }))
         };
         let operation = Operation { id, body: body.clone() };
-        let stored = operations
-            .entry(id)
-            .or_insert(StoredOperation { operation, outcome: create_outcome(reason) });
+        let stored =
+            operations.entry(id).or_insert(StoredOperation::new(operation, create_outcome(reason)));
         match [body, Body::Cancel].contains(&stored.operation.body) {
             true => stored.outcome,
             false => create_outcome(Some(RefusalReason::IdConflict)),
@@ -385,7 +384,7 @@ async fn only_an_ancestor_that_follows_its_capture_needs_a_barrier() {
     let ledger = FakeLedger::new(&[(7, HOLDS, 50)]);
     let payment = create_capture_chain(&ledger, 20).await;
     for (root_block, expected_count) in [(0, 2), (1000, 3)] {
-        let outcome = Outcome::Committed { block: BlockNumber(root_block) };
+        let outcome = Outcome::new(BlockNumber(root_block), None);
         ledger.operations.borrow_mut().get_mut(&PAYMENT).unwrap().outcome = outcome;
         ledger.barrier_count.set(0);
         let (state, depth) = SettlementState::read(&ledger, payment).await.unwrap();

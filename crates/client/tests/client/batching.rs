@@ -68,7 +68,12 @@ fn large_call_is_split_into_bounded_batches_and_frames() {
         amount: 1 << 60,
         asset: AssetId(1),
     };
-    let body = Body::Transfer { legs: vec![leg; 16].into(), code: 1, reference: u128::MAX };
+    let body = Body::Transfer {
+        legs: vec![leg; 16].into(),
+        code: 1,
+        reference: u128::MAX,
+        memo: Default::default(),
+    };
     let operation_count = (MAX_BATCH_OPERATION_COUNT * (SHARD_COUNT.to_usize() + 1)) as u128;
     let operations =
         (0..operation_count).map(|id| Operation { id: PaymentId(id), body: body.clone() });

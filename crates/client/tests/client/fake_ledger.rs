@@ -72,7 +72,7 @@ impl FakeLedger {
             DEFERRED_AMOUNT => (Outcome::new(block + 3, None), Some(OperationResult::Deferred)),
             _ => (Outcome::new(block, None), None),
         };
-        self.operations.insert(operation.id, StoredOperation { operation, outcome });
+        self.operations.insert(operation.id, StoredOperation::new(operation, outcome));
         exception
     }
 
@@ -166,6 +166,7 @@ impl FakeLedger {
             timestamp_micros: block.0,
             batches: batches.into(),
             refusals,
+            actual_legs: Vec::new(),
         })
     }
 }

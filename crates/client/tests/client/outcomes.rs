@@ -29,7 +29,7 @@ fn set_all_link_faults(harness: &mut Harness, fault: LinkFault) {
 #[test]
 fn malformed_or_forbidden_operation_fails_alone() {
     let leg = Leg { from: AccountId(1), to: AccountId(2), amount: 1, asset: AssetId(1) };
-    let mint = SupplyChange { account: leg.to, amount: 1, asset: leg.asset, code: 0, reference: 0 };
+    let mint = SupplyChange::new(leg.to, 1, leg.asset);
     let cases = [
         (Leg { amount: 0, ..leg }.into(), SubmitResult::Invalid(InvalidOperation::Amount(0))),
         (
@@ -45,7 +45,7 @@ fn malformed_or_forbidden_operation_fails_alone() {
             SubmitResult::Invalid(InvalidOperation::SameAccount(leg.from)),
         ),
         (
-            Body::Transfer { legs: vec![leg; 17].into(), code: 0, reference: 0 },
+            Body::create_transfer(vec![leg; 17]),
             SubmitResult::Invalid(InvalidOperation::LegCount(17)),
         ),
         (Body::Mint(mint), SubmitResult::Forbidden { required_role: Role::Mint }),
@@ -218,7 +218,7 @@ fn malformed_response_is_unknown() {
     let responses = [
         Response::Executed { block, exceptions: vec![(1, OperationResult::Deferred)] },
         Response::Executed { block, exceptions: vec![(0, OperationResult::Deferred); 2] },
-        Response::Resolved { outcomes: vec![(u32::MAX, Outcome::Committed { block })] },
+        Response::Resolved { outcomes: vec![(u32::MAX, Outcome::new(block, None))] },
         Response::Administered,
     ];
     for response in responses {

@@ -60,13 +60,7 @@ fn get_hot_role(number: u64) -> HotRole {
 }
 
 fn build_mint(number: u64, amount: u64) -> Body {
-    Body::Mint(SupplyChange {
-        account: get_account_id(number),
-        amount,
-        asset: ASSET,
-        code: 0,
-        reference: 0,
-    })
+    Body::Mint(SupplyChange::new(get_account_id(number), amount, ASSET))
 }
 
 /// Returns an ID shaped like a UUIDv7, with the submission block in place of the time.
@@ -212,7 +206,7 @@ impl Workload {
             amount,
             asset: ASSET,
         });
-        Body::Transfer { legs: legs.collect(), code: 0, reference: 0 }
+        Body::create_transfer(legs)
     }
 
     /// Returns the numbers of the debited and the credited account, and the amount.

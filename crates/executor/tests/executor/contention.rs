@@ -156,7 +156,7 @@ fn pool_commits_nearly_as_much_as_a_serial_ledger() {
             build_payment((amount > 0).into(), (amount < 0).into(), amount.unsigned_abs())
         }));
         (0..MAX_AGE).for_each(|_| row.commit_bodies([]));
-        let is_committed = |stored: &&StoredOperation| matches!(stored.outcome, Outcome::Committed { block } if block >= first_block);
+        let is_committed = |stored: &&StoredOperation| matches!(stored.outcome, Outcome::Committed { block, .. } if block >= first_block);
         let committed_count = row.history.values().filter(is_committed).count();
         let commit_serially = |amount: &&i64| {
             let is_within_limits = (0..=ceiling).contains(&(balance + *amount));
@@ -253,7 +253,7 @@ fn create_chain() -> (Row, Vec<Operation>) {
 #[test]
 fn deferred_id_keeps_its_content_and_is_resolved_in_a_later_block() {
     let (mut row, operations) = create_chain();
-    let outcome = Outcome::Committed { block: BlockNumber(3) };
+    let outcome = Outcome::new(BlockNumber(3), None);
     row.execute_block(&operations);
     row.execute_block(&[]);
     let index = operations

@@ -135,7 +135,7 @@ fn effects_apply_only_intact_to_their_own_block_and_input() {
     };
     assert!(get_error(&operations, effects.slice(..effects.len() - 1)).unwrap().contains("digest"));
     assert!(
-        get_error(&operations, [&[3], &effects[1..]].concat().into())
+        get_error(&operations, [&[5], &effects[1..]].concat().into())
             .unwrap()
             .contains("format version")
     );

@@ -132,7 +132,12 @@ impl Generator {
             _ => {
                 let leg_count = *[1, 1, 1, 2, 2, 3, 4].choose(&mut self.rng).unwrap();
                 let legs = (0..leg_count).map(|_| self.generate_leg()).collect();
-                Body::Transfer { legs, code: self.is_outlier().into(), reference: 0 }
+                Body::Transfer {
+                    legs,
+                    code: self.is_outlier().into(),
+                    reference: 0,
+                    memo: Default::default(),
+                }
             }
         }
     }

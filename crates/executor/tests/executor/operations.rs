@@ -14,7 +14,7 @@ pub fn build_transfer(legs: &[(u64, u64, u64)]) -> Body {
         amount,
         asset: ASSET,
     };
-    Body::Transfer { legs: legs.iter().map(build_leg).collect(), code: 0, reference: 0 }
+    Body::create_transfer(legs.iter().map(build_leg))
 }
 
 pub fn build_payment(from: u64, to: u64, amount: u64) -> Body {
@@ -22,7 +22,7 @@ pub fn build_payment(from: u64, to: u64, amount: u64) -> Body {
 }
 
 pub fn build_supply_change(account: u64, amount: u64, asset: AssetId) -> SupplyChange {
-    SupplyChange { account: AccountId(account), amount, asset, code: 0, reference: 0 }
+    SupplyChange::new(AccountId(account), amount, asset)
 }
 
 pub fn build_mint(account: u64, amount: u64) -> Body {

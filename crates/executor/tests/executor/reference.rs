@@ -154,7 +154,7 @@ impl Reference {
     pub fn record_outcome(&mut self, operation: Operation, refusal: Option<Refusal>) {
         let outcome = Outcome::new(self.block, refusal);
         self.serial_order.push(operation.id);
-        self.history.insert(operation.id, StoredOperation { operation, outcome });
+        self.history.insert(operation.id, StoredOperation::new(operation, outcome));
     }
 
     fn apply_non_payment(&mut self, body: &Body) -> Option<Refusal> {

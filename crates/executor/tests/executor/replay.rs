@@ -40,14 +40,12 @@ impl Backup {
 
 /// History does not keep the order within a block.
 fn shuffle_block(decided: &DecidedBlock, rng: &mut StdRng) -> DecidedBlock {
-    let indices = 0..decided.operations.len();
-    let mut stored: Vec<_> = indices.map(|index| decided.get_stored_operation(index)).collect();
-    stored.shuffle(rng);
-    let get_refusal =
-        |(index, stored): (u32, &StoredOperation)| Some((index, stored.outcome.get_refusal()?));
-    let refusals = (0..).zip(&stored).filter_map(get_refusal).collect();
-    let operations = stored.into_iter().map(|stored| stored.operation).collect();
-    DecidedBlock { operations, refusals, ..*decided }
+    let mut records = Vec::from_iter(decided.iter_records());
+    records.shuffle(rng);
+    let mut shuffled =
+        DecidedBlock::new(decided.block, decided.timestamp_micros, Default::default());
+    records.into_iter().for_each(|record| shuffled.push_record(record));
+    shuffled
 }
 
 fn sum_supply(ledgers: &[ShardLedger]) -> BTreeMap<AssetId, (u128, u128)> {

@@ -183,7 +183,7 @@ impl BatchPart {
             count_result(&mut context.counters, result);
             let index = self.get_client_index(part_index);
             match result {
-                None => resolved.push((index, Outcome::Committed { block })),
+                None => resolved.push((index, Outcome::new(block, None))),
                 Some(OperationResult::Refused(refusal)) => {
                     resolved.push((index, Outcome::Refused { block, refusal }))
                 }

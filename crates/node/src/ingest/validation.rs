@@ -33,6 +33,9 @@ impl BatchValidator {
                 "a request must hold exactly one non-empty batch".into(),
             ));
         }
+        if self.operations.may_have_actors() {
+            return Err(Rejection::Invalid("a submitted batch must not name an actor".into()));
+        }
         let mut required_role = Role::Pay;
         for row in self.operations.get_rows() {
             let id = row.id;

@@ -55,7 +55,7 @@ pub(super) fn report_duplicates(
     context: &mut Context,
 ) {
     context.counters.duplicate_id_count += duplicates.len() as u64;
-    for (_, StoredOperation { operation, outcome }) in duplicates {
+    for (_, StoredOperation { operation, outcome, .. }) in duplicates {
         let (id, first_block) = (operation.id, outcome.get_block());
         tracing::error!(%shard, %id, %first_block, %block, "an ID was decided in two blocks");
     }

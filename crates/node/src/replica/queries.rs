@@ -4,13 +4,12 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use mergeledger_executor::PartialSummary;
-use mergeledger_protocol::batch::encode_batches;
 use mergeledger_protocol::client::{
     Answer, BlockSelector, ExportedBlock, HistoryHash, MAX_READ_KEY_COUNT, Query, Rejection,
     Response,
 };
 use mergeledger_storage::{ShardStore, StorageError};
-use mergeledger_types::{BlockNumber, DecidedBlock, MonotonicTime, PaymentId, StoredOperation};
+use mergeledger_types::{BlockNumber, MonotonicTime, PaymentId, StoredOperation};
 
 use super::shard::Shard;
 use super::{ReplicaEvent, Work};
@@ -235,7 +234,7 @@ fn answer_query(
                 blocks.retain(|decided| !decided.operations.is_empty());
             }
             Some(Answer::ExportedBlocks {
-                blocks: blocks.into_iter().map(encode_block).collect(),
+                blocks: blocks.iter().map(ExportedBlock::encode).collect(),
                 last_block,
             })
         }
@@ -286,14 +285,7 @@ fn hash_history(
     let mut hash = HistoryHash { last_block, ..HistoryHash::default() };
     for decided in blocks {
         hash.operation_count += decided.operations.len() as u64;
-        hash.hash_sum = hash.hash_sum.wrapping_add(encode_block(decided).compute_hash());
+        hash.hash_sum = hash.hash_sum.wrapping_add(ExportedBlock::encode(&decided).compute_hash());
     }
     Ok(Some(hash))
-}
-
-fn encode_block(decided: DecidedBlock) -> ExportedBlock {
-    let DecidedBlock { block, timestamp_micros, operations, refusals } = decided;
-    let mut batches = Vec::new();
-    encode_batches(&operations, &mut batches);
-    ExportedBlock { block, timestamp_micros, batches: batches.into(), refusals }
 }

@@ -77,7 +77,7 @@ impl TransferRequest {
                 asset: require_field("asset", asset)?,
             })],
         };
-        Ok(Body::Transfer { legs, code: code.0, reference: reference.0 })
+        Ok(Body::Transfer { legs, code: code.0, reference: reference.0, memo: Default::default() })
     }
 }
 
@@ -108,8 +108,7 @@ macro_rules! define_supply_request {
                     amount: request.amount.0.0,
                     asset: AssetId(request.asset.0),
                     code: request.code.0,
-                    reference: request.reference.0,
-                })
+                    reference: request.reference.0, memo: Default::default() })
             }
         }
     };

@@ -103,7 +103,7 @@ impl PaymentResponse {
 
     /// `caller_id` is the string by which the caller asked for the operation, if any.
     pub fn new(caller_id: Option<String>, stored: &StoredOperation) -> Self {
-        let StoredOperation { operation, outcome } = stored;
+        let StoredOperation { operation, outcome, .. } = stored;
         let uuid = operation.id.to_string();
         let (id, uuid) = match caller_id {
             Some(id) if id != uuid => (id, Some(uuid)),
@@ -157,7 +157,7 @@ impl PaymentResponse {
 
     fn set_body(&mut self, body: &Body) {
         match body {
-            Body::Transfer { legs, code, reference } => {
+            Body::Transfer { legs, code, reference, .. } => {
                 self.legs = legs.iter().map(LegResponse::from).collect();
                 self.set_caller_data(*code, *reference);
             }

@@ -57,7 +57,7 @@ impl PaymentGenerator {
     }
 
     pub fn draw_payment(&mut self, mix: PaymentMix, unix_micros: u64) -> Operation {
-        let body = Body::Transfer { legs: self.draw_legs(mix).collect(), code: 0, reference: 0 };
+        let body = Body::create_transfer(self.draw_legs(mix));
         Operation { id: self.draw_id(unix_micros), body }
     }
 

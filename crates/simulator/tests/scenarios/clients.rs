@@ -13,8 +13,7 @@ use crate::ledger::{ACCOUNTS, OPENING_BALANCE, create_leg, run_custom_scenario, 
 #[test]
 fn invalid_operation_fails_alone_and_is_not_recorded() {
     run_scenario(3, |ledger| {
-        let seventeen_legs =
-            Body::Transfer { legs: vec![create_leg(0, 1, 1); 17].into(), code: 0, reference: 0 };
+        let seventeen_legs = Body::create_transfer(vec![create_leg(0, 1, 1); 17]);
         for (body, field_name) in [
             (create_leg(0, 1, 0).into(), "amount"),
             (create_leg(0, 1, MAX_AMOUNT + 1).into(), "amount"),

@@ -40,9 +40,8 @@ fn payment_that_exceeds_a_cap_by_one_leaves_the_allowance_to_others() {
 #[test]
 fn payment_that_fails_on_its_second_debit_causes_no_refusal_on_its_first() {
     run_scenario(6, |ledger| {
-        let legs =
-            vec![create_leg(0, 2, OPENING_BALANCE), create_leg(1, 2, OPENING_BALANCE + 1)].into();
-        let failing = ledger.create_operation(Body::Transfer { legs, code: 0, reference: 0 });
+        let legs = vec![create_leg(0, 2, OPENING_BALANCE), create_leg(1, 2, OPENING_BALANCE + 1)];
+        let failing = ledger.create_operation(Body::create_transfer(legs));
         let competing = ledger.create_operation(create_leg(0, 3, OPENING_BALANCE));
         let reasons: Vec<_> =
             ledger.decide_operations(vec![failing, competing]).iter().map(get_reason).collect();

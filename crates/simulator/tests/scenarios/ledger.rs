@@ -77,9 +77,9 @@ impl Ledger {
             limits,
             reference: 0,
         }));
-        ledger.commit_bodies(ACCOUNTS.map(|account| {
-            Body::Mint(SupplyChange { account, amount, asset, code: 0, reference: 0 })
-        }));
+        ledger.commit_bodies(
+            ACCOUNTS.map(|account| Body::Mint(SupplyChange::new(account, amount, asset))),
+        );
         ledger
     }
 

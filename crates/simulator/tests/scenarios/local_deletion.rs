@@ -320,7 +320,7 @@ fn new_ids_in_the_ranges_of_deleted_blocks_need_no_archive() {
 
 fn create_large_payments(ledger: &Ledger) -> Vec<Operation> {
     let legs = Vec::from_iter((0..16).map(|index| create_leg(0, 1, (1 << 56) + index)));
-    let body = Body::Transfer { legs: legs.into(), code: 0, reference: 0 };
+    let body = Body::create_transfer(legs);
     let payments = create_skewed_payments(ledger, 500, 0).into_iter();
     payments.map(|payment| Operation { body: body.clone(), ..payment }).collect()
 }

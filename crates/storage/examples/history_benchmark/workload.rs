@@ -106,7 +106,7 @@ impl Workload {
         } else if self.random.random() {
             Body::CreateAccount { account, asset, limits: Limits::default(), reference: 0 }
         } else {
-            Body::Mint(SupplyChange { account, amount, asset, code: 0, reference: 0 })
+            Body::Mint(SupplyChange::new(account, amount, asset))
         }
     }
 }

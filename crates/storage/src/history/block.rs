@@ -244,13 +244,22 @@ mod tests {
                 if !used_ids.insert(id) {
                     continue;
                 }
-                if kind % 4 == 0 {
-                    let refusal =
-                        Refusal { reason: RefusalReason::AccountFrozen, account: Some(leg.to) };
-                    block.refusals.push((block.operations.len() as u32, refusal));
-                }
-                let body = if kind < 32 { Body::Cancel } else { leg.into() };
-                block.operations.push_operation(Operation { id, body });
+                let refusal =
+                    Refusal { reason: RefusalReason::AccountFrozen, account: Some(leg.to) };
+                let data = CallerData { memo: "Mzigo \u{2116}7", ..CallerData::default() };
+                let legs = [leg; 2];
+                block.push_record(RecordView {
+                    id,
+                    body: match kind {
+                        ..32 => BodyView::Other(&Body::Cancel),
+                        32..48 => BodyView::Transfer { legs: &legs, data },
+                        _ => BodyView::Plain(leg),
+                    },
+                    refusal: (kind % 4 == 0).then_some(refusal),
+                    actual_legs: (kind % 8 == 1 && shifts[1] % 2 == 0)
+                        .then(|| &legs[..usize::from(kind % 3)]),
+                    actor: ActorId(if shifts[0] % 2 == 0 { 0 } else { from as u32 }),
+                });
             }
             block
         })
@@ -274,11 +283,12 @@ mod tests {
             original.outliers.sort();
             loaded.outliers.sort();
             prop_assert_eq!(loaded.outliers, original.outliers);
-            for StoredOperation { operation, outcome } in list_sorted_records(&decided) {
-                let extent = loaded.encoded.header.select_page(IdHash::new(operation.id));
+            for record in list_sorted_records(&decided) {
+                let id = record.operation.id;
+                let extent = loaded.encoded.header.select_page(IdHash::new(id));
                 let mut page = loaded.encoded.parse_page(extent).unwrap();
-                let found = page.decode_operation(page.find_index(operation.id).unwrap(), operation.id);
-                prop_assert_eq!(found, Ok((operation, outcome.get_refusal())));
+                let found = page.decode_record(page.find_index(id).unwrap(), id, decided.block);
+                prop_assert_eq!(found, Ok(record));
             }
         }
 

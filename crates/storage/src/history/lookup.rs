@@ -7,7 +7,7 @@
 use std::{cell::OnceCell, ops::RangeInclusive, sync::Arc};
 
 use mergeledger_protocol::DecodeError;
-use mergeledger_types::{BlockNumber, Outcome, PaymentId, StoredOperation};
+use mergeledger_types::{BlockNumber, PaymentId, StoredOperation};
 
 use super::archive::ArchiveSearch;
 use super::block::{BlockHeader, MemoryBlock};
@@ -355,7 +355,7 @@ impl<'a> CandidateResolver<'a> {
         for position in candidates.iter().filter_map(|candidate| candidate.position) {
             let id = self.ids[position as usize];
             if let Some(row_index) = page.find_index(id) {
-                self.hits.push((position, decode_record(&mut page, row_index, id, block)?));
+                self.hits.push((position, page.decode_record(row_index, id, block)?));
             }
         }
         Ok(())
@@ -372,21 +372,11 @@ impl<'a> CandidateResolver<'a> {
         for (row_index, id) in Vec::from_iter(page.iter_ids().enumerate()) {
             let tail = &sorted_ids[sorted_ids.partition_point(|entry| entry.0 < id)..];
             for &(_, position) in tail.iter().take_while(|entry| entry.0 == id) {
-                self.hits.push((position, decode_record(&mut page, row_index, id, block)?));
+                self.hits.push((position, page.decode_record(row_index, id, block)?));
             }
         }
         Ok(())
     }
-}
-
-fn decode_record(
-    page: &mut Page,
-    row_index: usize,
-    id: PaymentId,
-    block: BlockNumber,
-) -> Result<StoredOperation, DecodeError> {
-    let (operation, refusal) = page.decode_operation(row_index, id)?;
-    Ok(StoredOperation { operation, outcome: Outcome::new(block, refusal) })
 }
 
 /// Returns the pages that `candidates` select in `blocks`, and each page's format and candidates.

@@ -3,23 +3,32 @@
 //! It is the unit of checksums and of disk reads. It consists of:
 //!
 //! 1. the number of plain transfers, the number of other operations, and the refusals (postcard);
-//! 2. a fixed-width *row* for each plain transfer;
-//! 3. a row with only the ID for each other operation;
-//! 4. the bodies of those operations.
+//! 2. if the first number has [`ANNOTATIONS_FLAG`], the [actors and actual legs](self::annotations);
+//! 3. a fixed-width *row* for each plain transfer;
+//! 4. a row with only the ID for each other operation;
+//! 5. the bodies of those operations.
 //!
 //! A row stores each field as its offset from the block's minimum, in as few little-endian bytes
 //! as the block needs. So one operation can be found and read without decoding the others.
 
+mod annotations;
+
 use mergeledger_protocol::body::{decode_body, decode_body_into, encode_body, skip_body};
 use mergeledger_protocol::{DecodeError, decode_prefix, encode};
-use mergeledger_types::{AccountId, AssetId, DecidedBlock, Leg, Operation};
-use mergeledger_types::{OperationRow, OperationTable, PaymentId, Refusal};
+use mergeledger_types::{AccountId, AssetId, BlockNumber, Body, DecidedBlock, Leg};
+use mergeledger_types::{
+    OperationRow, OperationTable, PaymentId, RecordView, Refusal, StoredOperation,
+};
 use serde::{Deserialize, Serialize};
 
+use self::annotations::{Annotations, AnnotationsBuilder};
 use super::key::IdHash;
 
 /// The mean number of operations in a page is at most this. It determines the export order.
 pub(super) const PAGE_OPERATION_COUNT: usize = 128;
+
+/// Exceeds every row count. No page of disk format 2 has it.
+const ANNOTATIONS_FLAG: u64 = 1 << 32;
 
 /// The low and the high half of the ID, then from, to, amount and asset.
 const FIELD_COUNT: usize = 6;
@@ -128,16 +137,23 @@ pub(super) fn encode_pages(
     for &(index, refusal) in &decided.refusals {
         let (index, range) = (index as usize, start..index as usize + 1);
         encoder.distribute_rows(operations, &rows[range.clone()], &hashes[range], &mut pages);
-        let page = &mut pages[hashes[index].select_bucket(page_count)];
-        let section = match rows[index].get_plain_leg() {
-            Some(_) => &mut page.plain,
-            None => &mut page.extended,
-        };
+        let section = pages[hashes[index].select_bucket(page_count)].select_section(&rows[index]);
         section.refusals.push((section.row_count - 1, refusal));
         start = index + 1;
     }
     encoder.distribute_rows(operations, &rows[start..], &hashes[start..], &mut pages);
+    if operations.may_have_actors() || !decided.actual_legs.is_empty() {
+        distribute_annotations(decided, hashes, &mut pages);
+    }
     pages.into_iter().map(|page| page.into_sections(format)).collect()
+}
+
+fn distribute_annotations(decided: &DecidedBlock, hashes: &[IdHash], pages: &mut [PageBuilder]) {
+    let rows = decided.operations.get_rows().iter().zip(hashes);
+    for ((row, hash), record) in rows.zip(decided.iter_records()) {
+        let section = pages[hash.select_bucket(pages.len())].select_section(row);
+        section.annotations.push_row(record.actor, record.actual_legs);
+    }
 }
 
 /// A word at any `u8` offset is within this length, so a row takes one bounds check.
@@ -191,6 +207,7 @@ struct RowSection {
     bytes: Vec<u8>,
     row_count: u32,
     refusals: Vec<(u32, Refusal)>,
+    annotations: AnnotationsBuilder,
 }
 
 struct PageBuilder {
@@ -208,12 +225,17 @@ impl PageBuilder {
             bytes: vec![0; byte_count + ROW_WINDOW_BYTES],
             row_count: 0,
             refusals: Vec::new(),
+            annotations: AnnotationsBuilder::default(),
         };
         Self {
             plain: create_section(row_count * format.get_row_bytes()),
             extended: create_section(extended_count * format.get_field_offset(ID_FIELD_COUNT)),
             bodies: Vec::with_capacity(leg_count * TYPICAL_LEG_BYTES),
         }
+    }
+
+    fn select_section(&mut self, row: &OperationRow) -> &mut RowSection {
+        if row.get_plain_leg().is_some() { &mut self.plain } else { &mut self.extended }
     }
 
     fn into_sections(self, format: &RowFormat) -> PageSections {
@@ -223,7 +245,11 @@ impl PageBuilder {
         extended.bytes.truncate(extended.row_count as usize * id_bytes);
         let shift_index = |(index, refusal)| (plain.row_count + index, refusal);
         plain.refusals.extend(extended.refusals.into_iter().map(shift_index));
-        let header = encode(&(plain.row_count, extended.row_count, plain.refusals));
+        let annotations = plain.annotations.concatenate(extended.annotations).encode();
+        let flag = if annotations.is_some() { ANNOTATIONS_FLAG } else { 0 };
+        let mut header =
+            encode(&(u64::from(plain.row_count) | flag, extended.row_count, plain.refusals));
+        header.extend(annotations.unwrap_or_default());
         [header, plain.bytes, extended.bytes, bodies]
     }
 }
@@ -234,6 +260,7 @@ pub(super) struct Page<'a> {
     plain_count: usize,
     extended_count: usize,
     refusals: Vec<(u32, Refusal)>,
+    annotations: Annotations<'a>,
     /// These three run to the end of the page, so that most loads can read a whole word.
     plain_rows: &'a [u8],
     extended_rows: &'a [u8],
@@ -245,7 +272,8 @@ pub(super) struct Page<'a> {
 
 impl<'a> Page<'a> {
     pub fn parse(format: RowFormat, mut bytes: &'a [u8]) -> Result<Self, DecodeError> {
-        let (plain_count, extended_count, refusals): (usize, usize, _) = decode_prefix(&mut bytes)?;
+        let (header, extended_count, refusals): (u64, usize, _) = decode_prefix(&mut bytes)?;
+        let plain_count = (header & !ANNOTATIONS_FLAG) as usize;
         // IDs are distinct, so rows have no bytes only in a block of one operation.
         if plain_count.saturating_add(extended_count) > bytes.len() + 1 {
             return Err(DecodeError::Truncated);
@@ -253,6 +281,10 @@ impl<'a> Page<'a> {
         if let Some(&width) = format.widths.iter().find(|&&width| usize::from(width) > WORD_BYTES) {
             return Err(DecodeError::from_value("field width in bytes", width, 0..=WORD_BYTES));
         }
+        let annotations = match header & ANNOTATIONS_FLAG {
+            0 => Annotations::default(),
+            _ => Annotations::parse(&mut bytes, plain_count + extended_count)?,
+        };
         let skip_bytes =
             |bytes: &'a [u8], length| bytes.get(length..).ok_or(DecodeError::Truncated);
         let extended_rows = skip_bytes(bytes, plain_count * format.get_row_bytes())?;
@@ -263,6 +295,7 @@ impl<'a> Page<'a> {
             plain_count,
             extended_count,
             refusals,
+            annotations,
             plain_rows: bytes,
             extended_rows,
             bodies,
@@ -270,13 +303,14 @@ impl<'a> Page<'a> {
         })
     }
 
-    /// Returns the operation at `index`, which must have `id`, and its refusal.
-    pub fn decode_operation(
+    /// Returns the record at `index`, which must have `id`.
+    pub fn decode_record(
         &mut self,
         index: usize,
         id: PaymentId,
-    ) -> Result<(Operation, Option<Refusal>), DecodeError> {
-        let body = match index.checked_sub(self.plain_count) {
+        block: BlockNumber,
+    ) -> Result<StoredOperation, DecodeError> {
+        let body: Body = match index.checked_sub(self.plain_count) {
             None => self
                 .decode_transfer(&self.plain_rows[index * self.format.get_row_bytes()..])
                 .1
@@ -284,7 +318,15 @@ impl<'a> Page<'a> {
             Some(extended_index) => decode_body(&mut self.find_body(extended_index)?)?,
         };
         let found = self.refusals.binary_search_by_key(&index, |entry| entry.0 as usize);
-        Ok((Operation { id, body }, found.ok().map(|found| self.refusals[found].1)))
+        let actual_legs = self.annotations.find_actual_legs(index)?;
+        let record = RecordView {
+            id,
+            body: (&body).into(),
+            refusal: found.ok().map(|found| self.refusals[found].1),
+            actual_legs: actual_legs.as_deref(),
+            actor: self.annotations.get_actor(index),
+        };
+        Ok(record.to_stored_operation(block))
     }
 
     /// Returns the index of the operation with this ID. The plain transfers come first.
@@ -310,7 +352,7 @@ impl<'a> Page<'a> {
         self.iter_plain_rows().chain(self.iter_extended_rows()).map(|row| self.decode_id(row))
     }
 
-    /// Appends the page's operations and refusals to `block`.
+    /// Appends the page's records to `block`.
     pub fn decode_into(&self, block: &mut DecidedBlock) -> Result<(), DecodeError> {
         let first_index = block.operations.len() as u32;
         let shift_index =
@@ -324,7 +366,7 @@ impl<'a> Page<'a> {
         for row in self.iter_extended_rows() {
             decode_body_into(&mut bodies, self.decode_id(row), &mut block.operations)?;
         }
-        Ok(())
+        self.annotations.decode_into(first_index, block)
     }
 
     fn iter_plain_rows(&self) -> impl Iterator<Item = &'a [u8]> {
@@ -363,14 +405,16 @@ mod tests {
         fn garbage_page_decodes_to_bounded_output(
             minimums: [u64; FIELD_COUNT],
             widths in prop::array::uniform(0..10_u8),
-            bytes in prop::collection::vec(prop_oneof![0..4_u8, any::<u8>()], 0..200),
+            mut bytes in prop::collection::vec(prop_oneof![0..4_u8, any::<u8>()], 0..200),
+            annotated_plain_count in prop::option::of(0..4_u64),
         ) {
+            bytes.splice(0..0, annotated_plain_count.iter().flat_map(|count| encode(&(count | ANNOTATIONS_FLAG))));
             let mut block = DecidedBlock::default();
             if let Ok(mut page) = Page::parse(RowFormat { minimums, widths }, &bytes) {
                 let is_decodable = page.decode_into(&mut block).is_ok();
                 for id in page.iter_ids().collect::<Vec<_>>() {
                     let index = page.find_index(id).unwrap();
-                    prop_assert!(page.decode_operation(index, id).is_ok() || !is_decodable);
+                    prop_assert!(page.decode_record(index, id, block.block).is_ok() || !is_decodable);
                 }
             }
             prop_assert!(block.operations.len() <= bytes.len());

@@ -135,11 +135,23 @@ impl Chain {
         let leg = Leg { from, to, amount, asset };
         match self.random.random_range(0..100) {
             0 => Body::Cancel,
-            1 => Body::Mint(SupplyChange { account: to, amount, asset, code: 3, reference: 9 }),
+            1 => Body::Mint(SupplyChange {
+                account: to,
+                amount,
+                asset,
+                code: 3,
+                reference: 9,
+                memo: Default::default(),
+            }),
             2 => {
                 Body::CreateAccount { account: to, asset, limits: Limits::default(), reference: 1 }
             }
-            3 => Body::Transfer { legs: vec![leg; 3].into(), code: 1, reference: u128::MAX },
+            3 => Body::Transfer {
+                legs: vec![leg; 3].into(),
+                code: 1,
+                reference: u128::MAX,
+                memo: Default::default(),
+            },
             _ => leg.into(),
         }
     }

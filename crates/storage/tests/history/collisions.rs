@@ -32,7 +32,7 @@ fn colliding_ids_are_distinguished_in_memory_and_in_the_index() {
     let operations = ids.iter().step_by(2).map(|&id| Operation { id, body: Body::Cancel });
     let expected: Vec<_> = ((0..).step_by(2).zip(operations.clone()))
         .map(|(position, operation)| {
-            (position, StoredOperation { operation, outcome: Outcome::Committed { block } })
+            (position, StoredOperation::new(operation, Outcome::new(block, None)))
         })
         .collect();
     // These form the dense range, so the colliding IDs are in the index.
@@ -40,8 +40,7 @@ fn colliding_ids_are_distinguished_in_memory_and_in_the_index() {
     let dense_ids = (0..4_000).map(|index| u128::from(timestamp_micros / 1000) << 80 | index);
     let dense_operations = dense_ids.map(|id| Operation { id: PaymentId(id), body: Body::Cancel });
     let operations = operations.chain(dense_operations).collect();
-    let refusals = Vec::new();
-    replica.history.append_block(DecidedBlock { block, timestamp_micros, operations, refusals });
+    replica.history.append_block(DecidedBlock::new(block, timestamp_micros, operations));
     replica.applied_block = block;
 
     assert_eq!(replica.history.find_operations(&ids, block).unwrap(), expected);

@@ -120,18 +120,17 @@ impl Simulation {
             let ((legs, expected), block) = (&self.rows[index], self.block);
             let refusal = self.ledger.apply_payment(legs, position == 0);
             assert_eq!(refusal, *expected, "outcome of row {index}");
-            let outcome = refusal.map_or(Outcome::Committed { block }, |refusal| {
-                Outcome::Refused { block, refusal }
-            });
+            let outcome = refusal
+                .map_or(Outcome::new(block, None), |refusal| Outcome::Refused { block, refusal });
             let operation = Operation { id: PaymentId(index as u128), body: create_body(legs) };
-            self.stored[index] = Some(StoredOperation { operation, outcome });
+            self.stored[index] = Some(StoredOperation::new(operation, outcome));
             self.in_flight_indices.remove(&index);
         }
     }
 }
 
 fn create_body(legs: &[Leg]) -> Body {
-    Body::Transfer { legs: legs.into(), code: 0, reference: 0 }
+    Body::create_transfer(legs.iter().copied())
 }
 
 fn create_planner(is_netted: bool, accounts: impl IntoIterator<Item = Account>) -> Planner {

@@ -1,0 +1,158 @@
+//! History records: what was requested, what happened, and who requested it.
+//!
+//! | Part | Content | Compared for `id_conflict` |
+//! | --- | --- | --- |
+//! | Request | The body | Yes |
+//! | Resolution | The refusal, or the *actual legs* if the request does not state them | No |
+//! | Attribution | The actor | No |
+
+use crate::{
+    AccountId, ActorId, BlockNumber, BodyView, Leg, Legs, Operation, OperationTable, Outcome,
+    PaymentId, Postings, Refusal, iter_postings,
+};
+
+/// One record. An ID that was cancelled before it was seen has the body `Cancel`.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct StoredOperation {
+    pub operation: Operation,
+    pub outcome: Outcome,
+    #[serde(default)]
+    pub actual_legs: Option<Box<[Leg]>>,
+    #[serde(default)]
+    pub actor: ActorId,
+}
+
+impl StoredOperation {
+    /// Creates a record without actual legs or an actor.
+    pub fn new(operation: Operation, outcome: Outcome) -> Self {
+        assert_eq!(outcome.get_amount(), None, "an outcome with an amount needs actual legs");
+        Self { operation, outcome, actual_legs: None, actor: ActorId::NONE }
+    }
+
+    pub fn to_view(&self) -> RecordView<'_> {
+        RecordView {
+            id: self.operation.id,
+            body: BodyView::from(&self.operation.body),
+            refusal: self.outcome.get_refusal(),
+            actual_legs: self.actual_legs.as_deref(),
+            actor: self.actor,
+        }
+    }
+}
+
+/// A borrowed record, without its block.
+#[derive(Clone, Copy, Debug)]
+pub struct RecordView<'a> {
+    pub id: PaymentId,
+    pub body: BodyView<'a>,
+    pub refusal: Option<Refusal>,
+    /// The first has the outcome's amount. They are empty if that is 0.
+    pub actual_legs: Option<&'a [Leg]>,
+    pub actor: ActorId,
+}
+
+impl<'a> RecordView<'a> {
+    /// A refused operation has none.
+    #[inline(always)]
+    pub fn iter_postings(self) -> Postings<'a> {
+        iter_postings(self.body, if self.refusal.is_some() { Some(&[]) } else { self.actual_legs })
+    }
+
+    pub fn to_stored_operation(self, block: BlockNumber) -> StoredOperation {
+        let Self { id, body, refusal, actual_legs, actor } = self;
+        let amount = actual_legs.map(|legs| legs.first().map_or(0, |leg| leg.amount));
+        let outcome = match refusal {
+            Some(refusal) => Outcome::Refused { block, refusal },
+            None => Outcome::Committed { block, amount },
+        };
+        let operation = Operation { id, body: body.to_body() };
+        StoredOperation { operation, outcome, actual_legs: actual_legs.map(Box::from), actor }
+    }
+}
+
+/// The records of one shard that got their outcome in one block. Their IDs are distinct, and occur
+/// in no other block.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct DecidedBlock {
+    pub block: BlockNumber,
+    /// The block's time, in microseconds since the Unix epoch.
+    pub timestamp_micros: u64,
+    /// The requests and their actors.
+    pub operations: OperationTable,
+    /// Sorted by index into `operations`. Every other operation committed.
+    pub refusals: Vec<(u32, Refusal)>,
+    /// Sorted by index into `operations`. Every other commit moved what its request states.
+    pub actual_legs: Vec<(u32, Legs)>,
+}
+
+impl DecidedBlock {
+    /// Creates a block in which all `operations` committed as requested.
+    pub fn new(block: BlockNumber, timestamp_micros: u64, operations: OperationTable) -> Self {
+        Self { block, timestamp_micros, operations, ..Self::default() }
+    }
+
+    #[inline]
+    pub fn iter_records(&self) -> impl Iterator<Item = RecordView<'_>> {
+        let (mut refusals, mut actual_legs) = (&self.refusals[..], &self.actual_legs[..]);
+        (0..).zip(self.operations.get_rows()).map(move |(index, row)| RecordView {
+            id: row.id,
+            body: self.operations.get_body(row),
+            refusal: take_entry(&mut refusals, index).copied(),
+            actual_legs: take_entry(&mut actual_legs, index).map(Legs::as_slice),
+            actor: self.operations.get_actor(index as usize),
+        })
+    }
+
+    #[inline]
+    pub fn find_actual_legs(&self, index: usize) -> Option<&[Leg]> {
+        find_entry(&self.actual_legs, index).map(Legs::as_slice)
+    }
+
+    pub fn get_stored_operation(&self, index: usize) -> StoredOperation {
+        let row = &self.operations.get_rows()[index];
+        let record = RecordView {
+            id: row.id,
+            body: self.operations.get_body(row),
+            refusal: find_entry(&self.refusals, index).copied(),
+            actual_legs: self.find_actual_legs(index),
+            actor: self.operations.get_actor(index),
+        };
+        record.to_stored_operation(self.block)
+    }
+
+    #[inline]
+    pub fn push_record(&mut self, record: RecordView) {
+        let index = self.operations.len();
+        self.operations.push_body(record.id, record.body);
+        self.operations.set_actors(index, [record.actor]);
+        self.refusals.extend(record.refusal.map(|refusal| (index as u32, refusal)));
+        self.actual_legs.extend(record.actual_legs.map(|legs| (index as u32, legs.into())));
+    }
+
+    /// Appends the records of `source` for which `predicate` holds.
+    pub fn extend_selected(&mut self, source: &Self, predicate: impl FnMut(&RecordView) -> bool) {
+        source.iter_records().filter(predicate).for_each(|record| self.push_record(record));
+    }
+
+    /// Returns the records that name one of `sorted_accounts`.
+    pub fn select_accounts(&self, sorted_accounts: &[AccountId]) -> Self {
+        let is_selected = |account: &AccountId| sorted_accounts.binary_search(account).is_ok();
+        let mut selected = Self::new(self.block, self.timestamp_micros, OperationTable::default());
+        selected.extend_selected(self, |record| record.body.names_account(is_selected));
+        selected
+    }
+}
+
+/// Removes the first of the sorted `entries`, if it has `index`.
+#[inline(always)]
+fn take_entry<'a, T>(entries: &mut &'a [(u32, T)], index: u32) -> Option<&'a T> {
+    let (entry, later_entries) = entries.split_first().filter(|(entry, _)| entry.0 == index)?;
+    *entries = later_entries;
+    Some(&entry.1)
+}
+
+#[inline]
+fn find_entry<T>(entries: &[(u32, T)], index: usize) -> Option<&T> {
+    let position = entries.binary_search_by_key(&index, |entry| entry.0 as usize).ok()?;
+    Some(&entries[position].1)
+}
