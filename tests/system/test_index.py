@@ -117,7 +117,7 @@ def format_time(offset_seconds=0):
     return moment.strftime("%Y-%m-%dT%H:%M:%S.%fZ")
 
 
-def test_statement_with_a_future_start_has_no_earlier_entry():
+def test_statement_with_a_future_start_is_refused():
     cluster, from_time = start_statement_cluster(), format_time(3600)
 
     def submit_mints():
@@ -128,9 +128,8 @@ def test_statement_with_a_future_start_has_no_earlier_entry():
     for _ in range(100):
         arguments = ["account", "statement", 7, "--json", "--from-time", from_time]
         result = cluster.run_command(*arguments, check=False)
-        for row in map(json.loads, result.stdout.splitlines() if result.returncode == 0 else []):
-            message = f"a statement from {from_time} has the entry {row}"
-            check_promise(row.get("timestamp", from_time) >= from_time, message)
+        is_refused = "period_not_closed" in result.stderr and not result.stdout
+        check_promise(is_refused, f"a statement from {from_time} gave {result}")
 
 
 def test_statement_accepts_a_period_without_operations():

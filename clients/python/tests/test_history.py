@@ -36,6 +36,8 @@ def test_entries_balances_and_references(client, accounts):
     assert client.list_entries(payer, from_time=debit.timestamp).entries == [debit]
     assert client.get_balance(payer, at_block=block) == 70
     assert client.get_balance(payer, at_time=debit.timestamp) == 100
+    with pytest.raises(ApiError, match="422 period_not_closed"):
+        client.get_balance(payer, at_time=debit.timestamp.replace(year=9996))
 
     client.submit_batch(Transfer(transfer.legs, reference=transfer.reference) for _ in range(150))
     ids = [payment.result.id for payment in client.find_payments(transfer.reference)]

@@ -27,6 +27,9 @@ const CONFIG_REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
 /// While a read waits for the indexer.
 const CONFIG_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
+/// The current block precedes the present, so a period that ends now needs up to this many more.
+const CLOSING_WAIT_BLOCK_COUNT: u64 = 2;
+
 type ExchangeError = Box<dyn std::error::Error + Send + Sync>;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -40,6 +43,8 @@ pub enum IndexError {
     Unreachable { address: String, message: String },
     #[error("the period is reversed: {0}")]
     ReversedPeriod(String),
+    #[error("period_not_closed: the period has not ended at the current block {0}")]
+    PeriodNotClosed(BlockNumber),
     #[error(transparent)]
     Rejected(#[from] IndexRejection),
     #[error(transparent)]
@@ -118,17 +123,39 @@ impl IndexClient {
         }
     }
 
-    /// Returns the balance at the end of `period`, or of the index if that is earlier.
+    /// Returns the balance at the end of `period`, or of the index if `period` has no end.
+    /// It fails with [`IndexError::PeriodNotClosed`] if a later block could change that balance.
     pub async fn get_balance(
         &self,
         account: AccountId,
         period: Period,
         min_block: Option<BlockNumber>,
     ) -> Result<PastBalance, IndexError> {
+        let min_block = match period {
+            Period { last_block: None, end_time: None, .. } => min_block,
+            Period { last_block: Some(last), .. } if Some(last) <= min_block => min_block,
+            _ => min_block.max(Some(self.find_closing_block(period).await?)),
+        };
         match self.send_query(IndexQuery::GetBalance(account), period, min_block).await? {
             (_, IndexAnswer::Balance(balance)) => Ok(balance),
             _ => Err(ClientError::UnexpectedResponse.into()),
         }
+    }
+
+    /// Returns a block after which no block belongs to `period`.
+    pub async fn find_closing_block(&self, period: Period) -> Result<BlockNumber, IndexError> {
+        check_period(period)?;
+        let current_block = self.client.fetch_current_block().await?;
+        if let Some(block) = period.last_block.filter(|&block| block <= current_block) {
+            return Ok(block);
+        }
+        for offset in (0..=CLOSING_WAIT_BLOCK_COUNT).filter(|_| period.end_time.is_some()) {
+            let status = self.client.wait_for_cut(current_block + offset).await?;
+            if status.last_cut_time_micros >= period.end_time {
+                return Ok(status.last_cut_block);
+            }
+        }
+        Err(IndexError::PeriodNotClosed(current_block))
     }
 
     /// Returns the committed and refused payments with `reference`, each with its block's time.

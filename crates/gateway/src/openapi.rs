@@ -143,7 +143,7 @@ impl IntoResponses for SettlementListProblems {
 
 const PAGING_PROBLEMS: [(u16, &str); 3] = [
     (409, "The cursor is of another ledger"),
-    (422, "A block is far ahead of the ledger"),
+    (422, "A block is far ahead of the ledger, or a balance's period has not ended"),
     (429, "Too many pages are in progress; retry"),
 ];
 

@@ -120,6 +120,9 @@ impl From<IndexError> for Problem {
         let (status, code) = match error {
             IndexError::Client(error) => return error.into(),
             IndexError::ReversedPeriod(_) => return Self::from_invalid_request(error.to_string()),
+            IndexError::PeriodNotClosed(_) => {
+                (StatusCode::UNPROCESSABLE_ENTITY, "period_not_closed")
+            }
             IndexError::NotConfigured => (StatusCode::NOT_IMPLEMENTED, "indexer_not_configured"),
             IndexError::Rejected(IndexRejection::Behind { .. }) => {
                 (StatusCode::SERVICE_UNAVAILABLE, "index_behind")

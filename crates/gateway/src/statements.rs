@@ -137,7 +137,7 @@ pub(crate) async fn list_entries(
 pub(crate) struct BalanceParameters {
     /// Counts the blocks through this one.
     at_block: Option<u64>,
-    /// Counts the blocks before this RFC 3339 time, or date in UTC.
+    /// Counts the blocks before this RFC 3339 time, or date in UTC. A future one is `period_not_closed`.
     at_time: Option<String>,
 }
 

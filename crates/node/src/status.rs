@@ -27,6 +27,7 @@ pub(crate) fn collect_status(
     let mut status = NodeStatus {
         node: context.node,
         last_cut_block: context.feed.last_block,
+        last_cut_time_micros: context.feed.find_block_time_micros(),
         finished_block: progress.finished_block,
         is_serving: progress.lag != LagState::Lagging,
         has_recent_lag: progress.lag != LagState::Current,

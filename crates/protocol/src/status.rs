@@ -24,6 +24,8 @@ pub struct NodeStatus {
     /// Replicas that disagree with a sibling, and answer no client until a majority confirms them.
     pub disputed_replica_count: u32,
     pub last_cut_block: BlockNumber,
+    /// No block after `last_cut_block` has an earlier time. `None` until a cut has arrived.
+    pub last_cut_time_micros: Option<u64>,
     /// Of `last_cut_block`.
     pub rules_version: u16,
     /// The minimum over the node's replicas.

@@ -213,7 +213,10 @@ class Client:
     def get_balance(
         self, account_id: int, *, at_block: int | None = None, at_time: datetime | None = None
     ) -> int:
-        """Read the balance after `at_block`, or before `at_time`. The cluster needs an indexer."""
+        """Read the balance after `at_block`, or before `at_time`. The cluster needs an indexer.
+
+        A future `at_time` raises `ApiError` with the code `period_not_closed`.
+        """
         parameters = _encode_parameters(at_block=at_block, at_time=at_time)
         path = f"/v1/accounts/{int(account_id)}/balance"
         return int(self._read_path(path, current=True, **parameters)["balance"])

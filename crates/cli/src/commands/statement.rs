@@ -106,13 +106,17 @@ pub async fn run_command(
     let current = client.read_accounts(&[account], Consistency::Current).await?;
     let describe_absence = || format!("no account at block {} has the ID {account}", current.block);
     let Account { asset, balance, .. } = current.accounts[0].with_context(describe_absence)?;
-    let last_block = period.last_block.unwrap_or(current.block);
-    ensure!(
-        last_block <= current.block,
-        "block {last_block} is after the current block {}",
-        current.block
-    );
     let index = IndexClient::new(client.clone(), client.get_timeout());
+    let last_block = match period {
+        Period { last_block: Some(_), .. } => index.find_closing_block(period).await?,
+        // The opening balance is a past balance too.
+        Period { start_time: end_time @ Some(_), end_time: None, .. }
+            if matches!(arguments, Arguments::Statement { .. }) =>
+        {
+            index.find_closing_block(Period { end_time, ..period }).await?
+        }
+        _ => current.block,
+    };
     let target = AccountPeriod { index, account, asset, period, min_block: Some(last_block) };
     if !matches!(arguments, Arguments::Entries { .. }) {
         check_indexed_balance(client, &target, current.block, balance).await?;

@@ -283,11 +283,9 @@ async fn index_does_not_answer_for_a_block_or_cursor_beyond_its_end() {
 }
 
 #[test]
-fn period_may_end_in_year_9999_but_not_before_its_start() {
+fn period_may_not_end_before_its_start() {
     let cluster = TestCluster::start("--nodes 1 --shards 6 --block-interval 20ms --indexer");
     cluster.import_accounts([(1, 100)]);
-    let rows = run_json_lines(&cluster, "account statement 1 --to-time 9999-12-31");
-    assert_eq!(rows.last().unwrap()["balance"], "100");
     for [start, end] in
         [["from_time=2021-02-01", "to_time=2021-01-01"], ["from_block=2", "to_block=1"]]
     {
@@ -345,9 +343,10 @@ fn statement_of_a_period_without_operations_is_empty() {
     let get_block = || cluster.run_json("account balance 1")["block"].as_u64().unwrap();
     let block = get_block() + 2;
     wait_until("empty blocks follow", || get_block() >= block);
-    for start in [format!("--from-block {block}"), "--from-time 9999-01-01".to_owned()] {
+    let now = format_time_after(Duration::ZERO);
+    for start in [format!("--from-block {block}"), format!("--from-time {now}")] {
         let rows =
-            run_json_lines(&cluster, &format!("account statement 1 {start} --to-time 9999-12-31"));
+            run_json_lines(&cluster, &format!("account statement 1 {start} --to-time {now}"));
         assert_eq!(Vec::from_iter(rows.iter().map(|row| &row["balance"])), ["100", "100"]);
     }
 }
@@ -366,4 +365,36 @@ async fn reads_of_a_future_block_delay_no_other_read() {
     reads.join_next().await.unwrap().unwrap().unwrap();
     let path = format!("/v1/accounts/1/entries?cursor={lineage}.1000000000.0");
     HttpClient::new(&cluster, 0).get_path(&path).assert_problem(422, "block_in_future");
+}
+
+fn format_time_after(delay: Duration) -> String {
+    humantime::format_rfc3339_micros(std::time::SystemTime::now() + delay).to_string()
+}
+
+#[tokio::test]
+async fn balance_of_an_unfinished_period_is_an_error() {
+    let cluster = TestCluster::start("--nodes 1 --shards 6 --indexer");
+    cluster.import_accounts([(1, 100)]);
+    let (http, future) = (HttpClient::new(&cluster, 0), format_time_after(2 * TIMEOUT));
+    for arguments in [
+        format!("statement 1 --from-time 2021-01-01 --to-time {future}"),
+        format!("statement 1 --from-time {future}"),
+        format!("balance 1 --at-time {future}"),
+        "statement 1 --to-time 9999-12-31".to_owned(),
+        "statement 1 --to-block 99999999".to_owned(),
+    ] {
+        let text = cluster.run_text(&format!("account {arguments}"), 1);
+        assert!(text.starts_with("error: period_not_closed"), "{arguments}: {text}");
+    }
+    let read_balance = |time| http.get_path(&format!("/v1/accounts/1/balance?at_time={time}"));
+    read_balance(future).assert_problem(422, "period_not_closed");
+    assert_eq!(
+        read_balance(format_time_after(Duration::ZERO)).expect_status(200)["balance"],
+        "100"
+    );
+
+    let index = IndexClient::new(cluster.connect_client().await, TIMEOUT);
+    let period = Period { last_block: Some(BlockNumber(1 << 40)), ..Period::default() };
+    let result = index.get_balance(AccountId(1), period, Some(BlockNumber(0))).await;
+    assert!(matches!(result, Err(IndexError::PeriodNotClosed(_))), "{result:?}");
 }

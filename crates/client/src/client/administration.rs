@@ -30,8 +30,16 @@ impl Client {
         let block = self.fetch_current_block().await?;
         // Before rules version 4, the barrier's frame can announce a stale
         // version. The feed orders changes and cuts, so a frame from a node with the cut cannot.
-        self.await_response(|core, now| core.wait_for_cut(now, block)).await?;
+        self.wait_for_cut(block).await?;
         self.get_config().await
+    }
+
+    /// Returns the status of a node that has received the cut of `block`.
+    pub(crate) async fn wait_for_cut(&self, block: BlockNumber) -> Result<NodeStatus, ClientError> {
+        match self.await_response(|core, now| core.wait_for_cut(now, block)).await? {
+            Response::Status(status) => Ok(*status),
+            _ => Err(ClientError::UnexpectedResponse),
+        }
     }
 
     /// Returns the configuration in use, which any response from a node keeps up to date.
