@@ -141,8 +141,9 @@ impl IntoResponses for SettlementListProblems {
     }
 }
 
-const PAGING_PROBLEMS: [(u16, &str); 3] = [
+const PAGING_PROBLEMS: [(u16, &str); 4] = [
     (409, "The cursor is of another ledger"),
+    (410, "The read needs blocks that are declared lost"),
     (422, "A block is far ahead of the ledger, or a balance's period has not ended"),
     (429, "Too many pages are in progress; retry"),
 ];

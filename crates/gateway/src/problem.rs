@@ -3,8 +3,8 @@
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use mergeledger_client::ClientError;
 use mergeledger_client::index::{IndexError, IndexRejection};
+use mergeledger_client::{ClientError, Rejection};
 use mergeledger_schema::response::ResultResponse;
 use mergeledger_schema::{Decimal, FieldError};
 use serde::Serialize;
@@ -111,7 +111,11 @@ impl From<FieldError> for Problem {
 
 impl From<ClientError> for Problem {
     fn from(error: ClientError) -> Self {
-        Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", error.to_string())
+        let (status, code) = match error {
+            ClientError::Rejected(Rejection::BlocksLost(_)) => (StatusCode::GONE, "blocks_lost"),
+            _ => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
+        };
+        Self::new(status, code, error.to_string())
     }
 }
 
@@ -122,6 +126,9 @@ impl From<IndexError> for Problem {
             IndexError::ReversedPeriod(_) => return Self::from_invalid_request(error.to_string()),
             IndexError::PeriodNotClosed(_) => {
                 (StatusCode::UNPROCESSABLE_ENTITY, "period_not_closed")
+            }
+            IndexError::Rejected(IndexRejection::BlocksLost(_)) => {
+                (StatusCode::GONE, "blocks_lost")
             }
             IndexError::NotConfigured => (StatusCode::NOT_IMPLEMENTED, "indexer_not_configured"),
             IndexError::Rejected(IndexRejection::Behind { .. }) => {

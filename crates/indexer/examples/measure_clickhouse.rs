@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use mergeledger_indexer::store::{ClickHouseStore, Store};
-use mergeledger_indexer::{IndexWriter, answer_query};
+use mergeledger_indexer::{IndexReader, IndexWriter};
 use mergeledger_protocol::index::{IndexAnswer, IndexQuery, Order, PageRequest, Period};
 use mergeledger_types::{
     AccountId, AssetId, BlockNumber, DecidedBlock, Leg, Lineage, OperationTable, PaymentId,
@@ -78,7 +78,8 @@ fn measure_reads(
     let (start_time, mut latencies, mut row_count) = (Instant::now(), Vec::new(), 0);
     while start_time.elapsed() < MEASUREMENT_DURATION {
         let (query, query_time) = (IndexQuery::ListEntries(draw_account(), page), Instant::now());
-        let answer = answer_query(store, indexed_block, Period::default(), query).unwrap();
+        let answer =
+            IndexReader::new(store, indexed_block).answer_query(Period::default(), query).unwrap();
         store.check_integrity().unwrap();
         latencies.push(query_time.elapsed());
         let IndexAnswer::Entries { rows, .. } = answer else { panic!("expected entries") };

@@ -6,6 +6,9 @@ use mergeledger_types::{BlockNumber, Lineage};
 /// The wrapping sums of one block's row hashes in `entries`, `payment_references` and `blocks`.
 pub type TableHashes = [u64; 3];
 
+/// Takes the place of the rows' hashes in the checksum of a block that the ledger has lost.
+pub(crate) const LOST_BLOCK_HASHES: TableHashes = [u64::MAX; 3];
+
 /// Equals ClickHouse's `intHash64`, so that the server can hash its rows.
 const fn hash_integer(mut value: u64) -> u64 {
     value ^= 0x4cf2_d2ba_ae6d_a887;

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use mergeledger_client::{ClientError, PaymentFeed};
+use mergeledger_client::{ClientError, PaymentFeed, Rejection};
 use mergeledger_types::{BlockNumber, DecidedBlock};
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 use tokio::time::timeout;
@@ -29,7 +29,7 @@ struct FetchedRange<'a> {
 /// After a failure it resumes from the store's checkpoint, which a loss of rows moves back.
 pub(crate) async fn follow_feed(indexer: &Indexer) -> Result<(), IndexerError> {
     loop {
-        let Err(error) = copy_feed(indexer).await;
+        let Err(error) = copy_feed(indexer).await else { continue };
         if error.needs_empty_store() {
             return Err(error);
         }
@@ -47,7 +47,8 @@ pub(crate) async fn repeat_integrity_check(indexer: &Indexer) -> Infallible {
     }
 }
 
-async fn copy_feed(indexer: &Indexer) -> Result<Infallible, IndexerError> {
+/// Returns once it has recorded blocks that the ledger has lost.
+async fn copy_feed(indexer: &Indexer) -> Result<(), IndexerError> {
     let first_block = indexer.load_indexed_block().await? + 1;
     let feed = indexer.client.export_payments(first_block, None);
     let mut feed = feed.with_read_ahead(READ_AHEAD_OPERATION_COUNT);
@@ -55,9 +56,12 @@ async fn copy_feed(indexer: &Indexer) -> Result<Infallible, IndexerError> {
     let capacity = Semaphore::new(max_queued_bytes);
     let (sender, mut receiver) = mpsc::unbounded_channel();
     let fetch_ranges = async {
+        // The channel closes when this future ends.
+        let sender = sender;
         loop {
             match fetch_range(&mut feed, &capacity, max_queued_bytes).await {
                 Ok(range) => _ = sender.send(range),
+                Err(ClientError::Rejected(Rejection::BlocksLost(blocks))) => return Ok(blocks),
                 Err(error) => {
                     tracing::warn!(%error, "cannot read the feed; retrying");
                     tokio::time::sleep(RETRY_DELAY).await;
@@ -65,10 +69,10 @@ async fn copy_feed(indexer: &Indexer) -> Result<Infallible, IndexerError> {
             }
         }
     };
-    tokio::select! {
-        result = fetch_ranges => result,
-        result = write_ranges(indexer, &mut receiver) => result,
-    }
+    let (lost, ()) = tokio::try_join!(fetch_ranges, write_ranges(indexer, &mut receiver))?;
+    tracing::warn!(%lost.first_block, %lost.last_block, "skipping blocks that are declared lost");
+    let writer = Arc::clone(&indexer.writer);
+    Ok(indexer.access_store(move |_| writer.lock().append_lost_blocks(lost.last_block)).await?)
 }
 
 /// A range above `max_queued_bytes` waits for the store alone.
@@ -87,8 +91,8 @@ async fn fetch_range<'a>(
 async fn write_ranges(
     indexer: &Indexer,
     receiver: &mut mpsc::UnboundedReceiver<FetchedRange<'_>>,
-) -> Result<Infallible, IndexerError> {
-    loop {
+) -> Result<(), IndexerError> {
+    while !(receiver.is_closed() && receiver.is_empty()) {
         let mut ranges = Vec::new();
         _ = timeout(CHECK_INTERVAL, receiver.recv_many(&mut ranges, usize::MAX)).await;
         let last_block = ranges.last().map(|range| range.last_block);
@@ -103,4 +107,5 @@ async fn write_ranges(
             indexer.progress.send_modify(|progress| progress.indexed_block = Ok(block));
         }
     }
+    Ok(())
 }

@@ -6,6 +6,7 @@
 mod batch;
 mod checksum;
 mod follower;
+mod gaps;
 mod queries;
 mod registration;
 mod service;
@@ -23,7 +24,8 @@ use tokio::{net::TcpListener, sync::watch};
 
 pub use crate::batch::{IndexBatch, sum_account_entries};
 pub use crate::checksum::compute_checksum;
-pub use crate::queries::answer_query;
+use crate::gaps::Gaps;
+pub use crate::queries::IndexReader;
 use crate::store::{Store, StoreError};
 pub use crate::writer::IndexWriter;
 
@@ -76,6 +78,8 @@ struct Progress {
     generation: u64,
     /// The block through which the store is complete, or the reason why that is unknown.
     indexed_block: Result<BlockNumber, String>,
+    /// Changes only with `generation`.
+    gaps: Gaps,
 }
 
 impl Progress {
@@ -100,9 +104,15 @@ impl Indexer {
             progress.indexed_block = Err("its rows are being verified".to_owned());
         });
         let writer = Arc::clone(&self.writer);
-        let result = self.access_store(move |_| writer.lock().load_checkpoint()).await;
+        let load_state = move |_: &dyn Store| {
+            let mut writer = writer.lock();
+            (writer.load_checkpoint(), writer.get_gaps())
+        };
+        let (result, gaps) = self.access_store(load_state).await;
         let indexed_block = result.as_ref().copied().map_err(ToString::to_string);
-        self.progress.send_modify(|progress| progress.indexed_block = indexed_block);
+        self.progress.send_modify(|progress| {
+            (progress.indexed_block, progress.gaps) = (indexed_block, gaps)
+        });
         Ok(result?)
     }
 
@@ -130,8 +140,11 @@ pub async fn run_indexer(settings: IndexerSettings) -> Result<(), IndexerError> 
         .map_err(|error| IndexerError::Listen(listen_address, error))?;
     let client = Client::connect(&profile, client_options).await?;
     let lineage = client.get_lineage().await?;
-    let progress =
-        watch::Sender::new(Progress { generation: 0, indexed_block: Ok(BlockNumber(0)) });
+    let progress = watch::Sender::new(Progress {
+        generation: 0,
+        indexed_block: Ok(BlockNumber(0)),
+        gaps: Gaps::default(),
+    });
     let writer = Arc::new(Mutex::new(IndexWriter::new(Arc::clone(&store), lineage)));
     let indexer = Arc::new(Indexer { client, lineage, store, writer, progress });
     let mut integrity_checks = std::pin::pin!(follower::repeat_integrity_check(&indexer));

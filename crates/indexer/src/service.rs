@@ -2,9 +2,11 @@
 
 use std::{error::Error, sync::Arc, time::Duration};
 
-use mergeledger_client::ClientError;
+use mergeledger_client::{ClientError, Consistency};
 use mergeledger_protocol::client::REVOCATION_LEASE;
-use mergeledger_protocol::index::{IndexQuery, IndexRejection, IndexRequest, IndexResponse};
+use mergeledger_protocol::index::{
+    IndexQuery, IndexRejection, IndexRequest, IndexResponse, PastBalance,
+};
 use mergeledger_protocol::{decode, encode};
 use mergeledger_transport::{Connection, Endpoint};
 use mergeledger_types::{AccountId, BlockNumber, Principal};
@@ -13,8 +15,9 @@ use tokio::sync::{Mutex, Semaphore};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout, timeout_at};
 
+use crate::queries::QueryError;
 use crate::store::{Store, StoreError};
-use crate::{Indexer, Progress, answer_query};
+use crate::{IndexReader, Indexer, Progress};
 
 /// Further connections wait in the listener's backlog.
 const MAX_CONNECTION_COUNT: usize = 4096;
@@ -117,6 +120,20 @@ impl Service {
             .inspect_err(|error| tracing::warn!(%error, "cannot confirm the revoked certificates"))
     }
 
+    async fn read_ledger_balance(
+        &self,
+        account: AccountId,
+        min_block: BlockNumber,
+    ) -> Result<PastBalance, IndexRejection> {
+        let answer =
+            (self.indexer.client.read_accounts(&[account], Consistency::AtLeast(min_block)).await)
+                .map_err(|error| {
+                    IndexRejection::Store(format!("it lacks lost blocks, and {error}"))
+                })?;
+        let balance = answer.accounts[0].as_ref().map_or(0, |account| account.balance);
+        Ok(PastBalance { block: answer.block, balance })
+    }
+
     async fn answer_request(&self, request: IndexRequest) -> IndexResponse {
         let IndexRequest { lineage, min_block, wait_time, period, query } = request;
         let indexer = &self.indexer;
@@ -124,32 +141,47 @@ impl Service {
             return Err(IndexRejection::OtherLineage(indexer.lineage));
         }
         // An index that is being rebuilt would otherwise omit the rows between its end and the cursor.
-        let min_block = query.get_cursor().map_or(min_block, |cursor| cursor.block.max(min_block));
+        let mut min_block =
+            query.get_cursor().map_or(min_block, |cursor| cursor.block.max(min_block));
         let deadline = Instant::now() + wait_time.min(IDLE_TIMEOUT);
         let (mut progress, mut min_generation) = (indexer.progress.subscribe(), 0);
+        let mut ledger_balance = None;
         loop {
             let is_ready = |progress: &Progress| {
                 progress.generation >= min_generation && progress.includes_block(min_block)
             };
             _ = timeout_at(deadline, progress.wait_for(is_ready)).await;
-            let Progress { generation, indexed_block } = progress.borrow().clone();
+            let Progress { generation, indexed_block, gaps } = progress.borrow().clone();
             let indexed_block = indexed_block.map_err(IndexRejection::Store)?;
             if indexed_block < min_block {
                 return Err(IndexRejection::Behind { indexed_block, min_block });
             }
+            if let (IndexQuery::GetBalance(account), None) = (query, ledger_balance)
+                && let Some(lost_block) = gaps.get_last_block()
+                && period.last_block.is_none_or(|block| block >= lost_block)
+            {
+                let known = self.read_ledger_balance(account, lost_block).await?;
+                (ledger_balance, min_block) = (Some(known), min_block.max(known.block));
+                continue;
+            }
             let _permit = self.query_permits.acquire().await;
             // The check comes last, so that it covers a loss during the query.
             let read_and_check = move |store: &dyn Store| {
-                let answer = answer_query(store, indexed_block, period, query);
-                store.check_integrity().and(answer)
+                let reader = IndexReader { store, indexed_block, gaps, ledger_balance };
+                let answer = reader.answer_query(period, query);
+                store.check_integrity()?;
+                answer
             };
             let mut result = indexer.access_store(read_and_check).await;
             if progress.borrow().generation != generation {
-                result = Err(StoreError::Changed("it failed during the query".to_owned()));
+                result = Err(StoreError::Changed("it failed during the query".to_owned()).into());
             }
             match result {
                 Ok(answer) => return Ok((indexed_block, answer)),
-                Err(StoreError::Changed(_)) if Instant::now() < deadline => {
+                Err(QueryError::BlocksLost(blocks)) => {
+                    return Err(IndexRejection::BlocksLost(blocks));
+                }
+                Err(QueryError::Store(StoreError::Changed(_))) if Instant::now() < deadline => {
                     min_generation = generation + 1;
                 }
                 Err(error) => return Err(IndexRejection::Store(error.to_string())),

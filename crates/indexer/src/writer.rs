@@ -9,11 +9,13 @@ use std::sync::Arc;
 
 use mergeledger_types::{BlockNumber, DecidedBlock, Lineage};
 
-use crate::batch::IndexBatch;
-use crate::checksum::{TableHashes, compute_checksum};
+use crate::batch::{BlockSummary, IndexBatch};
+use crate::checksum::{LOST_BLOCK_HASHES, TableHashes, compute_checksum};
+use crate::gaps::Gaps;
 use crate::store::{Store, StoreError, StoredBlocks};
 
 const MAX_BLOCK: BlockNumber = BlockNumber(u64::MAX);
+const MAX_LOST_BATCH_BLOCK_COUNT: usize = 1 << 16;
 
 pub struct IndexWriter {
     store: Arc<dyn Store>,
@@ -24,7 +26,9 @@ pub struct IndexWriter {
 
 struct WriterState {
     checkpoint: BlockNumber,
+    /// A lost block counts as non-empty.
     last_non_empty_block: BlockNumber,
+    gaps: Gaps,
     /// All blocks after a written one are written too, because a store may derive values from earlier rows.
     has_written_rows: bool,
     window: HashWindow,
@@ -81,11 +85,17 @@ impl IndexWriter {
     fn run_audit(&self) -> Result<WriterState, StoreError> {
         self.store.prepare_audit(self.lineage)?;
         let (mut checkpoint, mut first) = (BlockNumber(0), BlockNumber(0));
+        let mut gaps = Gaps::default();
         loop {
             let mut window = HashWindow::load(&*self.store, first, MAX_BLOCK)?;
-            while let Some(entry) = window.blocks.first_entry()
-                && entry.get().checksum == compute_checksum(checkpoint, entry.get().hashes)
-            {
+            while let Some(entry) = window.blocks.first_entry() {
+                let has_hashes =
+                    |hashes| entry.get().checksum == compute_checksum(checkpoint, hashes);
+                if has_hashes(LOST_BLOCK_HASHES) {
+                    gaps.add_block(checkpoint, *entry.key());
+                } else if !has_hashes(entry.get().hashes) {
+                    break;
+                }
                 checkpoint = entry.remove_entry().0;
             }
             if !window.blocks.is_empty() {
@@ -98,10 +108,37 @@ impl IndexWriter {
             return Ok(WriterState {
                 checkpoint,
                 last_non_empty_block,
+                gaps,
                 has_written_rows: false,
                 window,
             });
         }
+    }
+
+    pub(crate) fn get_gaps(&self) -> Gaps {
+        self.state.as_ref().map(|state| state.gaps.clone()).unwrap_or_default()
+    }
+
+    /// Records the blocks after the checkpoint and through `last_block` as lost. It deletes no row.
+    pub(crate) fn append_lost_blocks(&mut self, last_block: BlockNumber) -> Result<(), StoreError> {
+        let state = self.state.as_mut().expect("the checkpoint is loaded");
+        while state.checkpoint < last_block {
+            let mut batch = IndexBatch::new(self.lineage, Vec::new());
+            let mut previous_block = state.last_non_empty_block;
+            for block in (state.checkpoint.0 + 1..=last_block.0).take(MAX_LOST_BATCH_BLOCK_COUNT) {
+                let mut summary = BlockSummary::default();
+                (summary.block, summary.hashes) = (BlockNumber(block), LOST_BLOCK_HASHES);
+                summary.previous_block = std::mem::replace(&mut previous_block, summary.block);
+                batch.blocks.push(summary);
+            }
+            batch.remove_stored_rows(batch.blocks.len());
+            self.store.write_batch(&mut batch)?;
+            for summary in &batch.blocks {
+                state.gaps.add_block(summary.previous_block, summary.block);
+            }
+            (state.checkpoint, state.last_non_empty_block) = (previous_block, previous_block);
+        }
+        Ok(())
     }
 
     /// `parts` are those of the feed after the checkpoint and through `last_block`, the next checkpoint.

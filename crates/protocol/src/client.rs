@@ -299,6 +299,14 @@ impl ExportedBlock {
     }
 }
 
+/// Blocks whose outcomes an operator has declared lost, on at least one shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+#[error("the read needs some of the blocks {first_block} to {last_block}, which are declared lost")]
+pub struct LostBlocks {
+    pub first_block: BlockNumber,
+    pub last_block: BlockNumber,
+}
+
 /// Ends a request without an outcome. After `Unavailable`, a submitted batch may still execute.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 pub enum Rejection {
@@ -316,4 +324,6 @@ pub enum Rejection {
     Revoked,
     #[error("{0}")]
     Invalid(String),
+    #[error(transparent)]
+    BlocksLost(LostBlocks),
 }

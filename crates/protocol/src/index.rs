@@ -139,4 +139,6 @@ pub enum IndexRejection {
     Revoked,
     #[error("the indexer's store failed: {0}")]
     Store(String),
+    #[error(transparent)]
+    BlocksLost(crate::client::LostBlocks),
 }

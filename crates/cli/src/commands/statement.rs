@@ -179,7 +179,13 @@ impl AccountPeriod {
                 &entry.payment_id,
             ]);
         }
-        print_result(options, &json!({"entries": entries, "block": page.block}), table)
+        print_result(options, &json!({"entries": entries, "block": page.block}), table)?;
+        // Only lost blocks end a page early, and the next page names them in its error.
+        if page.next_cursor.is_some() && entries.len() < limit as usize {
+            let request = PageRequest { cursor: page.next_cursor, ..request };
+            self.index.list_entries(self.account, self.period, request, self.min_block).await?;
+        }
+        Ok(())
     }
 
     async fn print_statement(&self, client: &Client, is_json: bool) -> anyhow::Result<()> {

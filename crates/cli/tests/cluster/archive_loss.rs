@@ -168,24 +168,48 @@ fn backup_of_stopped_nodes_keeps_a_declared_loss_and_its_ids() {
 }
 
 #[test]
-#[should_panic(expected = "manuals-5: the index does not pass the lost blocks")]
-fn known_bug_index_without_checksums_stops_at_a_declared_loss() {
+fn index_passes_a_declared_loss_and_answers_only_what_it_can_verify() {
     let cluster = TestCluster::start(&format!("{OPTIONS} --nodes 1 --archive archive --indexer"));
-    cluster.run_json("account create 7 --asset 1");
+    cluster.import_accounts([(7, 100)]);
     exceed_local_history(&cluster);
-    let read_balance = || cluster.run_command("account balance 7 --timeout 20s");
-    wait_until("the index is current", || read_balance().status.success());
+    let read_balance = || cluster.run_json("account balance 7 --timeout 2m")["balance"].take();
+    assert_eq!(read_balance(), "100");
     cluster.run_json("local stop --directory .");
     fs::remove_dir_all(get_archive_path(&cluster)).unwrap();
-    // A store of 0.3.0 has no checksums.
-    let store = rusqlite::Connection::open(cluster.get_directory().join("index.sqlite"));
-    store.unwrap().execute_batch("DELETE FROM checksums").unwrap();
     cluster.restart_nodes();
     cluster.run_json("backup recreate --declare-lost --timeout 2m");
-    wait_until("the indexer answers", || {
-        let output = read_balance();
-        let is_stopped = get_stderr(&output).contains("through block 0");
-        assert!(!is_stopped, "manuals-5: the index does not pass the lost blocks");
-        output.status.success()
-    });
+    let block = cluster.run_json("mint --to 7 --amount 20")["block"].take();
+    cluster.run_json("mint --to 7 --amount 3");
+    assert_eq!(cluster.run_json_lines("account statement 7", 0).len(), 5);
+
+    // These give a store of 0.3.0, a restart with the recorded gap, and an empty store.
+    for sql in [
+        "DELETE FROM checksums",
+        "",
+        "DELETE FROM checksums; DELETE FROM entries; DELETE FROM payment_references; DELETE FROM blocks",
+    ] {
+        cluster.run_json("local stop --directory .");
+        let store = rusqlite::Connection::open(cluster.get_directory().join("index.sqlite"));
+        store.unwrap().execute_batch(sql).unwrap();
+        cluster.restart_nodes();
+        assert_eq!(read_balance(), "123");
+        let arguments = format!("account statement 7 --from-block {block} --to-block {block}");
+        let rows = cluster.run_json_lines(&arguments, 0);
+        assert_eq!([&rows[0]["balance"], &rows[2]["balance"]], ["100", "120"]);
+        for command in ["statement", "entries"] {
+            assert!(cluster.run_text(&format!("account {command} 7"), 1).contains("declared lost"));
+        }
+        let http = crate::http_client::HttpClient::new(&cluster, 0);
+        let page = http.get_path("/v1/accounts/7/entries").expect_status(200);
+        assert_eq!(page["entries"].as_array().unwrap().len(), 2);
+        for path in [
+            &format!("/v1/accounts/7/entries?cursor={}", page["next_cursor"].as_str().unwrap()),
+            "/v1/accounts/7/balance?at_block=1",
+            "/v1/accounts/7/balance?at_time=2021-01-01",
+            "/v1/payments?reference=42",
+            "/v1/feed?from_block=1",
+        ] {
+            http.get_path(path).assert_problem(410, "blocks_lost");
+        }
+    }
 }

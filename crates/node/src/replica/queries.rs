@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use mergeledger_executor::PartialSummary;
 use mergeledger_protocol::client::{
-    Answer, BlockSelector, ExportedBlock, HistoryHash, MAX_READ_KEY_COUNT, Query, Rejection,
-    Response,
+    Answer, BlockSelector, ExportedBlock, HistoryHash, LostBlocks, MAX_READ_KEY_COUNT, Query,
+    Rejection, Response,
 };
 use mergeledger_storage::{ShardStore, StorageError};
 use mergeledger_types::{BlockNumber, MonotonicTime, PaymentId, StoredOperation};
@@ -227,8 +227,15 @@ fn answer_query(
         Query::ExportPayments { first_block, ref accounts, operation_limit } => {
             drop(state);
             let page_size = page_size.min(operation_limit as usize);
-            let (mut blocks, last_block) =
-                shard.store.read_blocks(first_block, block, page_size)?;
+            let result = shard.store.read_blocks(first_block, block, page_size);
+            let first_block = first_block.max(BlockNumber(1));
+            if result.as_ref().is_err_and(StorageError::is_object_loss)
+                && let Some(last_block) = shard.store.find_declared_loss_end(first_block)?
+            {
+                let blocks = LostBlocks { first_block, last_block };
+                return Ok(Some(Response::Rejected(Rejection::BlocksLost(blocks))));
+            }
+            let (mut blocks, last_block) = result?;
             if !accounts.is_empty() {
                 blocks.iter_mut().for_each(|decided| *decided = decided.select_accounts(accounts));
                 blocks.retain(|decided| !decided.operations.is_empty());

@@ -254,6 +254,20 @@ impl ShardStore {
         source.read_first_blocks(range, size_limit, get_size)
     }
 
+    /// Returns the last block of the declared loss that contains `block`, which must have been
+    /// deleted locally.
+    pub fn find_declared_loss_end(
+        &self,
+        block: BlockNumber,
+    ) -> Result<Option<BlockNumber>, StorageError> {
+        let (_, entry) = self.get_catalog_entry(block)?;
+        let listing =
+            RepairListing::read(self.get_files().get_archive(entry.object)?, entry.object)?;
+        let mut declarations = listing.iter_ranges(super::name::RepairKind::LossDeclaration);
+        let declared = declarations.find(|range| range.contains_block(block));
+        Ok(declared.map(|range| range.last.min(entry.blocks.last)))
+    }
+
     /// `block` must have been deleted locally.
     pub(in crate::history) fn find_archived_block_time(
         &self,
