@@ -63,6 +63,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [indexer](indexer.md) | How are an account's entries indexed, exactly once, outside the payment path? |
 | | [index-integrity](index-integrity.md) | How does the index notice lost rows, and which indexer gets the queries? |
 | | [feed-speed](feed-speed.md) | What limits the speed and the memory of the feed's readers? |
+| | [closed-periods](closed-periods.md) | When is a past balance final? |
 | | [import-confirmation](import-confirmation.md) | What shows that an imported file is complete? |
 | | [import-order](import-order.md) | How does an import equal a serial ledger, and stay parallel? |
 | | [settlements](settlements.md) | How are refunds and captures bounded without state in the nodes? |
@@ -245,6 +246,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [manuals-2](bug-manuals-2-changes-lack-upgrade-steps.md),
 [manuals-3](bug-manuals-3-node-add-chooses-removed-id.md),
 [manuals-4](bug-manuals-4-replay-cancels-keyless-creation.md),
+[manuals-5](bug-manuals-5-older-index-stops-at-declared-loss.md),
 [money-1](bug-money-1-message-completes-partial-row.md),
 [money-2](bug-money-2-followed-export-waits-after-restore.md),
 [money-3](bug-money-3-keyless-creation-commits-after-cancel.md),
@@ -388,6 +390,5 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 ### Not reached
 
 [links-3](bug-links-3-shared-slow-link-carries-copies.md),
-[manuals-5](bug-manuals-5-older-index-stops-at-declared-loss.md),
 [rounds-2](bug-rounds-2-three-hops-per-round.md),
 [sweep-4](bug-sweep-4-slow-leader-beside-a-follower.md).

@@ -1,6 +1,6 @@
 # manuals-5: An index of 0.3.0 answers nothing if the ledger has a declared loss
 
-Status: not reached
+Status: fixed
 
 **Found by** the tester `manuals`, a model. **Promises:** X8, U3. No release has it: the [audit](index-integrity.md) that keeps a store with lost rows from answering caused it.
 
@@ -13,7 +13,11 @@ The indexer of 0.3.0 still served a copy of that store, in one run. An empty sto
 
 - Accepting the stored rows of those blocks. A store of 0.3.0 can lack rows without a sign, and would then give wrong statements again.
 - Accepting them if each account's entries add up to its balance. That misses absent references, and absent entries whose sum is 0.
+- Restarting the index from a scan of all balances. That needs a new table with its own checksums, and a pinned block for as long as the scan takes.
 
-Either also needs a new message, because a client cannot tell a declared loss from an outage of the archive. The changelog's upgrade step keeps the older indexer for such a ledger.
+**Fix.** A node rejects an export of a declared block with `BlocksLost` and its range. The indexer gives each such block a checksum that marks it as lost and ignores its rows,
+so neither store needs a new table. A later balance is the ledger's current one minus the entries since.
 
-**Test.** `known_bug_index_without_checksums_stops_at_a_declared_loss` is the expected failure.
+**Cost.** One checksum row per lost block. The other shards' payments in those blocks are skipped too. A balance after a loss needs a read from the ledger and a current index, and none exists between two losses.
+
+**Test.** `index_passes_a_declared_loss_and_answers_only_what_it_can_verify`.
