@@ -3,12 +3,13 @@
 //! Outcomes are stored by payment ID and accounts by account ID, so the node reads every shard's
 //! outcomes since its checkpoints. It only reads the archive, and needs no other node.
 
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc;
 
 use anyhow::Context;
 use mergeledger_archive::Archive;
-use mergeledger_executor::{HashSeed, Replay, find_overlapping_shards};
+use mergeledger_executor::{HashSeed, Replay, ReplayError, UsageReplay, find_overlapping_shards};
 use mergeledger_node::{RestoreJob, write_ledger_checkpoint};
 use mergeledger_protocol::extensible;
 use mergeledger_storage::{CatalogWriter, ShardStore};
@@ -52,7 +53,7 @@ pub fn restore_shards(job: &RestoreJob, core_count: usize) -> anyhow::Result<Vec
     let (stores, base_block) = (stores?, job.origin.base_block);
     let replay = replay?;
     let supply_differences = replay.compute_supply_differences();
-    let checkpoints = replay.finish_replay(plan.point.replay_start_block, base_block)?;
+    let checkpoints = replay.into_checkpoints(base_block, job.origin.timestamp_micros);
     for (store, checkpoint) in std::iter::zip(stores, checkpoints) {
         write_ledger_checkpoint(&store, base_block, &checkpoint?)?;
     }
@@ -66,8 +67,8 @@ pub(crate) fn replay_outcomes(
     last_block: BlockNumber,
     targets: (&[ShardId], ShardCount),
     hash_seed: HashSeed,
-    report_progress: impl Fn(u64) + Send,
-) -> anyhow::Result<Replay> {
+    report_progress: impl Fn(u64) + Sync,
+) -> anyhow::Result<UsageReplay> {
     let mut replay = Replay::new(plan.checkpoint_blocks.clone(), targets, hash_seed);
     if plan.supply.uses_history {
         replay = replay.with_supply_from_history();
@@ -80,18 +81,43 @@ pub(crate) fn replay_outcomes(
     for &(source, block) in checkpoints.iter().filter(|(_, block)| block.0 > 0) {
         replay.load_checkpoint(source, &objects.read_checkpoint(source, block)?)?;
     }
-    let earliest_block = replay.find_earliest_block();
-    let Some(earliest_block) = earliest_block.filter(|&block| block < last_block) else {
-        return Ok(replay);
-    };
+    let blocks = replay.find_earliest_block().unwrap_or(last_block) + 1..=last_block;
+    visit_outcomes(
+        archive,
+        plan,
+        &blocks,
+        |permille| report_progress(permille / 2),
+        |source, decided| replay.apply_block(source, decided),
+    )?;
+    let mut replay = replay.apply_limit_updates(plan.point.replay_start_block)?;
+    if replay.needs_blocks() {
+        let report_progress = |permille| report_progress(500 + permille / 2);
+        visit_outcomes(archive, plan, &blocks, report_progress, |_, decided| {
+            replay.apply_block(decided);
+            Ok(())
+        })?;
+    }
+    report_progress(1000);
+    Ok(replay)
+}
+
+/// Calls `visit` with `blocks` of each source shard in turn. `report_progress` gets permilles.
+fn visit_outcomes(
+    archive: &Archive,
+    plan: &Plan,
+    blocks: &RangeInclusive<BlockNumber>,
+    report_progress: impl Fn(u64) + Send,
+    mut visit: impl FnMut(ShardId, &DecidedBlock) -> Result<(), ReplayError>,
+) -> anyhow::Result<()> {
+    if blocks.is_empty() {
+        return Ok(());
+    }
     let (sender, receiver) = mpsc::sync_channel(PREFETCH_BLOCK_COUNT);
     let send_outcomes = move || {
         let source_count = plan.point.get_shard_count();
         // The order of the shards fixes that of the accounts, which must be equal on all replicas.
         for source in source_count.iter_shards() {
-            for block in
-                plan.get_history(archive, source)?.read_blocks(earliest_block + 1..=last_block)?
-            {
+            for block in plan.get_history(archive, source)?.read_blocks(blocks.clone())? {
                 sender.send((source, block?))?;
             }
             report_progress((u64::from(source.0) + 1) * 1000 / u64::from(source_count.0));
@@ -100,16 +126,14 @@ pub(crate) fn replay_outcomes(
     };
     std::thread::scope(|scope| {
         let reader = scope.spawn(send_outcomes);
-        let result =
-            receiver.into_iter().try_for_each(|(source, block)| replay.apply_block(source, &block));
+        let result = receiver.into_iter().try_for_each(|(source, block)| visit(source, &block));
         let read_result = reader.join().expect("the reader does not panic");
         result.map_err(Into::into).and(read_result)
-    })?;
-    Ok(replay)
+    })
 }
 
 impl NodeRestore<'_> {
-    fn replay_outcomes(&self) -> anyhow::Result<Replay> {
+    fn replay_outcomes(&self) -> anyhow::Result<UsageReplay> {
         let RestoreJob { shards, shard_count, hash_seed, origin, .. } = self.job;
         let (block, targets) = (origin.restored_block, (&shards[..], *shard_count));
         replay_outcomes(self.archive, self.plan, block, targets, *hash_seed, |permille| {

@@ -111,14 +111,14 @@ fn find_replay_failure(
     let shards = Vec::from_iter(shard_count.iter_shards());
     loop {
         let targets = (&shards[..], shard_count);
-        let replay = replay_outcomes(archive, &plan, block, targets, seed, |_| ())?;
-        let supply_differences = replay.compute_supply_differences();
-        match replay.finish_replay(plan.point.replay_start_block, block) {
-            Err(error @ ReplayError::UnorderedUpdates { block, .. }) => {
-                return Ok(Some((block, error.to_string())));
-            }
-            result => result?.try_for_each(|result| result.map(drop))?,
+        let result = replay_outcomes(archive, &plan, block, targets, seed, |_| ());
+        let replay_error = result.as_ref().err().and_then(anyhow::Error::downcast_ref);
+        if let Some(error @ &ReplayError::UnorderedUpdates { block, .. }) = replay_error {
+            return Ok(Some((block, error.to_string())));
         }
+        let replay = result?;
+        let supply_differences = replay.compute_supply_differences();
+        replay.into_checkpoints(block, 0).try_for_each(|result| result.map(drop))?;
         let Err(error) = check_supply(supply_differences) else { return Ok(None) };
         plan.supply = plan.supply.choose_next_plan(error, &plan.losses, false)?;
     }

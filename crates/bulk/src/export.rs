@@ -18,7 +18,10 @@ use crate::encoder::{Format, RowEncoder};
 use crate::{BulkError, join_task};
 
 const BALANCE_COLUMNS: &str = "id,asset,balance,block,floor,ceiling,debit_cap_per_block,\
-                               credit_cap_per_block,debits_frozen,credits_frozen,reference";
+                               credit_cap_per_block,debits_frozen,credits_frozen,reference,\
+                               debit_cap_per_day,credit_cap_per_day,debit_cap_per_month,\
+                               credit_cap_per_month,utc_offset_seconds,debited_this_day,\
+                               credited_this_day,debited_this_month,credited_this_month";
 const PAYMENT_COLUMNS: &str =
     "id,kind,from,to,amount,asset,status,block,reason,account,code,reference,timestamp";
 

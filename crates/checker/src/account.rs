@@ -2,7 +2,9 @@
 
 use std::cmp::{max, min};
 
-use mergeledger_types::{Account, AccountId, AssetId, Body, Limits, LimitsPatch};
+use mergeledger_types::{Account, AccountId, AssetId, Body, Limits, LimitsPatch, PeriodLimits};
+
+use crate::periods::{BlockTime, Bounds, UsageState};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Side {
@@ -72,6 +74,7 @@ pub fn collect_deltas(body: &Body) -> Vec<Delta> {
 
 /// A history does not show the order of two updates of one account in one block, so the limits
 /// are a range. Commits are checked against its loosest end, and refusals against its strictest.
+/// The loosest end has the lowest UTC offset.
 #[derive(Clone, Copy, Debug)]
 pub struct AccountState {
     pub asset: AssetId,
@@ -79,6 +82,7 @@ pub struct AccountState {
     pub reference: u128,
     pub loosest: Limits,
     pub strictest: Limits,
+    usage: UsageState,
 }
 
 /// What one side of an account allows in one block.
@@ -108,15 +112,24 @@ impl Allowance {
     }
 }
 
-impl From<Account> for AccountState {
-    fn from(Account { asset, balance, limits, reference, .. }: Account) -> Self {
-        Self { asset, balance: balance.into(), reference, loosest: limits, strictest: limits }
-    }
-}
-
 impl AccountState {
+    /// `time` is that of the block at which `account` was read or created.
+    pub fn new(account: Account, time: BlockTime) -> Self {
+        let Account { asset, balance, limits, reference, period_usage, .. } = account;
+        let usage = UsageState::new(&period_usage, time);
+        Self {
+            asset,
+            balance: balance.into(),
+            reference,
+            loosest: limits,
+            strictest: limits,
+            usage,
+        }
+    }
+
     /// Applies all patches that one block committed, in an unknown order.
-    pub fn apply_patches(&mut self, patches: &[LimitsPatch]) {
+    pub fn apply_patches(&mut self, patches: &[LimitsPatch], time: BlockTime) {
+        self.usage = self.compute_usage(time);
         // Each field ends with the value of one of the patches that name it. So it is enough to
         // apply each patch once more, as the last one.
         let apply_all = |limits| patches.iter().fold(limits, Limits::apply_patch);
@@ -127,13 +140,37 @@ impl AccountState {
             iter_results(loosest).fold(loosest, |left, right| order_limits(left, right).0);
         self.strictest =
             iter_results(strictest).fold(strictest, |left, right| order_limits(left, right).1);
+        self.usage.discard_uncapped(&self.loosest.periods, &self.strictest.periods);
     }
 
-    pub fn matches_account(&self, account: &Account) -> bool {
+    pub fn add_usage(&mut self, side: Side, gross_amount: i128, time: BlockTime) {
+        self.usage = self.compute_usage(time);
+        self.usage.add_amount(side, gross_amount);
+        self.usage.discard_uncapped(&self.loosest.periods, &self.strictest.periods);
+    }
+
+    /// Returns what the period caps of `side` allow at the start of a block.
+    pub fn compute_period_remainder(&self, side: Side, time: BlockTime) -> Bounds<i128> {
+        self.compute_usage(time).compute_remainder(
+            side,
+            &self.loosest.periods,
+            &self.strictest.periods,
+        )
+    }
+
+    fn compute_usage(&self, time: BlockTime) -> UsageState {
+        let [min, max] = [&self.loosest, &self.strictest].map(|it| it.periods.utc_offset_seconds);
+        let mut usage = self.usage;
+        usage.advance_time(time, Bounds { min, max });
+        usage
+    }
+
+    pub fn matches_account(&self, account: &Account, time: BlockTime) -> bool {
         (self.asset, self.balance, self.reference)
             == (account.asset, account.balance.into(), account.reference)
             && order_limits(self.loosest, account.limits).0 == self.loosest
             && order_limits(self.strictest, account.limits).1 == self.strictest
+            && self.compute_usage(time).matches_usage(&account.period_usage)
     }
 }
 
@@ -141,6 +178,15 @@ impl AccountState {
 fn order_limits(left: Limits, right: Limits) -> (Limits, Limits) {
     let get_looser_cap = |left: Option<u64>, right: Option<u64>| Some(max(left?, right?));
     let get_stricter_cap = |left: Option<u64>, right| left.into_iter().chain(right).min();
+    let combine_periods = |combine_caps: fn(_, _) -> _, combine_offsets: fn(_, _) -> _| {
+        let (left, right) = (left.periods, right.periods);
+        PeriodLimits::new(
+            std::array::from_fn(|index| {
+                combine_caps(left.get_caps()[index], right.get_caps()[index])
+            }),
+            combine_offsets(left.utc_offset_seconds, right.utc_offset_seconds),
+        )
+    };
     let looser = Limits {
         floor: min(left.floor, right.floor),
         ceiling: max(left.ceiling, right.ceiling),
@@ -148,6 +194,7 @@ fn order_limits(left: Limits, right: Limits) -> (Limits, Limits) {
         credit_cap_per_block: get_looser_cap(left.credit_cap_per_block, right.credit_cap_per_block),
         debits_frozen: left.debits_frozen && right.debits_frozen,
         credits_frozen: left.credits_frozen && right.credits_frozen,
+        periods: combine_periods(get_looser_cap, min),
     };
     let stricter = Limits {
         floor: max(left.floor, right.floor),
@@ -159,6 +206,7 @@ fn order_limits(left: Limits, right: Limits) -> (Limits, Limits) {
         ),
         debits_frozen: left.debits_frozen || right.debits_frozen,
         credits_frozen: left.credits_frozen || right.credits_frozen,
+        periods: combine_periods(get_stricter_cap, max),
     };
     (looser, stricter)
 }

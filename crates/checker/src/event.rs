@@ -32,6 +32,9 @@ pub enum HistoryEvent {
     /// Blocks from `first_block` on execute under rules `version`, until a higher one is activated.
     /// A block before every activation may have the outcomes of any version.
     RulesActivation { version: u16, first_block: BlockNumber },
+    /// The time of a block, as in the feed. A period may have ended wherever these allow it, so without
+    /// any, a daily or monthly cap is only checked within each block.
+    BlockTime { block: BlockNumber, timestamp_micros: u64 },
     /// The recorder has written an event for each of its submissions.
     RecordingEnd,
 }

@@ -15,6 +15,7 @@ mod event;
 mod file;
 mod funding;
 mod outcomes;
+mod periods;
 mod reads;
 mod refusals;
 mod replay;
@@ -29,6 +30,7 @@ pub use file::{HISTORY_VERSION, HistoryError, HistoryWriter, read_history_file};
 pub use report::{CheckReport, Violation, ViolationKind};
 
 use outcomes::OutcomeLog;
+use periods::BlockTimes;
 use reads::ReadLog;
 use replay::Ledger;
 
@@ -55,12 +57,13 @@ struct Checker {
     reads: ReadLog,
     /// Each rules version with its first block.
     activations: Vec<(u16, BlockNumber)>,
+    times: BlockTimes,
     report: CheckReport,
 }
 
 impl Checker {
     fn add_event(&mut self, event: HistoryEvent) {
-        let Self { outcomes, reads, activations, report } = self;
+        let Self { outcomes, reads, activations, times, report } = self;
         report.event_count += 1;
         match event {
             HistoryEvent::Submission { operation, result } => {
@@ -82,16 +85,24 @@ impl Checker {
             HistoryEvent::ScanEnd { min_block, block, account_count, balance_sum } => {
                 reads.add_scan_end(min_block, block, account_count, balance_sum, report);
             }
+            HistoryEvent::BlockTime { block, timestamp_micros } => {
+                times.insert_time(block, timestamp_micros)
+            }
             HistoryEvent::RecordingEnd => {}
         }
     }
 
     fn create_report(self) -> CheckReport {
-        let Self { outcomes, mut reads, activations, mut report } = self;
+        let Self { outcomes, mut reads, activations, times, mut report } = self;
         let opening_block = reads.get_opening_block();
         let resolution = outcomes.resolve_outcomes(opening_block, &mut report);
         report.unchecked_account_count = resolution.unchecked_accounts.len() as u64;
-        let mut ledger = Ledger::new(reads.take_opening_accounts(), resolution.unchecked_accounts);
+        let mut ledger = Ledger::new(
+            opening_block.unwrap_or_default(),
+            reads.take_opening_accounts(),
+            resolution.unchecked_accounts,
+            times,
+        );
         for decisions in resolution.decisions.chunk_by(|left, right| left.block == right.block) {
             let block = decisions[0].block;
             reads.check_reads_before(Some(block), &mut ledger, &mut report);

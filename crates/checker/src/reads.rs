@@ -6,6 +6,7 @@ use mergeledger_types::{Account, AccountId, BlockNumber};
 
 use crate::CheckReport;
 use crate::ViolationKind::{LimitBroken, StaleRead, SupplyMismatch, WrongRead};
+use crate::account::AccountState;
 use crate::replay::Ledger;
 
 #[derive(Default)]
@@ -135,10 +136,13 @@ fn check_account(
         return;
     }
     report.read_count += 1;
+    let time = ledger.times.find_time(block);
     match (ledger.accounts.get_mut(&id), actual) {
         (None, None) => {}
         // The read reveals the order of concurrent updates.
-        (Some(state), Some(account)) if state.matches_account(&account) => *state = account.into(),
+        (Some(state), Some(account)) if state.matches_account(&account, time) => {
+            *state = AccountState::new(account, time)
+        }
         (expected, _) => {
             let message = format_args!(
                 "account {id} at block {block} was read as {actual:?}; expected {expected:?}"

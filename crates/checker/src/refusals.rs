@@ -4,9 +4,9 @@
 use mergeledger_types::RefusalReason::{
     self, AccountExists, AccountFrozen, AccountNotFound, AssetMismatch, AssetNotFound,
     BalanceOutsideLimits, CeilingExceeded, Contended, CreditCapExceeded, DebitCapExceeded,
-    InsufficientFunds,
+    InsufficientFunds, PeriodCapExceeded,
 };
-use mergeledger_types::{Account, AccountId, Body, Operation, Refusal};
+use mergeledger_types::{AccountId, AccountOpening, Body, Operation, Refusal};
 
 use crate::CheckReport;
 use crate::ViolationKind::{UnjustifiedRefusal, WrongRefusalReason};
@@ -49,7 +49,7 @@ fn find_possible_refusals(
     let mut refusals = Vec::new();
     match body {
         Body::CreateAccount { account, asset, .. }
-        | Body::OpenAccount(Account { id: account, asset, .. }) => {
+        | Body::OpenAccount(AccountOpening { id: account, asset, .. }) => {
             refusals
                 .extend(ledger.accounts.contains_key(account).then_some((*account, AccountExists)));
             refusals.extend((!ledger.assets.contains(asset)).then_some((*account, AssetNotFound)));
@@ -91,6 +91,7 @@ fn check_delta(
     delta: Delta,
     mut add_reason: impl FnMut(RefusalReason),
 ) -> bool {
+    const CAP_INDEX: usize = 3;
     let Some(state) = ledger.accounts.get(&delta.account) else {
         add_reason(AccountNotFound);
         return true;
@@ -122,9 +123,14 @@ fn check_delta(
         if possible[index] {
             add_reason(reason);
         }
-        if certain[index] {
+        // Either cap may be named if the delta exceeds both.
+        if certain[index] && index != CAP_INDEX {
             return true;
         }
     }
-    false
+    let remainder = state.compute_period_remainder(delta.side, changes.time);
+    if used.gross + delta.amount > remainder.min {
+        add_reason(PeriodCapExceeded);
+    }
+    certain[CAP_INDEX] || delta.amount > remainder.max
 }

@@ -11,6 +11,7 @@ use crate::CheckReport;
 use crate::ViolationKind::LimitBroken;
 use crate::account::{AccountState, Allowance, Delta, Side, collect_deltas};
 use crate::funding::check_funding;
+use crate::periods::{BlockTime, BlockTimes};
 use crate::refusals::check_refusal;
 
 #[derive(Default)]
@@ -20,12 +21,14 @@ pub struct Ledger {
     pub unchecked_accounts: HashSet<AccountId>,
     /// Assets that have an account, and so are known to be registered.
     pub assets: HashSet<AssetId>,
+    pub times: BlockTimes,
 }
 
 /// What the commits of the current block have done so far.
 #[derive(Default)]
 pub struct BlockChanges {
     pub block: BlockNumber,
+    pub time: BlockTime,
     /// `None` if the history does not name the block's rules version.
     pub has_netting: Option<bool>,
     pub created_accounts: HashSet<AccountId>,
@@ -47,12 +50,15 @@ impl BlockChanges {
 
 impl Ledger {
     pub fn new(
+        opening_block: BlockNumber,
         opening_accounts: impl Iterator<Item = Account>,
         unchecked_accounts: HashSet<AccountId>,
+        times: BlockTimes,
     ) -> Self {
-        let mut ledger = Self { unchecked_accounts, ..Self::default() };
+        let time = times.find_time(opening_block);
+        let mut ledger = Self { unchecked_accounts, times, ..Self::default() };
         for account in opening_accounts {
-            ledger.insert_account(account);
+            ledger.insert_account(account, time);
         }
         ledger
     }
@@ -62,9 +68,10 @@ impl Ledger {
     }
 
     /// Returns false if the account exists already.
-    fn insert_account(&mut self, account: Account) -> bool {
+    fn insert_account(&mut self, account: Account, time: BlockTime) -> bool {
         self.assets.insert(account.asset);
-        self.is_unchecked(account.id) || self.accounts.insert(account.id, account.into()).is_none()
+        self.is_unchecked(account.id)
+            || self.accounts.insert(account.id, AccountState::new(account, time)).is_none()
     }
 
     pub fn replay_block(
@@ -75,7 +82,8 @@ impl Ledger {
         report: &mut CheckReport,
     ) {
         report.block_count += 1;
-        let mut changes = BlockChanges { block, has_netting, ..BlockChanges::default() };
+        let time = self.times.find_time(block);
+        let mut changes = BlockChanges { block, time, has_netting, ..BlockChanges::default() };
         let commits =
             outcomes.clone().filter(|outcome| outcome.1.is_none()).map(|outcome| outcome.0);
         // Creations and updates govern the payments of their own block.
@@ -103,6 +111,7 @@ impl Ledger {
         for ((account, side), UsedAmounts { gross: amount, .. }) in changes.used_amounts {
             if let Some(state) = self.accounts.get_mut(&account) {
                 state.balance += if side == Side::Credit { amount } else { -amount };
+                state.add_usage(side, amount, time);
             }
         }
     }
@@ -118,7 +127,7 @@ impl Ledger {
         for Operation { id, body } in commits {
             if let Some(account) = body.get_created_account() {
                 changes.created_accounts.insert(account.id);
-                if !self.insert_account(account) {
+                if !self.insert_account(account, changes.time) {
                     let account = account.id;
                     let message = format_args!(
                         "block {block} committed {id}, which creates account {account} again"
@@ -134,7 +143,7 @@ impl Ledger {
         for (account, patches) in updates {
             match self.accounts.get_mut(&account) {
                 Some(state) if patches.iter().all(|patch| admits_balance(patch, state.balance)) => {
-                    state.apply_patches(&patches);
+                    state.apply_patches(&patches, changes.time);
                 }
                 state => {
                     let message = format_args!(
@@ -159,6 +168,7 @@ impl Ledger {
         state.asset == delta.asset
             && !allowance.is_frozen
             && total.gross <= allowance.cap
+            && total.gross <= state.compute_period_remainder(delta.side, changes.time).max
             && (changes.has_netting != Some(false) || total.gross <= allowance.balance_margin)
     }
 }

@@ -55,7 +55,14 @@ fn build_patch(edit: impl FnOnce(&mut LimitsPatch)) -> LimitsPatch {
 }
 
 fn build_account(id: u64, balance: i64) -> Account {
-    Account { id: AccountId(id), asset: ASSET, balance, limits: Limits::default(), reference: 0 }
+    Account {
+        id: AccountId(id),
+        asset: ASSET,
+        balance,
+        limits: Limits::default(),
+        reference: 0,
+        period_usage: Default::default(),
+    }
 }
 
 fn read_account(min_block: u64, block: u64, account: Account) -> HistoryEvent {

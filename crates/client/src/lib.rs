@@ -55,9 +55,10 @@ pub use mergeledger_protocol::status::{
 pub use mergeledger_protocol::trace::{BlockTrace, RoundTrace};
 pub use mergeledger_transport::Credentials;
 pub use mergeledger_types::{
-    Account, AccountId, AssetId, BlockNumber, Body, DecidedBlock, InvalidOperation, Leg, Limits,
-    LimitsPatch, Lineage, NodeId, Operation, OperationTable, Outcome, PaymentId, Refusal,
-    RefusalReason, Role, ShardId, StoredOperation, SupplyChange,
+    Account, AccountId, AccountOpening, AssetId, BlockNumber, Body, DecidedBlock, InvalidOperation,
+    Leg, Limits, LimitsPatch, Lineage, NodeId, Operation, OperationTable, Outcome, PaymentId,
+    PeriodLimits, PeriodLimitsPatch, PeriodUsage, Refusal, RefusalReason, Role, ShardId,
+    StoredOperation, SupplyChange,
 };
 pub use options::{ClientOptions, Consistency};
 pub use profile::Profile;

@@ -1,6 +1,6 @@
 //! Bounded deltas: what a payment asks of each account, and what an account allows.
 
-use mergeledger_types::{AccountId, AssetId, Body, BodyView, Leg, Limits, RefusalReason};
+use mergeledger_types::{Account, AccountId, AssetId, Body, BodyView, Leg, RefusalReason};
 use serde::{Deserialize, Serialize};
 
 use crate::worklist::WorkItem;
@@ -30,20 +30,82 @@ impl Side {
 pub enum Limit {
     /// The distance to the floor or the ceiling. It bounds a payment's net amount.
     Headroom = 0,
-    /// The cap per block. It bounds a payment's gross amount.
+    /// The side's [`Cap`]. It bounds a payment's gross amount.
     Cap = 1,
 }
 
 impl Limit {
     pub const ALL: [Self; 2] = [Self::Headroom, Self::Cap];
 
-    pub fn get_refusal_reason(self, side: Side) -> RefusalReason {
+    pub fn get_refusal_reason(self, side: Side, cap_kind: CapKind) -> RefusalReason {
         match (self, side) {
             (Self::Headroom, Side::Debit) => RefusalReason::InsufficientFunds,
             (Self::Headroom, Side::Credit) => RefusalReason::CeilingExceeded,
+            (Self::Cap, _) if cap_kind == CapKind::Period => RefusalReason::PeriodCapExceeded,
             (Self::Cap, Side::Debit) => RefusalReason::DebitCapExceeded,
             (Self::Cap, Side::Credit) => RefusalReason::CreditCapExceeded,
         }
+    }
+}
+
+/// The lowest of a side's cap per block and the remainders of its period caps. Every delta of a
+/// block reduces all of them equally, so the same one stays the lowest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cap {
+    None,
+    Block(u64),
+    Period(u64),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CapKind {
+    #[default]
+    Block,
+    Period,
+}
+
+impl Cap {
+    /// `account` has the limits and the period usage at the start of the block.
+    #[inline(always)]
+    pub fn compute(Account { limits, period_usage, .. }: &Account, side: Side) -> Self {
+        let periods = &limits.periods;
+        let (block_cap, period_caps) = match side {
+            Side::Debit => (
+                limits.debit_cap_per_block,
+                [
+                    (periods.debit_cap_per_day, period_usage.debited_this_day),
+                    (periods.debit_cap_per_month, period_usage.debited_this_month),
+                ],
+            ),
+            Side::Credit => (
+                limits.credit_cap_per_block,
+                [
+                    (periods.credit_cap_per_day, period_usage.credited_this_day),
+                    (periods.credit_cap_per_month, period_usage.credited_this_month),
+                ],
+            ),
+        };
+        let mut lowest = block_cap.map_or(Self::None, Self::Block);
+        for (cap, used_amount) in period_caps {
+            if let Some(amount) = cap.map(|cap| cap.saturating_sub(used_amount))
+                && lowest.get_amount().is_none_or(|lowest| amount <= lowest)
+            {
+                lowest = Self::Period(amount);
+            }
+        }
+        lowest
+    }
+
+    #[inline(always)]
+    pub fn get_amount(self) -> Option<u64> {
+        match self {
+            Self::None => None,
+            Self::Block(amount) | Self::Period(amount) => Some(amount),
+        }
+    }
+
+    pub fn get_kind(self) -> CapKind {
+        if matches!(self, Self::Period(_)) { CapKind::Period } else { CapKind::Block }
     }
 }
 
@@ -135,51 +197,53 @@ pub enum Allowance {
     /// `headroom` is the distance to the floor or the ceiling.
     Available {
         headroom: u64,
-        cap: Option<u64>,
+        cap: Cap,
     },
 }
 
 impl Allowance {
     /// Returns the allowance of one side of an account, after the block used `used_amount` of it.
-    #[inline]
-    pub fn compute(balance: i64, limits: &Limits, side: Side, used_amount: u128) -> Self {
-        let (is_frozen, low, high, cap) = match side {
-            Side::Debit => {
-                (limits.debits_frozen, limits.floor, balance, limits.debit_cap_per_block)
-            }
-            Side::Credit => {
-                (limits.credits_frozen, balance, limits.ceiling, limits.credit_cap_per_block)
-            }
+    #[inline(always)]
+    pub fn compute(account: &Account, side: Side, used_amount: u128) -> Self {
+        let (balance, limits) = (account.balance, &account.limits);
+        let (is_frozen, low, high) = match side {
+            Side::Debit => (limits.debits_frozen, limits.floor, balance),
+            Side::Credit => (limits.credits_frozen, balance, limits.ceiling),
         };
         if is_frozen {
             return Self::Frozen;
         }
         Self::Available {
             headroom: subtract_used_amount(compute_headroom(low, high), used_amount),
-            cap: cap.map(|cap| subtract_used_amount(cap, used_amount)),
+            cap: match Cap::compute(account, side) {
+                Cap::None => Cap::None,
+                Cap::Block(cap) => Cap::Block(subtract_used_amount(cap, used_amount)),
+                Cap::Period(cap) => Cap::Period(subtract_used_amount(cap, used_amount)),
+            },
         }
     }
 
     #[inline]
     pub fn get_amount(self) -> u64 {
         match self {
-            Self::Available { headroom, cap } => headroom.min(cap.unwrap_or(u64::MAX)),
+            Self::Available { headroom, cap } => headroom.min(cap.get_amount().unwrap_or(u64::MAX)),
             Self::AccountNotFound | Self::AssetMismatch | Self::Frozen => 0,
         }
     }
 
     /// Returns why `delta` does not fit, or `None` if it fits.
     pub fn get_refusal_reason(self, delta: &Delta) -> Option<RefusalReason> {
-        let [bound_reason, cap_reason] =
-            Limit::ALL.map(|limit| limit.get_refusal_reason(delta.key.side));
+        let side = delta.key.side;
         match self {
             Self::AccountNotFound => Some(RefusalReason::AccountNotFound),
             Self::AssetMismatch => Some(RefusalReason::AssetMismatch),
             Self::Frozen => Some(RefusalReason::AccountFrozen),
             Self::Available { headroom, .. } if delta.amount > headroom.into() => {
-                Some(bound_reason)
+                Some(Limit::Headroom.get_refusal_reason(side, CapKind::default()))
             }
-            Self::Available { cap: Some(cap), .. } if delta.amount > cap.into() => Some(cap_reason),
+            Self::Available { cap, .. } if delta.amount > self.get_amount().into() => {
+                Some(Limit::Cap.get_refusal_reason(side, cap.get_kind()))
+            }
             Self::Available { .. } => None,
         }
     }

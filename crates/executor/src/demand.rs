@@ -169,7 +169,9 @@ impl AccountOperation {
         }
     }
 
-    fn from_creation(Account { id: account, asset, balance, limits, reference }: Account) -> Self {
+    fn from_creation(
+        Account { id: account, asset, balance, limits, reference, .. }: Account,
+    ) -> Self {
         let default = Limits::default();
         let limits = (limits != default).then(|| LimitsPatch {
             floor: Some(limits.floor),
@@ -178,6 +180,11 @@ impl AccountOperation {
             credit_cap_per_block: limits.credit_cap_per_block.map(Some),
             debits_frozen: limits.debits_frozen.then_some(true),
             credits_frozen: limits.credits_frozen.then_some(true),
+            periods: if limits.periods == default.periods {
+                Default::default()
+            } else {
+                limits.periods.into()
+            },
         });
         Self::Create { account, asset, balance, limits, reference }
     }

@@ -6,7 +6,7 @@
 use mergeledger_protocol::DecodeError;
 use mergeledger_types::{Account, RefusalReason, ShardId};
 
-use crate::delta::{Limit, Side};
+use crate::delta::{Cap, CapKind, Limit, Side};
 use crate::demand::{LimitDemand, ReceivedDemand, ReceivedDemands};
 use crate::message::{Budget, Grant, GrantRecord, MessagesBuilder, ShortGrant};
 use crate::options::ExecutionOptions;
@@ -105,10 +105,12 @@ pub fn check_divided_accounts(owner: &Owner, table: &AccountTable) -> Result<(),
 fn compute_unused_allowances(account: &Account, used_amounts: [u128; 2]) -> [[i128; 2]; 2] {
     let ([debits, credits], limits) = (used_amounts.map(u128::cast_signed), &account.limits);
     let balance = i128::from(account.balance) + credits - debits;
-    let get_cap =
-        |cap: Option<u64>, is_frozen| if is_frozen { 0 } else { cap.map_or(i128::MAX, i128::from) };
-    let debit_cap = get_cap(limits.debit_cap_per_block, limits.debits_frozen);
-    let credit_cap = get_cap(limits.credit_cap_per_block, limits.credits_frozen);
+    let get_cap = |side, is_frozen| match Cap::compute(account, side) {
+        _ if is_frozen => 0,
+        cap => cap.get_amount().map_or(i128::MAX, i128::from),
+    };
+    let debit_cap = get_cap(Side::Debit, limits.debits_frozen);
+    let credit_cap = get_cap(Side::Credit, limits.credits_frozen);
     [
         [balance - i128::from(limits.floor), debit_cap - debits],
         [i128::from(limits.ceiling) - balance, credit_cap - credits],
@@ -223,12 +225,13 @@ impl<'a> Division<'a> {
             }
         }
         if is_limited {
-            self.push_budgets();
+            self.push_budgets(account);
         }
         Ok(())
     }
 
-    fn push_budgets(&mut self) {
+    fn push_budgets(&mut self, account: &Account) {
+        let cap_kinds = Side::ALL.map(|side| Cap::compute(account, side).get_kind());
         for &(share_index, demand) in &self.entries {
             let Share { budget, answered_entries, .. } = &mut self.shares[share_index];
             let is_budget_sent = answered_entries.iter().any(Option::is_some);
@@ -241,6 +244,9 @@ impl<'a> Division<'a> {
                 [[None, None], [None, None]] => continue,
                 _ if is_budget_sent => Grant::Shared,
                 [[Some(grant), None], [None, None]] if self.has_renewals => Grant::Floor(grant),
+                budget if cap_kinds.contains(&CapKind::Period) => {
+                    Grant::PeriodLimited(budget, cap_kinds)
+                }
                 budget => Grant::Limited(budget),
             };
             push_grant(self.records, demand, grant);

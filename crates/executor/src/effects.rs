@@ -7,7 +7,8 @@
 //! | created accounts, with balance 0 | as in a checkpoint |
 //! | new limits, by ascending account index | postcard |
 //! | balance changes, by ascending account index | their count; columns of index and difference |
-//! | checksum of the changed accounts' IDs and new balances | 8 bytes |
+//! | checksum of the changed accounts' IDs, new balances and new period usage | 8 bytes |
+//! | changes of period usage, if any | see [`crate::period_changes`] |
 //! | digest: XXH3-128 of all the above | 16 bytes |
 //!
 //! Differences are shorter than balances. The checksum still makes the digest depend on balances,
@@ -24,6 +25,8 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::hash::mix_words;
+use crate::index_column::{IndexColumn, encode_indices};
+use crate::period_changes::{PeriodChange, PeriodColumns, encode_period_changes};
 use crate::table::{
     AccountIndex, AccountTable, FoundAccount, Record, decode_signed, encode_signed,
 };
@@ -163,32 +166,14 @@ pub fn revert_balance_changes(table: &mut AccountTable, changes: &[BalanceChange
 
 /// A view of encoded balance changes.
 pub struct BalanceColumns<'a> {
-    pub change_count: usize,
-    account_indices: Column<'a>,
+    account_indices: IndexColumn<'a>,
     differences: Column<'a>,
 }
 
 impl<'a> BalanceColumns<'a> {
     pub fn decode(input: &mut &'a [u8]) -> Result<Self, DecodeError> {
-        let change_count: usize = decode_prefix(input)?;
-        // Distinct indices take at least one byte each.
-        if change_count > input.len() {
-            return Err(DecodeError::Truncated);
-        }
-        let account_indices = Column::decode(input, change_count)?;
-        Ok(Self {
-            change_count,
-            account_indices,
-            differences: Column::decode(input, change_count)?,
-        })
-    }
-
-    #[inline]
-    pub fn get_change(&self, row: usize) -> BalanceChange {
-        BalanceChange {
-            account_index: self.account_indices.get_value(row) as AccountIndex,
-            difference: decode_signed(self.differences.get_value(row)),
-        }
+        let account_indices = IndexColumn::decode(input)?;
+        Ok(Self { differences: Column::decode(input, account_indices.row_count)?, account_indices })
     }
 
     /// Iterates over the changes of `first_index` and all later accounts.
@@ -196,13 +181,10 @@ impl<'a> BalanceColumns<'a> {
         &self,
         first_index: AccountIndex,
     ) -> impl Iterator<Item = BalanceChange> {
-        let (mut low, mut high) = (0, self.change_count);
-        while low < high {
-            let middle = low.midpoint(high);
-            let is_before = (self.account_indices.get_value(middle) as AccountIndex) < first_index;
-            (low, high) = if is_before { (middle + 1, high) } else { (low, middle) };
-        }
-        (low..self.change_count).map(|row| self.get_change(row))
+        self.account_indices.find_rows_from(first_index).map(|row| BalanceChange {
+            account_index: self.account_indices.get_index(row),
+            difference: decode_signed(self.differences.get_value(row)),
+        })
     }
 }
 
@@ -212,6 +194,8 @@ pub struct AppliedEffects {
     pub new_limits: Vec<(AccountIndex, Limits)>,
     /// The part of `bytes` that [`BalanceColumns`] decodes.
     pub balance_columns: Bytes,
+    /// The part of `bytes` that [`PeriodColumns`] decodes.
+    pub period_columns: Bytes,
     pub bytes: Bytes,
     pub digest: u128,
 }
@@ -230,18 +214,21 @@ pub struct AccountChanges {
     pub created_accounts: Vec<u8>,
     /// Sorted by account index, like `changes`. They are not in the table yet.
     pub new_limits: Vec<(AccountIndex, Limits)>,
-    /// The table has these already.
+    /// The table has these and `period_changes` already.
     pub changes: Vec<BalanceChange>,
-    pub balance_checksum: u64,
+    pub period_changes: Vec<PeriodChange>,
+    pub checksum: u64,
 }
 
 pub fn encode_effects(
     link: ChainLink,
     decisions: Decisions,
-    AccountChanges { created_accounts, new_limits, changes, balance_checksum }: AccountChanges,
+    AccountChanges { created_accounts, new_limits, changes, period_changes, checksum }: AccountChanges,
 ) -> AppliedEffects {
     let mut output = Vec::with_capacity(
-        128 + decisions.dispositions.len() * 12 + changes.len() * 8 + created_accounts.len(),
+        128 + decisions.dispositions.len() * 12
+            + (changes.len() + period_changes.len()) * 8
+            + created_accounts.len(),
     );
     encode_into(
         &(decisions.format.encode(decisions.may_have_deferrals), link, &decisions),
@@ -250,10 +237,12 @@ pub fn encode_effects(
     output.extend_from_slice(&created_accounts);
     encode_into(&new_limits, &mut output);
     let columns_offset = output.len();
-    encode_into(&changes.len(), &mut output);
-    encode_column(changes.iter().map(|change| u64::from(change.account_index)), &mut output);
+    encode_indices(changes.iter().map(|change| change.account_index), &mut output);
     encode_column(changes.iter().map(|change| encode_signed(change.difference)), &mut output);
-    output.extend(balance_checksum.to_le_bytes());
+    output.extend(checksum.to_le_bytes());
+    let period_offset = output.len();
+    encode_period_changes(&period_changes, &mut output);
+    let period_range = period_offset..output.len();
     let digest = xxh3_128(&output);
     output.extend(digest.to_le_bytes());
     let bytes = Bytes::from(output);
@@ -261,6 +250,7 @@ pub fn encode_effects(
         decisions,
         new_limits,
         balance_columns: bytes.slice(columns_offset..),
+        period_columns: bytes.slice(period_range),
         bytes,
         digest,
     }
@@ -299,19 +289,52 @@ impl<'a> ReceivedEffects<'a> {
         table.decode_accounts(&mut input)?;
         let new_limits: Vec<(AccountIndex, Limits)> = decode_prefix(&mut input)?;
         let balance_columns = self.bytes.slice_ref(input);
-        let columns = BalanceColumns::decode(&mut input)?;
-        let changes: Vec<_> =
-            (0..columns.change_count).map(|row| columns.get_change(row)).collect();
+        let differences = Differences::decode(input, table)?;
         validate_indices(new_limits.iter().map(|entry| entry.0), table)?;
-        validate_indices(changes.iter().map(|change| change.account_index), table)?;
-        if apply_balance_changes(table, &changes).to_le_bytes() != input {
-            revert_balance_changes(table, &changes);
+        let checksum = apply_balance_changes(table, &differences.balances)
+            .wrapping_add(table.apply_period_changes(&differences.periods));
+        if checksum != differences.checksum {
+            differences.revert_changes(table);
             return Err(DecodeError::Malformed(
                 "balances do not match the checksum in the effects",
             ));
         }
         let Self { decisions, bytes, digest, .. } = self;
-        Ok(AppliedEffects { decisions, new_limits, balance_columns, bytes: bytes.clone(), digest })
+        let period_columns = bytes.slice_ref(differences.period_columns);
+        Ok(AppliedEffects {
+            decisions,
+            new_limits,
+            balance_columns,
+            period_columns,
+            bytes: bytes.clone(),
+            digest,
+        })
+    }
+}
+
+/// The changes of balances and of period usage in a block's effects.
+pub struct Differences<'a> {
+    balances: Vec<BalanceChange>,
+    checksum: u64,
+    periods: Vec<PeriodChange>,
+    period_columns: &'a [u8],
+}
+
+impl<'a> Differences<'a> {
+    /// `input` runs from the balance changes to the digest.
+    pub fn decode(mut input: &'a [u8], table: &AccountTable) -> Result<Self, DecodeError> {
+        let balances = Vec::from_iter(BalanceColumns::decode(&mut input)?.iter_changes_from(0));
+        let (&checksum, period_columns) =
+            input.split_first_chunk().ok_or(DecodeError::Truncated)?;
+        let periods = Vec::from_iter(PeriodColumns::decode(period_columns)?.iter_changes_from(0));
+        validate_indices(balances.iter().map(|change| change.account_index), table)?;
+        validate_indices(periods.iter().map(|change| change.account_index), table)?;
+        Ok(Self { balances, checksum: u64::from_le_bytes(checksum), periods, period_columns })
+    }
+
+    pub fn revert_changes(&self, table: &mut AccountTable) {
+        revert_balance_changes(table, &self.balances);
+        table.apply_period_changes(&Vec::from_iter(self.periods.iter().map(|it| it.to_inverse())));
     }
 }
 

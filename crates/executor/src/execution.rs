@@ -2,8 +2,8 @@
 
 use mergeledger_protocol::DecodeError;
 use mergeledger_types::{
-    Account, AssetId, Body, OperationTable, Refusal, RefusalReason, ShardCount, StoredOperation,
-    iter_postings,
+    AccountOpening, AssetId, Body, OperationTable, Refusal, RefusalReason, ShardCount,
+    StoredOperation, iter_postings,
 };
 
 use crate::deduplication::{Deduplication, resolve_repeats};
@@ -65,7 +65,7 @@ impl StagedBlock {
             format,
             supply_changes: SupplyByAsset::new(),
         };
-        let owner = Owner::new(options.shard_count, input.block);
+        let owner = Owner::new(options.shard_count, input.block, input.timestamp_micros);
         let operations = input.operations;
         let version1_pass = (!options.has_netting()).then(version1::Pass::default);
         (
@@ -216,7 +216,7 @@ fn classify_operations(
             }
             Some(
                 &(Body::CreateAccount { account, asset, .. }
-                | Body::OpenAccount(Account { id: account, asset, .. })),
+                | Body::OpenAccount(AccountOpening { id: account, asset, .. })),
             ) if assets.binary_search(&asset).is_err() => {
                 let refusal =
                     Refusal { reason: RefusalReason::AssetNotFound, account: Some(account) };

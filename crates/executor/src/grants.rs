@@ -3,7 +3,7 @@
 use mergeledger_protocol::DecodeError;
 use mergeledger_types::RefusalReason;
 
-use crate::delta::{Limit, Side};
+use crate::delta::{CapKind, Limit, Side};
 use crate::inbox::Inbox;
 use crate::message::{Budget, Grant};
 use crate::priority::Tier;
@@ -54,21 +54,23 @@ impl LimitedDemands {
 pub enum RefusalRule {
     Always(RefusalReason),
     /// By limit, the unused allowance if the grant is short.
-    Above([Option<u64>; 2]),
+    Above([Option<u64>; 2], CapKind),
 }
 
 impl RefusalRule {
     /// Returns the tier of a delta with the net and gross `amounts`, or why it is refused.
     #[inline(always)]
     pub fn compute_tier(self, side: Side, amounts: [u128; 2]) -> Result<Tier, RefusalReason> {
-        let unused_allowances = match self {
+        let (unused_allowances, cap_kind) = match self {
             Self::Always(reason) => return Err(reason),
-            Self::Above(unused_allowances) => unused_allowances,
+            Self::Above(unused_allowances, cap_kind) => (unused_allowances, cap_kind),
         };
         Limit::ALL.into_iter().try_fold(Tier::FIRST, |tier, limit| {
             let amount = amounts[limit as usize];
             match unused_allowances[limit as usize] {
-                Some(unused) if amount > unused.into() => Err(limit.get_refusal_reason(side)),
+                Some(unused) if amount > unused.into() => {
+                    Err(limit.get_refusal_reason(side, cap_kind))
+                }
                 Some(unused) if amount > 0 => Ok(tier.max(Tier::from_share(amount as u64, unused))),
                 _ => Ok(tier),
             }
@@ -104,7 +106,7 @@ impl Grants {
             refusal_rules: Vec::with_capacity(capacity),
             ceiling_indices: Vec::new(),
         };
-        grants.push_budget(Budget::default());
+        grants.push_budget(Budget::default(), Default::default());
         let keys = &requester.demands.keys;
         let get_account = |index: u32| {
             let key = keys[index as usize].to_key();
@@ -113,11 +115,15 @@ impl Grants {
         let mut last_budget = None;
         requester.visit_grants(inbox, dispositions, |demand_index, grant| {
             prefetch_value(&keys[demand_index as usize]);
-            let mut push_budget =
-                |budget| last_budget.insert((demand_index, grants.push_budget(budget))).1;
+            let mut push_budget = |budget, cap_kinds| {
+                last_budget.insert((demand_index, grants.push_budget(budget, cap_kinds))).1
+            };
             let first_index = match grant {
-                Grant::Limited(budget) => push_budget(budget),
-                Grant::Floor(grant) => push_budget([[Some(grant), None], [None; 2]]),
+                Grant::Limited(budget) => push_budget(budget, Default::default()),
+                Grant::PeriodLimited(budget, cap_kinds) => push_budget(budget, cap_kinds),
+                Grant::Floor(grant) => {
+                    push_budget([[Some(grant), None], [None; 2]], Default::default())
+                }
                 Grant::Refused(reason) => grants.push_refusal(reason),
                 Grant::Full => 0,
                 Grant::Shared => {
@@ -140,12 +146,12 @@ impl Grants {
     }
 
     #[inline(always)]
-    fn push_budget(&mut self, budget: Budget) -> u32 {
+    fn push_budget(&mut self, budget: Budget, cap_kinds: [CapKind; 2]) -> u32 {
         let first_index = self.amounts.len();
-        for grants in budget {
+        for (grants, cap_kind) in budget.into_iter().zip(cap_kinds) {
             self.amounts.push(grants.map(|it| it.map_or(FULL_GRANT, |it| it.amount.into())));
             let unused_allowances = grants.map(|grant| Some(grant?.unused_allowance));
-            self.refusal_rules.push(RefusalRule::Above(unused_allowances));
+            self.refusal_rules.push(RefusalRule::Above(unused_allowances, cap_kind));
         }
         if budget[Side::Credit as usize][Limit::Headroom as usize].is_some() {
             self.ceiling_indices.push(first_index + Side::Credit as usize);

@@ -2,7 +2,7 @@
 //!
 //! A bug in the merge rule has equal digests on all replicas, so this check shares no code with it.
 
-use mergeledger_types::Limits;
+use mergeledger_types::{Account, Limits, PeriodUsage};
 
 use crate::table::Record;
 
@@ -30,6 +30,26 @@ pub fn compute_checked_difference(
     difference as i64
 }
 
+/// Returns the period usage of `account` after a block's gross debits and credits. `account` has the
+/// limits and the usage at the start of that block.
+///
+/// # Panics
+/// If an amount rises above its cap.
+#[inline(always)]
+pub fn compute_checked_usage(account: &Account, gross_amounts: [u128; 2]) -> PeriodUsage {
+    let mut amounts = account.period_usage.get_amounts();
+    for (index, cap) in account.limits.periods.get_caps().into_iter().enumerate() {
+        let Some(cap) = cap else { continue };
+        let (id, amount) = (account.id, u128::from(amounts[index]) + gross_amounts[index % 2]);
+        assert!(
+            amount <= cap.max(amounts[index]).into(),
+            "period usage {amount} of account {id} exceeds its cap {cap}"
+        );
+        amounts[index] = amount as u64;
+    }
+    PeriodUsage::new(account.period_usage.day, amounts)
+}
+
 #[cold]
 fn report_violation(record: &Record, limits: Limits, debits: u128, credits: u128) -> ! {
     panic!(
@@ -42,7 +62,25 @@ fn report_violation(record: &Record, limits: Limits, debits: u128, credits: u128
 mod tests {
     use std::panic::catch_unwind;
 
+    use mergeledger_types::{AccountId, AssetId, PeriodLimits};
+
     use super::*;
+
+    #[test]
+    fn usage_that_rises_above_a_period_cap_panics() {
+        for (index, cap, max_amount) in (0..4).flat_map(|index| [(index, 9, 2u64), (index, 5, 0)]) {
+            let caps = std::array::from_fn(|cap_index| (cap_index == index).then_some(cap));
+            let limits = Limits { periods: PeriodLimits::new(caps, 0), ..Limits::default() };
+            let mut account = Account::new(AccountId(7), AssetId(1), 0, limits);
+            account.period_usage = PeriodUsage::new(3, caps.map(|cap| cap.map_or(0, |_| 7)));
+            let mut amounts = [100; 2];
+            amounts[index % 2] = max_amount.into();
+            let expected = PeriodUsage::new(3, caps.map(|cap| cap.map_or(0, |_| 7 + max_amount)));
+            assert_eq!(compute_checked_usage(&account, amounts), expected);
+            amounts[index % 2] += 1;
+            assert!(catch_unwind(|| compute_checked_usage(&account, amounts)).is_err());
+        }
+    }
 
     #[test]
     fn update_past_any_limit_panics() {

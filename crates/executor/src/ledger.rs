@@ -242,7 +242,14 @@ impl ShardLedger {
         effects: AppliedEffects,
         statistics: BlockStatistics,
     ) -> FinishedBlock {
-        let AppliedEffects { decisions, new_limits, balance_columns, bytes, digest } = effects;
+        let AppliedEffects {
+            decisions,
+            new_limits,
+            balance_columns,
+            period_columns,
+            bytes,
+            digest,
+        } = effects;
         let state = &mut self.state;
         state.block = state.block + 1;
         let Settlement {
@@ -260,11 +267,16 @@ impl ShardLedger {
         self.before_images.push_back(BeforeImage {
             previous_limits: new_limits.into_iter().map(replace_limits).collect(),
             previous_digest: std::mem::replace(&mut state.digest, digest),
+            previous_timestamp_micros: std::mem::replace(
+                &mut state.timestamp_micros,
+                decisions.timestamp_micros,
+            ),
             previous_account_count: std::mem::replace(
                 &mut state.account_count,
                 state.table.get_account_count(),
             ),
             balance_columns,
+            period_columns,
             supply_changes: decisions.supply_changes,
             effects_bytes: bytes.len(),
         });
@@ -343,6 +355,8 @@ impl ShardLedger {
             account_count: next_image
                 .map_or(self.state.account_count, |image| image.previous_account_count),
             later_images: self.before_images.range(first_later_index..),
+            timestamp_micros: next_image
+                .map_or(self.state.timestamp_micros, |image| image.previous_timestamp_micros),
             digest: next_image.map_or(self.state.digest, |image| image.previous_digest),
             newest_supply: &self.state.supply,
         })

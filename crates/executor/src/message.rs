@@ -11,6 +11,7 @@ use mergeledger_types::{RefusalReason, ShardCount, ShardId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
+use crate::delta::CapKind;
 use crate::hash::chain_word;
 use crate::sort::convert_counts_to_offsets;
 
@@ -193,6 +194,8 @@ pub enum Grant {
     Full,
     /// A budget whose only short grant is the floor's, from rules version 3 on.
     Floor(ShortGrant),
+    /// A budget with the kind of each side's cap, if one is a period's. It decides a refusal's reason.
+    PeriodLimited(Budget, [CapKind; 2]),
 }
 
 /// By side and limit. `None` grants the shard's whole demand.

@@ -3,31 +3,36 @@
 //! Until the block commits, the table changes only in ways that readers ignore: created
 //! accounts follow the committed ones, and a record holds the index of its [`Usage`].
 
-use std::{cmp::Reverse, collections::BTreeMap, hint::select_unpredictable};
+use std::{cmp::Reverse, hint::select_unpredictable};
 
 use mergeledger_protocol::{DecodeError, status::HotAccount};
-use mergeledger_types::{Account, BlockNumber, Limits, RefusalReason, ShardCount, ShardId};
+use mergeledger_types::{
+    Account, AccountOpening, BlockNumber, Limits, RefusalReason, ShardCount, ShardId,
+};
 
 use crate::BlockStatistics;
 use crate::delta::{Allowance, Side, compute_headroom};
 use crate::demand::{AccountOperation, ReceivedDemand, ReceivedDemands, decode_account_operations};
 use crate::effects::{AccountChanges, BalanceChange, apply_difference};
 use crate::inbox::Inbox;
-use crate::invariants::compute_checked_difference;
+use crate::invariants::{compute_checked_difference, compute_checked_usage};
 use crate::message::{EntryOffsets, GrantRecord};
+use crate::period_changes::PeriodChange;
 use crate::priority::{ShardOrder, ShardSequence};
 use crate::sort::{convert_counts_to_offsets, sort_by_radix};
+use crate::staged_limits::StagedLimits;
 use crate::table::{
     AccountIndex, AccountTable, FoundAccount, MAX_USAGE_COUNT, Record, prefetch_value,
 };
 use crate::usage::{LargeAmounts, Usage};
 
 const HOTTEST_ACCOUNT_COUNT: usize = 4;
+const TOO_MANY_USAGES: &str = "a block has 2^25 demands and updates for one shard";
 
 pub struct Owner {
     shard_count: ShardCount,
     block: BlockNumber,
-    staged_limits: BTreeMap<AccountIndex, Limits>,
+    staged_limits: StagedLimits,
     usages: Vec<Usage>,
     large_amounts: LargeAmounts,
     hottest_accounts: Vec<HotAccount>,
@@ -61,11 +66,11 @@ impl Target {
 }
 
 impl Owner {
-    pub fn new(shard_count: ShardCount, block: BlockNumber) -> Self {
+    pub fn new(shard_count: ShardCount, block: BlockNumber, timestamp_micros: u64) -> Self {
         Self {
             shard_count,
             block,
-            staged_limits: BTreeMap::new(),
+            staged_limits: StagedLimits::new(timestamp_micros),
             usages: Vec::new(),
             large_amounts: LargeAmounts::default(),
             hottest_accounts: Vec::new(),
@@ -121,8 +126,8 @@ impl Owner {
         match *operation {
             AccountOperation::Create { account: id, asset, balance, limits, reference } => {
                 let limits = Limits::default().apply_patch(&limits.unwrap_or_default());
-                let is_new =
-                    table.insert_account(&Account { id, asset, balance, limits, reference });
+                let opening = AccountOpening { id, asset, balance, limits, reference };
+                let is_new = table.insert_account(&opening.into());
                 is_new.then_some(()).ok_or(RefusalReason::AccountExists)
             }
             AccountOperation::Update { account: id, ref patch } => {
@@ -132,19 +137,14 @@ impl Owner {
                 if !(limits.floor..=limits.ceiling).contains(&account.balance) {
                     return Err(RefusalReason::BalanceOutsideLimits);
                 }
-                self.staged_limits.insert(index, limits);
+                self.staged_limits.set_limits(index, limits);
                 Ok(())
             }
         }
     }
 
-    /// Returns the snapshot balance with the limits that govern this block.
     fn get_staged_account(&self, table: &AccountTable, index: AccountIndex) -> Account {
-        let account = table.get_account(index);
-        Account {
-            limits: self.staged_limits.get(&index).copied().unwrap_or(account.limits),
-            ..account
-        }
+        self.staged_limits.stage_account(index, table.get_account(index))
     }
 
     /// Starts a pass. In priority order, adds to each demand's usage the amount that `reserve`
@@ -162,7 +162,7 @@ impl Owner {
         self.targets = vec![Target::ACCOUNT_NOT_FOUND; demand_count];
         let mut usage_count = self.usages.len() as u32;
         self.usages.resize(self.usages.len() + demand_count, Usage::default());
-        assert!(self.usages.len() < MAX_USAGE_COUNT, "a block has 2^26 demands for one shard");
+        assert!(self.usages.len() < MAX_USAGE_COUNT, "{TOO_MANY_USAGES}");
 
         let Self { staged_limits, large_amounts, .. } = self;
         let (usages, targets) = (&mut self.usages[..], &mut self.targets[..]);
@@ -183,7 +183,9 @@ impl Owner {
                         continue;
                     }
                 };
-                let allowance = if has_staged_limits | account.record.has_extended_limits() {
+                let allowance = if account.record.has_extended_limits()
+                    || has_staged_limits && staged_limits.may_have_update(account.index)
+                {
                     compute_extended_allowance(&account, staged_limits, side)
                 } else {
                     compute_plain_allowance(account.record, side)
@@ -291,22 +293,24 @@ impl Owner {
     /// `first_created_index` on.
     #[inline(never)]
     pub fn apply_usages(
-        self,
+        mut self,
         table: &mut AccountTable,
         first_created_index: AccountIndex,
     ) -> (AccountChanges, BlockStatistics) {
+        self.add_usages_of_updated_accounts(table);
         let Self { usages, large_amounts, staged_limits, hottest_accounts, .. } = self;
-        let (mut created_accounts, mut balance_checksum) = (Vec::new(), 0);
+        let (mut created_accounts, mut balance_checksum) = (Vec::new(), 0u64);
         table
             .encode_accounts(first_created_index..table.get_account_count(), &mut created_accounts);
         let mut changes = vec![BalanceChange::default(); usages.len()];
         let (output, has_staged_limits) = (&mut changes[..], !staged_limits.is_empty());
-        let (mut change_count, mut max_entry_count) = (0, 0);
+        let (mut change_count, mut max_entry_count, mut period_changes) = (0, 0, Vec::new());
         let collect_change = |usage: &Usage, account: FoundAccount| {
             let amounts = usage.get_amounts(&large_amounts);
-            let difference = if has_staged_limits | account.record.has_extended_limits() {
-                let limits = get_staged_limits(&account, &staged_limits);
-                compute_checked_difference(account.record, &limits, amounts)
+            let difference = if account.record.has_extended_limits()
+                || has_staged_limits && staged_limits.may_have_update(account.index)
+            {
+                compute_extended_difference(&account, &staged_limits, amounts, &mut period_changes)
             } else {
                 compute_checked_difference(
                     account.record,
@@ -326,11 +330,25 @@ impl Owner {
         changes.truncate(change_count);
         sort_by_radix(&mut changes, table.get_account_count(), |change| change.account_index);
         changes.iter().for_each(|it| table.update_checksum(it.account_index, it.difference));
-        let new_limits = staged_limits.into_iter().collect();
+        sort_by_radix(&mut period_changes, table.get_account_count(), |it| it.account_index);
+        let checksum = balance_checksum.wrapping_add(table.apply_period_changes(&period_changes));
+        let new_limits = staged_limits.into_updates();
         (
-            AccountChanges { created_accounts, new_limits, changes, balance_checksum },
+            AccountChanges { created_accounts, new_limits, changes, period_changes, checksum },
             BlockStatistics { max_account_entry_count: max_entry_count.into(), hottest_accounts },
         )
+    }
+
+    /// An update can change the period usage of an account that has no demand.
+    fn add_usages_of_updated_accounts(&mut self, table: &mut AccountTable) {
+        let add_usage = |&account_index: &AccountIndex, account: FoundAccount| {
+            assert!(self.usages.len() < MAX_USAGE_COUNT, "{TOO_MANY_USAGES}");
+            let new_index = self.usages.len() as u32;
+            if account.record.get_or_set_usage_index(new_index) == new_index {
+                self.usages.push(Usage { account_index, ..Usage::default() });
+            }
+        };
+        table.visit_records(&self.staged_limits.list_updated_indices(), |&index| index, add_usage);
     }
 
     /// Removes this block's usage indices from `table`.
@@ -344,21 +362,30 @@ impl Owner {
 }
 
 #[inline(never)]
-fn get_staged_limits(
-    account: &FoundAccount,
-    staged_limits: &BTreeMap<AccountIndex, Limits>,
-) -> Limits {
-    staged_limits.get(&account.index).copied().unwrap_or_else(|| account.get_limits())
-}
-
-#[inline(never)]
 fn compute_extended_allowance(
-    account: &FoundAccount,
-    staged_limits: &BTreeMap<AccountIndex, Limits>,
+    found: &FoundAccount,
+    staged_limits: &StagedLimits,
     side: Side,
 ) -> u64 {
-    let limits = get_staged_limits(account, staged_limits);
-    Allowance::compute(account.record.balance, &limits, side, 0).get_amount()
+    let account = staged_limits.stage_account(found.index, found.to_account());
+    Allowance::compute(&account, side, 0).get_amount()
+}
+
+/// Returns the change of the balance, and adds that of the period usage to `period_changes`.
+#[inline(never)]
+fn compute_extended_difference(
+    found: &FoundAccount,
+    staged_limits: &StagedLimits,
+    gross_amounts: [u128; 2],
+    period_changes: &mut Vec<PeriodChange>,
+) -> i64 {
+    let stored = found.to_account();
+    let account = staged_limits.stage_account(found.index, stored);
+    let period_usage = compute_checked_usage(&account, gross_amounts);
+    if period_usage != stored.period_usage {
+        period_changes.push(PeriodChange::new(found.index, &stored.period_usage, &period_usage));
+    }
+    compute_checked_difference(found.record, &account.limits, gross_amounts)
 }
 
 /// Requires an account whose only limit is its floor.

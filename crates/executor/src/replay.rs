@@ -4,6 +4,7 @@
 //! account if it is later than the checkpoint of that account's source shard. The *target* shards
 //! may have another count. Balance changes commute, and limit updates are sorted before they apply,
 //! so the outcomes may come in any order. That order decides only the accounts' indices.
+//! Period usage takes a [second pass](crate::period_recount).
 
 #![deny(clippy::wildcard_enum_match_arm)]
 
@@ -13,14 +14,14 @@ use std::ops::Range;
 use mergeledger_protocol::DecodeError;
 use mergeledger_types::{
     Account, AccountId, AssetId, BlockNumber, Body, BodyView, DecidedBlock, Limits, LimitsPatch,
-    PaymentId, ShardCount, ShardId,
+    PaymentId, RecordView, ShardCount, ShardId,
 };
 
 use crate::effects::Supply;
 use crate::hash::HashSeed;
+use crate::period_recount::{BlockTime, PeriodRecount, Transition, have_equal_counters};
 use crate::priority::compute_first_shard;
 use crate::state::LedgerState;
-use crate::table::AccountTable;
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum ReplayError {
@@ -53,11 +54,16 @@ struct Target {
     differences: Vec<i64>,
     /// For accounts whose creation is in a source shard that has not been replayed yet.
     pending_differences: BTreeMap<AccountId, i64>,
+    recount: PeriodRecount,
 }
+
+/// A [`Replay`] whose balances and limits are final.
+pub struct UsageReplay(Replay);
 
 struct Update {
     account: AccountId,
     block: BlockNumber,
+    timestamp_micros: u64,
     /// The position of the update's shard in the block's rotation.
     rank: u16,
     id: PaymentId,
@@ -86,6 +92,7 @@ impl Replay {
                 changed_accounts: Vec::new(),
                 differences: Vec::new(),
                 pending_differences: BTreeMap::new(),
+                recount: PeriodRecount::default(),
             })
         };
         let targets = target_count.iter_shards().map(create_target).collect();
@@ -192,7 +199,7 @@ impl Replay {
         let block = decided.block;
         for record in decided.iter_records().filter(|record| record.refusal.is_none()) {
             if let BodyView::Other(body) = record.body {
-                self.apply_account_operation(source, block, record.id, body)?;
+                self.apply_account_operation(source, decided, record.id, body)?;
             }
             for posting in record.iter_postings() {
                 self.change_balance(block, posting.account, posting.amount);
@@ -208,28 +215,27 @@ impl Replay {
         Ok(())
     }
 
-    /// Yields the targets' checkpoints in order, dated `base_block`. Unless it follows `start_block`, one
-    /// block's updates of an account may have applied in any order.
-    pub fn finish_replay(
+    /// Ends the first pass. Unless a block follows `start_block`, its updates of one account may have
+    /// applied in any order.
+    pub fn apply_limit_updates(
         mut self,
         start_block: Option<BlockNumber>,
-        base_block: BlockNumber,
-    ) -> Result<impl Iterator<Item = Result<Vec<u8>, ReplayError>>, ReplayError> {
+    ) -> Result<UsageReplay, ReplayError> {
         let mut updates = std::mem::take(&mut self.updates);
         updates.sort_by_key(|update| (update.account, update.block, update.rank, update.id));
         for updates in updates.chunk_by(|left, right| left.account == right.account) {
             let shard = self.get_target_count().get_account_shard(updates[0].account);
             let target = self.targets[shard.to_index()].as_mut().expect("an update has a target");
-            apply_updates(&mut target.state.table, updates, start_block)?;
+            apply_updates(target, updates, start_block)?;
         }
-        Ok(self.targets.into_iter().flatten().map(move |target| target.into_checkpoint(base_block)))
+        Ok(UsageReplay(self))
     }
 
     /// Applies what `body` does besides its postings.
     fn apply_account_operation(
         &mut self,
         source: ShardId,
-        block: BlockNumber,
+        &DecidedBlock { block, timestamp_micros, .. }: &DecidedBlock,
         id: PaymentId,
         body: &Body,
     ) -> Result<(), ReplayError> {
@@ -238,7 +244,7 @@ impl Replay {
                 if self.find_target(block, account).is_some() {
                     let first_shard = compute_first_shard(self.get_source_count(), block);
                     let rank = source.0.wrapping_sub(first_shard.0);
-                    self.updates.push(Update { account, block, rank, id, patch });
+                    self.updates.push(Update { account, block, timestamp_micros, rank, id, patch });
                 }
             }
             Body::CreateAccount { .. } | Body::OpenAccount(_) => {
@@ -284,6 +290,49 @@ impl Replay {
     }
 }
 
+impl UsageReplay {
+    /// Returns whether every block of the first pass must be applied again.
+    pub fn needs_blocks(&self) -> bool {
+        let mut tables = self.0.targets.iter().flatten().map(|target| &target.state.table);
+        tables.any(|table| table.has_periods(table.get_account_count()))
+    }
+
+    pub fn apply_block(&mut self, decided: &DecidedBlock) {
+        let (replay, &DecidedBlock { block, timestamp_micros, .. }) = (&mut self.0, decided);
+        let mut postings_by_shard = BTreeMap::<_, Vec<_>>::new();
+        for posting in decided.iter_records().flat_map(RecordView::iter_postings) {
+            if posting.counts_for_periods && replay.find_target(block, posting.account).is_some() {
+                let shard = replay.get_target_count().get_account_shard(posting.account);
+                postings_by_shard.entry(shard).or_default().push(posting);
+            }
+        }
+        for (shard, postings) in postings_by_shard {
+            let Target { state, recount, .. } =
+                replay.targets[shard.to_index()].as_mut().expect("a posting has a target");
+            recount.add_postings(
+                &mut state.table,
+                BlockTime { block, timestamp_micros },
+                &postings,
+            );
+        }
+    }
+
+    /// See [`Replay::compute_supply_differences`].
+    pub fn compute_supply_differences(&self) -> Vec<(AssetId, i64)> {
+        self.0.compute_supply_differences()
+    }
+
+    /// Yields the targets' checkpoints in order, with the number and the time of the base block.
+    pub fn into_checkpoints(
+        self,
+        block: BlockNumber,
+        timestamp_micros: u64,
+    ) -> impl Iterator<Item = Result<Vec<u8>, ReplayError>> {
+        let targets = self.0.targets.into_iter().flatten();
+        targets.map(move |target| target.into_checkpoint(block, timestamp_micros))
+    }
+}
+
 impl Target {
     fn insert_account(&mut self, mut account: Account) -> Result<(), ReplayError> {
         let difference = self.pending_differences.remove(&account.id).unwrap_or(0);
@@ -294,7 +343,7 @@ impl Target {
 
     /// Wraps, because a partial sum may exceed the range that the final balance is in.
     fn apply_differences(&mut self) {
-        let Self { state, changed_accounts, differences, pending_differences } = self;
+        let Self { state, changed_accounts, differences, pending_differences, .. } = self;
         let mut table_changes = Vec::with_capacity(differences.len());
         let mut lookup = state.table.start_lookup(changed_accounts.iter().copied());
         for (position, &id) in changed_accounts.iter().enumerate() {
@@ -314,12 +363,16 @@ impl Target {
         differences.clear();
     }
 
-    fn into_checkpoint(self, block: BlockNumber) -> Result<Vec<u8>, ReplayError> {
+    fn into_checkpoint(
+        self,
+        block: BlockNumber,
+        timestamp_micros: u64,
+    ) -> Result<Vec<u8>, ReplayError> {
         if let Some(&account) = self.pending_differences.keys().next() {
             return Err(ReplayError::Inconsistent(account, "has payments, but is never created"));
         }
         let account_count = self.state.table.get_account_count();
-        let state = LedgerState { block, account_count, ..self.state };
+        let state = LedgerState { block, timestamp_micros, account_count, ..self.state };
         for account in (0..account_count).map(|index| state.table.get_account(index)) {
             if !(account.limits.floor..=account.limits.ceiling).contains(&account.balance) {
                 return Err(ReplayError::Inconsistent(account.id, "is outside its limits"));
@@ -331,7 +384,7 @@ impl Target {
 
 /// `updates` are those of one account, sorted.
 fn apply_updates(
-    table: &mut AccountTable,
+    Target { state: LedgerState { table, .. }, recount, .. }: &mut Target,
     updates: &[Update],
     start_block: Option<BlockNumber>,
 ) -> Result<(), ReplayError> {
@@ -339,14 +392,20 @@ fn apply_updates(
     let missing = ReplayError::Inconsistent(account, "has updates, but is never created");
     let index = table.find_index(account).ok_or(missing)?;
     let apply_update = |limits: Limits, update: &Update| limits.apply_patch(&update.patch);
-    let limits = updates.iter().fold(table.get_account(index).limits, apply_update);
+    let mut old_limits = table.get_account(index).limits;
+    let limits = updates.iter().fold(old_limits, apply_update);
     // An unknown order matters only if an update, applied last in its block, changes the result.
     let mut end = 0;
     for block_updates in updates.chunk_by(|left, right| left.block == right.block) {
         end += block_updates.len();
-        let block = block_updates[0].block;
+        let Update { block, timestamp_micros, .. } = block_updates[0];
+        let new_limits = block_updates.iter().fold(old_limits, apply_update);
         let changes_result = |update| {
             updates[end..].iter().fold(apply_update(limits, update), apply_update) != limits
+                || !have_equal_counters(
+                    &apply_update(new_limits, update).periods,
+                    &new_limits.periods,
+                )
         };
         if start_block.is_none_or(|start_block| block <= start_block)
             && block_updates.len() > 1
@@ -354,6 +413,13 @@ fn apply_updates(
         {
             return Err(ReplayError::UnorderedUpdates { account, block });
         }
+        if !have_equal_counters(&old_limits.periods, &new_limits.periods) {
+            let time = BlockTime { block, timestamp_micros };
+            let transition =
+                Transition { time, old_limits: old_limits.periods, new_limits: new_limits.periods };
+            recount.add_transition(table, index, transition);
+        }
+        old_limits = new_limits;
     }
     table.replace_limits(index, limits);
     Ok(())

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use mergeledger_protocol::{DecodeError, decode_prefix};
 use mergeledger_types::Limits;
 
-use crate::effects::{BalanceColumns, ReceivedEffects, revert_balance_changes};
+use crate::effects::{Differences, ReceivedEffects};
 use crate::state::LedgerState;
 use crate::table::{AccountIndex, AccountTable};
 
@@ -31,8 +31,9 @@ impl LedgerState {
             created_accounts.decode_accounts(&mut input)?;
             let new_limits: Vec<(AccountIndex, Limits)> = decode_prefix(&mut input)?;
             min_updated_index = new_limits.iter().map(|it| it.0).fold(min_updated_index, Ord::min);
-            let changes = Vec::from_iter(BalanceColumns::decode(&mut input)?.iter_changes_from(0));
-            revert_balance_changes(&mut state.table, &changes);
+            Differences::decode(input, &state.table)?.revert_changes(&mut state.table);
+            // Effects lack the previous time, and a restore does not read it.
+            state.timestamp_micros = 0;
             state.account_count -= created_accounts.get_account_count();
             for (asset, change) in received.decisions.supply_changes {
                 state.supply.entry(asset).or_default().subtract_supply(change);

@@ -1,7 +1,8 @@
 //! A shard's committed state, and its checkpoint format.
 //!
 //! A checkpoint is its [format](encode_format) (one byte), a postcard [`Header`], and the accounts in
-//! creation order. It is equal on all replicas at one block. The storage layer adds the checksum.
+//! creation order. If one of them has period limits, the block's time follows. It is equal on all
+//! replicas at one block. The storage layer adds the checksum.
 
 use mergeledger_protocol::{DecodeError, decode_prefix, encode_into};
 use mergeledger_types::{BlockNumber, Operation, ShardCount, ShardId};
@@ -17,6 +18,8 @@ pub struct LedgerState {
     pub shard: ShardId,
     pub shard_count: ShardCount,
     pub block: BlockNumber,
+    /// The time of `block`. Only period usage needs it, and without any it may be 0.
+    pub timestamp_micros: u64,
     pub digest: u128,
     pub supply: SupplyByAsset,
     pub queue: DeferredQueue,
@@ -49,6 +52,7 @@ impl LedgerState {
             shard,
             shard_count,
             block: BlockNumber(0),
+            timestamp_micros: 0,
             // Distinct, so that one shard's effects never chain onto another shard.
             digest: u128::from(shard_count.0) << 16 | u128::from(shard.0),
             supply: SupplyByAsset::new(),
@@ -72,6 +76,9 @@ impl LedgerState {
         let mut output = Vec::with_capacity(self.account_count as usize * 16);
         encode_into(&(encode_format(self.may_have_deferrals), header), &mut output);
         self.table.encode_accounts(0..self.account_count, &mut output);
+        if self.table.has_periods(self.account_count) {
+            encode_into(&self.timestamp_micros, &mut output);
+        }
         output
     }
 
@@ -107,14 +114,17 @@ impl LedgerState {
         let queue = DeferredQueue { operations: deferred_operations.into_iter().collect(), ages };
         let mut table = AccountTable::new(seed);
         table.decode_accounts(&mut input)?;
+        let account_count = table.get_account_count();
+        let timestamp_micros =
+            if table.has_periods(account_count) { decode_prefix(&mut input)? } else { 0 };
         if !input.is_empty() {
             return Err(DecodeError::from_value("trailing byte count", input.len(), 0));
         }
-        let account_count = table.get_account_count();
         Ok(Self {
             shard,
             shard_count,
             block,
+            timestamp_micros,
             digest,
             supply,
             queue,

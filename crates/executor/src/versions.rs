@@ -1,7 +1,7 @@
 //! Reads of committed state as of a recent or pinned block.
 //!
 //! A past state is the table with the later blocks undone. A block's before-image shares the
-//! encoded balance changes of its effects, so keeping it costs payments nothing.
+//! encoded changes of its effects, so keeping it costs payments nothing.
 
 use std::collections::{BTreeMap, vec_deque};
 use std::ops::Range;
@@ -11,6 +11,7 @@ use mergeledger_types::{Account, AccountId, AssetId, AssetTotals, Limits, ShardS
 
 use crate::effects::{BalanceColumns, SupplyByAsset};
 use crate::hash::hash_account;
+use crate::period_changes::PeriodColumns;
 use crate::table::{AccountIndex, AccountTable};
 
 const SUMMARY_PAGE_SIZE: usize = 4096;
@@ -26,12 +27,14 @@ pub struct PartialSummary {
 /// What is needed to undo one block.
 pub struct BeforeImage {
     pub previous_digest: u128,
+    pub previous_timestamp_micros: u64,
     pub previous_account_count: AccountIndex,
     /// Sorted by account index.
     pub previous_limits: Vec<(AccountIndex, Limits)>,
     pub balance_columns: Bytes,
+    pub period_columns: Bytes,
     pub supply_changes: SupplyByAsset,
-    /// The length of the effects, which `balance_columns` keeps allocated.
+    /// The length of the effects, which the columns keep allocated.
     pub effects_bytes: usize,
 }
 
@@ -40,23 +43,32 @@ impl BeforeImage {
         size_of::<Self>() + size_of_val(&self.previous_limits[..]) + self.effects_bytes
     }
 
-    fn decode_columns(&self) -> BalanceColumns<'_> {
-        BalanceColumns::decode(&mut &self.balance_columns[..]).expect("applied effects are valid")
+    fn decode_columns(&self) -> (BalanceColumns<'_>, PeriodColumns<'_>) {
+        (
+            BalanceColumns::decode(&mut &self.balance_columns[..])
+                .expect("applied effects are valid"),
+            PeriodColumns::decode(&self.period_columns).expect("applied effects are valid"),
+        )
     }
 
     /// Undoes the block in `accounts`, which are consecutive from `first_index`.
     fn undo_block(
         &self,
-        columns: &BalanceColumns,
+        (balance_columns, period_columns): &(BalanceColumns, PeriodColumns),
         first_index: AccountIndex,
         accounts: &mut [Account],
     ) {
-        for change in columns.iter_changes_from(first_index) {
+        for change in balance_columns.iter_changes_from(first_index) {
             let Some(account) = accounts.get_mut((change.account_index - first_index) as usize)
             else {
                 break;
             };
             account.balance = account.balance.wrapping_sub(change.difference);
+        }
+        for change in period_columns.iter_changes_from(first_index) {
+            let position = (change.account_index - first_index) as usize;
+            let Some(account) = accounts.get_mut(position) else { break };
+            account.period_usage = change.to_inverse().apply_to_usage(&account.period_usage);
         }
         let first_entry = self.previous_limits.partition_point(|entry| entry.0 < first_index);
         for &(index, limits) in &self.previous_limits[first_entry..] {
@@ -72,6 +84,7 @@ pub struct Snapshot<'a> {
     pub account_count: AccountIndex,
     /// The before-images of all later blocks, oldest first.
     pub later_images: vec_deque::Iter<'a, BeforeImage>,
+    pub timestamp_micros: u64,
     pub digest: u128,
     /// As of the newest block.
     pub newest_supply: &'a SupplyByAsset,
@@ -94,7 +107,13 @@ impl Snapshot<'_> {
                 }
             }
         }
+        accounts.iter_mut().flatten().for_each(|account| self.reset_ended_periods(account));
         accounts
+    }
+
+    /// The table resets a usage only when a block next names its account.
+    fn reset_ended_periods(&self, Account { limits, period_usage, .. }: &mut Account) {
+        *period_usage = period_usage.advance_time(&limits.periods, self.timestamp_micros);
     }
 
     /// Returns a page of at least one account, unless none is left, and the next page's cursor.
@@ -115,6 +134,7 @@ impl Snapshot<'_> {
         for image in self.later_images.clone().rev() {
             image.undo_block(&image.decode_columns(), indices.start, &mut accounts);
         }
+        accounts.iter_mut().for_each(|account| self.reset_ended_periods(account));
         accounts
     }
 

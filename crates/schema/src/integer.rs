@@ -26,7 +26,7 @@ macro_rules! implement_integer {
     )*};
 }
 
-implement_integer!(u16, u32, u64, u128, i64);
+implement_integer!(u16, u32, u64, u128, i32, i64);
 
 /// A `u64` whose parse errors name the range of amounts, which `Body::validate` enforces.
 #[derive(Clone, Copy)]

@@ -1,7 +1,7 @@
 //! Generates operations on a few contended accounts, with repeated, conflicting and cancelled IDs.
 
 use mergeledger_types::{
-    Account, AccountId, AssetId, Body, Leg, Limits, LimitsPatch, MAX_AMOUNT, MAX_LEG_COUNT,
+    AccountId, AccountOpening, AssetId, Body, Leg, Limits, LimitsPatch, MAX_AMOUNT, MAX_LEG_COUNT,
     Operation, PaymentId, ShardCount, SupplyChange,
 };
 
@@ -257,7 +257,7 @@ impl Workload {
         let balance =
             self.random.draw_integer(0..=self.max_amount * 2) as i64 - self.max_amount as i64;
         let balance = balance.clamp(limits.floor, limits.ceiling);
-        Body::OpenAccount(Account { id, asset, balance, limits, reference })
+        Body::OpenAccount(AccountOpening { id, asset, balance, limits, reference })
     }
 
     fn draw_limits(&mut self) -> Limits {
@@ -284,6 +284,7 @@ impl Workload {
             credit_cap_per_block: Some(credit_cap),
             debits_frozen: draw_freeze(),
             credits_frozen: draw_freeze(),
+            periods: Default::default(),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, AssetId};
+use crate::{AccountId, AssetId, PeriodLimits, PeriodLimitsPatch, PeriodUsage};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Account {
@@ -12,9 +12,36 @@ pub struct Account {
     pub limits: Limits,
     /// Opaque caller data.
     pub reference: u128,
+    /// A read returns the usage at the time of its block.
+    #[serde(default)]
+    pub period_usage: PeriodUsage,
+}
+
+/// The initial state of an account. Its balance counts towards no cap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccountOpening {
+    pub id: AccountId,
+    pub asset: AssetId,
+    pub balance: i64,
+    pub limits: Limits,
+    pub reference: u128,
+}
+
+impl From<AccountOpening> for Account {
+    fn from(AccountOpening { id, asset, balance, limits, reference }: AccountOpening) -> Self {
+        Self { id, asset, balance, limits, reference, period_usage: PeriodUsage::default() }
+    }
+}
+
+impl Account {
+    /// Creates an account without a reference or any usage.
+    pub fn new(id: AccountId, asset: AssetId, balance: i64, limits: Limits) -> Self {
+        AccountOpening { id, asset, balance, limits, reference: 0 }.into()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Limits {
     pub floor: i64,
     pub ceiling: i64,
@@ -24,9 +51,16 @@ pub struct Limits {
     pub credit_cap_per_block: Option<u64>,
     pub debits_frozen: bool,
     pub credits_frozen: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub periods: PeriodLimits,
+}
+
+pub(crate) fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 impl Default for Limits {
+    #[inline(always)]
     fn default() -> Self {
         Self {
             floor: 0,
@@ -35,12 +69,14 @@ impl Default for Limits {
             credit_cap_per_block: None,
             debits_frozen: false,
             credits_frozen: false,
+            periods: PeriodLimits::default(),
         }
     }
 }
 
 /// `None` keeps a field. For a cap, `Some(None)` removes it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct LimitsPatch {
     pub floor: Option<i64>,
     pub ceiling: Option<i64>,
@@ -50,10 +86,12 @@ pub struct LimitsPatch {
     pub credit_cap_per_block: Option<Option<u64>>,
     pub debits_frozen: Option<bool>,
     pub credits_frozen: Option<bool>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub periods: PeriodLimitsPatch,
 }
 
 /// JSON has `null` for both `None` and `Some(None)`, so there a cap's removal is `"none"`.
-mod cap_patch {
+pub(crate) mod cap_patch {
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
     type CapPatch = Option<Option<u64>>;
@@ -94,6 +132,7 @@ impl From<Limits> for LimitsPatch {
             credit_cap_per_block: Some(limits.credit_cap_per_block),
             debits_frozen: Some(limits.debits_frozen),
             credits_frozen: Some(limits.credits_frozen),
+            periods: limits.periods.into(),
         }
     }
 }
@@ -107,6 +146,7 @@ impl Limits {
             credit_cap_per_block: patch.credit_cap_per_block.unwrap_or(self.credit_cap_per_block),
             debits_frozen: patch.debits_frozen.unwrap_or(self.debits_frozen),
             credits_frozen: patch.credits_frozen.unwrap_or(self.credits_frozen),
+            periods: self.periods.apply_patch(&patch.periods),
         }
     }
 }

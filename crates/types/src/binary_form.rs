@@ -8,8 +8,8 @@ use std::borrow::Cow;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
-    Account, AccountId, AssetId, BlockNumber, Body, Legs, Limits, LimitsPatch, Memo, Outcome,
-    Refusal, SupplyChange,
+    AccountId, AccountOpening, AssetId, BlockNumber, Body, Legs, Limits, LimitsPatch, Memo,
+    Outcome, Refusal, SupplyChange,
 };
 
 #[derive(Serialize, Deserialize)]
@@ -20,7 +20,7 @@ enum BinaryBody<'a> {
     CreateAccount(AccountId, AssetId, Limits, u128),
     UpdateAccount(AccountId, LimitsPatch),
     Cancel,
-    OpenAccount(Account),
+    OpenAccount(AccountOpening),
     /// Any body that the variants of disk format 2 cannot express, in its derived form.
     #[serde(serialize_with = "Body::serialize", deserialize_with = "deserialize_derived")]
     Extended(Cow<'a, Body>),

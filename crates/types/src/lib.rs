@@ -5,9 +5,11 @@ mod account;
 mod binary_form;
 mod host;
 mod ids;
+mod limits_encoding;
 mod lineage;
 mod operation;
 mod outcome;
+mod period;
 mod posting;
 mod record;
 mod table;
@@ -16,7 +18,7 @@ mod versions;
 mod view;
 
 pub use access::{AuthenticationHook, Principal, Role};
-pub use account::{Account, AssetTotals, Limits, LimitsPatch, ShardSummary};
+pub use account::{Account, AccountOpening, AssetTotals, Limits, LimitsPatch, ShardSummary};
 pub use host::is_loopback_host;
 pub use ids::{
     AccountId, ActorId, AssetId, BlockNumber, ClusterId, NodeId, PaymentId, ShardCount, ShardId,
@@ -27,6 +29,9 @@ pub use operation::{
     SupplyChange,
 };
 pub use outcome::{Outcome, Refusal, RefusalReason};
+pub use period::{
+    MAX_UTC_OFFSET_SECONDS, PERIOD_CAP_COUNT, PeriodLimits, PeriodLimitsPatch, PeriodUsage,
+};
 pub use posting::{Posting, Postings, iter_postings};
 pub use record::{DecidedBlock, RecordView, StoredOperation};
 pub use table::{OperationRow, OperationTable};

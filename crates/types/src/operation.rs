@@ -3,7 +3,10 @@
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
-use crate::{Account, AccountId, AssetId, BodyView, Limits, LimitsPatch, PaymentId, Role};
+use crate::{
+    Account, AccountId, AccountOpening, AssetId, BodyView, Limits, LimitsPatch,
+    MAX_UTC_OFFSET_SECONDS, PaymentId, Role,
+};
 
 pub const MAX_AMOUNT: u64 = i64::MAX as u64;
 pub const MAX_LEG_COUNT: usize = 16;
@@ -50,7 +53,7 @@ pub enum Body {
     /// Carries the ID of its target, and makes that ID's outcome definite.
     Cancel,
     /// Creates an account with all its limits, and mints or burns its balance, atomically.
-    OpenAccount(Account),
+    OpenAccount(AccountOpening),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,6 +98,10 @@ pub enum InvalidOperation {
     Ceiling(i64),
     #[error("{balance} is outside floor {floor} and ceiling {ceiling}")]
     OpeningBalance { balance: i64, floor: i64, ceiling: i64 },
+    #[error(
+        "utc_offset_seconds must be between -{MAX_UTC_OFFSET_SECONDS} and {MAX_UTC_OFFSET_SECONDS}, got {0}"
+    )]
+    UtcOffset(i32),
     #[error("memo must have at most {MAX_MEMO_BYTES} bytes of UTF-8, got {0}")]
     MemoLength(usize),
 }
@@ -108,6 +115,7 @@ impl InvalidOperation {
             Self::Floor(_) => "floor",
             Self::Ceiling(_) => "ceiling",
             Self::OpeningBalance { .. } => "opening_balance",
+            Self::UtcOffset(_) => "utc_offset_seconds",
             Self::MemoLength(_) => "memo",
         }
     }
@@ -163,9 +171,9 @@ impl Body {
     pub fn get_created_account(&self) -> Option<Account> {
         match *self {
             Self::CreateAccount { account: id, asset, limits, reference } => {
-                Some(Account { id, asset, balance: 0, limits, reference })
+                Some(AccountOpening { id, asset, balance: 0, limits, reference }.into())
             }
-            Self::OpenAccount(account) => Some(account),
+            Self::OpenAccount(account) => Some(account.into()),
             _ => None,
         }
     }
@@ -175,6 +183,11 @@ impl Operation {
     pub fn get_required_role(&self) -> Role {
         BodyView::from(&self.body).get_required_role(self.id)
     }
+}
+
+pub(crate) fn validate_utc_offset(seconds: i32) -> Result<(), InvalidOperation> {
+    let is_valid = (-MAX_UTC_OFFSET_SECONDS..=MAX_UTC_OFFSET_SECONDS).contains(&seconds);
+    is_valid.then_some(()).ok_or(InvalidOperation::UtcOffset(seconds))
 }
 
 #[inline]

@@ -79,6 +79,8 @@ pub enum RefusalReason {
     Cancelled,
     /// The payment was still undecided at the maximum deferral age.
     Contended,
+    /// The payment would exceed a daily or monthly cap.
+    PeriodCapExceeded,
 }
 
 impl RefusalReason {
@@ -97,6 +99,7 @@ impl RefusalReason {
             Self::IdConflict => "id_conflict",
             Self::Cancelled => "cancelled",
             Self::Contended => "contended",
+            Self::PeriodCapExceeded => "period_cap_exceeded",
         }
     }
 }

@@ -2,8 +2,9 @@
 //! allocating, and the rules that need no ledger state.
 
 use crate::{
-    Account, AccountId, Body, InvalidOperation, Leg, Limits, MAX_LEG_COUNT, MAX_MEMO_BYTES,
-    PaymentId, Role, SupplyChange, operation::validate_amount,
+    AccountId, AccountOpening, Body, InvalidOperation, Leg, Limits, MAX_LEG_COUNT, MAX_MEMO_BYTES,
+    PaymentId, Role, SupplyChange,
+    operation::{validate_amount, validate_utc_offset},
 };
 
 /// Each body has exactly one view, so equal views mean equal bodies.
@@ -86,7 +87,7 @@ impl<'a> BodyView<'a> {
                 | Body::Burn(SupplyChange { code, reference, ref memo, .. }) => {
                     CallerData { code, reference, memo }
                 }
-                Body::OpenAccount(Account { balance, reference, .. }) if balance != 0 => {
+                Body::OpenAccount(AccountOpening { balance, reference, .. }) if balance != 0 => {
                     CallerData { reference, ..CallerData::default() }
                 }
                 Body::OpenAccount(_)
@@ -116,8 +117,15 @@ impl<'a> BodyView<'a> {
             Self::Other(Body::CreateAccount { limits, .. }) if limits.ceiling < 0 => {
                 Err(InvalidOperation::Ceiling(limits.ceiling))
             }
-            Self::Other(&Body::OpenAccount(Account { balance, limits, .. })) => {
-                let Limits { floor, ceiling, .. } = limits;
+            Self::Other(Body::CreateAccount { limits, .. }) => {
+                validate_utc_offset(limits.periods.utc_offset_seconds)
+            }
+            Self::Other(Body::UpdateAccount { patch, .. }) => {
+                patch.periods.utc_offset_seconds.map_or(Ok(()), validate_utc_offset)
+            }
+            Self::Other(&Body::OpenAccount(AccountOpening { balance, limits, .. })) => {
+                let Limits { floor, ceiling, periods, .. } = limits;
+                validate_utc_offset(periods.utc_offset_seconds)?;
                 let error = InvalidOperation::OpeningBalance { balance, floor, ceiling };
                 (floor..=ceiling).contains(&balance).then_some(()).ok_or(error)
             }

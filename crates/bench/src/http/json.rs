@@ -9,7 +9,7 @@ use bytes::Bytes;
 use mergeledger_client::{AccountsAtBlock, SubmitResult};
 use mergeledger_types::{
     Account, AccountId, AssetId, BlockNumber, Body, BodyView, CallerData, Leg, Limits,
-    OperationTable, Outcome, PaymentId, Refusal, RefusalReason,
+    OperationTable, Outcome, PaymentId, PeriodLimits, PeriodUsage, Refusal, RefusalReason,
 };
 use serde::{Deserialize, Deserializer, de};
 use uuid::Uuid;
@@ -154,6 +154,15 @@ struct AccountResponse {
     ceiling: Quoted<i64>,
     debit_cap_per_block: Option<Quoted<u64>>,
     credit_cap_per_block: Option<Quoted<u64>>,
+    debit_cap_per_day: Option<Quoted<u64>>,
+    credit_cap_per_day: Option<Quoted<u64>>,
+    debit_cap_per_month: Option<Quoted<u64>>,
+    credit_cap_per_month: Option<Quoted<u64>>,
+    debited_this_day: Option<Quoted<u64>>,
+    credited_this_day: Option<Quoted<u64>>,
+    debited_this_month: Option<Quoted<u64>>,
+    credited_this_month: Option<Quoted<u64>>,
+    utc_offset_seconds: i32,
     debits_frozen: bool,
     credits_frozen: bool,
     reference: Quoted<u128>,
@@ -167,6 +176,21 @@ pub fn decode_accounts(body: &[u8], ids: &[AccountId]) -> Result<AccountsAtBlock
 }
 
 fn convert_account(response: &AccountResponse) -> Account {
+    let caps = [
+        &response.debit_cap_per_day,
+        &response.credit_cap_per_day,
+        &response.debit_cap_per_month,
+        &response.credit_cap_per_month,
+    ];
+    let amounts = [
+        &response.debited_this_day,
+        &response.credited_this_day,
+        &response.debited_this_month,
+        &response.credited_this_month,
+    ];
+    // A reply has no date, and the checker needs none.
+    let period_usage =
+        PeriodUsage::new(0, amounts.map(|amount| amount.as_ref().map_or(0, |amount| amount.0)));
     let limits = Limits {
         floor: response.floor.0,
         ceiling: response.ceiling.0,
@@ -174,9 +198,20 @@ fn convert_account(response: &AccountResponse) -> Account {
         credit_cap_per_block: response.credit_cap_per_block.as_ref().map(|cap| cap.0),
         debits_frozen: response.debits_frozen,
         credits_frozen: response.credits_frozen,
+        periods: PeriodLimits::new(
+            caps.map(|cap| cap.as_ref().map(|cap| cap.0)),
+            response.utc_offset_seconds,
+        ),
     };
     let AccountResponse { id, asset, balance, reference, .. } = response;
-    Account { id: id.0, asset: *asset, balance: balance.0, limits, reference: reference.0 }
+    Account {
+        id: id.0,
+        asset: *asset,
+        balance: balance.0,
+        limits,
+        reference: reference.0,
+        period_usage,
+    }
 }
 
 /// Validating the whole body once is faster than the parser's validation of each string.

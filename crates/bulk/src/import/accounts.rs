@@ -10,8 +10,8 @@
 use mergeledger_client::{Asset, Client, Consistency, SubmitResult};
 use mergeledger_schema::{FieldError, find_asset, parse_account_id, quote_text};
 use mergeledger_types::{
-    Account, AccountId, AssetId, Body, Limits, MAX_AMOUNT, Operation, Outcome, PaymentId, Refusal,
-    RefusalReason, Role, StoredOperation, SupplyChange,
+    AccountId, AccountOpening, AssetId, Body, Limits, MAX_AMOUNT, Operation, Outcome, PaymentId,
+    PeriodLimits, Refusal, RefusalReason, Role, StoredOperation, SupplyChange,
 };
 
 use super::planner::{Planner, Prediction};
@@ -27,6 +27,11 @@ const CREDIT_CAP: usize = 6;
 const DEBITS_FROZEN: usize = 7;
 const CREDITS_FROZEN: usize = 8;
 const REFERENCE: usize = 9;
+const DEBIT_CAP_PER_DAY: usize = 10;
+const CREDIT_CAP_PER_DAY: usize = 11;
+const DEBIT_CAP_PER_MONTH: usize = 12;
+const CREDIT_CAP_PER_MONTH: usize = 13;
+const UTC_OFFSET: usize = 14;
 
 pub(super) struct AccountRecord {
     account: AccountId,
@@ -53,7 +58,7 @@ fn derive_operation_id(account: AccountId, step: Step) -> PaymentId {
 impl AccountRecord {
     fn create_opening(&self) -> Operation {
         let Self { account: id, asset, opening_balance: balance, limits, reference } = *self;
-        let body = Body::OpenAccount(Account { id, asset, balance, limits, reference });
+        let body = Body::OpenAccount(AccountOpening { id, asset, balance, limits, reference });
         Operation { id: derive_operation_id(id, Step::Create), body }
     }
 
@@ -106,6 +111,11 @@ impl Record for AccountRecord {
         "debits_frozen",
         "credits_frozen",
         "reference",
+        "debit_cap_per_day",
+        "credit_cap_per_day",
+        "debit_cap_per_month",
+        "credit_cap_per_month",
+        "utc_offset_seconds",
     ];
     const REQUIRED_COLUMNS: &[&str] = &["id", "asset"];
     const REQUIRED_INTEGER_COLUMN: &str = "id";
@@ -128,6 +138,13 @@ impl Record for AccountRecord {
             credit_cap_per_block: row.parse_integer(CREDIT_CAP)?,
             debits_frozen: row.parse_optional(DEBITS_FROZEN, parse_boolean)?.unwrap_or(false),
             credits_frozen: row.parse_optional(CREDITS_FROZEN, parse_boolean)?.unwrap_or(false),
+            periods: PeriodLimits {
+                debit_cap_per_day: row.parse_integer(DEBIT_CAP_PER_DAY)?,
+                credit_cap_per_day: row.parse_integer(CREDIT_CAP_PER_DAY)?,
+                debit_cap_per_month: row.parse_integer(DEBIT_CAP_PER_MONTH)?,
+                credit_cap_per_month: row.parse_integer(CREDIT_CAP_PER_MONTH)?,
+                utc_offset_seconds: row.parse_integer(UTC_OFFSET)?.unwrap_or(0),
+            },
         };
         let reference = row.parse_integer(REFERENCE)?.unwrap_or(0);
         let record = Self { account, asset, opening_balance, limits, reference };

@@ -4,7 +4,7 @@ use anyhow::bail;
 use mergeledger_client::{AccountsAtBlock, Client, Consistency};
 use mergeledger_schema::response::AccountListResponse;
 use mergeledger_schema::{parse_account_id, parse_integer};
-use mergeledger_types::{AccountId, BlockNumber, Body, Limits, LimitsPatch};
+use mergeledger_types::{AccountId, BlockNumber, Body, Limits, LimitsPatch, PeriodLimitsPatch};
 
 use super::statement;
 use crate::assets::{format_amount, parse_asset};
@@ -75,6 +75,21 @@ pub struct LimitArguments {
     /// The most that one block may credit, or `none`
     #[arg(long, value_name = "AMOUNT", value_parser = parse_cap)]
     credit_cap_per_block: Option<Cap>,
+    /// The most that one calendar day may debit, or `none`
+    #[arg(long, value_name = "AMOUNT", value_parser = parse_cap)]
+    debit_cap_per_day: Option<Cap>,
+    /// The most that one calendar day may credit, or `none`
+    #[arg(long, value_name = "AMOUNT", value_parser = parse_cap)]
+    credit_cap_per_day: Option<Cap>,
+    /// The most that one calendar month may debit, or `none`
+    #[arg(long, value_name = "AMOUNT", value_parser = parse_cap)]
+    debit_cap_per_month: Option<Cap>,
+    /// The most that one calendar month may credit, or `none`
+    #[arg(long, value_name = "AMOUNT", value_parser = parse_cap)]
+    credit_cap_per_month: Option<Cap>,
+    /// Local time minus UTC, which decides when a day and a month start
+    #[arg(long, value_name = "SECONDS", allow_negative_numbers = true, value_parser = parse_integer::<i32>)]
+    utc_offset_seconds: Option<i32>,
 }
 
 type Cap = Option<u64>;
@@ -85,9 +100,23 @@ fn parse_cap(text: &str) -> Result<Cap, String> {
 
 impl From<LimitArguments> for LimitsPatch {
     fn from(arguments: LimitArguments) -> Self {
-        let LimitArguments { floor, ceiling, debit_cap_per_block, credit_cap_per_block } =
+        let LimitArguments { floor, ceiling, debit_cap_per_block, credit_cap_per_block, .. } =
             arguments;
-        Self { floor, ceiling, debit_cap_per_block, credit_cap_per_block, ..Self::default() }
+        let periods = PeriodLimitsPatch {
+            debit_cap_per_day: arguments.debit_cap_per_day,
+            credit_cap_per_day: arguments.credit_cap_per_day,
+            debit_cap_per_month: arguments.debit_cap_per_month,
+            credit_cap_per_month: arguments.credit_cap_per_month,
+            utc_offset_seconds: arguments.utc_offset_seconds,
+        };
+        Self {
+            floor,
+            ceiling,
+            debit_cap_per_block,
+            credit_cap_per_block,
+            periods,
+            ..Self::default()
+        }
     }
 }
 
@@ -142,7 +171,10 @@ async fn print_accounts(
     let consistency = min_block.map_or(Consistency::Current, Consistency::AtLeast);
     let answer = client.read_accounts(ids, consistency).await?;
     let response = AccountListResponse::new(ids, &answer.accounts, answer.block);
-    let table = create_table(client, &answer);
+    let mut table = create_table(client, &answer).to_string();
+    if answer.accounts.iter().flatten().any(|account| account.limits.periods.has_cap()) {
+        table += &format!("\n\n{}", create_period_table(&answer));
+    }
     match (ids, response.accounts.first()) {
         ([_], Some(account)) => print_result(options, account, table)?,
         ([_], None) => {}
@@ -185,6 +217,22 @@ fn create_table(client: &Client, answer: &AccountsAtBlock) -> Table<8> {
             &frozen,
             &answer.block,
         ]);
+    }
+    table
+}
+
+/// Has a row for each daily or monthly cap.
+fn create_period_table(answer: &AccountsAtBlock) -> Table<5> {
+    const NAMES: [&str; 4] = ["daily debits", "daily credits", "monthly debits", "monthly credits"];
+    let mut table = Table::new(["ID", "LIMIT", "USED", "CAP", "UTC OFFSET"]);
+    for account in answer.accounts.iter().flatten() {
+        let (periods, used_amounts) = (account.limits.periods, account.period_usage.get_amounts());
+        let offset = format!("{} s", periods.utc_offset_seconds);
+        for (index, cap) in periods.get_caps().into_iter().enumerate() {
+            if let Some(cap) = cap {
+                table.add_row([&account.id, &NAMES[index], &used_amounts[index], &cap, &offset]);
+            }
+        }
     }
     table
 }

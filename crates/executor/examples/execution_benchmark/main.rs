@@ -46,6 +46,9 @@ struct Arguments {
     /// A pool's debits per block, as a multiple of its funds.
     #[arg(long, default_value_t = 10.0)]
     turnover: f64,
+    /// Gives every wallet this many of: daily debit, daily credit, monthly debit, monthly credit cap.
+    #[arg(long, default_value_t = 0)]
+    period_caps: usize,
     #[arg(long, default_value_t = 1)]
     seed: u64,
 }

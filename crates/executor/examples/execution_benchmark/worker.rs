@@ -74,7 +74,7 @@ impl Worker<'_> {
             let input = BlockInput {
                 block,
                 rules_version: self.rules_version,
-                timestamp_micros: 0,
+                timestamp_micros: 1_800_000_000_000_000,
                 assets: [ASSET].into(),
                 operations,
                 stored: Vec::new(),

@@ -124,6 +124,10 @@ impl Workload {
             let funds = self.compute_pool_funds();
             (limits.floor, limits.ceiling) = (-funds, funds);
         }
+        if number >= HOT_ACCOUNT_COUNT {
+            let get_cap = |index| (index < self.arguments.period_caps).then_some(1 << 40);
+            limits.periods = PeriodLimits::new(std::array::from_fn(get_cap), 0);
+        }
         Body::CreateAccount { account: get_account_id(number), asset: ASSET, limits, reference: 0 }
     }
 

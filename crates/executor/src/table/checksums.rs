@@ -5,10 +5,10 @@
 
 use std::ops::Range;
 
-use mergeledger_types::{Account, AccountId};
+use mergeledger_types::{Account, AccountId, PeriodUsage};
 
 use super::{AccountIndex, AccountTable};
-use crate::hash::{hash_account, mix_words};
+use crate::hash::{hash_account, hash_period_usage, mix_words};
 
 /// The verification of one account reads this many records.
 const GROUP_ACCOUNT_COUNT: usize = 8;
@@ -34,7 +34,7 @@ impl GroupChecksums {
     }
 
     #[inline]
-    fn add_term(&mut self, index: AccountIndex, term: u64) {
+    pub fn add_term(&mut self, index: AccountIndex, term: u64) {
         let checksum = &mut self.0[index as usize / GROUP_ACCOUNT_COUNT];
         *checksum = checksum.wrapping_add(term);
     }
@@ -77,10 +77,16 @@ impl AccountTable {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn compute_term(index: AccountIndex, account: &Account) -> u64 {
-    hash_account(&Account { balance: 0, ..*account })
+    hash_account(&Account { balance: 0, period_usage: PeriodUsage::default(), ..*account })
         .wrapping_add(weigh_balance(index, account.balance))
+        .wrapping_add(weigh_period_usage(index, &account.period_usage))
+}
+
+#[inline(always)]
+pub fn weigh_period_usage(index: AccountIndex, usage: &PeriodUsage) -> u64 {
+    weigh_balance(index, hash_period_usage(usage).cast_signed())
 }
 
 /// The weight is odd, so every change of one balance changes the checksum.
@@ -93,11 +99,12 @@ fn weigh_balance(index: AccountIndex, balance: i64) -> u64 {
 mod tests {
     use std::panic::{AssertUnwindSafe, catch_unwind};
 
-    use mergeledger_types::{AssetId, Limits, ShardCount, ShardId};
+    use mergeledger_types::{AssetId, Limits, PeriodLimits, ShardCount, ShardId};
     use proptest::prelude::*;
 
     use super::*;
     use crate::effects::{BalanceChange, apply_balance_changes, revert_balance_changes};
+    use crate::period_changes::PeriodChange;
     use crate::state::LedgerState;
     use crate::table::Record;
     use crate::{HashSeed, ShardLedger};
@@ -116,8 +123,7 @@ mod tests {
         let mut state = LedgerState::new(ShardId(0), ShardCount(1), HashSeed(1));
         let (table, limits) = (&mut state.table, Limits::default());
         for id in (0..30).map(AccountId) {
-            let account = Account { id, asset: AssetId(1), balance: 100, limits, reference: 0 };
-            table.insert_account(&account);
+            table.insert_account(&Account::new(id, AssetId(1), 100, limits));
         }
         table.truncate_accounts(13);
         corrupt_record(&mut table.records[CORRUPT_INDEX as usize]);
@@ -151,15 +157,33 @@ mod tests {
         assert_corruption_is_detected(ShardLedger::encode_checkpoint);
     }
 
+    #[test]
+    fn corrupt_period_usage_is_detected_after_a_later_change() {
+        let mut table = AccountTable::new(HashSeed(1));
+        let limits = Limits { periods: PeriodLimits::new([Some(9); 4], 0), ..Limits::default() };
+        table.insert_account(&Account::new(AccountId(7), AssetId(1), 0, limits));
+        table.verify_accounts(0..1);
+        let corrupt_usage = PeriodUsage::new(0, [0, 0, 4, 0]);
+        table.periods.set_usage(0, &corrupt_usage);
+        table.apply_period_changes(&[PeriodChange::new(
+            0,
+            &corrupt_usage,
+            &PeriodUsage::new(1, [1, 0, 5, 0]),
+        )]);
+        assert!(catch_unwind(AssertUnwindSafe(|| table.verify_accounts(0..1))).is_err());
+    }
+
     prop_compose! {
         fn generate_limits()(
             floor in any::<i64>(),
             ceiling in any::<Option<i64>>(),
             [debit_cap_per_block, credit_cap_per_block] in any::<[Option<u64>; 2]>(),
             [debits_frozen, credits_frozen] in any::<[bool; 2]>(),
+            periods in prop::option::of((any::<[Option<u64>; 4]>(), -86_399..86_400)),
         ) -> Limits {
             let ceiling = ceiling.unwrap_or(i64::MAX);
-            Limits { floor, ceiling, debit_cap_per_block, credit_cap_per_block, debits_frozen, credits_frozen }
+            let periods = periods.map(|(caps, offset)| PeriodLimits::new(caps, offset)).unwrap_or_default();
+            Limits { floor, ceiling, debit_cap_per_block, credit_cap_per_block, debits_frozen, credits_frozen, periods }
         }
     }
 
@@ -167,7 +191,7 @@ mod tests {
         /// A false mismatch would stop all replicas at once.
         #[test]
         fn every_table_operation_keeps_the_checksums(
-            steps in prop::collection::vec((0..9, any::<(u32, i64, Option<u128>)>(), generate_limits()), 200),
+            steps in prop::collection::vec((0..10, any::<(u32, i64, Option<u128>)>(), generate_limits()), 200),
         ) {
             let mut table = AccountTable::new(HashSeed(1));
             for (operation, (selector, balance, reference), limits) in steps {
@@ -185,9 +209,16 @@ mod tests {
                         table.truncate_accounts(0);
                         table.decode_accounts(&mut &bytes[..]).unwrap();
                     }
+                    (5, Some(index)) => {
+                        let amounts = limits.periods.get_caps().map(Option::unwrap_or_default);
+                        let usage = PeriodUsage::new(limits.periods.utc_offset_seconds, amounts);
+                        let change = PeriodChange::new(index, &table.get_account(index).period_usage, &usage);
+                        table.apply_period_changes(&[change]);
+                        prop_assert_eq!(table.get_account(index).period_usage, usage);
+                    }
                     _ => {
                         let (id, reference) = (AccountId(u64::from(selector % 256)), reference.unwrap_or(0));
-                        table.insert_account(&Account { id, asset: AssetId(selector), balance, limits, reference });
+                        table.insert_account(&Account { reference, ..Account::new(id, AssetId(selector), balance, limits) });
                     }
                 }
                 table.verify_accounts(0..table.get_account_count());

@@ -1,7 +1,7 @@
 //! The encoding of consecutive accounts, shared by checkpoints and effects.
 //!
 //! It is the account count, and then for each chunk the columns of ID, balance, floor, asset and
-//! flags, followed by the details of the accounts that have them.
+//! flags, followed by the details, and then the period limits and usage, of each account that has them.
 
 use std::ops::Range;
 
@@ -37,9 +37,14 @@ impl AccountTable {
             encode_column(chunk.iter().map(|record| encode_signed(record.floor)), output);
             encode_column(chunk.iter().map(|record| u64::from(record.asset)), output);
             encode_column(chunk.iter().map(|record| u64::from(record.state & FLAG_MASK)), output);
-            for (index, _) in (first_index..).zip(chunk).filter(|(_, record)| record.has_details())
-            {
-                encode_into(&self.details[index], output);
+            for (index, record) in (first_index..).zip(chunk) {
+                if record.has_details() {
+                    encode_into(&self.details[index], output);
+                }
+                if record.has_periods() {
+                    encode_into(&self.periods.get_limits(index), output);
+                    encode_into(&self.periods.get_usage(index), output);
+                }
             }
             first_index += chunk.len();
         }
@@ -67,7 +72,7 @@ impl AccountTable {
         let flags = Column::decode(input, account_count)?;
         (0..account_count).for_each(|row| self.prefetch_id(AccountId(ids.get_value(row))));
         for row in 0..account_count {
-            let record = Record {
+            let mut record = Record {
                 id: ids.get_value(row),
                 balance: decode_signed(balances.get_value(row)),
                 floor: decode_signed(floors.get_value(row)),
@@ -76,7 +81,13 @@ impl AccountTable {
             };
             let details =
                 if record.has_details() { decode_prefix(input)? } else { Details::zeroed() };
-            if !self.insert_record(record, details) {
+            let has_periods = record.has_periods();
+            record.set_has_periods(false);
+            let mut account = record.to_account(&[details], &self.periods, 0);
+            if has_periods {
+                (account.limits.periods, account.period_usage) = decode_prefix(input)?;
+            }
+            if !self.insert_account(&account) {
                 let message = format!("account {} occurs twice", ids.get_value(row));
                 return Err(DecodeError::InvalidValue(message.into()));
             }

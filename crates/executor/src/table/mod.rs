@@ -8,18 +8,21 @@ mod array;
 mod checksums;
 mod codec;
 mod index;
+mod periods;
 mod record;
 
-use mergeledger_types::{Account, AccountId, Limits};
+use mergeledger_types::{Account, AccountId, Limits, PeriodLimits, PeriodUsage};
 
 pub use self::array::prefetch_value;
 use self::array::{LargeArray, PageSize};
-use self::checksums::GroupChecksums;
+use self::checksums::{GroupChecksums, weigh_period_usage};
 pub use self::codec::{decode_signed, encode_signed};
 use self::index::HashIndex;
+use self::periods::{PeriodTable, get_or_append};
 use self::record::{Details, split_account};
 pub use self::record::{MAX_USAGE_COUNT, Record};
 use crate::hash::HashSeed;
+use crate::period_changes::PeriodChange;
 
 /// An account's position in its shard's creation order.
 pub type AccountIndex = u32;
@@ -31,6 +34,7 @@ pub struct AccountTable {
     records: LargeArray<Record>,
     /// Parallel to `records`, up to the last account that has details.
     details: LargeArray<Details>,
+    periods: PeriodTable,
     index: HashIndex,
     checksums: GroupChecksums,
 }
@@ -40,12 +44,13 @@ pub struct FoundAccount<'a> {
     pub index: AccountIndex,
     pub record: &'a mut Record,
     details: &'a [Details],
+    periods: &'a PeriodTable,
 }
 
 impl FoundAccount<'_> {
-    #[inline]
-    pub fn get_limits(&self) -> Limits {
-        self.record.get_limits(self.details, self.index as usize)
+    #[inline(always)]
+    pub fn to_account(&self) -> Account {
+        self.record.to_account(self.details, self.periods, self.index as usize)
     }
 }
 
@@ -53,6 +58,8 @@ impl FoundAccount<'_> {
 pub struct Lookup<'a> {
     records: &'a mut [Record],
     details: &'a [Details],
+    periods: &'a PeriodTable,
+    has_periods: bool,
     index: &'a HashIndex,
     guesses: Vec<AccountIndex>,
 }
@@ -62,10 +69,16 @@ impl Lookup<'_> {
     #[inline(always)]
     pub fn find_account(&mut self, position: usize, id: AccountId) -> Option<FoundAccount<'_>> {
         let index = resolve_guess(self.records, self.index, id, &self.guesses, position)?;
+        if self.has_periods
+            && let Some(&guess) = self.guesses.get(position + PREFETCH_DISTANCE)
+        {
+            self.periods.prefetch_account(guess as usize);
+        }
         Some(FoundAccount {
             index,
             record: &mut self.records[index as usize],
             details: self.details,
+            periods: self.periods,
         })
     }
 }
@@ -75,6 +88,7 @@ impl AccountTable {
         Self {
             records: LargeArray::new(PageSize::Huge),
             details: LargeArray::new(PageSize::Base),
+            periods: PeriodTable::new(),
             index: HashIndex::build(&[], 0, seed),
             checksums: GroupChecksums::default(),
         }
@@ -91,13 +105,21 @@ impl AccountTable {
     pub fn get_memory_bytes(&self) -> usize {
         self.records.get_memory_bytes()
             + self.details.get_memory_bytes()
+            + self.periods.get_memory_bytes()
             + self.index.get_memory_bytes()
             + self.checksums.get_memory_bytes()
     }
 
-    #[inline]
+    /// The period usage is that of the last block that changed it.
+    #[inline(always)]
     pub fn get_account(&self, index: AccountIndex) -> Account {
-        self.records[index as usize].to_account(&self.details, index as usize)
+        self.records[index as usize].to_account(&self.details, &self.periods, index as usize)
+    }
+
+    /// Returns whether one of the first `account_count` accounts has period limits.
+    pub fn has_periods(&self, account_count: AccountIndex) -> bool {
+        !self.periods.is_empty()
+            && self.records[..account_count as usize].iter().any(Record::has_periods)
     }
 
     #[inline]
@@ -128,7 +150,8 @@ impl AccountTable {
         let (records, details) = (&mut *self.records, &*self.details);
         let first_guesses = guesses.iter().take(PREFETCH_DISTANCE);
         first_guesses.filter_map(|&guess| records.get(guess as usize)).for_each(prefetch_value);
-        Lookup { records, details, index: &self.index, guesses }
+        let (periods, has_periods) = (&self.periods, !self.periods.is_empty());
+        Lookup { records, details, periods, has_periods, index: &self.index, guesses }
     }
 
     /// Calls `visit` with each item and the record that it names, with overlapping cache misses.
@@ -140,31 +163,32 @@ impl AccountTable {
         mut visit: impl FnMut(&T, FoundAccount),
     ) {
         let (records, details) = (&mut *self.records, &*self.details);
+        let (periods, has_periods) = (&self.periods, !self.periods.is_empty());
         for (position, item) in items.iter().enumerate() {
             if let Some(later_item) = items.get(position + PREFETCH_DISTANCE) {
-                prefetch_value(&records[get_index(later_item) as usize]);
+                let later_index = get_index(later_item) as usize;
+                prefetch_value(&records[later_index]);
+                if has_periods {
+                    periods.prefetch_account(later_index);
+                }
             }
             let index = get_index(item);
-            visit(item, FoundAccount { index, record: &mut records[index as usize], details });
+            let record = &mut records[index as usize];
+            visit(item, FoundAccount { index, record, details, periods });
         }
     }
 
     /// Appends `account`, or returns false if its ID exists.
-    pub fn insert_account(&mut self, account: &Account) -> bool {
-        let (record, details) = split_account(account);
-        self.insert_record(record, details)
-    }
-
     #[inline]
-    fn insert_record(&mut self, record: Record, details: Details) -> bool {
-        if self.find_index(record.get_id()).is_some() {
+    pub fn insert_account(&mut self, account: &Account) -> bool {
+        if self.find_index(account.id).is_some() {
             return false;
         }
         let index = self.records.len();
         self.reserve_index(index + 1);
-        self.index.insert_account(record.get_id(), index as AccountIndex);
+        self.index.insert_account(account.id, index as AccountIndex);
         self.records.resize_zeroed(index + 1);
-        self.store_record(index, record, details);
+        self.store_account(index, account);
         true
     }
 
@@ -179,18 +203,52 @@ impl AccountTable {
     pub fn replace_limits(&mut self, index: AccountIndex, limits: Limits) -> Limits {
         let account = self.get_account(index);
         self.checksums.subtract_account(index, &account);
-        let (record, details) = split_account(&Account { limits, ..account });
-        self.store_record(index as usize, record, details);
+        self.store_account(index as usize, &Account { limits, ..account });
         account.limits
     }
 
+    /// Returns a checksum of the new usages, which does not depend on the order of `changes`.
+    pub fn apply_period_changes(&mut self, changes: &[PeriodChange]) -> u64 {
+        let mut checksum = 0u64;
+        for (position, change) in changes.iter().enumerate() {
+            if let Some(later_change) = changes.get(position + PREFETCH_DISTANCE) {
+                self.periods.prefetch_account(later_change.account_index as usize);
+            }
+            let (account_index, index) = (change.account_index, change.account_index as usize);
+            let had_periods = self.periods.has_account(index);
+            let old_usage =
+                if had_periods { self.periods.get_usage(index) } else { PeriodUsage::default() };
+            let new_usage = change.apply_to_usage(&old_usage);
+            self.periods.set_usage(index, &new_usage);
+            if self.periods.has_account(index) != had_periods {
+                self.records[index].set_has_periods(!had_periods);
+            }
+            let new_term = weigh_period_usage(account_index, &new_usage);
+            let old_term = weigh_period_usage(account_index, &old_usage);
+            self.checksums.add_term(account_index, new_term.wrapping_sub(old_term));
+            checksum = checksum.wrapping_add(new_term);
+        }
+        checksum
+    }
+
     #[inline]
-    fn store_record(&mut self, index: usize, record: Record, details: Details) {
+    fn store_account(&mut self, index: usize, account: &Account) {
+        let (record, details) = split_account(account);
         self.records[index] = record;
-        self.checksums.add_account(index as AccountIndex, &record.to_account(&[details], 0));
         if record.has_details() {
-            self.details.resize_zeroed(self.details.len().max(index + 1));
-            self.details[index] = details;
+            *get_or_append(&mut self.details, index) = details;
+        }
+        self.store_periods(index, &account.limits.periods, &account.period_usage);
+        let index = index as AccountIndex;
+        self.checksums.add_account(index, &self.get_account(index));
+    }
+
+    #[inline]
+    fn store_periods(&mut self, index: usize, limits: &PeriodLimits, usage: &PeriodUsage) {
+        if self.periods.has_account(index) || (*limits, *usage) != Default::default() {
+            self.periods.set_limits(index, limits);
+            self.periods.set_usage(index, usage);
+            self.records[index].set_has_periods(self.periods.has_account(index));
         }
     }
 
@@ -198,6 +256,7 @@ impl AccountTable {
     pub fn truncate_accounts(&mut self, account_count: AccountIndex) {
         for index in (account_count..self.get_account_count()).rev() {
             self.checksums.subtract_account(index, &self.get_account(index));
+            self.store_periods(index as usize, &PeriodLimits::default(), &PeriodUsage::default());
             self.index.remove_newest_account(self.records[index as usize].get_id(), index);
         }
         self.records.resize_zeroed(account_count as usize);

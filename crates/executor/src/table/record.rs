@@ -1,7 +1,9 @@
 //! The in-memory form of an account: 32 bytes that payments read, and 40 that they rarely read.
 
 use bytemuck::{Pod, Zeroable};
-use mergeledger_types::{Account, AccountId, AssetId, Limits};
+use mergeledger_types::{Account, AccountId, AssetId, Limits, PeriodLimits, PeriodUsage};
+
+use super::periods::PeriodTable;
 
 // The flags are part of the disk format.
 const DEBITS_FROZEN: u32 = 1;
@@ -10,7 +12,8 @@ const HAS_CEILING: u32 = 1 << 2;
 const HAS_DEBIT_CAP: u32 = 1 << 3;
 const HAS_CREDIT_CAP: u32 = 1 << 4;
 const HAS_REFERENCE: u32 = 1 << 5;
-const FLAG_BIT_COUNT: u32 = 6;
+const HAS_PERIODS: u32 = 1 << 6;
+const FLAG_BIT_COUNT: u32 = 7;
 pub const FLAG_MASK: u32 = (1 << FLAG_BIT_COUNT) - 1;
 pub const MAX_USAGE_COUNT: usize = (u32::MAX >> FLAG_BIT_COUNT) as usize;
 
@@ -36,8 +39,9 @@ pub struct Details {
     reference: [u64; 2],
 }
 
+/// Omits the period limits and their usage.
 pub fn split_account(account: &Account) -> (Record, Details) {
-    let Account { id, asset, balance, limits, reference } = *account;
+    let Account { id, asset, balance, limits, reference, period_usage: _ } = *account;
     let has_ceiling = limits.ceiling != i64::MAX;
     let flags = [
         (limits.debits_frozen, DEBITS_FROZEN),
@@ -66,6 +70,17 @@ impl Record {
     #[inline]
     pub fn has_details(&self) -> bool {
         self.has_any_flag(HAS_CEILING | HAS_DEBIT_CAP | HAS_CREDIT_CAP | HAS_REFERENCE)
+    }
+
+    /// Returns whether the [`PeriodTable`] has the account.
+    #[inline]
+    pub fn has_periods(&self) -> bool {
+        self.has_any_flag(HAS_PERIODS)
+    }
+
+    #[inline]
+    pub fn set_has_periods(&mut self, has_periods: bool) {
+        self.state = self.state & !HAS_PERIODS | if has_periods { HAS_PERIODS } else { 0 };
     }
 
     /// Returns false if the floor is the only limit that differs from the default.
@@ -97,12 +112,12 @@ impl Record {
     /// Requires a record without extended limits. All fields but the floor are constants.
     #[inline(always)]
     pub fn get_plain_limits(&self) -> Limits {
-        Self { state: 0, ..*self }.get_limits(&[], 0)
+        Limits { floor: self.floor, ..Limits::default() }
     }
 
     /// Reads `details[index]` only for the fields that have a flag.
     #[inline(always)]
-    pub fn get_limits(&self, details: &[Details], index: usize) -> Limits {
+    pub fn get_limits(&self, details: &[Details], periods: &PeriodTable, index: usize) -> Limits {
         Limits {
             floor: self.floor,
             ceiling: if self.has_any_flag(HAS_CEILING) { details[index].ceiling } else { i64::MAX },
@@ -112,19 +127,30 @@ impl Record {
                 .then(|| details[index].credit_cap),
             debits_frozen: self.has_any_flag(DEBITS_FROZEN),
             credits_frozen: self.has_any_flag(CREDITS_FROZEN),
+            periods: if self.has_periods() {
+                periods.get_limits(index)
+            } else {
+                PeriodLimits::default()
+            },
         }
     }
 
-    #[inline]
-    pub fn to_account(self, details: &[Details], index: usize) -> Account {
+    #[inline(always)]
+    pub fn get_period_usage(&self, periods: &PeriodTable, index: usize) -> PeriodUsage {
+        if self.has_periods() { periods.get_usage(index) } else { PeriodUsage::default() }
+    }
+
+    #[inline(always)]
+    pub fn to_account(self, details: &[Details], periods: &PeriodTable, index: usize) -> Account {
         let [low, high] =
             if self.has_any_flag(HAS_REFERENCE) { details[index].reference } else { [0; 2] };
         Account {
             id: self.get_id(),
             asset: AssetId(self.asset),
             balance: self.balance,
-            limits: self.get_limits(details, index),
+            limits: self.get_limits(details, periods, index),
             reference: u128::from(high) << 64 | u128::from(low),
+            period_usage: self.get_period_usage(periods, index),
         }
     }
 }

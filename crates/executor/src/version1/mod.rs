@@ -104,7 +104,7 @@ fn get_unused_allowance(owner: &Owner, table: &AccountTable, target: Target) -> 
         _ => {
             let (account, used_amounts) = owner.get_usage(table, target.get_usage_index());
             let side = target.get_side();
-            Allowance::compute(account.balance, &account.limits, side, used_amounts[side as usize])
+            Allowance::compute(&account, side, used_amounts[side as usize])
         }
     }
 }

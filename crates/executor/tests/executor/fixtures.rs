@@ -5,7 +5,7 @@ use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_types::*;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::generators::generate_scenario;
+use crate::generators::generate_released_scenario;
 use crate::operations::*;
 use crate::row::{Row, collect_messages};
 
@@ -21,7 +21,7 @@ fn messages_and_effects_match_fixtures() {
 fn random_blocks_of_released_rules_have_the_released_messages_and_effects() {
     let actual = [RulesVersion::FIRST, RulesVersion::NETTING].map(|version| {
         let mut hash = 0;
-        for scenario in (0..100).map(generate_scenario) {
+        for scenario in (0..100).map(generate_released_scenario) {
             let mut row = scenario.create_row().use_rules_version(version);
             for report in scenario.blocks.iter().map(|operations| row.execute_block(operations)) {
                 for (shard, finished) in report.finished.iter().enumerate() {

@@ -6,13 +6,18 @@ use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use crate::operations::*;
 use crate::reference::Reference;
-use crate::row::Row;
+use crate::row::{Clock, Row};
+
+pub const HOUR_MICROS: u64 = 3_600_000_000;
+/// 2028-03-01T00:00:00Z, which follows a leap day.
+pub const MONTH_START_MICROS: u64 = 1_835_481_600_000_000;
 
 pub struct Scenario {
     shard_count: u16,
     /// Applies from `first_netting_block` on.
     rules_version: RulesVersion,
     first_netting_block: BlockNumber,
+    clock: Clock,
     /// Ends with enough empty blocks to decide every deferred payment.
     pub blocks: Vec<Vec<Operation>>,
 }
@@ -21,11 +26,12 @@ impl Scenario {
     pub fn create_row(&self) -> Row {
         let mut row = Row::new(self.shard_count).use_rules_version(self.rules_version);
         row.first_netting_block = self.first_netting_block;
+        row.clock = self.clock;
         row
     }
 
     pub fn create_reference(&self) -> Reference {
-        Reference::new(ShardCount(self.shard_count), self.first_netting_block)
+        Reference::new(ShardCount(self.shard_count), self.first_netting_block, self.clock)
     }
 }
 
@@ -36,10 +42,22 @@ struct Generator {
     is_saturated: bool,
     /// The probability of each irregular value: a missing account, another asset, a huge amount.
     outlier_probability: f64,
+    period_cap_probability: f64,
     submitted: Vec<Operation>,
 }
 
 pub fn generate_scenario(seed: u64) -> Scenario {
+    let interval_micros = [1, 7, 24, 250][(seed % 4) as usize] * HOUR_MICROS;
+    let clock = Clock { origin_micros: MONTH_START_MICROS - 6 * interval_micros, interval_micros };
+    generate_blocks(seed, [0.0, 0.2, 0.7][(seed % 3) as usize], clock)
+}
+
+/// Has only operations that the releases up to 0.4.0 can execute.
+pub fn generate_released_scenario(seed: u64) -> Scenario {
+    generate_blocks(seed, 0.0, Clock::DEFAULT)
+}
+
+fn generate_blocks(seed: u64, period_cap_probability: f64, clock: Clock) -> Scenario {
     let mut rng = StdRng::seed_from_u64(seed);
     let shard_count = *[1, 2, 5, 16, 40].choose(&mut rng).unwrap();
     let (account_count, block_size) =
@@ -47,8 +65,15 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     let outlier_probability = *[0.0, 0.02, 0.2].choose(&mut rng).unwrap();
     let is_saturated = account_count == 20;
     let outlier_probability = if is_saturated { 0.0 } else { outlier_probability };
-    let mut generator =
-        Generator { rng, account_count, is_saturated, outlier_probability, submitted: Vec::new() };
+    let period_cap_probability = if is_saturated { 0.0 } else { period_cap_probability };
+    let mut generator = Generator {
+        rng,
+        account_count,
+        is_saturated,
+        outlier_probability,
+        period_cap_probability,
+        submitted: Vec::new(),
+    };
     let opening_block = (0..account_count).flat_map(|account| {
         let bodies = [
             generator.generate_creation(account),
@@ -69,7 +94,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     blocks.extend(vec![Vec::new(); mergeledger_executor::MAX_AGE.into()]);
     let rules_version = RulesVersion(generator.rng.random_range(2..=3));
     let first_netting_block = BlockNumber(*[0, 0, 5, u64::MAX].choose(&mut generator.rng).unwrap());
-    Scenario { shard_count, rules_version, first_netting_block, blocks }
+    Scenario { shard_count, rules_version, first_netting_block, clock, blocks }
 }
 
 impl Generator {
@@ -80,7 +105,7 @@ impl Generator {
         let (sink, amount) = (self.rng.random_range(1 << 20..1 << 60), self.rng.random_range(1..9));
         let open_account = |account| {
             let (id, balance, limits) = (AccountId(account), amount as i64, Limits::default());
-            let account = Account { id, asset: ASSET, balance, limits, reference: 0 };
+            let account = AccountOpening { id, asset: ASSET, balance, limits, reference: 0 };
             build_operation(self.rng.random(), Body::OpenAccount(account))
         };
         let accounts = sink..sink + u64::from(shard_count.0) + 2;
@@ -162,7 +187,7 @@ impl Generator {
             return Body::CreateAccount { account: id, asset, limits, reference };
         }
         let balance = self.rng.random_range(-50..=50).clamp(limits.floor, limits.ceiling);
-        Body::OpenAccount(Account { id, asset, balance, limits, reference })
+        Body::OpenAccount(AccountOpening { id, asset, balance, limits, reference })
     }
 
     fn generate_patch(&mut self) -> LimitsPatch {
@@ -187,6 +212,28 @@ impl Generator {
             credit_cap_per_block: self.rng.random_bool(0.6).then_some(caps[1]),
             debits_frozen: self.rng.random_bool(0.5).then_some(freezes[0]),
             credits_frozen: self.rng.random_bool(0.5).then_some(freezes[1]),
+            periods: self.generate_period_patch(),
+        }
+    }
+
+    fn generate_period_patch(&mut self) -> PeriodLimitsPatch {
+        if self.period_cap_probability == 0.0 {
+            return PeriodLimitsPatch::default();
+        }
+        let mut generate_cap = |max_cap| {
+            let cap = if self.is_outlier() { u64::MAX } else { self.rng.random_range(0..max_cap) };
+            let cap = self.rng.random_bool(0.8).then_some(cap);
+            self.rng.random_bool(self.period_cap_probability).then_some(cap)
+        };
+        PeriodLimitsPatch {
+            debit_cap_per_day: generate_cap(300),
+            credit_cap_per_day: generate_cap(300),
+            debit_cap_per_month: generate_cap(600),
+            credit_cap_per_month: generate_cap(600),
+            utc_offset_seconds: self
+                .rng
+                .random_bool(0.6)
+                .then(|| self.rng.random_range(-23..=23) * 3600),
         }
     }
 

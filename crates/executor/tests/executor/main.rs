@@ -6,6 +6,8 @@ mod fixtures;
 mod generators;
 mod netting_reference;
 mod operations;
+mod period_reference;
+mod periods;
 mod properties;
 mod reads;
 mod reference;

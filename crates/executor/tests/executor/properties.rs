@@ -7,6 +7,7 @@ use mergeledger_types::*;
 use proptest::prelude::*;
 
 use crate::generators::generate_scenario;
+use crate::period_reference::{advance_usage, compute_remainder};
 use crate::reference::{Amounts, get_bounds, get_deltas};
 use crate::row::{BlockReport, Row, collect_inbox};
 
@@ -32,7 +33,7 @@ fn assert_serial_ledger_agrees<'a>(
             continue;
         }
         let is_within_limits = deltas.keys().all(|&(id, _, asset)| {
-            let Some(Account { balance, limits, .. }) =
+            let Some(account @ Account { balance, limits, .. }) =
                 snapshot.get(&id).filter(|account| account.asset == asset)
             else {
                 return false;
@@ -48,6 +49,8 @@ fn assert_serial_ledger_agrees<'a>(
                 && (refusal.is_none() || balance <= limits.ceiling.into())
                 && limits.debit_cap_per_block.is_none_or(|cap| debits <= cap.into())
                 && limits.credit_cap_per_block.is_none_or(|cap| credits <= cap.into())
+                && compute_remainder(account, false).is_none_or(|remainder| debits <= remainder)
+                && compute_remainder(account, true).is_none_or(|remainder| credits <= remainder)
                 && (debits == 0 || !limits.debits_frozen)
                 && (credits == 0 || !limits.credits_frozen)
         });
@@ -69,7 +72,9 @@ fn assert_limits_and_refusals(
     let commits = iter_decided(report).filter(|stored| stored.outcome.get_refusal().is_none());
     let created = commits.filter_map(|stored| stored.operation.body.get_created_account());
     for account in previous_accounts.values().copied().chain(created) {
-        snapshot.get_mut(&account.id).unwrap().balance = account.balance;
+        let staged = snapshot.get_mut(&account.id).unwrap();
+        staged.balance = account.balance;
+        advance_usage(staged, Some(&account), row.clock.get_time(row.get_block()));
     }
     let mut used = Amounts::new();
     for stored in iter_decided(report).filter(|stored| stored.outcome.get_refusal().is_none()) {
@@ -258,7 +263,7 @@ fn scenarios_reach_every_stored_refusal_and_a_repeat_of_a_deferred_id() {
                 .filter_map(|stored| Some(stored.outcome.get_refusal()?.reason)),
         );
     }
-    assert_eq!(reasons.len(), 12, "{reasons:?}");
+    assert_eq!(reasons.len(), 13, "{reasons:?}");
     assert!(deferred_repeat_count > 10, "deferred_repeat_count is {deferred_repeat_count}");
 }
 

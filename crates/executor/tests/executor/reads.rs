@@ -78,7 +78,11 @@ fn accounts_take_at_most_100_bytes_at_any_fill() {
         credit_cap_per_block: Some(2),
         ..with_floor
     };
-    for (limits, min_account_count) in [(with_floor, 0), (with_all_limits, 100_000)] {
+    let with_daily_cap =
+        Limits { periods: PeriodLimits::new([Some(1), None, None, None], 60), ..with_floor };
+    for (limits, min_account_count) in
+        [(with_floor, 0), (with_daily_cap, 200_000), (with_all_limits, 100_000)]
+    {
         let mut row = Row::new(1);
         // The steps end just above each power of two and each capacity of the index.
         for account_count in
@@ -117,9 +121,8 @@ fn large_table_survives_an_aborted_growth_and_a_checkpoint() {
         ShardLedger::decode_checkpoint(ShardId(0), row.shard_count, HashSeed(2), &checkpoint)
             .unwrap();
     let ids: Vec<_> = (0..300_000).map(AccountId).collect();
-    let create_expected = |&id: &AccountId| {
-        (id.0 < 90_000).then_some(Account { id, asset: ASSET, balance: 0, limits, reference: 0 })
-    };
+    let create_expected =
+        |&id: &AccountId| (id.0 < 90_000).then_some(Account::new(id, ASSET, 0, limits));
     for ledger in [&row.ledgers[0], &loaded] {
         assert!(
             ledger

@@ -7,6 +7,8 @@ use mergeledger_protocol::client::OperationResult;
 use mergeledger_types::{RefusalReason::*, *};
 
 use crate::operations::UNREGISTERED_ASSET;
+use crate::period_reference::{add_usage, advance_usage, compute_remainder};
+use crate::row::Clock;
 
 /// Account, whether the side is credit, and asset.
 pub type Key = (AccountId, bool, AssetId);
@@ -25,6 +27,7 @@ pub struct Payment {
 pub struct Reference {
     shard_count: ShardCount,
     first_netting_block: BlockNumber,
+    clock: Clock,
     block: BlockNumber,
     /// The IDs that the newest block decided. With netting, a serial ledger agrees in this order.
     pub serial_order: Vec<PaymentId>,
@@ -56,7 +59,11 @@ pub fn get_bounds(
 ) -> Vec<(u128, RefusalReason)> {
     let Some(account) = accounts.get(&id) else { return vec![(0, AccountNotFound)] };
     let (balance, limits) = (i128::from(account.balance), account.limits);
-    let widen_cap = |cap: Option<u64>| cap.map_or(u128::MAX, u128::from);
+    let select_cap = |cap: Option<u64>, reason| {
+        let cap = cap.map_or(u128::MAX, u128::from);
+        let remainder = compute_remainder(account, is_credit).filter(|&remainder| remainder <= cap);
+        remainder.map_or((cap, reason), |remainder| (remainder, PeriodCapExceeded))
+    };
     if account.asset != asset {
         vec![(0, AssetMismatch)]
     } else if (is_credit && limits.credits_frozen) || (!is_credit && limits.debits_frozen) {
@@ -65,21 +72,30 @@ pub fn get_bounds(
         let headroom = u128::try_from(i128::from(limits.ceiling) - balance).unwrap();
         vec![
             (headroom, CeilingExceeded),
-            (widen_cap(limits.credit_cap_per_block), CreditCapExceeded),
+            select_cap(limits.credit_cap_per_block, CreditCapExceeded),
         ]
     } else {
         let headroom = u128::try_from(balance - i128::from(limits.floor)).unwrap();
         vec![
             (headroom, InsufficientFunds),
-            (widen_cap(limits.debit_cap_per_block), DebitCapExceeded),
+            select_cap(limits.debit_cap_per_block, DebitCapExceeded),
         ]
     }
 }
 
 impl Reference {
-    pub fn new(shard_count: ShardCount, first_netting_block: BlockNumber) -> Self {
+    pub fn new(shard_count: ShardCount, first_netting_block: BlockNumber, clock: Clock) -> Self {
         let (block, serial_order, accounts, history, deferred) = Default::default();
-        Self { shard_count, first_netting_block, block, serial_order, accounts, history, deferred }
+        Self {
+            shard_count,
+            first_netting_block,
+            clock,
+            block,
+            serial_order,
+            accounts,
+            history,
+            deferred,
+        }
     }
 
     /// Returns a result per operation; `None` is a first commit.
@@ -107,9 +123,13 @@ impl Reference {
                 (self.get_shard_rank(operation, false), is_update.then_some(operation.id))
             });
         }
+        let previous_accounts = self.accounts.clone();
         for (operation, _) in others {
             let refusal = self.apply_non_payment(&operation.body);
             self.record_outcome(operation, refusal);
+        }
+        for (id, account) in &mut self.accounts {
+            advance_usage(account, previous_accounts.get(id), self.clock.get_time(self.block));
         }
         let mut used = Amounts::new();
         let mut payments = payments
@@ -262,7 +282,9 @@ impl Reference {
 
     fn apply_amounts(&mut self, used: &Amounts) {
         for (&(id, is_credit, _), &amount) in used {
-            let balance = &mut self.accounts.get_mut(&id).unwrap().balance;
+            let account = self.accounts.get_mut(&id).unwrap();
+            add_usage(account, is_credit, amount);
+            let balance = &mut account.balance;
             let difference = if is_credit { amount as i128 } else { -(amount as i128) };
             // One side alone can leave the range of an `i64`.
             *balance = balance.wrapping_add(difference as i64);

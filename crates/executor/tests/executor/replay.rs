@@ -17,6 +17,8 @@ struct Backup {
     checkpoints: Vec<Vec<Vec<u8>>>,
     blocks: Vec<Vec<DecidedBlock>>,
     start_block: Option<BlockNumber>,
+    /// Selects the order of the blocks.
+    order_seed: u64,
 }
 
 impl Backup {
@@ -30,10 +32,18 @@ impl Backup {
             replay
                 .load_checkpoint(source, &self.checkpoints[source.to_index()][block.0 as usize])?;
         }
-        for (source, blocks) in (0..).map(ShardId).zip(&self.blocks) {
-            blocks.iter().try_for_each(|decided| replay.apply_block(source, decided))?;
+        let sources = (0..).map(ShardId).zip(&self.blocks);
+        let mut blocks = Vec::from_iter(
+            sources.flat_map(|(source, blocks)| blocks.iter().map(move |it| (source, it))),
+        );
+        let last_time = blocks.last().unwrap().1.timestamp_micros;
+        blocks.shuffle(&mut StdRng::seed_from_u64(self.order_seed));
+        blocks.iter().try_for_each(|&(source, decided)| replay.apply_block(source, decided))?;
+        let mut replay = replay.apply_limit_updates(self.start_block)?;
+        if replay.needs_blocks() {
+            blocks.iter().for_each(|(_, decided)| replay.apply_block(decided));
         }
-        let checkpoint = replay.finish_replay(self.start_block, BASE_BLOCK)?.next().unwrap()?;
+        let checkpoint = replay.into_checkpoints(BASE_BLOCK, last_time).next().unwrap()?;
         Ok(ShardLedger::decode_checkpoint(shard, shard_count, SEED, &checkpoint).unwrap())
     }
 }
@@ -68,6 +78,7 @@ proptest! {
             checkpoints: row.ledgers.iter().map(|ledger| vec![ledger.encode_checkpoint()]).collect(),
             blocks: vec![Vec::new(); row.ledgers.len()],
             start_block: Some(row.first_netting_block.saturating_sub(1)),
+            order_seed: seed,
         };
         for operations in &scenario.blocks[..rng.random_range(1..=scenario.blocks.len())] {
             for (index, finished) in row.execute_block(operations).finished.iter().enumerate() {
@@ -119,6 +130,7 @@ fn outcomes_that_no_ledger_can_have_are_rejected() {
             checkpoints: vec![vec![checkpoint]],
             blocks: vec![vec![decided]],
             start_block: None,
+            order_seed: 0,
         };
         let result = backup.replay_shard(&[BlockNumber(0)], (ShardId(0), ShardCount(1)));
         assert_eq!(result.err(), Some(ReplayError::Inconsistent(account, expected)));
@@ -141,7 +153,8 @@ fn supply_of_a_resharded_ledger_survives_a_missing_checkpoint() {
     let shards = Vec::from_iter(count.iter_shards());
     let mut first = Replay::new(vec![BlockNumber(0)], (&shards, count), SEED);
     first.apply_block(ShardId(0), &select_block(ShardCount(1), ShardId(0))).unwrap();
-    let checkpoints = Vec::from_iter(first.finish_replay(None, BASE_BLOCK).unwrap());
+    let checkpoints =
+        Vec::from_iter(first.apply_limit_updates(None).unwrap().into_checkpoints(BASE_BLOCK, 0));
 
     for &kept in &shards {
         let blocks =

@@ -18,7 +18,22 @@ pub struct Row {
     pub first_netting_block: BlockNumber,
     /// Applies from `first_netting_block` on.
     rules_version: RulesVersion,
+    pub clock: Clock,
     next_id: u128,
+}
+
+#[derive(Clone, Copy)]
+pub struct Clock {
+    pub origin_micros: u64,
+    pub interval_micros: u64,
+}
+
+impl Clock {
+    pub const DEFAULT: Self = Self { origin_micros: 0, interval_micros: 200_000 };
+
+    pub fn get_time(self, block: BlockNumber) -> u64 {
+        self.origin_micros + block.0 * self.interval_micros
+    }
 }
 
 pub struct BlockReport {
@@ -61,6 +76,7 @@ impl Row {
             history: BTreeMap::new(),
             first_netting_block: BlockNumber(0),
             rules_version: RulesVersion::LATEST,
+            clock: Clock::DEFAULT,
             next_id: 1 << 64,
         }
     }
@@ -121,7 +137,7 @@ impl Row {
             } else {
                 self.rules_version
             },
-            timestamp_micros: block.0 * 200_000,
+            timestamp_micros: self.clock.get_time(block),
             assets: [ASSET, OTHER_ASSET].into(),
             operations: OperationTable::default(),
             stored: Vec::new(),

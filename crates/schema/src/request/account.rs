@@ -1,11 +1,13 @@
 //! The creation and the update of an account.
 
-use mergeledger_types::{AccountId, AssetId, Body, Limits, LimitsPatch};
-use serde::{Deserialize, Deserializer};
+use mergeledger_types::{
+    AccountId, AssetId, Body, Limits, LimitsPatch, PeriodLimits, PeriodLimitsPatch,
+};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::ToSchema;
 
 use super::integer_schema::{
-    I64Input, InitialCeilingInput, InitialFloorInput, U32Input, U64Input, U128Input,
+    I64Input, InitialCeilingInput, InitialFloorInput, U32Input, U64Input, U128Input, UtcOffsetInput,
 };
 use super::json::{parse_known_fields, parse_object};
 use crate::{Decimal, FieldError};
@@ -25,7 +27,9 @@ pub fn parse_new_account(json: &str) -> Result<Body, FieldError> {
 }
 
 pub fn parse_account_patch(json: &str, account: AccountId) -> Result<Body, FieldError> {
-    Ok(parse_object::<AccountPatch>(json, &[])?.into_body(account))
+    let body = parse_object::<AccountPatch>(json, &[])?.into_body(account);
+    body.validate()?;
+    Ok(body)
 }
 
 pub(super) fn parse_target_account(json: &str) -> Result<AccountId, FieldError> {
@@ -57,6 +61,21 @@ pub struct AccountSettings {
     debits_frozen: bool,
     #[serde(default)]
     credits_frozen: bool,
+    /// Bounds the gross sum of a calendar day's debits.
+    #[schema(value_type = Option<U64Input>)]
+    debit_cap_per_day: Option<Decimal<u64>>,
+    /// Bounds the gross sum of a calendar day's credits.
+    #[schema(value_type = Option<U64Input>)]
+    credit_cap_per_day: Option<Decimal<u64>>,
+    /// Bounds the gross sum of a calendar month's debits.
+    #[schema(value_type = Option<U64Input>)]
+    debit_cap_per_month: Option<Decimal<u64>>,
+    /// Bounds the gross sum of a calendar month's credits.
+    #[schema(value_type = Option<U64Input>)]
+    credit_cap_per_month: Option<Decimal<u64>>,
+    /// Local time minus UTC, which decides when a day and a month start. Default 0.
+    #[schema(value_type = Option<UtcOffsetInput>)]
+    utc_offset_seconds: Option<Decimal<i32>>,
     /// Opaque caller data, 128 bits.
     #[serde(default)]
     #[schema(value_type = U128Input)]
@@ -73,6 +92,13 @@ impl AccountSettings {
             credit_cap_per_block: self.credit_cap_per_block.map(|cap| cap.0),
             debits_frozen: self.debits_frozen,
             credits_frozen: self.credits_frozen,
+            periods: PeriodLimits {
+                debit_cap_per_day: self.debit_cap_per_day.map(|cap| cap.0),
+                credit_cap_per_day: self.credit_cap_per_day.map(|cap| cap.0),
+                debit_cap_per_month: self.debit_cap_per_month.map(|cap| cap.0),
+                credit_cap_per_month: self.credit_cap_per_month.map(|cap| cap.0),
+                utc_offset_seconds: self.utc_offset_seconds.map_or(0, |offset| offset.0),
+            },
         };
         let (asset, reference) = (AssetId(self.asset.0), self.reference.0);
         Body::CreateAccount { account, asset, limits, reference }
@@ -80,7 +106,7 @@ impl AccountSettings {
 }
 
 /// An absent field keeps its value. `null` removes a cap.
-#[derive(Clone, Debug, Deserialize, serde::Serialize, ToSchema)]
+#[derive(Clone, Debug, Deserialize, Serialize, ToSchema)]
 pub struct AccountPatch {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<I64Input>)]
@@ -98,6 +124,30 @@ pub struct AccountPatch {
     debits_frozen: Option<bool>,
     #[serde(skip_serializing_if = "Option::is_none")]
     credits_frozen: Option<bool>,
+    #[serde(default, deserialize_with = "parse_present", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<U64Input>)]
+    debit_cap_per_day: Option<Option<Decimal<u64>>>,
+    #[serde(default, deserialize_with = "parse_present", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<U64Input>)]
+    credit_cap_per_day: Option<Option<Decimal<u64>>>,
+    #[serde(default, deserialize_with = "parse_present", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<U64Input>)]
+    debit_cap_per_month: Option<Option<Decimal<u64>>>,
+    #[serde(default, deserialize_with = "parse_present", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<U64Input>)]
+    credit_cap_per_month: Option<Option<Decimal<u64>>>,
+    /// A new offset keeps the usage until its own midnight.
+    #[serde(serialize_with = "serialize_offset", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<UtcOffsetInput>)]
+    utc_offset_seconds: Option<Decimal<i32>>,
+}
+
+/// An offset is a JSON number in every reply.
+fn serialize_offset<S: Serializer>(
+    offset: &Option<Decimal<i32>>,
+    output: S,
+) -> Result<S::Ok, S::Error> {
+    offset.map(|offset| offset.0).serialize(output)
 }
 
 /// Distinguishes `null` from an absent field.
@@ -117,6 +167,13 @@ impl AccountPatch {
             credit_cap_per_block: self.credit_cap_per_block.map(unwrap_cap),
             debits_frozen: self.debits_frozen,
             credits_frozen: self.credits_frozen,
+            periods: PeriodLimitsPatch {
+                debit_cap_per_day: self.debit_cap_per_day.map(unwrap_cap),
+                credit_cap_per_day: self.credit_cap_per_day.map(unwrap_cap),
+                debit_cap_per_month: self.debit_cap_per_month.map(unwrap_cap),
+                credit_cap_per_month: self.credit_cap_per_month.map(unwrap_cap),
+                utc_offset_seconds: self.utc_offset_seconds.map(|offset| offset.0),
+            },
         };
         Body::UpdateAccount { account, patch }
     }
@@ -131,6 +188,11 @@ impl From<LimitsPatch> for AccountPatch {
             credit_cap_per_block: patch.credit_cap_per_block.map(|cap| cap.map(Decimal)),
             debits_frozen: patch.debits_frozen,
             credits_frozen: patch.credits_frozen,
+            debit_cap_per_day: patch.periods.debit_cap_per_day.map(|cap| cap.map(Decimal)),
+            credit_cap_per_day: patch.periods.credit_cap_per_day.map(|cap| cap.map(Decimal)),
+            debit_cap_per_month: patch.periods.debit_cap_per_month.map(|cap| cap.map(Decimal)),
+            credit_cap_per_month: patch.periods.credit_cap_per_month.map(|cap| cap.map(Decimal)),
+            utc_offset_seconds: patch.periods.utc_offset_seconds.map(Decimal),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use mergeledger_types::MAX_AMOUNT;
+use mergeledger_types::{MAX_AMOUNT, MAX_UTC_OFFSET_SECONDS};
 use utoipa::openapi::RefOr;
 use utoipa::openapi::schema::{ObjectBuilder, OneOfBuilder, Schema, Type};
 
@@ -33,6 +33,7 @@ define_schemas! {
     U128Input: u128, 0, u128::MAX;
     I64Input: i64, i64::MIN, MAX_AMOUNT.into();
     AmountInput: u64, 1, MAX_AMOUNT.into();
+    UtcOffsetInput: i32, (-MAX_UTC_OFFSET_SECONDS).into(), MAX_UTC_OFFSET_SECONDS as u128;
     InitialFloorInput: i64, i64::MIN, 0;
     InitialCeilingInput: i64, 0, MAX_AMOUNT.into();
 }

@@ -30,11 +30,33 @@ pub struct AccountResponse {
     pub credits_frozen: bool,
     #[schema(value_type = String)]
     pub reference: Decimal<u128>,
+    #[schema(value_type = Option<String>, required)]
+    pub debit_cap_per_day: Option<Decimal<u64>>,
+    #[schema(value_type = Option<String>, required)]
+    pub credit_cap_per_day: Option<Decimal<u64>>,
+    #[schema(value_type = Option<String>, required)]
+    pub debit_cap_per_month: Option<Decimal<u64>>,
+    #[schema(value_type = Option<String>, required)]
+    pub credit_cap_per_month: Option<Decimal<u64>>,
+    pub utc_offset_seconds: i32,
+    /// What counts towards `debit_cap_per_day`, or `null` without that cap.
+    #[schema(value_type = Option<String>, required)]
+    pub debited_this_day: Option<Decimal<u64>>,
+    /// What counts towards `credit_cap_per_day`, or `null` without that cap.
+    #[schema(value_type = Option<String>, required)]
+    pub credited_this_day: Option<Decimal<u64>>,
+    /// What counts towards `debit_cap_per_month`, or `null` without that cap.
+    #[schema(value_type = Option<String>, required)]
+    pub debited_this_month: Option<Decimal<u64>>,
+    /// What counts towards `credit_cap_per_month`, or `null` without that cap.
+    #[schema(value_type = Option<String>, required)]
+    pub credited_this_month: Option<Decimal<u64>>,
 }
 
 impl AccountResponse {
     pub fn new(account: &Account, block: BlockNumber) -> Self {
-        let limits = account.limits;
+        let (limits, periods, usage) =
+            (account.limits, account.limits.periods, account.period_usage);
         Self {
             id: Decimal(account.id.0),
             asset: account.asset.0,
@@ -47,6 +69,19 @@ impl AccountResponse {
             debits_frozen: limits.debits_frozen,
             credits_frozen: limits.credits_frozen,
             reference: Decimal(account.reference),
+            debit_cap_per_day: periods.debit_cap_per_day.map(Decimal),
+            credit_cap_per_day: periods.credit_cap_per_day.map(Decimal),
+            debit_cap_per_month: periods.debit_cap_per_month.map(Decimal),
+            credit_cap_per_month: periods.credit_cap_per_month.map(Decimal),
+            utc_offset_seconds: periods.utc_offset_seconds,
+            debited_this_day: periods.debit_cap_per_day.map(|_| Decimal(usage.debited_this_day)),
+            credited_this_day: periods.credit_cap_per_day.map(|_| Decimal(usage.credited_this_day)),
+            debited_this_month: periods
+                .debit_cap_per_month
+                .map(|_| Decimal(usage.debited_this_month)),
+            credited_this_month: periods
+                .credit_cap_per_month
+                .map(|_| Decimal(usage.credited_this_month)),
         }
     }
 }

@@ -174,7 +174,7 @@ impl PaymentResponse {
         }
     }
 
-    fn set_creation(&mut self, Account { id, asset, balance, limits, reference }: Account) {
+    fn set_creation(&mut self, Account { id, asset, balance, limits, reference, .. }: Account) {
         (self.account, self.asset) = (Some(Decimal(id.0)), Some(asset.0));
         self.limits = Some(Box::new(limits.into()));
         self.amount = (balance != 0).then_some(Decimal(balance.unsigned_abs()));

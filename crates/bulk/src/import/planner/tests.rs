@@ -144,7 +144,14 @@ fn create_leg(from: u64, to: u64, amount: u64) -> Leg {
 }
 
 fn create_account(id: u64, balance: i64, limits: Limits) -> Account {
-    Account { id: AccountId(id), asset: ASSET, balance, limits, reference: 0 }
+    Account {
+        id: AccountId(id),
+        asset: ASSET,
+        balance,
+        limits,
+        reference: 0,
+        period_usage: Default::default(),
+    }
 }
 
 fn generate_account(id: u64) -> impl Strategy<Value = Account> {
@@ -161,6 +168,7 @@ fn generate_account(id: u64) -> impl Strategy<Value = Account> {
                 credit_cap_per_block,
                 debits_frozen,
                 credits_frozen,
+                periods: Default::default(),
             };
             create_account(id, balance, limits)
         },

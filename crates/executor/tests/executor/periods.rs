@@ -1,0 +1,147 @@
+//! Daily and monthly caps.
+
+use mergeledger_executor::{HashSeed, ShardLedger};
+use mergeledger_protocol::client::OperationResult;
+use mergeledger_types::{RefusalReason::*, *};
+
+use crate::generators::{HOUR_MICROS, MONTH_START_MICROS};
+use crate::operations::*;
+use crate::row::{Clock, Row};
+
+/// Account 0 gets the limits that `edit` sets. Time stands still at noon of February 28.
+fn create_row(shard_count: u16, edit: impl FnOnce(&mut LimitsPatch)) -> Row {
+    let mut row = Row::with_balances(shard_count, &[1_000_000; 2]);
+    set_time(&mut row, -36, 0);
+    row.commit_bodies([build_update(0, edit)]);
+    row
+}
+
+/// Takes the time since the start of March in UTC.
+fn set_time(row: &mut Row, hours: i64, micros: i64) {
+    let origin_micros = MONTH_START_MICROS.strict_add_signed(hours * HOUR_MICROS as i64 + micros);
+    row.clock = Clock { origin_micros, interval_micros: 0 };
+}
+
+fn execute_body(row: &mut Row, body: Body) -> Option<RefusalReason> {
+    row.execute_bodies([body]).results[0].map(|result| match result {
+        OperationResult::Refused(Refusal { reason, account: Some(AccountId(0)) }) => reason,
+        result => panic!("unexpected result {result:?}"),
+    })
+}
+
+fn get_usage(row: &Row) -> [u64; 4] {
+    row.scan_accounts(row.get_block())[&AccountId(0)].period_usage.get_amounts()
+}
+
+#[test]
+fn race_on_a_daily_cap_commits_exactly_its_remainder_without_fan_in() {
+    let mut row = create_row(16, |patch| patch.periods.debit_cap_per_day = Some(Some(30_000)));
+    for (payment_count, expected_count) in [(20_000, 20_000), (30_000, 10_000), (100, 0)] {
+        let report = row.execute_bodies(vec![build_payment(0, 1, 1); payment_count]);
+        let refusal = Refusal { reason: PeriodCapExceeded, account: Some(AccountId(0)) };
+        let exceptions = Vec::from_iter(report.results.into_iter().flatten());
+        assert_eq!(
+            exceptions,
+            vec![OperationResult::Refused(refusal); payment_count - expected_count]
+        );
+        let entry_counts = report.finished.iter().map(|it| it.statistics.max_account_entry_count);
+        assert!(entry_counts.max().unwrap() <= 16 * 5);
+    }
+    assert_eq!(get_usage(&row), [30_000, 0, 0, 0]);
+}
+
+#[test]
+fn local_midnight_resets_the_day_and_only_the_last_one_resets_the_month() {
+    let periods = PeriodLimits::new([Some(10), None, Some(15), None], 3 * 3600);
+    let mut row = create_row(3, |patch| patch.periods = periods.into());
+    for (hours, micros, amount, expected_refusal, [day_amount, month_amount]) in [
+        (-36, 0, 10, None, [10, 10]),
+        (-27, -1, 1, Some(PeriodCapExceeded), [10, 10]),
+        (-27, 0, 6, Some(PeriodCapExceeded), [0, 10]),
+        (-27, 0, 5, None, [5, 15]),
+        (-3, -1, 1, Some(PeriodCapExceeded), [5, 15]),
+        (-3, 0, 10, None, [10, 10]),
+        (365 * 24, 0, 7, None, [7, 7]),
+    ] {
+        set_time(&mut row, hours, micros);
+        assert_eq!(execute_body(&mut row, build_payment(0, 1, amount)), expected_refusal);
+        assert_eq!(get_usage(&row), [day_amount, 0, month_amount, 0]);
+    }
+}
+
+#[test]
+fn amounts_are_gross_and_include_mints_and_burns() {
+    let periods = PeriodLimits::new([Some(10), Some(20), None, Some(100)], 0);
+    let mut row = create_row(3, |patch| patch.periods = periods.into());
+    let round_trip = build_transfer(&[(0, 1, 6), (1, 0, 6)]);
+    row.commit_bodies([round_trip.clone(), build_mint(0, 14), build_burn(0, 1)]);
+    assert_eq!(get_usage(&row), [7, 20, 0, 20]);
+    for body in [round_trip, build_mint(0, 1), build_burn(0, 4)] {
+        assert_eq!(execute_body(&mut row, body), Some(PeriodCapExceeded));
+    }
+}
+
+#[test]
+fn lower_cap_and_new_offset_keep_the_usage_and_removal_discards_it() {
+    let set_cap = |cap| build_update(0, |patch| patch.periods.debit_cap_per_day = Some(cap));
+    let set_offset =
+        |hours: i32| build_update(0, |patch| patch.periods.utc_offset_seconds = Some(hours * 3600));
+    let mut row = create_row(3, |_| {});
+    row.commit_bodies([set_cap(Some(10)), build_payment(0, 1, 8)]);
+    for update in [set_cap(Some(5)), set_offset(13), set_offset(-13), set_offset(10)] {
+        row.commit_bodies([update, build_payment(1, 0, 1)]);
+        assert_eq!(execute_body(&mut row, build_payment(0, 1, 1)), Some(PeriodCapExceeded));
+        assert_eq!(get_usage(&row), [8, 0, 0, 0]);
+    }
+    set_time(&mut row, -34, 0);
+    row.commit_bodies([build_payment(0, 1, 5)]);
+    row.commit_bodies([set_cap(None), build_payment(0, 1, 50)]);
+    row.commit_bodies([set_cap(Some(5))]);
+    assert_eq!(get_usage(&row), [0; 4]);
+}
+
+#[test]
+fn new_offset_does_not_revive_the_usage_of_an_ended_day() {
+    let mut row = create_row(3, |patch| patch.periods.debit_cap_per_day = Some(Some(10)));
+    row.commit_bodies([build_payment(0, 1, 10)]);
+    set_time(&mut row, -23, 0);
+    row.commit_bodies([build_update(0, |patch| patch.periods.utc_offset_seconds = Some(-7200))]);
+    assert_eq!(get_usage(&row), [0; 4]);
+}
+
+#[test]
+fn refusal_names_the_lower_cap() {
+    let mut row = create_row(3, |patch| {
+        patch.debit_cap_per_block = Some(Some(6));
+        patch.periods.debit_cap_per_day = Some(Some(10));
+    });
+    for (amount, expected) in [
+        (7, Some(DebitCapExceeded)),
+        (4, None),
+        (7, Some(PeriodCapExceeded)),
+        (1 << 40, Some(InsufficientFunds)),
+    ] {
+        assert_eq!(execute_body(&mut row, build_payment(0, 1, amount)), expected);
+    }
+}
+
+#[test]
+fn checkpoint_reads_an_ended_day_as_reset_and_a_rewind_restores_it() {
+    let periods = PeriodLimits::new([Some(10), None, Some(50), None], 0);
+    let mut row = create_row(1, |patch| patch.periods = periods.into());
+    let read_checkpoint = |bytes: &[u8]| {
+        let ledger =
+            ShardLedger::decode_checkpoint(ShardId(0), ShardCount(1), HashSeed(2), bytes).unwrap();
+        let accounts = ledger.read_accounts(ledger.get_block(), &[AccountId(0)]).unwrap();
+        accounts[0].unwrap().period_usage.get_amounts()
+    };
+    row.commit_bodies([build_payment(0, 1, 9)]);
+    set_time(&mut row, -24, 0);
+    let mut effects = vec![row.execute_bodies([]).finished.remove(0).effects];
+    assert_eq!(read_checkpoint(&row.ledgers[0].encode_checkpoint()), [0, 0, 9, 0]);
+    set_time(&mut row, 0, 0);
+    effects.push(row.execute_bodies([build_payment(0, 1, 2)]).finished.remove(0).effects);
+    assert_eq!(read_checkpoint(&row.ledgers[0].encode_checkpoint()), [2, 0, 2, 0]);
+    let earlier = row.ledgers[0].encode_earlier_checkpoint(&effects).unwrap().unwrap();
+    assert_eq!(read_checkpoint(&earlier), [9, 0, 9, 0]);
+}
