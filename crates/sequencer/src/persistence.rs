@@ -76,6 +76,30 @@ impl StoredState {
         }
     }
 
+    /// Returns whether `node` has a log, and is a voter according to the newer of the two files.
+    pub fn is_voter(&self, node: NodeId) -> bool {
+        self.log.as_ref().map(VoterLog::create_summary).is_some_and(|log| {
+            if self.marker_file.marker.get_position() > Some(log.last_position) {
+                self.marker_file.voters.contains(&node)
+            } else {
+                log.voter_sets.concat().contains(&node)
+            }
+        })
+    }
+
+    fn finish_conversion(&mut self, node: Option<NodeId>) -> Result<(), StorageError> {
+        let Some((converter, log)) = self.converter.take().zip(self.log.as_mut()) else {
+            return Ok(());
+        };
+        let result = converter.convert_tail(log);
+        // A former voter's log ends before the lock's release, and no recovery needs it.
+        if result.is_err() && node.is_some_and(|node| !self.is_voter(node)) {
+            self.log = None;
+            return Ok(());
+        }
+        result
+    }
+
     fn replay_record(&mut self, format_version: u8, record: Record) {
         self.promised_ballot = self.promised_ballot.max(record.promised_ballot);
         if record.snapshot.is_some() {
@@ -198,6 +222,15 @@ impl WriteQueue {
         disk: Arc<dyn Disk>,
         segment_bytes: u64,
     ) -> Result<(Self, StoredState), StorageError> {
+        Self::open_for_node(disk, segment_bytes, None)
+    }
+
+    /// An unknown `node` counts as a voter.
+    pub fn open_for_node(
+        disk: Arc<dyn Disk>,
+        segment_bytes: u64,
+        node: Option<NodeId>,
+    ) -> Result<(Self, StoredState), StorageError> {
         let mut stored =
             StoredState { marker_file: read_marker_file(&*disk)?, ..Default::default() };
         let mut newest_version = FORMAT_VERSION;
@@ -215,9 +248,7 @@ impl WriteQueue {
             Ok(())
         })?;
         check_format_version(LOG_NAME_PREFIX, newest_version.into())?;
-        if let Some((converter, log)) = stored.converter.take().zip(stored.log.as_mut()) {
-            converter.convert_tail(log)?;
-        }
+        stored.finish_conversion(node)?;
         let queue = Self {
             idle_write: Some(Box::new(Write { disk, log, record: None, marker_file: None })),
             pending_record: None,
@@ -341,6 +372,11 @@ impl WriteQueue {
     }
 }
 
+pub(crate) fn has_released_marker_file(disk: &dyn Disk) -> bool {
+    let bytes = read_atomic_file(disk, MARKER_FILE_NAME).ok().flatten().unwrap_or_default();
+    bytes.first().is_some_and(|&version| version <= released::LAST_FORMAT_VERSION)
+}
+
 fn read_marker_file(disk: &dyn Disk) -> Result<MarkerFile, StorageError> {
     let corrupt_file = MarkerFile { marker: Marker::Corrupt, ..MarkerFile::default() };
     let bytes = match read_atomic_file(disk, MARKER_FILE_NAME) {
@@ -358,10 +394,10 @@ fn read_marker_file(disk: &dyn Disk) -> Result<MarkerFile, StorageError> {
 
 #[cfg(test)]
 mod tests {
-    use mergeledger_protocol::config::ClusterConfig;
+    use mergeledger_protocol::config::{CertificateRecord, ClusterConfig};
     use mergeledger_protocol::extensible::{decode, encode};
     use mergeledger_storage::MemoryDisk;
-    use mergeledger_types::{ClusterId, ShardCount};
+    use mergeledger_types::{ClusterId, Role, ShardCount};
     use proptest::prelude::*;
 
     use super::*;
@@ -407,6 +443,20 @@ mod tests {
     fn replay_ends_at_a_missing_record_even_if_the_indexes_are_contiguous() {
         let records = [create_append_record(2, 1, &[2, 2]), create_append_record(4, 3, &[3])];
         assert_eq!(replay_after_snapshot(records), (vec![2, 2], true));
+    }
+
+    #[test]
+    fn locked_log_of_a_release_is_refused_on_a_voter_and_discarded_on_a_former_voter() {
+        let mut record = create_snapshot_record();
+        let lock = CertificateRecord { name: "\0replay lock ".into(), role: Role::Admin };
+        record.snapshot.as_mut().unwrap().state.edit_config().certificates.push(lock);
+        let disk = Arc::new(MemoryDisk::new(0));
+        let mut log = WriteQueue::open(disk.clone(), 4096).unwrap().0.idle_write.unwrap().log;
+        log.append(&[LogRecord { header: vec![2], payload: encode(&record).into() }]).unwrap();
+
+        let open_as = |node| WriteQueue::open_for_node(disk.clone(), 4096, Some(NodeId(node)));
+        assert!(matches!(open_as(0), Err(StorageError::UnfinishedReplay)));
+        assert_eq!(open_as(1).unwrap().1.log, None);
     }
 
     #[test]

@@ -22,6 +22,7 @@ mod process;
 mod rereplication_timeout;
 mod send_queue;
 mod startup;
+mod upgrade;
 mod versions;
 mod workers;
 

@@ -24,6 +24,7 @@ use crate::memory_limit::{RESERVED_ACCOUNT_TABLE_BYTES, choose_index_memory_byte
 use crate::monitoring::Monitor;
 use crate::peers::{MAX_BULK_CONNECTION_COUNT, PeerLinks};
 use crate::process::{count_available_cores, lower_thread_priority, raise_open_file_limit};
+use crate::upgrade::check_replay_lock;
 use crate::versions::get_supported_versions;
 use crate::workers::WorkerPool;
 use crate::{NodeFile, ServerError};
@@ -38,7 +39,7 @@ pub fn run_node(file: &NodeFile, api: HttpApi) -> Result<(), ServerError> {
     let core_count = file.worker_count.unwrap_or_else(count_available_cores).get();
     tracing::info!(node = %file.id, data_directory = %file.data_directory.display(), core_count, "starting");
     let endpoint = Endpoint::new(&file.credentials, get_supported_versions().0, MAX_FRAME_BYTES)?;
-    let disk = open_data_directory(&file.data_directory).map_err(|source| {
+    let disk = open_data_directory(&file.data_directory).map(Arc::new).map_err(|source| {
         ServerError::DataDirectory { path: file.data_directory.clone(), source }
     })?;
     let (inputs, receiver) = create_input_queue();
@@ -47,10 +48,11 @@ pub fn run_node(file: &NodeFile, api: HttpApi) -> Result<(), ServerError> {
     let http_runtime = create_thread_pool("http", core_count)?;
     let table = ConnectionTable::from_open_file_limit();
     start_http(file, &http_runtime, api, inputs.clone(), table.clone())?;
+    http_runtime.block_on(check_replay_lock(file, disk.clone(), &endpoint))?;
     let clock_origin = Instant::now();
     let archive = file.archive.as_ref().map(open_archive).transpose()?;
     let options = create_node_options(file, archive.clone());
-    let mut node = Node::open(options, Arc::new(disk), MonotonicTime::default())?;
+    let mut node = Node::open(options, disk, MonotonicTime::default())?;
     node.set_restorer(create_restorer(core_count));
     archive.map(|archive| spawn_uploader(archive, inputs.clone())).transpose()?;
 

@@ -23,7 +23,8 @@ pub enum StorageError {
     NewerFormat { file_name: String, version: u32 },
     #[error(
         "release 0.4.0 has locked this ledger for `backup replay`, which this release lacks; start \
-         the cluster with 0.4.0, finish the replay, and upgrade once no node reports the lock"
+         all nodes with 0.4.0, finish `backup replay`, and upgrade once `status` is healthy and \
+         has no line `Locked`"
     )]
     UnfinishedReplay,
     /// The writer and this build disagree on the format, so the node must stop.

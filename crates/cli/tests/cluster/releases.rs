@@ -44,7 +44,7 @@ fn archives_backups_cursors_settlements_and_indexes_of_earlier_releases_open() {
         port_lock = TcpListener::bind(LOCK_ADDRESS).ok();
         port_lock.is_some()
     });
-    for (version, has_settlement) in [("0.2.0", false), ("0.3.0", true)] {
+    for (version, has_settlement) in [("0.2.0", false), ("0.3.0", true), ("0.4.0", true)] {
         let cluster = extract_fixture(&format!("release-{version}.tar.xz"));
         let read_rows = |name| -> Vec<Value> {
             cluster.read_file(name).lines().map(|line| line.parse().unwrap()).collect()

@@ -1,44 +1,59 @@
-//! This build takes over from three nodes of the first release that were killed under load.
+//! This build takes over from three nodes of each release that were killed under load.
 //!
-//! `scripts/write-killed-cluster-fixture` wrote the archive. Its last block was answered, but no
+//! `scripts/write-killed-cluster-fixture` wrote the fixtures. The last block was answered, but no
 //! node logged the effects, so this build must execute that block under the rules of that release.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::net::TcpListener;
-use std::path::PathBuf;
-use std::process::{Child, Command};
 use std::sync::Arc;
 use std::time::Instant;
 
 use mergeledger_checker::{HistoryEvent, SubmissionResult, check_history, read_history_file};
-use mergeledger_client::{
-    Client, ClientOptions, Consistency, Profile, SubmitResult, generate_payment_id,
-};
-use mergeledger_fixtures::get_disk_directory;
+use mergeledger_client::{Client, Consistency, SubmitResult, generate_payment_id};
+use mergeledger_protocol::rules::{RulesActivation, RulesVersion};
 use mergeledger_storage::{FileDisk, Log, LogOptions};
-use mergeledger_transport::CertificateAuthority;
 use mergeledger_types::*;
-use tempfile::TempDir;
 
-use crate::fixture_copy::append_credentials;
 use crate::generator::DEFERRAL_BLOCK_COUNT;
-use crate::node_process::{POLL_INTERVAL, TIMEOUT, poll_until_some};
+use crate::node_process::{POLL_INTERVAL, TIMEOUT};
+use crate::released_cluster::ReleasedCluster;
 
 const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
-const SEED_ADDRESS: &str = "127.0.0.1:9741";
-/// The data directories fix the nodes' ports, so concurrent test runs take turns by binding this.
-const LOCK_ADDRESS: &str = "127.0.0.1:9740";
-const PROFILE_NAME: &str = "audit-profile.toml";
 const BUYER: AccountId = AccountId(1);
 const MERCHANT: AccountId = AccountId(2);
 
 #[tokio::test]
-async fn outcomes_of_a_killed_cluster_of_the_first_release_stand() {
-    let mut cluster = KilledCluster::extract_archive();
-    let mut events = cluster.read_events();
+async fn outcomes_of_a_killed_cluster_of_0_1_0_stand() {
+    check_upgrade("0.1.0").await;
+}
+
+#[tokio::test]
+async fn outcomes_of_a_killed_cluster_of_0_2_0_stand() {
+    check_upgrade("0.2.0").await;
+}
+
+#[tokio::test]
+async fn outcomes_of_a_killed_cluster_of_0_3_0_stand() {
+    check_upgrade("0.3.0").await;
+}
+
+#[tokio::test]
+async fn outcomes_of_a_killed_cluster_of_0_4_0_stand() {
+    check_upgrade("0.4.0").await;
+}
+
+async fn check_upgrade(release: &str) {
+    let (mut cluster, mut events) = extract_cluster(release);
     let Submissions { answered, deferred, last_block } = Submissions::from_events(&events);
-    let client = cluster.start_nodes().await;
+    let has_archive = release != "0.1.0";
+    let verify_command =
+        format!("backup verify --archive {}", cluster.get_path("archive").display());
+    if has_archive {
+        cluster.run_successfully(&verify_command);
+    }
+    for node in NODES {
+        cluster.start_node(node);
+    }
+    let client = cluster.connect_client().await;
 
     let ids: Vec<_> = answered.iter().map(|stored| stored.operation.id).collect();
     let found = client.find_payments(&ids, Consistency::Current).await.unwrap();
@@ -59,38 +74,48 @@ async fn outcomes_of_a_killed_cluster_of_the_first_release_stand() {
         assert!(outcome.get_block() > last_block, "{outcome:?}");
     }
 
-    let first_netting_block = wait_for_netting(&client).await;
+    let rules = wait_for_latest_rules(&client).await;
     events.push(
         commit_new_payment(&client, &[(BUYER, MERCHANT, 1 << 40), (MERCHANT, BUYER, 1 << 40)])
             .await,
     );
 
     events.extend(read_ledger(&client).await);
-    assert!(first_netting_block > last_block, "netting starts at block {first_netting_block}");
-    let activations = [(1, BlockNumber(0)), (2, first_netting_block)];
-    events.extend(
-        activations
-            .map(|(version, first_block)| HistoryEvent::RulesActivation { version, first_block }),
-    );
+    assert!(rules.last().unwrap().first_block > last_block, "{rules:?}");
+    events.push(HistoryEvent::RulesActivation { version: 1, first_block: BlockNumber(0) });
+    events.extend(rules.iter().map(|&RulesActivation { version, first_block }| {
+        HistoryEvent::RulesActivation { version: version.0, first_block }
+    }));
     let report = check_history(events);
     assert_eq!((report.violation_count, report.unresolved_count), (0, 0), "{report}");
     assert_eq!((report.unchecked_account_count, report.scan_count), (0, 2), "{report}");
-    assert_audit_passes(&cluster);
+    cluster.run_successfully("audit");
+    if has_archive {
+        cluster.run_successfully("backup create");
+        cluster.run_successfully(&verify_command);
+    }
 }
 
 #[test]
 fn last_answered_block_has_no_logged_effects_and_depends_on_the_rules() {
-    let cluster = KilledCluster::extract_archive();
-    let Submissions { mut answered, deferred, last_block } =
-        Submissions::from_events(&cluster.read_events());
-    for node in NODES {
-        assert_eq!(cluster.find_last_logged_block(node) + 1, last_block, "node {node}");
+    for release in ["0.1.0", "0.2.0", "0.3.0", "0.4.0"] {
+        let (cluster, events) = extract_cluster(release);
+        let Submissions { mut answered, deferred, last_block } = Submissions::from_events(&events);
+        for node in NODES {
+            assert_eq!(
+                find_last_logged_block(&cluster, node) + 1,
+                last_block,
+                "{release}, node {node}"
+            );
+        }
+        answered.retain(|stored| stored.outcome.get_block() == last_block);
+        assert!(answered.len() > 500 && !deferred.is_empty(), "{} {deferred:?}", answered.len());
+        // A payment credits 10,000 to the empty merchant and debits 290. Only later rules net that.
+        let refusal = Refusal { reason: RefusalReason::InsufficientFunds, account: Some(MERCHANT) };
+        let is_refused =
+            answered.iter().any(|stored| stored.outcome.get_refusal() == Some(refusal));
+        assert!(is_refused || release != "0.1.0");
     }
-    answered.retain(|stored| stored.outcome.get_block() == last_block);
-    assert!(answered.len() > 500 && !deferred.is_empty(), "{} {deferred:?}", answered.len());
-    // The payment credits 10,000 to the empty merchant and debits 290, so its net is a credit.
-    let refusal = Refusal { reason: RefusalReason::InsufficientFunds, account: Some(MERCHANT) };
-    assert!(answered.iter().any(|stored| stored.outcome.get_refusal() == Some(refusal)));
 }
 
 struct Submissions {
@@ -116,96 +141,33 @@ impl Submissions {
     }
 }
 
-/// A temporary copy of the archive. Its nodes are killed when it is dropped.
-struct KilledCluster {
-    directory: TempDir,
-    processes: Vec<Child>,
-    port_lock: Option<TcpListener>,
+/// Also returns the clients' histories.
+fn extract_cluster(release: &str) -> (ReleasedCluster, Vec<HistoryEvent>) {
+    let cluster =
+        ReleasedCluster::extract_fixture(&format!("killed-cluster-{release}.tar.xz"), &[]);
+    let mut events = Vec::new();
+    for name in ["bench.jsonl", "http.jsonl"] {
+        read_history_file(&cluster.get_path(name), |event| events.push(event)).unwrap();
+    }
+    events.iter_mut().for_each(restore_cap_removals);
+    (cluster, events)
 }
 
-impl KilledCluster {
-    fn extract_archive() -> Self {
-        let directory = tempfile::tempdir().unwrap();
-        let archive = get_disk_directory(1).with_file_name("killed-cluster-v1.tar.xz");
-        let status = Command::new("tar").arg("-xf").arg(archive).current_dir(&directory).status();
-        assert!(status.unwrap().success(), "tar needs xz");
-        Self { directory, processes: Vec::new(), port_lock: None }
-    }
-
-    fn get_path(&self, name: &str) -> PathBuf {
-        self.directory.path().join(name)
-    }
-
-    fn read_events(&self) -> Vec<HistoryEvent> {
-        let mut events = Vec::new();
-        for name in ["bench.jsonl", "http.jsonl"] {
-            read_history_file(&self.get_path(name), |event| events.push(event)).unwrap();
+fn find_last_logged_block(cluster: &ReleasedCluster, node: NodeId) -> BlockNumber {
+    const EFFECTS_TAG: u8 = 1;
+    const EXECUTED_EFFECTS_TAG: u8 = 2;
+    let disk = FileDisk::open(cluster.get_path(&format!("node-{node}/data"))).unwrap();
+    let options = LogOptions { name_prefix: "log", segment_bytes: 1 << 20 };
+    let mut last_block = 0;
+    Log::open(Arc::new(disk), options, |_, header, _| {
+        // The fixture's shard and block numbers are varints of one byte.
+        if let [EFFECTS_TAG | EXECUTED_EFFECTS_TAG, _shard, block, ..] = *header {
+            last_block = last_block.max(block);
         }
-        events.iter_mut().for_each(restore_cap_removals);
-        events
-    }
-
-    fn find_last_logged_block(&self, node: NodeId) -> BlockNumber {
-        const EFFECTS_TAG: u8 = 1;
-        let disk = FileDisk::open(self.get_path(&format!("node-{node}/data"))).unwrap();
-        let options = LogOptions { name_prefix: "log", segment_bytes: 1 << 20 };
-        let mut last_block = 0;
-        Log::open(Arc::new(disk), options, |_, header, _| {
-            // The archive's shard and block numbers are varints of one byte.
-            if let [EFFECTS_TAG, _shard, block, ..] = *header {
-                last_block = last_block.max(block);
-            }
-            Ok(())
-        })
-        .unwrap();
-        BlockNumber(last_block.into())
-    }
-
-    /// Generates the credentials, which the archive omits.
-    async fn start_nodes(&mut self) -> Client {
-        self.port_lock = poll_until_some(|| TcpListener::bind(LOCK_ADDRESS).ok());
-        assert!(self.port_lock.is_some(), "another process keeps {LOCK_ADDRESS} bound");
-        let authority = CertificateAuthority::generate(self.read_cluster_id()).unwrap();
-        for node in NODES {
-            let credentials = authority.issue_credentials(&Principal::Node(node)).unwrap();
-            let path = self.get_path(&format!("node-{node}.toml"));
-            append_credentials(&path, &credentials);
-            let mut command = Command::new(env!("CARGO_BIN_EXE_mergeledger"));
-            command.arg("start").arg(&path);
-            command.stderr(File::create(path.with_extension("log")).unwrap());
-            self.processes.push(command.spawn().unwrap());
-        }
-        let admin = Principal::Client { name: "admin".into(), role: Role::Admin };
-        let credentials = authority.issue_credentials(&admin).unwrap();
-        let profile =
-            Profile { lineage: None, seed_addresses: vec![SEED_ADDRESS.into()], credentials };
-        profile.save(self.get_path(PROFILE_NAME)).unwrap();
-        let options = ClientOptions { timeout: TIMEOUT, ..ClientOptions::default() };
-        Client::connect(&profile, options).await.unwrap()
-    }
-
-    fn read_cluster_id(&self) -> ClusterId {
-        #[derive(serde::Deserialize)]
-        struct Genesis {
-            cluster_id: ClusterId,
-        }
-        let text = fs::read_to_string(self.get_path("node-1.toml")).unwrap();
-        let file: toml::Table = text.parse().unwrap();
-        serde_json::from_str::<Genesis>(file["genesis"].as_str().unwrap()).unwrap().cluster_id
-    }
-}
-
-impl Drop for KilledCluster {
-    fn drop(&mut self) {
-        for (mut process, node) in std::mem::take(&mut self.processes).into_iter().zip(NODES) {
-            process.kill().ok();
-            process.wait().ok();
-            if std::thread::panicking() {
-                let log = fs::read_to_string(self.get_path(&format!("node-{node}.log")));
-                eprintln!("node {node}:\n{}", log.unwrap_or_default());
-            }
-        }
-    }
+        Ok(())
+    })
+    .unwrap();
+    BlockNumber(last_block.into())
 }
 
 /// Each update by `bench` sets or removes both caps, but its history has `null` for a removal,
@@ -219,13 +181,12 @@ fn restore_cap_removals(event: &mut HistoryEvent) {
     }
 }
 
-/// Returns the first block of rules version 2 or later.
-async fn wait_for_netting(client: &Client) -> BlockNumber {
+async fn wait_for_latest_rules(client: &Client) -> Vec<RulesActivation> {
     let deadline = Instant::now() + TIMEOUT;
     loop {
         let config = client.get_current_config().await.unwrap();
-        if let Some(activation) = config.rules.iter().find(|activation| activation.version.0 >= 2) {
-            return activation.first_block;
+        if config.rules.last().is_some_and(|rules| rules.version == RulesVersion::LATEST) {
+            return config.rules.clone();
         }
         assert!(Instant::now() < deadline, "the rules are still {:?}", config.rules);
         tokio::time::sleep(POLL_INTERVAL).await;
@@ -262,11 +223,4 @@ async fn read_ledger(client: &Client) -> Vec<HistoryEvent> {
         }
     }
     events
-}
-
-fn assert_audit_passes(cluster: &KilledCluster) {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_mergeledger"));
-    command.args(["audit", "--timeout", &format!("{TIMEOUT:?}"), "--profile"]);
-    let output = command.arg(cluster.get_path(PROFILE_NAME)).output().unwrap();
-    assert!(output.status.success(), "{output:?}");
 }

@@ -6,6 +6,8 @@ mod inline_node;
 mod killed_cluster;
 mod newer_formats;
 mod node_process;
+mod released_cluster;
+mod replay_lock;
 mod requests;
 mod workload;
 

@@ -69,16 +69,17 @@ impl LogConverter {
 
     /// Converts the entries that are not known to be committed. Fails if the ledger may be locked.
     pub fn convert_tail(self, log: &mut VoterLog) -> Result<(), StorageError> {
-        if self.replay.is_locked() {
-            return Err(StorageError::UnfinishedReplay);
-        }
+        let mut may_be_locked = self.replay.is_locked();
         for entry in &mut log.tail {
-            match convert_entry(entry) {
-                ConvertedEntry::Current(converted) => entry.bytes = converted.encode(),
-                ConvertedEntry::ReplayLock(_) => return Err(StorageError::UnfinishedReplay),
-            }
+            entry.bytes = match convert_entry(entry) {
+                ConvertedEntry::Current(converted) => converted.encode(),
+                ConvertedEntry::ReplayLock(_) => {
+                    may_be_locked = true;
+                    Entry::Barrier.encode()
+                }
+            };
         }
-        Ok(())
+        if may_be_locked { Err(StorageError::UnfinishedReplay) } else { Ok(()) }
     }
 }
 

@@ -22,14 +22,14 @@ use crate::handover::Handover;
 use crate::leader::Leader;
 use crate::marker::Marker;
 use crate::message::{CommandRequest, Leadership, Message};
-use crate::persistence::{WriteQueue, WriteResult};
+use crate::persistence::{WriteQueue, WriteResult, has_released_marker_file};
 use crate::proxy::ProxySelector;
 use crate::recovery::Recovery;
 use crate::relay::REPORT_DELAY_DIVISOR;
 use crate::requests::{CommandQueue, CurrentBlockQueue, Reporter};
 use crate::router::Router;
 use crate::voter::Voter;
-use crate::{FoundingPermit, SequencerOptions, SequencerOutput};
+use crate::{FoundingPermit, SequencerLimits, SequencerOptions, SequencerOutput};
 
 /// One node's part of the sequencer.
 ///
@@ -66,7 +66,8 @@ impl Sequencer {
         now: MonotonicTime,
     ) -> Result<Self, StorageError> {
         let SequencerOptions { node, boot_nonce, genesis, stored_block, limits } = options;
-        let (writes, stored) = WriteQueue::open(disk, limits.log_segment_bytes)?;
+        let (writes, stored) =
+            WriteQueue::open_for_node(disk, limits.log_segment_bytes, Some(node))?;
         let sequencer = Self {
             context: Context::new(node, boot_nonce, limits, now),
             follower: Follower::new(stored.compute_marker()),
@@ -91,6 +92,19 @@ impl Sequencer {
         #[cfg(feature = "planted-bugs")]
         let sequencer = sequencer.plant_bugs();
         Ok(sequencer)
+    }
+
+    /// Fails if release 0.4.0 has left the ledger locked for a replay. Changes no file.
+    ///
+    /// Only voters store that lock. For a release's directory of another node, returns the known nodes.
+    pub fn check_replay_lock(
+        disk: Arc<dyn Disk>,
+        node: NodeId,
+    ) -> Result<Option<Vec<NodeRecord>>, StorageError> {
+        let is_released = has_released_marker_file(&*disk);
+        let segment_bytes = SequencerLimits::default().log_segment_bytes;
+        let (_, stored) = WriteQueue::open_for_node(disk, segment_bytes, Some(node))?;
+        Ok((is_released && !stored.is_voter(node)).then_some(stored.marker_file.nodes))
     }
 
     #[cfg(feature = "planted-bugs")]
