@@ -111,6 +111,8 @@ impl SimulatedArchive {
             ArchiveAction::CorruptObject | ArchiveAction::RemoveObject => {
                 let is_removal = matches!(action, ArchiveAction::RemoveObject);
                 let mut names = self.objects.list_objects();
+                // They have no content, and no node reads them.
+                names.retain(|name| !name.contains("/id-digests/"));
                 if is_removal {
                     names = list_objects_with_successor(&names);
                 }
@@ -206,7 +208,7 @@ impl SimulatedArchive {
     /// Returns its former content.
     fn corrupt_or_remove_object(&self, random: &mut Random, name: &str, is_removal: bool) -> Bytes {
         let original = self.objects.replace_object(name, None).expect("the object exists");
-        if !is_removal {
+        if !is_removal && !original.is_empty() {
             let mut bytes = original.to_vec();
             let byte = &mut bytes[random.draw_count(0..=original.len() - 1)];
             // A second inversion of the same byte would repair the object.

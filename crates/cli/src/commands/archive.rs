@@ -9,7 +9,7 @@ use mergeledger_schema::OperationId;
 use mergeledger_storage::{
     DeclarationError, HistoryObjectId, check_blocks_are_missing, declare_blocks_lost,
 };
-use mergeledger_types::{BlockNumber, PaymentId};
+use mergeledger_types::{BlockNumber, PaymentId, ShardCount};
 use serde_json::json;
 use tokio::task::block_in_place;
 
@@ -17,7 +17,7 @@ use super::backup::get_statuses;
 use crate::archive_health::find_common_losses;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::options::GlobalOptions;
-use crate::output::{print_diagnostic, print_result};
+use crate::output::print_result;
 
 #[derive(clap::Subcommand)]
 pub enum Arguments {
@@ -31,36 +31,37 @@ pub enum Arguments {
         /// The directory or s3://BUCKET/PREFIX
         #[arg(long, value_name = "URL", value_parser = ArchiveUrl::parse_argument)]
         archive: ArchiveUrl,
-        /// CSV with the columns `id` and `block`, such as a saved export. Needed only if no node knows
-        /// the IDs of the lost blocks. An ID that it omits can then be paid again
+        /// A saved `export payments` in CSV, or its columns `id` and `block`. Needed only if no node
+        /// knows the IDs of the lost blocks. It must have all of them, which the command verifies
         #[arg(long, value_name = "FILE")]
         ids: Option<PathBuf>,
+        /// Ask no node whether it has the blocks, because a node or the cluster is permanently lost
+        #[arg(long)]
+        cluster_lost: bool,
     },
 }
 
 pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> CommandResult {
-    let Arguments::DeclareLost { object, last_block, archive, ids } = arguments;
+    let Arguments::DeclareLost { object, last_block, archive, ids, cluster_lost } = arguments;
     let read_file = |path: PathBuf| {
         read_saved_ids(&path).with_context(|| format!("cannot read --ids {}", path.display()))
     };
-    let (saved_ids, archive) = (ids.map(read_file).transpose()?, Archive::open(&archive)?);
+    let (mut saved_ids, archive) = (ids.map(read_file).transpose()?, Archive::open(&archive)?);
     block_in_place(|| check_blocks_are_missing(&archive, object, last_block))?;
-    let recorded_block = if confirm_loss(options, object, last_block).await? {
-        last_block
-    } else {
-        print_diagnostic!(
-            "warning: no profile of this ledger is given, so a node may still have the blocks"
-        );
-        block_in_place(|| find_recorded_block(&archive, object))?
+    let (recorded_block, shard_count) = match cluster_lost {
+        true => block_in_place(|| read_recorded_extent(&archive, object))?,
+        false => (last_block, confirm_loss(options, object, last_block).await?),
     };
+    if let Some(ids) = &mut saved_ids {
+        ids.retain(|&(id, _)| shard_count.get_payment_shard(id) == object.shard);
+    }
     let saved_ids = saved_ids.as_deref();
     match block_in_place(|| {
         declare_blocks_lost(&archive, object, last_block, recorded_block, saved_ids)
     }) {
-        Err(error @ DeclarationError::UnknownIds { .. }) => bail!(
-            "{error}; pass the IDs that your records have for those blocks with --ids. An ID that \
-             the file omits can be paid again"
-        ),
+        Err(error @ DeclarationError::UnknownIds { .. }) => {
+            bail!("{error}; pass a saved `export payments` of those blocks with --ids")
+        }
         result => result?,
     }
     let HistoryObjectId { shard, first_block, .. } = object;
@@ -70,26 +71,27 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
     Ok(ExitStatus::Success)
 }
 
-/// Fails unless every holder of the shard reports the blocks as lost. Returns false without a
-/// profile, or with that of a ledger that does not use `object`.
+/// Fails unless every holder of the shard reports the blocks as lost. Returns the shard count.
 async fn confirm_loss(
     options: &GlobalOptions,
     object: HistoryObjectId,
     last_block: BlockNumber,
-) -> anyhow::Result<bool> {
-    const HINT: &str = "if a node is lost for good, repeat the command without a profile";
-    if options.profile.is_none() {
-        return Ok(false);
-    }
+) -> anyhow::Result<ShardCount> {
+    const HINT: &str = "if a node or the cluster is permanently lost, pass --cluster-lost";
+    ensure!(
+        options.profile.is_some(),
+        "a node may still have the blocks; pass --profile so that the nodes are asked; {HINT}"
+    );
     let describe_error = || format!("cannot ask the nodes whether they have the blocks; {HINT}");
     let client = options.connect_client().await.with_context(describe_error)?;
     let config = client.get_config().await.with_context(describe_error)?;
     let HistoryObjectId { lineage, shard, first_block } = object;
-    if client.get_lineage().await.with_context(describe_error)? != lineage
-        && !config.origin.is_some_and(|origin| origin.inherits_history)
-    {
-        return Ok(false);
-    }
+    let cluster_lineage = client.get_lineage().await.with_context(describe_error)?;
+    ensure!(
+        cluster_lineage == lineage || config.origin.is_some_and(|origin| origin.inherits_history),
+        "the profile is of ledger {cluster_lineage}, but the object is of ledger {lineage}; pass \
+         that ledger's profile; {HINT}"
+    );
     let losses = find_common_losses(&config, &get_statuses(&client).await);
     let loss = losses.into_iter().find(|loss| (loss.lineage, loss.shard) == (lineage, shard));
     let loss = loss.with_context(|| {
@@ -102,15 +104,26 @@ async fn confirm_loss(
         loss.first_block <= first_block && last_block <= loss.last_block,
         "the range is {first_block} to {last_block}, but the nodes report only {loss} as lost"
     );
-    Ok(true)
+    Ok(config.get_shard_count())
 }
 
-/// Returns the end of the shard's objects in the newest restore point of their lineage, or 0.
-fn find_recorded_block(archive: &Archive, object: HistoryObjectId) -> anyhow::Result<BlockNumber> {
-    let mut points = list_backups(archive)?.into_iter().map(|backup| backup.newest_point);
-    let point = points.find(|point| point.id == object.lineage);
-    let position = point.and_then(|point| point.positions.get(object.shard.to_index()).copied());
-    Ok(position.unwrap_or_default().object_block)
+/// Returns the end of the shard's objects in the lineage of `object`, and its shard count.
+fn read_recorded_extent(
+    archive: &Archive,
+    HistoryObjectId { lineage, shard, .. }: HistoryObjectId,
+) -> anyhow::Result<(BlockNumber, ShardCount)> {
+    let extents = list_backups(archive)?.into_iter().filter_map(|backup| {
+        let point = backup.newest_point;
+        let block = match point.inherited.iter().find(|inherited| inherited.id == lineage) {
+            Some(inherited) => *inherited.last_blocks.get(shard.to_index())?,
+            None => {
+                point.positions.get(shard.to_index()).filter(|_| point.id == lineage)?.object_block
+            }
+        };
+        Some((block, point.get_shard_count()))
+    });
+    (extents.max_by_key(|extent| extent.0))
+        .with_context(|| format!("no restore point has shard {shard} of ledger {lineage}"))
 }
 
 fn read_saved_ids(path: &Path) -> anyhow::Result<Vec<(PaymentId, BlockNumber)>> {

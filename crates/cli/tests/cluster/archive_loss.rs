@@ -57,7 +57,7 @@ fn only_recorded_blocks_that_are_lost_can_be_declared() {
         panic!("expected four objects, got {paths:?}")
     };
     let directory = paths[0].parent().unwrap().strip_prefix(get_archive_path(&cluster)).unwrap();
-    cluster.write_file("ids.csv", "id,block\n");
+    cluster.write_file("ids.csv", cluster.run_command("export payments").stdout);
     let format_arguments = |first_block: u64, last_block: u64| {
         let name = format!("{}/{first_block:012}", directory.display());
         format!(
@@ -67,7 +67,7 @@ fn only_recorded_blocks_that_are_lost_can_be_declared() {
     cluster.run_json("local stop --directory .");
     let declare_offline = |first_block, last_block| {
         let mut command = cluster.create_command(&format_arguments(first_block, last_block));
-        let output = command.env_remove("MERGELEDGER_PROFILE").output().unwrap();
+        let output = command.arg("--cluster-lost").output().unwrap();
         (output.status.code(), get_stderr(&output))
     };
     let (code, text) = declare_offline(fourth_block - 1, fourth_block - 1);
@@ -89,6 +89,7 @@ fn only_recorded_blocks_that_are_lost_can_be_declared() {
 #[test]
 fn node_without_its_index_and_an_object_serves_once_the_loss_is_declared() {
     let (cluster, paths) = start_cluster_with_objects(1);
+    let export = cluster.run_command("export payments").stdout;
     exceed_local_history(&cluster);
     let archive = get_archive_path(&cluster);
     let name = paths[0].strip_prefix(&archive).unwrap().display();
@@ -108,11 +109,13 @@ fn node_without_its_index_and_an_object_serves_once_the_loss_is_declared() {
         let message =
             format!("{name} is missing, and this replica lacks the blocks through {last_block} ");
         wait_until("the loss is reported", || cluster.read_file("node-1.log").contains(&message));
-        assert!(cluster.run_text(&declare, 1).contains("can be paid again"));
+        assert!(cluster.run_text(&declare, 1).contains("no replica has listed the IDs"));
         let declare = format!("{declare} --ids ids.csv");
         cluster.write_file("ids.csv", "id\nopen-1\n");
         assert!(cluster.run_text(&declare, 1).contains("no column \"block\""));
-        cluster.write_file("ids.csv", format!("id,block\nopen-1,{last_block}\n"));
+        cluster.write_file("ids.csv", format!("id,block\nopen-9,{last_block}\n"));
+        assert!(cluster.run_text(&declare, 1).contains("are not the 1 IDs"));
+        cluster.write_file("ids.csv", export);
         cluster.run_json(&declare);
     });
     cluster.run_json("account create 5 --asset 1 --id open-5");

@@ -33,6 +33,10 @@ fn create_new_replica(source: &Replica) -> Replica {
     target
 }
 
+fn list_history_objects(archive: &MemoryObjectStore) -> Vec<String> {
+    archive.list_object_names(&format!("{LINEAGE}/history")).unwrap()
+}
+
 fn list_block_ids(chain: &Chain) -> Vec<(PaymentId, BlockNumber)> {
     let blocks = chain.blocks.iter();
     blocks.flat_map(|it| list_ids(it).into_iter().map(|id| (id, it.block))).collect()
@@ -66,7 +70,7 @@ proptest! {
     ) {
         let (chain, [holder, other], recorded) = create_differing_replicas(seed, options, object_bytes);
         delete_segments(&other, recorded).unwrap();
-        for (name, fault) in holder.archive.list_objects().iter().zip(faults.iter().cycle()) {
+        for (name, fault) in list_history_objects(&holder.archive).iter().zip(faults.iter().cycle()) {
             match fault {
                 0 => drop(holder.archive.replace_object(name, None)),
                 1 => corrupt_last_byte(&holder.archive, name),
@@ -118,7 +122,7 @@ fn scrub_writes_a_corrupt_or_missing_object_again_where_the_marker_exists() {
     create_archive_marker(&replica.archive, LINEAGE).unwrap();
     let remove_object =
         |archive: &MemoryObjectStore, name: &str| _ = archive.replace_object(name, None);
-    for name in &names {
+    for name in &list_history_objects(&replica.archive) {
         let original = replica.archive.read_object(name).unwrap();
         for apply_fault in [corrupt_last_byte, remove_object] {
             apply_fault(&replica.archive, name);
@@ -212,7 +216,7 @@ fn check_delayed_upload(lost_indices: Range<usize>, block_count: u64, is_after_r
 
 #[test]
 fn delayed_upload_of_any_length_under_a_lost_name_leaves_the_chain_complete() {
-    let object_count = create_archived_replica(&MIXED_IDS).1.archive.list_objects().len();
+    let object_count = list_history_objects(&create_archived_replica(&MIXED_IDS).1.archive).len();
     for lost_indices in [0..1, 0..2, 3..6, object_count - 2..object_count] {
         for block_count in 1..=10 {
             check_delayed_upload(lost_indices.clone(), block_count, false);
@@ -238,7 +242,25 @@ fn loss_that_no_replica_can_list_is_declared_only_with_saved_ids() {
     assert!(matches!(result, Err(DeclarationError::UnknownIds { .. })), "{result:?}");
     let result = declare_blocks_lost(archive, id, last_block + 1, BlockNumber(0), Some(&saved_ids));
     assert!(matches!(result, Err(DeclarationError::IntactBlock(_))), "{result:?}");
-    declare_blocks_lost(archive, id, last_block, BlockNumber(0), Some(&saved_ids)).unwrap();
+    let declare_loss =
+        |ids: &[_]| declare_blocks_lost(archive, id, last_block, BlockNumber(0), Some(ids));
+    let names = archive.list_objects();
+    let index = saved_ids.iter().position(|(_, block)| *block >= id.first_block).unwrap();
+    let (lost_id, block) = saved_ids[index];
+    for rows in
+        [&[][..], &[(PaymentId(1), block)], &[(lost_id, block + 1)], &[saved_ids[index + 1]]]
+    {
+        let result = declare_loss(&[&saved_ids[..index], rows, &saved_ids[index + 1..]].concat());
+        assert!(matches!(result, Err(DeclarationError::WrongIds { .. })), "{result:?}");
+    }
+    // Releases up to 0.4.0 wrote no ID digests.
+    let digest_name = names.iter().filter(|name| name.contains("/id-digests/")).nth(3).unwrap();
+    let digest = archive.replace_object(digest_name, None);
+    let result = declare_loss(&saved_ids);
+    assert!(matches!(result, Err(DeclarationError::UnverifiableIds { .. })), "{result:?}");
+    archive.replace_object(digest_name, digest);
+    assert_eq!(archive.list_objects(), names);
+    declare_loss(&saved_ids.repeat(2)).unwrap();
     complete_index(&target);
     assert_eq!(run_scrub_pass(&target, recorded).unwrap(), [""; 0]);
     let mut lost_blocks = Vec::from_iter(saved_ids.iter().map(|(_, block)| *block));
@@ -330,7 +352,14 @@ fn walk_reads_the_intact_objects_of_a_declared_range() {
     let id: HistoryObjectId = archive.list_objects()[3].parse().unwrap();
     let lost_blocks = id.first_block..=HistoryObject::read_header(archive, id).unwrap().last_block;
     archive.replace_object(&id.format_name(), None);
-    declare_blocks_lost(archive, id, *lost_blocks.end(), recorded.block, Some(&[])).unwrap();
+    declare_blocks_lost(
+        archive,
+        id,
+        *lost_blocks.end(),
+        recorded.block,
+        Some(&list_block_ids(&chain)),
+    )
+    .unwrap();
     let (first_block, last_block) = (id.first_block, recorded.block + 100);
     let losses = [ShardBlocks { lineage: LINEAGE, shard: SHARD, first_block, last_block }];
     let walker = ChainWalker::open(archive, (SHARD, create_deletion(recorded).chain), &[], &losses);

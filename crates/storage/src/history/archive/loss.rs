@@ -11,6 +11,7 @@ use mergeledger_protocol::{decode, encode};
 use mergeledger_types::{BlockNumber, PaymentId};
 use serde::{Deserialize, Serialize};
 
+use super::id_digest::verify_saved_ids;
 use super::marker::check_lineage_exists;
 use super::name::{HistoryObjectId, RepairKind, RepairListing};
 use super::object::{HistoryObject, UNKNOWN_HASH};
@@ -213,6 +214,22 @@ pub enum DeclarationError {
     UnrecordedBlock { last_block: BlockNumber, recorded_block: BlockNumber },
     #[error("no replica has listed the IDs of blocks {first_block} to {last_block}")]
     UnknownIds { first_block: BlockNumber, last_block: BlockNumber },
+    #[error(
+        "the archive has no ID digest for block {first_block}, so the saved IDs of blocks \
+         {first_block} to {last_block} cannot be verified; put back the object, or start a node \
+         that has the shard's index"
+    )]
+    UnverifiableIds { first_block: BlockNumber, last_block: BlockNumber },
+    #[error(
+        "the {saved_count} saved IDs of the shard's blocks {first_block} to {last_block} are not \
+         the {expected_count} IDs that those blocks had; pass an unfiltered export of these blocks"
+    )]
+    WrongIds {
+        first_block: BlockNumber,
+        last_block: BlockNumber,
+        expected_count: u64,
+        saved_count: u64,
+    },
 }
 
 /// Fails if the archive has one of the blocks from `id` through `last_block`.
@@ -252,8 +269,8 @@ pub fn check_blocks_are_missing(
 /// The shard's objects are known to be recorded through `recorded_block`, or up to the start of its
 /// last one. A later block may get an object and IDs after the declaration, so it is refused.
 ///
-/// `saved_ids` are used for the blocks that have no ID list. An ID of those blocks that they omit
-/// becomes new again, unless it is in a dense range.
+/// `saved_ids` are used for the blocks that have no ID list, and must match their
+/// [ID digests](super::id_digest). They must be of the shard of `id`.
 pub fn declare_blocks_lost(
     archive: &dyn ObjectStore,
     id: HistoryObjectId,
@@ -273,6 +290,7 @@ pub fn declare_blocks_lost(
     while let Some(blocks) = find_unlisted_blocks(archive, &listing, remainder)? {
         let (first_block, last_block) = (blocks.first, blocks.last);
         let ids = saved_ids.ok_or(DeclarationError::UnknownIds { first_block, last_block })?;
+        verify_saved_ids(archive, id, blocks, ids)?;
         let index_entries = (ids.iter().filter(|(_, block)| blocks.contains_block(*block)))
             .map(|&(id, block)| IndexEntry::new(id, IdHash::new(id), block).0)
             .collect();

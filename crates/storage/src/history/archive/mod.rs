@@ -10,6 +10,7 @@ mod chain;
 mod check;
 mod deletion;
 mod held_blocks;
+mod id_digest;
 mod id_filter;
 mod import;
 mod indexing;

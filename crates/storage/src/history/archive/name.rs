@@ -38,11 +38,11 @@ impl HistoryObjectId {
         self.list_directory(archive, "history", |name| name.parse().ok())
     }
 
-    fn format_directory(self, directory: &str) -> String {
+    pub(super) fn format_directory(self, directory: &str) -> String {
         format!("{}/{directory}/{:05}", self.lineage, self.shard)
     }
 
-    fn list_directory<T>(
+    pub(super) fn list_directory<T>(
         self,
         archive: &dyn ObjectStore,
         directory: &str,

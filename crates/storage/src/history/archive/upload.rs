@@ -6,6 +6,7 @@ use std::io;
 use mergeledger_protocol::archive::ArchivePosition;
 use mergeledger_types::{BlockNumber, Lineage};
 
+use super::id_digest::write_id_digest;
 use super::name::HistoryObjectId;
 use super::object::{HistoryObject, encode_object};
 use super::verification::record_verification;
@@ -84,6 +85,7 @@ impl ShardStore {
                 return result.and_then(|_| compare_object(read_object()?));
             }
         }
+        write_id_digest(archive, id, last, &blocks)?;
         let (bytes, object_hash) = encode_object(&name, last, base.object_hash, &blocks);
         drop(blocks);
         let position = ArchivePosition { block: last, object_block: last, object_hash };
