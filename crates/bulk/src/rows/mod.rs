@@ -20,7 +20,7 @@ use crate::BulkError;
 /// Bounds one row, and the text before the header.
 const MAX_ROW_BYTES: usize = 64 << 10;
 
-const MAX_COLUMN_COUNT: usize = 14;
+const MAX_COLUMN_COUNT: usize = 15;
 
 /// The columns of one kind of file.
 #[derive(Clone)]
