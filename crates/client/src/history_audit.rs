@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use mergeledger_protocol::client::{Answer, BlockSelector, HistoryHash, Query};
-use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_types::{BlockNumber, NodeId, ShardId};
 
 use crate::{Client, ClientError};
@@ -26,17 +25,12 @@ pub struct HistoryAuditReport {
 impl Client {
     /// Compares the replicas' histories from `last_block` back to `first_block`, or without one over the
     /// newest 16M operations. A block counts while two replicas have not deleted it locally.
-    ///
-    /// Returns `None` during an upgrade from rules version 3 or older.
     pub async fn audit_histories(
         &self,
         first_block: Option<BlockNumber>,
         last_block: BlockNumber,
-    ) -> Result<Option<HistoryAuditReport>, ClientError> {
+    ) -> Result<HistoryAuditReport, ClientError> {
         let config = self.get_config().await?;
-        if config.get_rules_version(last_block + 1) < RulesVersion::PROTOCOL_4 {
-            return Ok(None);
-        }
         let shard_limit = DEFAULT_OPERATION_COUNT / config.shards.len() as u64;
         let operation_limit = first_block.map_or(shard_limit, |_| u64::MAX);
         let blocks = (first_block.unwrap_or_default().max(BlockNumber(1)), last_block);
@@ -51,7 +45,7 @@ impl Client {
             total.problems.extend(report.problems);
             total.unreachable_nodes.extend(report.unreachable_nodes);
         }
-        Ok(Some(total))
+        Ok(total)
     }
 
     /// The ranges double while the replicas agree, and halve to find the newest block that differs, that a

@@ -18,7 +18,7 @@ pub(crate) fn list_keepalive_peers(voters: &[NodeId], node: NodeId) -> Vec<NodeI
 pub(crate) fn add_peer_contact(status: &mut NodeStatus, context: &Context) {
     let Context { node, feed, .. } = context;
     let timeout = KEEPALIVE_INTERVAL * 3 + feed.config.block_interval * 2;
-    let voters = feed.has_protocol_4().then_some(&status.sequencer.voters);
+    let voters = [&status.sequencer.voters];
     let groups = feed.config.shards.iter().map(|placement| &placement.replicas).chain(voters);
     let mut silent_peers = BTreeSet::new();
     let count_spare_members = |members: &Vec<NodeId>| {

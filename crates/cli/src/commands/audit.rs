@@ -37,16 +37,13 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
     let last_block = arguments.to_block.unwrap_or(report.block);
     let mut details = serde_json::Map::new();
     let mut lines = Vec::new();
-    match histories {
-        Some(HistoryAuditReport { first_block, .. }) if first_block <= last_block => {
-            let range = json!({"from_block": first_block, "to_block": last_block});
-            details.insert("histories".into(), range);
-            lines.push(format!(
-                "Blocks {first_block} to {last_block}: the replicas' histories are equal."
-            ));
-        }
-        Some(_) => {}
-        None => lines.push("Histories are compared only once every node is upgraded.".into()),
+    let first_block = histories.first_block;
+    if first_block <= last_block {
+        let range = json!({"from_block": first_block, "to_block": last_block});
+        details.insert("histories".into(), range);
+        lines.push(format!(
+            "Blocks {first_block} to {last_block}: the replicas' histories are equal."
+        ));
     }
     if let Some(first_block) = arguments.from_block {
         let IdAuditReport { operation_count, duplicates } =
@@ -84,7 +81,7 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
 async fn compare_replicas(
     client: &Client,
     arguments: &Arguments,
-) -> anyhow::Result<(AuditReport, Option<HistoryAuditReport>)> {
+) -> anyhow::Result<(AuditReport, HistoryAuditReport)> {
     let mut report = client.audit().await?;
     let last_block = arguments.to_block.unwrap_or(report.block);
     if let Some(first_block) = arguments.from_block {
@@ -96,11 +93,10 @@ async fn compare_replicas(
     }
     add_disputes(client, &mut report).await;
     let histories = client.audit_histories(arguments.from_block, last_block).await?;
-    if let Some(HistoryAuditReport { problems, mut unreachable_nodes, .. }) = histories.clone() {
-        report.problems.extend(problems);
-        unreachable_nodes.extend(&report.unreachable_nodes);
-        report.unreachable_nodes = unreachable_nodes.into_iter().collect();
-    }
+    let HistoryAuditReport { problems, mut unreachable_nodes, .. } = histories.clone();
+    report.problems.extend(problems);
+    unreachable_nodes.extend(&report.unreachable_nodes);
+    report.unreachable_nodes = unreachable_nodes.into_iter().collect();
     Ok((report, histories))
 }
 

@@ -362,7 +362,7 @@ async fn history_audit_names_the_block_that_differs_within_the_local_histories()
     let client = server.connect_client().await;
     let last_block = BlockNumber(90);
     server.lock_cluster().finished_block = last_block;
-    let audit = async || client.audit_histories(None, last_block).await.unwrap().unwrap();
+    let audit = async || client.audit_histories(None, last_block).await.unwrap();
     assert_eq!(
         audit().await,
         mergeledger_client::HistoryAuditReport {

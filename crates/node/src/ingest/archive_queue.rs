@@ -57,7 +57,7 @@ pub(super) struct ArchiveQueue {
 
 impl ArchiveQueue {
     /// Returns the parts that find the queue at `max_bytes`. The rest of a queued batch is accepted,
-    /// because a client of protocol 2 resends the whole batch. That stops at twice `max_bytes`,
+    /// because a client resends all its pending operations. That stops at twice `max_bytes`,
     /// since a caller can repeat a request number.
     pub fn queue_parts(
         &mut self,

@@ -8,7 +8,6 @@ use anyhow::ensure;
 use mergeledger_archive::ArchiveUrl;
 use mergeledger_client::{AdminCommand, Client, ClusterConfig, NodeRecord};
 use mergeledger_protocol::client::REVOCATION_LEASE;
-use mergeledger_protocol::config::describe_removed_node_id;
 use mergeledger_types::NodeId;
 use serde_json::json;
 
@@ -105,22 +104,13 @@ async fn add_node(
     let authority = deployment.load_authority(config.cluster_id)?;
     let archive = find_archive(client, &deployment, &config).await?;
     arguments.node.validate_local_history(archive.as_ref())?;
-    let mut default_id = NodeId(config.nodes.last().map_or(0, |node| node.id.0) + 1);
-    let (id, row, path) = loop {
-        let record = create_record(&config, &deployment, &arguments, default_id);
-        ensure_one_row_per_host(&record, &config.nodes)?;
-        let (id, row, path) = (record.id, record.row, deployment.get_node_file_path(record.id));
-        ensure!(!path.exists(), "node {id} already has the node file {}", path.display());
-        let is_removed =
-            |error: &anyhow::Error| format!("{error:#}").contains(&describe_removed_node_id(id));
-        match run_admin_command(client, AdminCommand::AddNode(record)).await {
-            // Only the sequencer knows the IDs of removed nodes.
-            Err(error) if arguments.id.is_none() && id >= default_id && is_removed(&error) => {
-                default_id = NodeId(id.0 + 1);
-            }
-            result => break result.map(|()| (id, row, path))?,
-        }
-    };
+    let max_id = config.nodes.last().map(|node| node.id).max(config.max_removed_node);
+    let default_id = NodeId(max_id.map_or(1, |id| id.0.saturating_add(1)));
+    let record = create_record(&config, &deployment, &arguments, default_id);
+    ensure_one_row_per_host(&record, &config.nodes)?;
+    let (id, row, path) = (record.id, record.row, deployment.get_node_file_path(record.id));
+    ensure!(!path.exists(), "node {id} already has the node file {}", path.display());
+    run_admin_command(client, AdminCommand::AddNode(record)).await?;
 
     let genesis = create_genesis(&*client.get_config().await?);
     ensure!(genesis.find_node(id).is_some(), "node {id} is not visible yet; repeat this command");
