@@ -5,6 +5,7 @@ import http.server
 import json
 import socket
 import threading
+import time
 import uuid
 
 import pytest
@@ -113,6 +114,20 @@ def test_update_changes_only_the_named_limits(client, accounts):
     account, missing = client.get_accounts([payer, 2**64 - 1])
     assert (account.balance, account.floor, account.debit_cap_per_block) == (-5, -5, None)
     assert missing is None
+
+
+def test_period_caps_show_their_usage(client, accounts):
+    payer = accounts[0]
+    noon_offset = 43_200 - int(time.time()) % 86_400
+    caps = {"debit_cap_per_day": 10, "credit_cap_per_month": 20, "utc_offset_seconds": noon_offset}
+    client.submit(UpdateAccount(payer, **caps))
+    client.submit_batch([Burn(payer, 7, 1), Mint(payer, 20, 1)])
+    assert client.submit(Burn(payer, 11, 1)).reason == "period_cap_exceeded"
+    assert client.submit(UpdateAccount(payer, utc_offset_seconds=86400)).status == "invalid"
+    account = client.get_account(payer)
+    assert {name: getattr(account, name) for name in caps} == caps
+    assert (account.debited_this_day, account.credited_this_month) == (7, 20)
+    assert (account.credited_this_day, account.debit_cap_per_month) == (None, None)
 
 
 def test_cancelled_id_never_commits(client, accounts):

@@ -59,6 +59,7 @@ def test_document_accepts_exactly_the_valid_operations(cluster):
     leg = {"from": 11, "to": 12, "amount": 1, "asset": 1}
     caller_data = {"code": 1, "reference": 1}
     limits = {"floor": 0, "ceiling": 1, "debit_cap_per_block": 1, "debits_frozen": False}
+    limits |= {"debit_cap_per_day": 1, "credit_cap_per_month": 1, "utc_offset_seconds": 1}
     valid_operations = [
         {"type": "transfer", **leg, **caller_data},
         {"type": "transfer", "legs": [leg]},

@@ -402,3 +402,62 @@ fn counts_contended_refusals() {
     let report = check_history(create_history(&[pay_amount(1, 5, refuse_in(7, Contended, None))]));
     assert_eq!((report.violation_count, report.refused_count, report.contended_count), (0, 1, 1));
 }
+
+/// Takes the microseconds since 2028-03-01T00:00:00+01:00.
+fn record_time(block: u64, micros: i64) -> HistoryEvent {
+    let timestamp_micros = 1_835_478_000_000_000_u64.strict_add_signed(micros);
+    HistoryEvent::BlockTime { block: BlockNumber(block), timestamp_micros }
+}
+
+/// Account 1 debits 8 in block 3, at `micros`.
+fn use_period_caps(caps: [Option<u64>; 4], micros: i64) -> Vec<HistoryEvent> {
+    let patch = build_patch(|patch| patch.periods = PeriodLimits::new(caps, 3600).into());
+    vec![
+        update_account(10, 1, patch, commit_in(3)),
+        pay_amount(11, 8, commit_in(3)),
+        record_time(3, micros),
+    ]
+}
+
+#[test]
+fn detects_wrong_outcomes_on_both_sides_of_a_period_end() {
+    const DAY_MICROS: i64 = 86_400_000_000;
+    let (daily, monthly) = ([Some(10), None, None, None], [None, None, Some(10), None]);
+    for (caps, micros, remainder) in
+        [(daily, -DAY_MICROS - 1, 2), (daily, -DAY_MICROS, 10), (monthly, -1, 2), (monthly, 0, 10)]
+    {
+        let context =
+            [use_period_caps(caps, -2 * DAY_MICROS), vec![record_time(4, micros)]].concat();
+        let pay_excess = |excess, result| pay_amount(1, remainder + excess, result);
+        assert_detects(
+            &context,
+            pay_excess(0, commit_in(4)),
+            pay_excess(1, commit_in(4)),
+            LimitBroken,
+        );
+        let refusal = refuse_in(4, PeriodCapExceeded, 1);
+        assert_detects(
+            &context,
+            pay_excess(1, refusal),
+            pay_excess(0, refusal),
+            UnjustifiedRefusal,
+        );
+
+        let read_usage = |amount| {
+            let limits = Limits { periods: PeriodLimits::new(caps, 3600), ..Limits::default() };
+            let period_usage = PeriodUsage::new(0, caps.map(|cap| cap.map_or(0, |_| amount)));
+            read_account(0, 4, Account { limits, period_usage, ..build_account(1, 92) })
+        };
+        assert_detects(&context, read_usage(10 - remainder), read_usage(7), WrongRead);
+    }
+}
+
+#[test]
+fn block_without_a_time_may_be_in_any_period_that_later_times_allow() {
+    let context = use_period_caps([Some(10), None, None, None], -5);
+    for result in [commit_in(4), refuse_in(4, PeriodCapExceeded, 1)] {
+        assert_violations(&[&context[..], &[pay_amount(1, 10, result)]].concat(), &[]);
+    }
+    let context = [context, vec![pay_amount(1, 10, commit_in(4))]].concat();
+    assert_detects(&context, record_time(5, 0), record_time(5, -1), LimitBroken);
+}

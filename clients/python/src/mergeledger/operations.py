@@ -110,6 +110,11 @@ class CreateAccount(Operation):
     debits_frozen: bool = False
     credits_frozen: bool = False
     reference: int = 0
+    debit_cap_per_day: int | None = None
+    credit_cap_per_day: int | None = None
+    debit_cap_per_month: int | None = None
+    credit_cap_per_month: int | None = None
+    utc_offset_seconds: int = 0
 
 
 @dataclass(frozen=True)
@@ -124,6 +129,11 @@ class UpdateAccount(Operation):
     credit_cap_per_block: int | Literal["keep"] | None = "keep"
     debits_frozen: bool | Literal["keep"] = "keep"
     credits_frozen: bool | Literal["keep"] = "keep"
+    debit_cap_per_day: int | Literal["keep"] | None = "keep"
+    credit_cap_per_day: int | Literal["keep"] | None = "keep"
+    debit_cap_per_month: int | Literal["keep"] | None = "keep"
+    credit_cap_per_month: int | Literal["keep"] | None = "keep"
+    utc_offset_seconds: int | Literal["keep"] = "keep"
 
     def encode_json(self) -> dict[str, Any]:
         fields = super().encode_json()

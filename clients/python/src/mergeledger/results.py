@@ -49,7 +49,7 @@ class Result:
 
 @dataclass(frozen=True)
 class Account:
-    """An account as of `block`. Amounts are in minor units."""
+    """An account as of `block`, in minor units. A usage is `None` without its cap."""
 
     id: int
     asset: int
@@ -62,6 +62,15 @@ class Account:
     debits_frozen: bool
     credits_frozen: bool
     reference: int
+    debit_cap_per_day: int | None
+    credit_cap_per_day: int | None
+    debit_cap_per_month: int | None
+    credit_cap_per_month: int | None
+    utc_offset_seconds: int
+    debited_this_day: int | None
+    credited_this_day: int | None
+    debited_this_month: int | None
+    credited_this_month: int | None
 
     @classmethod
     def decode_json(cls, fields: dict[str, Any]) -> Self:
@@ -77,6 +86,15 @@ class Account:
             debits_frozen=fields["debits_frozen"],
             credits_frozen=fields["credits_frozen"],
             reference=int(fields["reference"]),
+            utc_offset_seconds=fields["utc_offset_seconds"],
+            debit_cap_per_day=_parse_optional_integer(fields["debit_cap_per_day"]),
+            credit_cap_per_day=_parse_optional_integer(fields["credit_cap_per_day"]),
+            debit_cap_per_month=_parse_optional_integer(fields["debit_cap_per_month"]),
+            credit_cap_per_month=_parse_optional_integer(fields["credit_cap_per_month"]),
+            debited_this_day=_parse_optional_integer(fields["debited_this_day"]),
+            credited_this_day=_parse_optional_integer(fields["credited_this_day"]),
+            debited_this_month=_parse_optional_integer(fields["debited_this_month"]),
+            credited_this_month=_parse_optional_integer(fields["credited_this_month"]),
         )
 
 

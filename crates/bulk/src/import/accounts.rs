@@ -10,8 +10,8 @@
 use mergeledger_client::{Asset, Client, Consistency, SubmitResult};
 use mergeledger_schema::{FieldError, find_asset, parse_account_id, quote_text};
 use mergeledger_types::{
-    AccountId, AccountOpening, AssetId, Body, Limits, MAX_AMOUNT, Operation, Outcome, PaymentId,
-    PeriodLimits, Refusal, RefusalReason, Role, StoredOperation, SupplyChange,
+    AccountId, AccountOpening, AssetId, Body, Limits, LimitsPatch, MAX_AMOUNT, Operation, Outcome,
+    PaymentId, PeriodLimits, Refusal, RefusalReason, Role, StoredOperation, SupplyChange,
 };
 
 use super::planner::{Planner, Prediction};
@@ -90,7 +90,9 @@ impl AccountRecord {
                 Body::Burn(SupplyChange { amount: 1, ..change })
             }
             Step::Restrict if limits != self.get_opening_limits() => {
-                Body::UpdateAccount { account, patch: limits.into() }
+                // This step must equal the one that version 0.1.0 stored, which names no period limit.
+                let patch = LimitsPatch { periods: Default::default(), ..limits.into() };
+                Body::UpdateAccount { account, patch }
             }
             Step::Open | Step::OpenRemainder | Step::Restrict => return None,
         };
@@ -315,6 +317,7 @@ mod tests {
         assert_eq!(create_record(10).create_operation(Step::Restrict), None);
         assert_eq!(create_record(11).get_opening_limits(), Limits::default());
         let update = create_record(11).create_operation(Step::Restrict).unwrap();
-        assert_eq!(update.body, Body::UpdateAccount { account, patch: limits.into() });
+        let patch = LimitsPatch { periods: Default::default(), ..limits.into() };
+        assert_eq!(update.body, Body::UpdateAccount { account, patch });
     }
 }

@@ -7,6 +7,8 @@
 //! A run that starts from any intermediate state of another run therefore finds the same limits
 //! failing, and the stages of both runs can be in flight together.
 
+mod periods;
+
 use foldhash::HashMap;
 use mergeledger_types::{
     Account, AccountId, AssetId, BlockNumber, Body, Outcome, Posting, Refusal, RefusalReason,
@@ -14,6 +16,7 @@ use mergeledger_types::{
 };
 use smallvec::SmallVec;
 
+use self::periods::{PeriodPlan, PeriodProjection, compute_remainders};
 use super::spill_map::SpillMap;
 use crate::BulkError;
 
@@ -53,6 +56,8 @@ pub(super) struct Planner {
     is_netted: bool,
     /// The accounts that earlier windows change. A later read may include any of those changes.
     projections: SpillMap<[u8; 16]>,
+    /// For those of these accounts that have a daily or monthly cap.
+    period_projections: SpillMap<[u8; 24]>,
     accounts: HashMap<AccountId, AccountPlan>,
 }
 
@@ -77,6 +82,8 @@ impl Projection {
 struct AccountPlan {
     asset: AssetId,
     floor: i64,
+    /// The date of the period usage.
+    day: i32,
     /// The block of the read that the margins derive from.
     block: BlockNumber,
     sides: [SidePlan; 2],
@@ -89,6 +96,7 @@ struct AccountPlan {
 struct SidePlan {
     is_frozen: bool,
     cap: Option<u64>,
+    period: PeriodPlan,
     /// The distance to the floor or the ceiling, in file order.
     margin: u64,
     /// The part of `margin`, and of `cap`, that is safe to use from `first_stage` on.
@@ -117,7 +125,8 @@ struct Delta {
 impl Planner {
     pub fn new(is_netted: bool) -> Self {
         let projections = SpillMap::new(MAX_PROJECTION_COUNT);
-        Self { is_netted, projections, accounts: HashMap::default() }
+        let period_projections = SpillMap::new(MAX_PROJECTION_COUNT / 2);
+        Self { is_netted, projections, period_projections, accounts: HashMap::default() }
     }
 
     /// Starts again at stage 0, because a window is submitted after all earlier ones.
@@ -130,15 +139,20 @@ impl Planner {
         accounts: impl Iterator<Item = Account>,
         mut stored_operations: impl Iterator<Item = &'a StoredOperation>,
     ) -> Result<(), BulkError> {
-        for (id, AccountPlan { floor, block, sides, .. }) in self.accounts.drain() {
+        for (id, AccountPlan { floor, day, block, sides, .. }) in self.accounts.drain() {
             if sides.iter().any(|side| side.commit_end > 0) {
                 let balance = floor.wrapping_add_unsigned(sides[DEBIT].margin);
                 self.projections
                     .insert_value(id.0, Projection { balance, block }.encode_bytes())?;
+                if sides.iter().any(|side| side.period.remainder.is_some()) {
+                    let remainders = sides.map(|side| side.period.remainder.unwrap_or(u64::MAX));
+                    self.period_projections
+                        .insert_value(id.0, PeriodProjection { day, remainders }.encode_bytes())?;
+                }
             }
         }
         stored_operations.try_for_each(|stored| self.project_stored_operation(stored))?;
-        for Account { id, asset, balance, limits, .. } in accounts {
+        for account @ Account { id, asset, balance, limits, period_usage, .. } in accounts {
             let Projection { balance, block } = self
                 .projections
                 .find_value(id.0)?
@@ -156,13 +170,17 @@ impl Planner {
                     ..SidePlan::default()
                 }
             };
-            let sides = [
+            let mut sides = [
                 create_side(limits.debits_frozen, limits.debit_cap_per_block, limits.floor),
                 create_side(limits.credits_frozen, limits.credit_cap_per_block, limits.ceiling),
             ];
-            let floor = limits.floor;
+            let projection =
+                self.period_projections.find_value(id.0)?.map(PeriodProjection::decode_bytes);
+            [sides[DEBIT].period.remainder, sides[CREDIT].period.remainder] =
+                compute_remainders(&account, projection);
+            let (floor, day) = (limits.floor, period_usage.day);
             self.accounts
-                .insert(id, AccountPlan { asset, floor, block, sides, refused_debit_end: 0 });
+                .insert(id, AccountPlan { asset, floor, day, block, sides, refused_debit_end: 0 });
         }
         Ok(())
     }
@@ -177,6 +195,13 @@ impl Planner {
             {
                 projection.balance = projection.balance.wrapping_add(amount);
                 self.projections.insert_value(account.0, projection.encode_bytes())?;
+                if let Some(bytes) = self.period_projections.find_value(account.0)? {
+                    let mut projection = PeriodProjection::decode_bytes(bytes);
+                    let remainder =
+                        &mut projection.remainders[if amount < 0 { DEBIT } else { CREDIT }];
+                    *remainder = remainder.saturating_sub(amount.unsigned_abs());
+                    self.period_projections.insert_value(account.0, projection.encode_bytes())?;
+                }
             }
         }
         Ok(())
@@ -248,6 +273,11 @@ impl Planner {
             let amount = amounts[side] as u64;
             plan.ensure_safe_margin(amount, opposite);
             plan.held_margin = plan.held_margin.max(amount);
+            match plan.period.find_needed_remainder(delta.gross[side], plan.cap) {
+                Some(needed) => plan.period.held_amount = plan.period.held_amount.max(needed),
+                // Earlier rows must have used the remainder.
+                None => stage = stage.max(plan.commit_end),
+            }
             if plan.cap.is_some_and(|cap| delta.gross[side] <= u128::from(cap)) {
                 plan.ensure_safe_cap(delta.gross[side] as u64);
                 plan.held_cap = plan.held_cap.max(delta.gross[side] as u64);
@@ -276,6 +306,8 @@ impl Planner {
                 Some(RefusalReason::AccountFrozen)
             } else if amounts[side] > u128::from(plan.margin) {
                 Some(margin_reason)
+            } else if plan.period.find_needed_remainder(delta.gross[side], plan.cap).is_none() {
+                Some(RefusalReason::PeriodCapExceeded)
             } else {
                 plan.cap.filter(|&cap| delta.gross[side] > u128::from(cap)).map(|_| cap_reason)
             }
@@ -293,11 +325,12 @@ impl Planner {
             let capped_amount = plan.cap.map_or(0, |_| delta.gross[side] as u64);
             if amounts[side] > plan.safe_margin - plan.held_margin
                 || capped_amount > plan.safe_cap - plan.held_cap
+                || plan.period.uses_held_amount(delta.gross[side])
             {
-                if plan.held_margin > 0 || plan.held_cap > 0 {
+                if plan.held_margin > 0 || plan.held_cap > 0 || plan.period.held_amount > 0 {
                     plan.first_stage = plan.first_stage.max(plan.hold_end);
                 }
-                (plan.held_margin, plan.held_cap) = (0, 0);
+                (plan.held_margin, plan.held_cap, plan.period.held_amount) = (0, 0, 0);
             }
             if let Some(slack) = plan.refusal_slack {
                 plan.refusal_slack = slack.checked_sub(amounts[side].into());
@@ -309,6 +342,8 @@ impl Planner {
             plan.ensure_safe_cap(capped_amount);
             plan.safe_margin -= amounts[side];
             plan.safe_cap -= capped_amount;
+            plan.period.remainder =
+                plan.period.remainder.map(|remainder| remainder - delta.gross[side] as u64);
             stage = stage.max(plan.first_stage);
         }
         for side in [DEBIT, CREDIT] {

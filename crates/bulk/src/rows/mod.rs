@@ -52,10 +52,21 @@ impl Columns {
         if let Some(index) = find_name(name) {
             return Ok(Some(index));
         }
+        const READ_ONLY_ACCOUNT_COLUMNS: [&str; 5] = [
+            "block",
+            "debited_this_day",
+            "credited_this_day",
+            "debited_this_month",
+            "credited_this_month",
+        ];
         // The output of `export balances` is an accounts file.
         match find_name("opening_balance") {
             Some(index) if is_same_name(name, "balance") => Ok(Some(index)),
-            Some(_) if is_same_name(name, "block") => Ok(None),
+            Some(_)
+                if READ_ONLY_ACCOUNT_COLUMNS.iter().any(|column| is_same_name(name, column)) =>
+            {
+                Ok(None)
+            }
             _ => {
                 let (name, known_names) = (quote_text(name), self.names.join(", "));
                 Err(format!(

@@ -21,7 +21,9 @@ pub enum Arguments {
     /// Create accounts and mint their opening balances
     ///
     /// Columns: id, asset, and optionally opening_balance, floor, ceiling, debit_cap_per_block,
-    /// credit_cap_per_block, debits_frozen, credits_frozen, reference. Amounts are in minor units.
+    /// credit_cap_per_block, debits_frozen, credits_frozen, reference, debit_cap_per_day,
+    /// credit_cap_per_day, debit_cap_per_month, credit_cap_per_month, utc_offset_seconds.
+    /// Amounts are in minor units.
     /// To resume, run the same command again: nothing is applied twice.
     Accounts(FileArguments),
     /// Submit transfers, mints and burns

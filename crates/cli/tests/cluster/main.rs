@@ -29,6 +29,7 @@ mod lineage;
 mod malformed_files;
 mod membership;
 mod operations;
+mod period_limits;
 mod releases;
 mod request_checks;
 mod resources;

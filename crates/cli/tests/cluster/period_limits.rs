@@ -22,7 +22,10 @@ fn compute_offset(delay_seconds: u64) -> i64 {
 
 /// Submits one-unit debits of account 1 through all three rows at once. Counts them by refusal.
 #[tokio::main]
-async fn submit_debits(cluster: &TestCluster, count: usize) -> BTreeMap<Option<RefusalReason>, usize> {
+async fn submit_debits(
+    cluster: &TestCluster,
+    count: usize,
+) -> BTreeMap<Option<RefusalReason>, usize> {
     let clients = join_all((0..3).map(|row| cluster.connect_client_to_row(Some(row)))).await;
     let leg = Leg { from: AccountId(1), to: AccountId(2), amount: 1, asset: AssetId(1) };
     let create_debit = |_| Operation { id: generate_payment_id(), body: leg.into() };
@@ -48,11 +51,14 @@ fn assert_daily_cap_is_used(cluster: &TestCluster, expected_balance: &str) {
 
 #[test]
 fn daily_cap_is_exact_through_a_race_a_restart_a_midnight_and_restores() {
-    let expected_counts = BTreeMap::from([(None, 30_000), (Some(RefusalReason::PeriodCapExceeded), 20_000)]);
+    let expected_counts =
+        BTreeMap::from([(None, 30_000), (Some(RefusalReason::PeriodCapExceeded), 20_000)]);
     let cluster = TestCluster::start("--shards 12 --archive archive");
     cluster.import_accounts([(1, 1_000_000), (2, 0)]);
     let offset = compute_offset(HALF_DAY_SECONDS);
-    cluster.run_json(&format!("account update 1 --debit-cap-per-day 30000 --utc-offset-seconds {offset}"));
+    cluster.run_json(&format!(
+        "account update 1 --debit-cap-per-day 30000 --utc-offset-seconds {offset}"
+    ));
     assert_eq!(submit_debits(&cluster, 50_000), expected_counts);
     assert_daily_cap_is_used(&cluster, "970000");
 
@@ -65,7 +71,8 @@ fn daily_cap_is_exact_through_a_race_a_restart_a_midnight_and_restores() {
     assert_eq!(cluster.run_json("account get 1")["debited_this_day"], "30000");
     wait_until("midnight", || cluster.run_json("account get 1")["debited_this_day"] == "0");
     assert_eq!(submit_debits(&cluster, 50_000), expected_counts);
-    cluster.run_json(&format!("account update 1 --debit-cap-per-day 5 --utc-offset-seconds {offset}"));
+    cluster
+        .run_json(&format!("account update 1 --debit-cap-per-day 5 --utc-offset-seconds {offset}"));
     create_backup(&cluster);
     cluster.run_json("local stop --directory .");
 
@@ -77,14 +84,18 @@ fn daily_cap_is_exact_through_a_race_a_restart_a_midnight_and_restores() {
     assert_daily_cap_is_used(&restored, "940000");
     create_backup(&restored);
     restored.run_json("local stop --directory .");
-    assert_daily_cap_is_used(&restore_cluster(&get_archive_path(&restored), SMALL_CLUSTER).0, "940000");
+    assert_daily_cap_is_used(
+        &restore_cluster(&get_archive_path(&restored), SMALL_CLUSTER).0,
+        "940000",
+    );
 }
 
 #[test]
 fn http_sets_validates_and_shows_period_caps() {
     let cluster = TestCluster::start(SMALL_CLUSTER);
     let (http, offset) = (HttpClient::new(&cluster, 0), compute_offset(HALF_DAY_SECONDS));
-    let creation = json!({"id": 7, "asset": 1, "credit_cap_per_month": "50", "utc_offset_seconds": offset});
+    let creation =
+        json!({"id": 7, "asset": 1, "credit_cap_per_month": "50", "utc_offset_seconds": offset});
     http.send_request("POST /v1/accounts", Some("creation"), &creation).expect_status(201);
     let mint_amount = |key, amount: u64| {
         let mint = json!({"type": "mint", "to": 7, "amount": amount, "asset": 1});
@@ -94,9 +105,15 @@ fn http_sets_validates_and_shows_period_caps() {
     mint_amount("first", 30).expect_status(200);
     mint_amount("second", 21).assert_problem(422, "period_cap_exceeded");
     let account = http.get_path("/v1/accounts/7").body;
-    assert_eq!([&account["credited_this_month"], &account["credited_this_day"]], [&json!("30"), &Value::Null]);
+    assert_eq!(
+        [&account["credited_this_month"], &account["credited_this_day"]],
+        [&json!("30"), &Value::Null]
+    );
     for limits in [&account, &http.get_path("/v1/payments/creation").body["limits"]] {
-        assert_eq!([&limits["credit_cap_per_month"], &limits["utc_offset_seconds"]], [&json!("50"), &json!(offset)]);
+        assert_eq!(
+            [&limits["credit_cap_per_month"], &limits["utc_offset_seconds"]],
+            [&json!("50"), &json!(offset)]
+        );
     }
 
     for offset in [86_400, -86_400] {
@@ -110,17 +127,23 @@ fn http_sets_validates_and_shows_period_caps() {
     let removal = json!({"credit_cap_per_month": null});
     http.send_request("PATCH /v1/accounts/7", Some("update"), &removal).expect_status(200);
     mint_amount("third", 21).expect_status(201);
-    assert!(cluster.run_text("export payments --json", 0).contains(&format!("\"limits\":{removal}")));
+    assert!(
+        cluster.run_text("export payments --json", 0).contains(&format!("\"limits\":{removal}"))
+    );
 }
 
 #[test]
 fn imports_set_period_caps_and_refuse_in_file_order() {
     let (cluster, offset) = (TestCluster::start(SMALL_CLUSTER), compute_offset(HALF_DAY_SECONDS));
     let columns = "debit_cap_per_day,credit_cap_per_day,debit_cap_per_month,credit_cap_per_month,utc_offset_seconds";
-    let rows = format!("id,asset,opening_balance,{columns}\n1,1,900,10,20,30,40,{offset}\n2,1,0,,,,,\n");
+    let rows =
+        format!("id,asset,opening_balance,{columns}\n1,1,900,10,20,30,40,{offset}\n2,1,0,,,,,\n");
     cluster.write_file("accounts.csv", rows);
     cluster.run_json("import accounts accounts.csv --expected-total 900");
-    cluster.write_file("payments.csv", "id,from,to,amount,asset\na,1,2,6,1\nb,1,2,5,1\nc,1,2,3,1\nd,1,2,2,1\n");
+    cluster.write_file(
+        "payments.csv",
+        "id,from,to,amount,asset\na,1,2,6,1\nb,1,2,5,1\nc,1,2,3,1\nd,1,2,2,1\n",
+    );
     let import = "import payments payments.csv --expected-total 16";
     assert!(cluster.run_text(import, 3).contains("period_cap_exceeded"));
     assert_eq!(cluster.export_balances(), [(1, 900), (2, 0)].into());
@@ -131,8 +154,14 @@ fn imports_set_period_caps_and_refuse_in_file_order() {
     assert!(balances.contains(&format!(",10,20,30,40,{offset},9,0,9,0\n")), "{balances}");
     for format in ["csv", "jsonl"] {
         let copy = TestCluster::start(SMALL_CLUSTER);
-        copy.write_file("balances", cluster.run_text(&format!("export balances --format {format}"), 0));
+        copy.write_file(
+            "balances",
+            cluster.run_text(&format!("export balances --format {format}"), 0),
+        );
         copy.run_json("import accounts balances --expected-total 900");
-        assert!(copy.run_text("export balances", 0).contains(&format!(",10,20,30,40,{offset},0,0,0,0\n")));
+        assert!(
+            copy.run_text("export balances", 0)
+                .contains(&format!(",10,20,30,40,{offset},0,0,0,0\n"))
+        );
     }
 }

@@ -46,7 +46,10 @@ impl PeriodProjection {
 }
 
 /// Returns the remainder of each side. A projection of an earlier day is outdated.
-pub(super) fn compute_remainders(account: &Account, projection: Option<PeriodProjection>) -> [Option<u64>; 2] {
+pub(super) fn compute_remainders(
+    account: &Account,
+    projection: Option<PeriodProjection>,
+) -> [Option<u64>; 2] {
     let (caps, amounts) = (account.limits.periods.get_caps(), account.period_usage.get_amounts());
     let projection = projection.filter(|projection| projection.day == account.period_usage.day);
     [0, 1].map(|side| {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use mergeledger_types::{Leg, Limits, Operation, PaymentId};
+use mergeledger_types::{Leg, Limits, Operation, PaymentId, PeriodLimits, PeriodUsage};
 use proptest::prelude::*;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
@@ -28,7 +28,9 @@ impl SerialLedger {
             self.gross_amounts.clear();
         }
         let mut next = self.clone();
-        for (index, Account { id, balance, limits, .. }) in next.accounts.iter_mut().enumerate() {
+        for (index, Account { id, balance, limits, period_usage, .. }) in
+            next.accounts.iter_mut().enumerate()
+        {
             let sum_legs = |get_account: fn(&Leg) -> AccountId| -> i64 {
                 legs.iter().filter(|leg| get_account(leg) == *id).map(|leg| leg.amount as i64).sum()
             };
@@ -42,10 +44,23 @@ impl SerialLedger {
                 (CREDIT, credit, limits.credit_cap_per_block, limits.credits_frozen),
             ] {
                 let total = next.gross_amounts.entry((index, side)).or_default();
+                let (period_caps, mut used_amounts) =
+                    (limits.periods.get_caps(), period_usage.get_amounts());
+                let mut excess = 0;
+                for index in
+                    [side, side + 2].into_iter().filter(|&index| period_caps[index].is_some())
+                {
+                    used_amounts[index] += amount as u64;
+                    excess =
+                        excess.max(used_amounts[index] as i64 - period_caps[index].unwrap() as i64);
+                }
+                *period_usage = PeriodUsage::new(0, used_amounts);
                 *total += amount;
+                let is_period_lower = cap.is_none_or(|cap| excess >= *total - cap as i64);
                 let checks = [
                     (is_frozen, RefusalReason::AccountFrozen),
                     (exceeds_margin[side], REASONS[side][0]),
+                    (excess > 0 && is_period_lower, RefusalReason::PeriodCapExceeded),
                     (cap.is_some_and(|cap| *total > cap as i64), REASONS[side][1]),
                 ];
                 if let Some((_, reason)) = checks.into_iter().find(|check| amount > 0 && check.0) {
@@ -82,8 +97,11 @@ struct Simulation {
 impl Simulation {
     fn start_run(&self) -> Run {
         // Some projections are then in memory, and others in the file.
-        let planner =
-            Planner { projections: SpillMap::new(3), ..Planner::new(self.ledger.is_netted) };
+        let planner = Planner {
+            projections: SpillMap::new(3),
+            period_projections: SpillMap::new(2),
+            ..Planner::new(self.ledger.is_netted)
+        };
         let stages = BTreeMap::new();
         Run { planner, checked_row_count: 0, stages, submitted_indices: Vec::new() }
     }
@@ -158,8 +176,9 @@ fn generate_account(id: u64) -> impl Strategy<Value = Account> {
     let cap = || prop::option::weighted(0.3, 0..30u64);
     let freeze = || prop::bool::weighted(0.05);
     let ceiling = prop_oneof![20..40i64, Just(i64::MAX)];
-    (0..=20i64, -10..=0i64, ceiling, [cap(), cap()], [freeze(), freeze()]).prop_map(
-        move |(balance, floor, ceiling, caps, [debits_frozen, credits_frozen])| {
+    let period_caps = [(); 4].map(|()| prop::option::weighted(0.15, 0..120u64));
+    (0..=20i64, -10..=0i64, ceiling, [cap(), cap()], [freeze(), freeze()], period_caps).prop_map(
+        move |(balance, floor, ceiling, caps, [debits_frozen, credits_frozen], period_caps)| {
             let [debit_cap_per_block, credit_cap_per_block] = caps;
             let limits = Limits {
                 floor,
@@ -168,7 +187,7 @@ fn generate_account(id: u64) -> impl Strategy<Value = Account> {
                 credit_cap_per_block,
                 debits_frozen,
                 credits_frozen,
-                periods: Default::default(),
+                periods: PeriodLimits::new(period_caps, 0),
             };
             create_account(id, balance, limits)
         },
