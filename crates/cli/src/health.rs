@@ -369,7 +369,12 @@ mod tests {
 
     fn create_record(id: u32) -> NodeRecord {
         let row = ((id - 1) % 3) as u8;
-        NodeRecord { id: NodeId(id), row, address: String::new(), accepts_replicas: true }
+        NodeRecord {
+            id: NodeId(id),
+            row,
+            address: format!("host-{id}:7400"),
+            accepts_replicas: true,
+        }
     }
 
     /// Nodes 1 to 3 share half of the shards, and nodes 4 to 6 the other half.
@@ -399,6 +404,21 @@ mod tests {
             let health = ClusterHealth::assess_samples(&config, samples, None);
             assert_eq!((health.state, health.tolerable_failure_count), expected, "{down_nodes:?}");
         }
+    }
+
+    #[test]
+    fn host_with_two_rows_degrades_the_cluster() {
+        let mut config = create_config();
+        config.nodes[1].address = "host-1:7402".to_owned();
+        let create_sample = |record: &NodeRecord| {
+            let mut status = NodeStatus { node: record.id, is_serving: true, ..Default::default() };
+            status.sequencer.voters = [1, 2, 3].map(NodeId).to_vec();
+            (record.clone(), Ok(status))
+        };
+        let samples = config.nodes.iter().map(create_sample).collect();
+        let health = ClusterHealth::assess_samples(&config, samples, None);
+        assert_eq!(health.state, ClusterState::Degraded);
+        assert_eq!(health.shared_host_nodes, [1, 2].map(NodeId));
     }
 
     /// `edit_status` returns whether the node is reachable.
