@@ -64,6 +64,8 @@ pub enum ImportProgress<'a> {
     Checking {
         row_count: u64,
     },
+    /// The file's last value is accepted, although it may be truncated.
+    UnverifiedValue(&'a RowError),
     /// The check has passed, and no row has been submitted yet.
     Checked(&'a ImportReport),
     Applying {
@@ -156,8 +158,10 @@ async fn import_records<R: Record>(
         input.options.expected_total = Some(report.file_total.0);
         // The ledger may have changed while the prompt waited.
         (input, report) = check_file(input).await?;
-    } else if let Some(row) = input.get_unterminated_row() {
-        row.ensure_covered_by_total(R::TOTAL_COLUMN)?;
+    } else if let Some(row) = input.get_unterminated_row()
+        && let Some(warning) = row.check_values(R::TOTAL_COLUMN)?
+    {
+        on_progress(ImportProgress::UnverifiedValue(&warning));
     }
     check_total(&input, &report)?;
     let input = Arc::new(input);

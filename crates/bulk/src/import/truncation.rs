@@ -1,11 +1,12 @@
 //! Decides which values of a last row without a line break may be prefixes of the intended ones.
 //!
 //! A file that ends in `502` is byte for byte a truncated copy of one that ends in `5021`. Only the
-//! total, or a column with a fixed set of values, can rule that out.
+//! total, or a column with a fixed set of values, can rule that out. A confirmed total also suffices
+//! for a value whose truncation can neither misdirect money nor loosen a limit.
 
 use mergeledger_client::Asset;
 
-use super::Record;
+use super::{Record, RowError};
 use crate::BulkError;
 use crate::rows::InputRow;
 
@@ -26,16 +27,34 @@ impl UnterminatedRow {
         Some(Self { line: row.line, values: values.collect() }).filter(|row| !row.values.is_empty())
     }
 
-    /// Fails if a column other than `total_column` may be truncated.
-    pub(super) fn ensure_covered_by_total(&self, total_column: &str) -> Result<(), BulkError> {
-        let Some((name, _)) = self.values.iter().find(|(name, _)| *name != total_column) else {
-            return Ok(());
+    /// Fails if a confirmed total does not suffice. Returns the value that it leaves unverified, if any.
+    pub(super) fn check_values(&self, total_column: &str) -> Result<Option<RowError>, BulkError> {
+        let Some((name, text)) = self.values.iter().find(|(name, _)| *name != total_column) else {
+            return Ok(None);
         };
+        // A further value would be a column that the row lacks.
+        if self.values.len() == 1 && is_safe_prefix(name, text) {
+            let message = format!(
+                "the file ends in {text:?} without a line break; check that it is complete"
+            );
+            return Ok(Some(RowError { line: self.line, field: (*name).to_owned(), message }));
+        }
         let message = format!(
             "the last row has no line break, so the file may be truncated in the column {name}, \
              which the total does not cover; if it is complete, append a line break"
         );
         Err(BulkError::Malformed { line: self.line, message })
+    }
+}
+
+/// Returns whether `text` moves the same money as any longer value, under limits at least as strict.
+fn is_safe_prefix(column_name: &str, text: &str) -> bool {
+    match column_name {
+        _ if text.is_empty() => false,
+        "reference" | "code" | "memo" => true,
+        "floor" => text.starts_with('-') || text == "0",
+        "ceiling" => !text.starts_with('-'),
+        _ => column_name.contains("_cap_per_"),
     }
 }
 

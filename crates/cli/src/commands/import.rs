@@ -149,6 +149,9 @@ fn show_progress(bar: &ProgressBar, progress: ImportProgress) {
         ImportProgress::Checking { row_count } => {
             bar.set_message(format!("checked {row_count} rows"))
         }
+        ImportProgress::UnverifiedValue(warning) => {
+            bar.suspend(|| print_diagnostic!("warning: {warning}"))
+        }
         ImportProgress::Checked(report) => bar.suspend(|| {
             report.predicted_refusals.iter().for_each(|refusal| print_diagnostic!("{refusal}"));
         }),

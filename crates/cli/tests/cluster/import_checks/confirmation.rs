@@ -120,7 +120,7 @@ fn no_prefix_of_a_file_is_applied_with_the_total_of_the_whole() {
         PAYMENTS,
         "id,from,asset,amount,to\na,1,XTS,1300,23\n",
         "from,to,asset,amount,id\n1,2,XTS,1300,\"a\"\"b\"\n",
-        "id,from,to,amount,asset,reference\na,1,2,1300,XTS,502\n",
+        "id,from,amount,asset,reference,to\na,1,1300,XTS,502,23\n",
     ] {
         for length in text.find('\n').unwrap()..text.len() - 1 {
             cluster.write_file("p.csv", &text[..length]);
@@ -149,6 +149,34 @@ fn final_line_break_is_optional_where_the_total_or_the_column_rules_out_a_trunca
         let output = cluster.run_text("import accounts file.csv", 1);
         assert!(output.contains("may be truncated in the column asset"), "{output}");
     }
+}
+
+#[test]
+fn unverified_last_value_is_accepted_only_if_it_cannot_loosen_a_limit() {
+    let cluster = start_cluster();
+    for (id, (column, value, expected_code)) in (30..).zip([
+        ("reference", "502", 0),
+        ("floor", "-200", 0),
+        ("ceiling", "900", 0),
+        ("debit_cap_per_day", "9", 0),
+        ("floor", "2", 1),
+        ("ceiling", "-2", 1),
+        ("ceiling", "", 1),
+        ("reference,ceiling", "502", 1),
+        ("utc_offset_seconds", "3600", 1),
+    ]) {
+        cluster.write_file(
+            "a.csv",
+            format!("id,asset,opening_balance,{column}\r\n{id},XTS,5,{value}"),
+        );
+        let text = cluster.run_text("import accounts a.csv --expected-total 5", expected_code);
+        let warning = format!("line 2: {column}: the file ends in {value:?}");
+        assert!(
+            text.contains(if expected_code == 0 { &warning } else { "may be truncated" }),
+            "{text}"
+        );
+    }
+    assert_eq!(cluster.export_balances().len(), 3 + 4);
 }
 
 #[test]
