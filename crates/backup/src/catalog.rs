@@ -45,66 +45,47 @@ pub(crate) fn list_gaps(point: &RestorePoint, points: &[RestorePoint]) -> Vec<Ra
     gaps
 }
 
-/// Chooses among `points`, which ascend. Without `lineage`, the choice must not be a guess: one
-/// ledger has to be the successor of all others that have `block`.
-pub(crate) fn select_point(
+/// Without `lineage`, the archive must have a single ledger: a successor may be only a trial.
+pub(crate) fn select_lineage(
     points: &[RestorePoint],
     lineage: Option<Lineage>,
-    block: Option<BlockNumber>,
-) -> anyhow::Result<&RestorePoint> {
-    let matches_lineage = |point: &&RestorePoint| lineage.is_none_or(|id| point.lineage == id);
-    let mut candidates: Vec<_> = points.iter().filter(matches_lineage).collect();
-    let newest_block = candidates.last().map(|point| point.get_block()).with_context(|| {
-        lineage.map_or("it has no restore point".to_owned(), |lineage| {
-            format!("it has no restore point of lineage {lineage}")
-        })
-    })?;
-    if let Some(block) = block {
-        ensure!(
-            block <= newest_block,
-            "--to-block is {block}, but the last restorable block is {newest_block}"
-        );
-        candidates.retain(|point| block <= point.get_block());
-        let find_gap =
-            |point| list_gaps(point, points).into_iter().find(|gap| gap.contains(&block));
-        let newest = *candidates.last().expect("the newest point reaches the block");
-        candidates.retain(|point| find_gap(point).is_none());
-        if let Some(gap) = find_gap(newest).filter(|_| candidates.is_empty()) {
-            bail!(
-                "--to-block is {block}, but no backup has that block: a restore made lineage {} \
-                 skip from block {} to block {}; see `mergeledger backup list`",
-                newest.lineage,
-                gap.start.saturating_sub(1),
-                gap.end
-            );
-        }
-        // The earlier blocks of a restored ledger belong to its origin, if that is present too.
-        let has_block =
-            |point: &&RestorePoint| point.origin.is_none_or(|origin| origin.base_block <= block);
-        if candidates.iter().any(has_block) {
-            candidates.retain(has_block);
-        }
+) -> anyhow::Result<Lineage> {
+    let mut lineages = points.iter().map(|point| point.lineage);
+    if let Some(lineage) = lineage {
+        let has_point = lineages.any(|other| other == lineage);
+        ensure!(has_point, "it has no restore point of lineage {lineage}");
+        return Ok(lineage);
     }
-    // A ledger that went on beside its copy has reached blocks that were cut after the restore.
-    let is_superseded = |point: &RestorePoint| {
-        candidates.iter().any(|other| {
-            other.origin.is_some_and(|origin| {
-                origin.lineage == point.lineage && point.last_cut_micros <= origin.timestamp_micros
-            })
-        })
-    };
-    let current: Vec<_> =
-        candidates.iter().copied().filter(|point| !is_superseded(point)).collect();
-    let newest = *current.last().context("its restore points supersede each other")?;
-    if let Some(other) = current.iter().find(|point| point.lineage != newest.lineage) {
+    let newest = lineages.next_back().context("it has no restore point")?;
+    if let Some(other) = lineages.find(|&other| other != newest) {
         bail!(
-            "it has backups of several ledgers, such as {} and {}; see `mergeledger backup list`, \
-             and choose one with --lineage",
-            other.lineage,
-            newest.lineage
+            "it has backups of several ledgers, such as {other} and {newest}; see \
+             `mergeledger backup list`, and choose one with --lineage"
         );
     }
     Ok(newest)
+}
+
+/// Checks `--to-block` for the ledger of `point`, which is restorable through `last_block`.
+pub(crate) fn check_target_block(
+    (point, last_block): (&RestorePoint, BlockNumber),
+    points: &[RestorePoint],
+    block: BlockNumber,
+) -> anyhow::Result<()> {
+    ensure!(
+        block <= last_block,
+        "--to-block is {block}, but the last restorable block is {last_block}"
+    );
+    if let Some(gap) = list_gaps(point, points).into_iter().find(|gap| gap.contains(&block)) {
+        bail!(
+            "--to-block is {block}, but a restore made lineage {} skip from block {} to block {}; \
+             see `mergeledger backup list`",
+            point.lineage,
+            gap.start.saturating_sub(1),
+            gap.end
+        );
+    }
+    point.list_unrestorable_blocks(block).map(drop)
 }
 
 #[cfg(test)]
@@ -113,6 +94,7 @@ mod tests {
     use mergeledger_protocol::backup::Origin;
 
     use super::*;
+    use crate::objects::SuspensionPeriod;
 
     /// Block N is cut at time N.
     fn create_point(lineage: u64, block: u64, parent: Option<(u64, u64)>) -> RestorePoint {
@@ -141,36 +123,49 @@ mod tests {
         }
     }
 
+    #[track_caller]
+    fn check_result<T>(result: anyhow::Result<T>, expected_error: Option<&str>) {
+        let error = result.err().map(|error| error.to_string());
+        match (&error, expected_error) {
+            (Some(error), Some(text)) => assert!(error.contains(text), "{error}"),
+            _ => assert_eq!(error.as_deref(), expected_error),
+        }
+    }
+
     #[test]
-    fn selects_only_an_unambiguous_ledger() {
-        let (first, restored) = (create_point(1, 50, None), create_point(2, 1020, Some((1, 50))));
-        let (continued, unrelated) = (create_point(1, 60, None), create_point(3, 70, None));
-        let third = create_point(3, 2020, Some((2, 1020)));
-        let cases = [
-            (vec![&first, &restored], None, Some(500), Err("skip from block 50 to block 1000")),
-            (vec![&continued, &restored], None, Some(55), Ok((1, 60))),
-            (vec![&continued, &restored], Some(2), Some(55), Err("no backup has that block")),
-            (vec![&restored, &third], None, Some(500), Err("skip from block 50 to block 1000")),
-            (vec![&first], None, None, Ok((1, 50))),
-            (vec![&first, &continued], None, Some(7), Ok((1, 60))),
-            (vec![&first, &restored], None, None, Ok((2, 1020))),
-            (vec![&first, &restored], None, Some(40), Ok((1, 50))),
-            (vec![&restored], None, Some(40), Ok((2, 1020))),
-            (vec![&first, &restored], Some(1), None, Ok((1, 50))),
-            (vec![&continued, &restored], None, None, Err("several ledgers")),
-            (vec![&first, &unrelated], None, None, Err("several ledgers")),
-            (vec![&first], None, Some(51), Err("the last restorable block is 50")),
-            (vec![&first], Some(9), None, Err("no restore point of lineage 0000000000000009")),
-            (vec![], None, None, Err("no restore point")),
-        ];
-        for (index, (points, lineage, block, expected)) in cases.into_iter().enumerate() {
-            let points: Vec<_> = points.into_iter().cloned().collect();
-            let result = select_point(&points, lineage.map(Lineage), block.map(BlockNumber));
-            match (result.map(|point| (point.lineage.0, point.get_block().0)), expected) {
-                (Ok(actual), Ok(expected)) => assert_eq!(actual, expected, "case {index}"),
-                (Err(error), Err(text)) => assert!(error.to_string().contains(text), "{error}"),
-                (result, _) => panic!("case {index} gave {result:?}"),
-            }
+    fn several_ledgers_need_a_lineage_even_if_one_succeeds_the_other() {
+        let points = [create_point(1, 50, None), create_point(2, 1020, Some((1, 50)))];
+        assert_eq!(select_lineage(&points[..1], None).unwrap(), Lineage(1));
+        assert_eq!(select_lineage(&points, Some(Lineage(1))).unwrap(), Lineage(1));
+        check_result(select_lineage(&points, None), Some("choose one with --lineage"));
+        check_result(select_lineage(&points, Some(Lineage(9))), Some("lineage 0000000000000009"));
+        check_result(select_lineage(&[], None), Some("no restore point"));
+    }
+
+    #[test]
+    fn skipped_blocks_and_suspension_periods_are_not_restorable() {
+        let points = [create_point(2, 1020, Some((1, 50))), create_point(3, 2020, Some((2, 1020)))];
+        let periods = [(2005, Some(2008)), (2022, None)].map(|(first, end)| SuspensionPeriod {
+            first_block: BlockNumber(first),
+            end_block: end.map(BlockNumber),
+        });
+        let point = RestorePoint { suspension_periods: periods.into(), ..points[1].clone() };
+        for (block, expected_error) in [
+            (50, None),
+            (51, Some("skip from block 50 to block 1000")),
+            (1000, None),
+            (1999, Some("skip from block 1020 to block 2000")),
+            (2004, None),
+            (2005, Some("a block from 2008 on, or pass --to-block 2004")),
+            (2007, Some("within a `backup replay`")),
+            (2008, None),
+            (2021, None),
+            (2025, Some("finish the replay with release 0.4.0")),
+            (2026, Some("the last restorable block is 2025")),
+        ] {
+            let result =
+                check_target_block((&point, BlockNumber(2025)), &points, BlockNumber(block));
+            check_result(result, expected_error);
         }
     }
 }

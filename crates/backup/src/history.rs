@@ -1,7 +1,8 @@
-//! One shard's history, as far as a restore point has it.
+//! One shard's history, in the objects of a restore point and in the later tails.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use mergeledger_archive::{Archive, ObjectEntry};
 use mergeledger_protocol::archive::{ArchivePosition, ShardBlocks};
@@ -10,6 +11,7 @@ use mergeledger_types::{BlockNumber, DecidedBlock, ShardId};
 
 use crate::objects::{BackupObjects, RestorePoint};
 use crate::parallel::{REQUEST_THREAD_COUNT, map_in_parallel};
+use crate::tails::Tails;
 
 /// Bounds the memory of the objects' directories.
 const HEADER_BATCH_OBJECT_COUNT: usize = 256;
@@ -20,6 +22,7 @@ pub struct ShardHistory<'a> {
     losses: &'a [ShardBlocks],
     pub shard: ShardId,
     pub walker: ChainWalker<'a>,
+    tails: Arc<Tails>,
 }
 
 impl<'a> ShardHistory<'a> {
@@ -31,7 +34,11 @@ impl<'a> ShardHistory<'a> {
         shard: ShardId,
     ) -> Result<Self, StorageError> {
         let walker = open_walker(archive, point, losses, shard, point.positions[shard.to_index()])?;
-        Ok(Self { archive, point, losses, shard, walker })
+        Ok(Self { archive, point, losses, shard, walker, tails: Arc::default() })
+    }
+
+    pub fn with_tails(self, tails: Arc<Tails>) -> Self {
+        Self { tails, ..self }
     }
 
     /// Yields the non-empty blocks in ascending order. After an error it must not be used.
@@ -40,7 +47,21 @@ impl<'a> ShardHistory<'a> {
         blocks: RangeInclusive<BlockNumber>,
     ) -> anyhow::Result<impl Iterator<Item = anyhow::Result<DecidedBlock>>> {
         let cursor = ChainCursor::new(self.find_object_start(*blocks.start())?);
-        Ok(self.walker.into_blocks(cursor, blocks).map(|result| Ok(result?)))
+        let mut next_block = (self.get_end().block + 1).max(*blocks.start());
+        let (last_block, mut decided) = (*blocks.end(), Vec::new().into_iter());
+        let Self { archive, point, shard, walker, tails, .. } = self;
+        let read_tail_block = move || {
+            while decided.len() == 0 && next_block <= last_block {
+                let objects = BackupObjects { archive, id: point.id };
+                match tails.read_prefix(objects, shard, next_block..=last_block) {
+                    Ok((prefix, end)) => (decided, next_block) = (prefix.into_iter(), end + 1),
+                    Err(error) => return Some(Err(error)),
+                }
+            }
+            decided.next().map(Ok)
+        };
+        let archived_blocks = walker.into_blocks(cursor, blocks).map(|result| Ok(result?));
+        Ok(archived_blocks.chain(std::iter::from_fn(read_tail_block)))
     }
 
     /// Returns the end of the last object that has no block after `block`.

@@ -11,7 +11,6 @@ use mergeledger_protocol::archive::{ArchivePosition, InheritedHistory};
 use mergeledger_protocol::backup::Origin;
 use mergeledger_protocol::config::{Asset, ClusterConfig};
 use mergeledger_protocol::extensible;
-use mergeledger_protocol::replay_lock::SuspensionPeriod;
 use mergeledger_storage::{
     FORMAT_VERSION, check_archive_marker, check_format_version, record_verification,
 };
@@ -64,6 +63,14 @@ pub struct RestorePoint {
     pub clock_micros: Option<u64>,
 }
 
+/// The blocks at whose end `backup replay` of release 0.4.0 may have lifted an account's limits.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SuspensionPeriod {
+    pub first_block: BlockNumber,
+    /// Exclusive. `None` if the replay had not ended.
+    pub end_block: Option<BlockNumber>,
+}
+
 /// What the name of a restore point says.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct PointName {
@@ -79,17 +86,18 @@ impl RestorePoint {
         positions: Vec<ArchivePosition>,
         (last_cut_block, last_cut_micros): (BlockNumber, u64),
     ) -> Self {
-        let restores = config.list_restores();
         Self {
             id,
             lineage,
             origin: config.origin,
-            earlier_gaps: restores.last().map_or(Vec::new(), |it| it.earlier_gaps.clone()),
+            earlier_gaps: config.earlier_gaps.clone(),
             assets: config.assets.clone(),
             positions,
             inherited: Vec::new(),
             replay_start_block: config.find_replay_start_block(),
-            suspension_periods: config.list_suspension_periods(),
+            suspension_periods: Vec::from_iter(config.unrestorable_blocks.iter().map(|blocks| {
+                SuspensionPeriod { first_block: blocks.start, end_block: Some(blocks.end) }
+            })),
             block_interval: config.block_interval,
             last_cut_block,
             last_cut_micros,
@@ -121,13 +129,44 @@ impl RestorePoint {
         owner.map_or(self.positions[index].object_block, |owner| owner.last_blocks[index])
     }
 
+    /// Ignores a cut that is not later than the point's.
+    pub(crate) fn advance_last_cut(&mut self, block: BlockNumber, timestamp_micros: u64) {
+        let block_count = block.0.saturating_sub(self.last_cut_block.0);
+        if block_count > 0 {
+            let elapsed_micros = block_count * self.block_interval.as_micros() as u64;
+            self.clock_micros = self.clock_micros.map(|micros| micros + elapsed_micros);
+            (self.last_cut_block, self.last_cut_micros) = (block, timestamp_micros);
+        }
+    }
+
+    /// Returns the suspension periods through `block`. Fails if one contains `block`.
+    pub(crate) fn list_unrestorable_blocks(
+        &self,
+        block: BlockNumber,
+    ) -> anyhow::Result<Vec<Range<BlockNumber>>> {
+        let convert_period = |&SuspensionPeriod { first_block, end_block }| {
+            let remedy = match end_block {
+                Some(end_block) if end_block <= block => return Ok(first_block..end_block),
+                Some(end_block) => format!("restore a block from {end_block} on"),
+                None => "finish the replay with release 0.4.0 and back up that ledger".to_owned(),
+            };
+            anyhow::bail!(
+                "block {block} is within a `backup replay` of release 0.4.0, which may have lifted \
+                 accounts' limits; {remedy}, or pass --to-block {}",
+                first_block.saturating_sub(1)
+            )
+        };
+        let periods = self.suspension_periods.iter().filter(|period| period.first_block <= block);
+        periods.map(convert_period).collect()
+    }
+
     /// Returns the real time at which `last_cut_block` was cut.
     pub(crate) fn get_cut_time_micros(&self) -> u64 {
         self.clock_micros.unwrap_or(self.last_cut_micros)
     }
 
     /// Returns the name that a point of `block` would have.
-    pub(crate) fn get_block_name(&self, block: BlockNumber) -> PointName {
+    pub fn get_block_name(&self, block: BlockNumber) -> PointName {
         let block_count = self.last_cut_block.0.saturating_sub(block.0);
         let age_micros = block_count.saturating_mul(self.block_interval.as_micros() as u64);
         let time_seconds = self.get_cut_time_micros().saturating_sub(age_micros) / 1_000_000;

@@ -15,6 +15,7 @@ use mergeledger_protocol::{config::ClusterConfig, cut::Cut};
 use mergeledger_storage::{ArchiveTask, FileDisk, create_lineage_directory};
 use mergeledger_types::{BlockNumber, Lineage, ShardCount, ShardId};
 
+use crate::loss::UnacceptedLoss;
 use crate::objects::{BackupObjects, RestorePoint};
 use crate::parallel::map_in_parallel;
 use crate::source::RestoreSource;
@@ -31,12 +32,13 @@ struct StoppedReplica<'a> {
 /// The backup ends at the last block that the directories can compute for every shard. It has an ID
 /// of its own, and its restore point is written after its verification, so a failed one is never used.
 /// `report_progress` gets the number of finished shards, and that of all.
-/// Also returns the last block that may have a confirmed outcome, by the sequencer's log.
+/// If later blocks may be confirmed, `accepted_last_block` must be that block, or nothing is written.
 pub fn back_up_directories(
     directories: &[PathBuf],
     archive: &Archive,
+    accepted_last_block: Option<BlockNumber>,
     report_progress: impl Fn(u64, u64) + Sync,
-) -> anyhow::Result<(RestorePoint, BlockNumber)> {
+) -> anyhow::Result<RestorePoint> {
     let nodes = map_in_parallel(directories, THREAD_COUNT, |path| {
         open_node(path, archive).with_context(|| format!("cannot read {}", path.display()))
     })?;
@@ -59,6 +61,20 @@ pub fn back_up_directories(
     let cuts = Vec::from_iter(cuts.take_while(|cut| cut.block <= last_active_block));
     let executed_blocks = execute_cuts(&nodes, &replicas, &log_end.config, &cuts)?;
     let block = executed_blocks.last().map_or(logged_block, |executed| executed.block);
+    let quorum_size = log_end.config.get_quorum_size();
+    let loss_reason = if last_active_block > block {
+        Some(format!("the directories cannot compute blocks {} to {last_active_block}", block + 1))
+    } else if !log_end.has_voter_majority {
+        Some("the directories lack a majority of the sequencer's voters".to_owned())
+    } else {
+        let minority = replicas.iter().find(|(_, replicas)| replicas.len() < quorum_size);
+        minority.map(|(shard, _)| {
+            format!("the directories lack a majority of the replicas of shard {shard}")
+        })
+    };
+    if let Some(reason) = loss_reason.filter(|_| accepted_last_block != Some(block)) {
+        bail!(UnacceptedLoss::new_for_backup(block, reason));
+    }
 
     let objects = BackupObjects { archive, id: Lineage(rand::random()) };
     create_lineage_directory(archive, objects.id)?;
@@ -88,7 +104,7 @@ pub fn back_up_directories(
         );
     }
     objects.write_point(&point)?;
-    Ok((point, last_active_block))
+    Ok(point)
 }
 
 /// A block is answered before its effects are logged. Ends before the first cut whose entries or

@@ -1,5 +1,6 @@
 //! Decides once what all nodes of a new cluster restore, so that their replicas are equal.
 
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{bail, ensure};
@@ -20,6 +21,7 @@ use crate::parallel::{REQUEST_THREAD_COUNT, map_in_parallel};
 use crate::repairs::{describe_needed_loss, find_needed_loss};
 use crate::source::RestoreSource;
 use crate::supply::SupplyPlan;
+use crate::tails::Tails;
 
 /// How far this machine's clock may be behind that of the old cluster.
 const CLOCK_MARGIN: Duration = Duration::from_secs(3600);
@@ -36,6 +38,19 @@ pub struct RestoreTarget {
     /// Sets a supply that history cannot correct to the sum of the balances.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub accepts_wrong_supply: bool,
+    /// The operator accepts the loss of all later blocks, and states that the old cluster is stopped.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub accepted_last_block: Option<BlockNumber>,
+    /// The result is a trial copy, and the original ledger goes on.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_rehearsal: bool,
+}
+
+impl RestoreTarget {
+    pub fn new(url: ArchiveUrl, lineage: Option<Lineage>, block: Option<BlockNumber>) -> Self {
+        let (accepts_wrong_supply, accepted_last_block, is_rehearsal) = Default::default();
+        Self { url, lineage, block, accepts_wrong_supply, accepted_last_block, is_rehearsal }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -51,6 +66,9 @@ pub(crate) struct Plan {
     pub losses: Vec<ShardBlocks>,
     #[serde(default)]
     pub supply: SupplyPlan,
+    /// Each process lists them itself, because all tails that have a block agree on it.
+    #[serde(skip)]
+    tails: Mutex<Option<Arc<Tails>>>,
 }
 
 impl Plan {
@@ -75,6 +93,7 @@ impl Plan {
             forks: Vec::new(),
             losses,
             supply: SupplyPlan::default(),
+            tails: Mutex::default(),
         })
     }
 
@@ -82,12 +101,21 @@ impl Plan {
         self.checkpoint_blocks.iter().copied().min().unwrap_or_default()
     }
 
+    fn get_tails(&self, archive: &Archive) -> anyhow::Result<Arc<Tails>> {
+        let mut tails = self.tails.lock().expect("no holder panics");
+        Ok(Arc::clone(match &mut *tails {
+            Some(tails) => tails,
+            unlisted => unlisted.insert(Tails::list(archive, &self.point)?.into()),
+        }))
+    }
+
     pub fn get_history<'a>(
         &'a self,
         archive: &'a Archive,
         shard: ShardId,
     ) -> anyhow::Result<ShardHistory<'a>> {
-        Ok(ShardHistory::open(archive, &self.point, &self.losses, shard)?)
+        let history = ShardHistory::open(archive, &self.point, &self.losses, shard)?;
+        Ok(history.with_tails(self.get_tails(archive)?))
     }
 }
 
@@ -121,7 +149,9 @@ pub fn plan_restore(
     let archive_state = create_archive_state(point, &plan.forks);
     let mut earlier_gaps = list_gaps(point, points);
     earlier_gaps.retain(|gap| gap.start <= restored_block);
-    let origin_details = OriginDetails { earlier_gaps, supply_differences: Vec::new() };
+    let unrestorable_blocks = point.list_unrestorable_blocks(restored_block)?;
+    let origin_details =
+        OriginDetails { earlier_gaps, unrestorable_blocks, supply_differences: Vec::new() };
     let plan = extensible::encode(&plan);
 
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();

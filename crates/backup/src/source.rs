@@ -9,12 +9,15 @@ use std::ops::Range;
 use anyhow::Context;
 use mergeledger_archive::Archive;
 use mergeledger_protocol::archive::ShardBlocks;
-use mergeledger_types::BlockNumber;
+use mergeledger_storage::Heads;
+use mergeledger_types::{BlockNumber, ClusterId};
 
-use crate::catalog::{list_backups, list_gaps, select_point};
+use crate::catalog::{check_target_block, list_backups, list_gaps, select_lineage};
+use crate::loss::UnacceptedLoss;
 use crate::objects::RestorePoint;
 use crate::plan::RestoreTarget;
 use crate::repairs::{list_repairs, select_losses};
+use crate::tails::TailEnd;
 
 #[derive(Clone)]
 pub struct RestoreSource {
@@ -23,9 +26,11 @@ pub struct RestoreSource {
     /// The newest point of every backup in the archive, ascending.
     pub(crate) points: Vec<RestorePoint>,
     /// The last block to restore.
-    pub(crate) block: BlockNumber,
+    pub block: BlockNumber,
     /// The declared losses through `block`. With any, a restore must inherit the history.
     pub losses: Vec<ShardBlocks>,
+    /// The unusable tails without which the default target would be a later block.
+    pub tail_errors: Vec<String>,
 }
 
 impl RestoreSource {
@@ -42,17 +47,43 @@ impl RestoreSource {
         Ok(sources.swap_remove(index))
     }
 
+    /// Fails with [`UnacceptedLoss`] unless `target` may found the cluster `cluster_id` at `self.block`.
+    /// That is `None` for a cluster that does not exist yet.
+    pub fn check_accepted_loss(
+        &self,
+        target: &RestoreTarget,
+        cluster_id: Option<ClusterId>,
+    ) -> anyhow::Result<()> {
+        if target.is_rehearsal || target.accepted_last_block == Some(self.block) {
+            return Ok(());
+        }
+        let heads = Heads { archive: &self.archive, lineage: self.point.lineage };
+        if heads.find_sealed_block(cluster_id)?.is_some_and(|block| block <= self.block) {
+            return Ok(());
+        }
+        let error = anyhow::Error::new(UnacceptedLoss::new_for_restore(self.block));
+        Err(self.tail_errors.iter().cloned().fold(error, anyhow::Error::context))
+    }
+
     /// Returns the backups of the target's ledger, the preferred one first. That one reaches the
     /// target's block, and the others end there or earlier.
     pub(crate) fn list_candidates(target: &RestoreTarget) -> anyhow::Result<Vec<Self>> {
         let archive = Archive::open(&target.url)?;
         let points = Vec::from_iter(list_backups(&archive)?.into_iter().map(|it| it.newest_point));
-        let newest = select_point(&points, target.lineage, target.block)
-            .with_context(|| format!("cannot restore from {}", target.url))?;
-        let (block, mut sources) = (target.block.unwrap_or(newest.get_block()), Vec::new());
-        for point in points.iter().rev().filter(|point| point.lineage == newest.lineage) {
-            let source = Self::new(&archive, point, block.min(point.get_block()))?;
-            sources.push(Self { points: points.clone(), ..source });
+        let describe_failure = || format!("cannot restore from {}", target.url);
+        let lineage = select_lineage(&points, target.lineage).with_context(describe_failure)?;
+        let own_points = points.iter().rev().filter(|point| point.lineage == lineage);
+        let ends = own_points.map(|point| TailEnd::read(&archive, point));
+        let ends = ends.collect::<anyhow::Result<Vec<_>>>()?;
+        let newest = ends.iter().max_by_key(|end| end.block).expect("the lineage has a point");
+        let block = target.block.unwrap_or(newest.block);
+        check_target_block((&newest.point, newest.block), &points, block)
+            .with_context(describe_failure)?;
+        let mut sources = Vec::new();
+        for end in ends {
+            let source = Self::new(&archive, &end.point, block.min(end.block))?;
+            let tail_errors = if target.block.is_none() { end.errors } else { Vec::new() };
+            sources.push(Self { points: points.clone(), tail_errors, ..source });
         }
         sources.sort_by_key(|source| (Reverse(source.block), !source.losses.is_empty()));
         Ok(sources)
@@ -71,6 +102,7 @@ impl RestoreSource {
             points: Vec::new(),
             block,
             losses,
+            tail_errors: Vec::new(),
         })
     }
 
@@ -105,7 +137,10 @@ impl RestoreSource {
 /// The first block that is not restorable, and the cause.
 pub(crate) type Failure = (BlockNumber, String);
 
+/// Checks `target` for a cluster that does not exist yet.
 /// Reads no history, so the result may be another backup of the ledger than the one that is restored.
 pub fn find_restore_point(target: &RestoreTarget) -> anyhow::Result<RestorePoint> {
-    Ok(RestoreSource::list_candidates(target)?.swap_remove(0).point)
+    let source = RestoreSource::list_candidates(target)?.swap_remove(0);
+    source.check_accepted_loss(target, None)?;
+    Ok(source.point)
 }

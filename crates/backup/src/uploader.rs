@@ -14,6 +14,7 @@ use mergeledger_types::{BlockNumber, ShardId};
 use crate::audit::AuditSchedule;
 use crate::objects::{BackupObjects, PointName, RestorePoint};
 use crate::repairs::select_losses;
+use crate::tails::Tails;
 
 /// A shard's checkpoint is uploaded once its log has grown by this multiple of the checkpoint's
 /// size, and by the minimum. That bounds both their share of the archive and a restore's replay.
@@ -38,6 +39,7 @@ pub struct Uploader {
     /// The last one that this node has written since it became the leader.
     last_point: Option<RestorePoint>,
     audits: Option<AuditSchedule>,
+    tails: Tails,
     repair_requests: Vec<(ShardId, BlockNumber)>,
     /// The time of the last listing, and the requested block at that time.
     last_listing: Option<(Instant, BlockNumber)>,
@@ -67,6 +69,7 @@ impl Uploader {
             replayable_shard_count: 0,
             last_point: None,
             audits: None,
+            tails: Tails::default(),
             repair_requests: Vec::new(),
             last_listing: None,
             last_lost_block: BlockNumber(0),
@@ -93,10 +96,11 @@ impl Uploader {
         self.previous_cut_micros = Some(source.last_cut.timestamp_micros);
         let checkpoint =
             self.find_lost_checkpoints(source).and_then(|()| self.upload_due_checkpoint(source));
+        let tails = self.update_tails(source);
         self.poll_audits(source);
         let has_more_work = matches!(checkpoint, Ok(true))
             || self.status.audit.is_some_and(|audit| audit.is_serving_request);
-        let error = point.and(checkpoint).err().map(|error| format!("{error:#}"));
+        let error = point.and(checkpoint).and(tails).err().map(|error| format!("{error:#}"));
         let error = error.or_else(|| self.audits.as_ref()?.find_error());
         if let (Some(error), None) = (&error, &self.status.error) {
             tracing::warn!(%error, "cannot extend the backup");
@@ -106,14 +110,24 @@ impl Uploader {
         has_more_work
     }
 
+    fn update_tails(&mut self, source: &BackupSource) -> anyhow::Result<()> {
+        let Some(point) = self.last_point.as_ref().filter(|_| source.is_leader) else {
+            return Ok(());
+        };
+        self.tails.update_listing(&self.archive, point)?;
+        self.tails.delete_covered_tails(&self.archive)
+    }
+
     fn poll_audits(&mut self, source: &BackupSource) {
         if !source.is_leader {
-            (self.last_point, self.audits) = (None, None);
+            (self.last_point, self.audits, self.tails) = Default::default();
         }
         if let Some(point) = &self.last_point {
             let audits =
                 self.audits.get_or_insert_with(|| AuditSchedule::new(self.archive.clone(), source));
-            self.repair_requests = audits.poll_audit(point, source.archive.requested_block);
+            audits.set_tail_block(self.tails.find_complete_block(point));
+            self.repair_requests =
+                audits.poll_audit(&self.tails.extend_point(point), source.archive.requested_block);
         }
         let PointName { block, time_seconds } =
             self.audits.as_ref().map(AuditSchedule::get_restorable_point).unwrap_or_default();
@@ -188,7 +202,10 @@ impl Uploader {
         Ok(())
     }
 
-    fn check_marker(objects: BackupObjects, source: &BackupSource) -> anyhow::Result<()> {
+    pub(crate) fn check_marker(
+        objects: BackupObjects,
+        source: &BackupSource,
+    ) -> anyhow::Result<()> {
         let markers = ExpectedMarkers::new(objects.id, &source.archive, &source.config);
         Ok(markers.check_archive(objects.archive)?)
     }

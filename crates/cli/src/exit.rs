@@ -2,9 +2,12 @@
 
 use std::{fmt, io, process::ExitCode};
 
+use mergeledger_backup::UnacceptedLoss;
 use mergeledger_client::{AdminCommand, Client, ClientError};
+use serde_json::json;
 
-use crate::output::print_diagnostic;
+use crate::options::GlobalOptions;
+use crate::output::{print_diagnostic, print_result};
 
 pub const EXIT_CODE_HELP: &str =
     "Exit codes: 0 success, 1 error, 2 usage, 3 refused, 4 unknown outcome.";
@@ -47,10 +50,14 @@ pub async fn run_admin_command(client: &Client, command: AdminCommand) -> anyhow
 }
 
 /// Prints an error with its causes to stderr, and returns the process's exit code.
-pub fn report_result(result: CommandResult) -> ExitCode {
+pub fn report_result(options: &GlobalOptions, result: CommandResult) -> ExitCode {
     let status = result.unwrap_or_else(|error| {
         if !is_broken_pipe(&error) {
             print_diagnostic!("error: {error:#}");
+        }
+        if let Some(loss) = error.downcast_ref::<UnacceptedLoss>().filter(|_| options.json) {
+            let value = json!({"error": format!("{error:#}"), "last_block": loss.last_block});
+            _ = print_result(options, &value, "");
         }
         if error.is::<UnknownOutcome>() { ExitStatus::Unknown } else { ExitStatus::Error }
     });

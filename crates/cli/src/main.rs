@@ -62,7 +62,7 @@ fn main() -> ExitCode {
     let result = command.execute_command(&options);
     let exit_code = i32::from(result.is_err());
     logging::finish_logging(move || std::process::exit(exit_code));
-    exit::report_result(result)
+    exit::report_result(&options, result)
 }
 
 #[cfg(test)]

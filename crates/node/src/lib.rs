@@ -44,7 +44,7 @@ mod throttle;
 mod trace;
 
 pub use backup::{
-    BackupSource, ExecutedBlock, RestoreJob, Restorer, StoppedNode, StoppedShard,
+    BackupSource, ExecutedBlock, RestoreJob, Restorer, StoppedNode, StoppedShard, TailReplica,
     execute_stopped_block, read_ledger_checkpoint, write_ledger_checkpoint,
 };
 pub use error::NodeError;

@@ -388,7 +388,19 @@ impl Node {
 
     /// Returns `None` until the node has received a cut.
     pub fn get_backup_source(&self) -> Option<BackupSource> {
-        BackupSource::collect(&self.sequencer, &self.restore, &self.context)
+        BackupSource::collect(
+            &self.sequencer,
+            &self.restore,
+            (&self.replicas, &self.archiver),
+            &self.context,
+        )
+    }
+
+    /// `last_blocks` are those of a tail that this node has written to the archive.
+    pub fn record_tail(&mut self, last_blocks: &[(ShardId, BlockNumber)]) {
+        for &(shard, block) in last_blocks {
+            self.archiver.record_tail(shard, block, &mut self.context);
+        }
     }
 
     /// Prepares a clean stop. The driver should go on polling until its frames and jobs are done.

@@ -35,10 +35,13 @@ impl Origin {
 }
 
 /// Extends [`Origin`], whose encoding is fixed. Only the nodes that took part in the restore have it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OriginDetails {
     /// The blocks before the restored one that earlier restores have skipped.
     pub earlier_gaps: Vec<Range<BlockNumber>>,
+    /// See [`crate::config::ClusterConfig::unrestorable_blocks`].
+    #[serde(default)]
+    pub unrestorable_blocks: Vec<Range<BlockNumber>>,
     /// Only in a node's status: the balances of the shards that it has restored, minus their supply.
     #[serde(default)]
     pub supply_differences: Vec<(AssetId, i64)>,
@@ -89,7 +92,7 @@ pub struct BackupStatus {
     pub restorable_block: BlockNumber,
     /// The approximate time of `restorable_block`, since the Unix epoch.
     pub restorable_time_seconds: u64,
-    /// Why this node's last upload of a restore point or a checkpoint, or its last audit, failed.
+    /// Why this node's last upload of a tail, a restore point or a checkpoint, or its last audit, failed.
     pub error: Option<String>,
     /// `None` unless this node leads the sequencer.
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use mergeledger_protocol::archive::ArchiveState;
-use mergeledger_protocol::backup::Origin;
+use mergeledger_protocol::backup::{Origin, OriginDetails};
 use mergeledger_protocol::config::{Asset, ClusterConfig};
 use mergeledger_protocol::cut::Cut;
 use mergeledger_storage::{Disk, StorageError};
@@ -21,6 +21,7 @@ pub struct FoundingPermit {
     pub origin: Option<Origin>,
     pub assets: Vec<Asset>,
     pub archive: ArchiveState,
+    pub origin_details: OriginDetails,
 }
 
 impl FoundingPermit {
@@ -36,6 +37,8 @@ impl FoundingPermit {
         state.archive = Arc::new(self.archive.clone());
         let config = state.edit_config();
         (config.origin, config.assets) = (self.origin, self.assets.clone());
+        config.earlier_gaps.clone_from(&self.origin_details.earlier_gaps);
+        config.unrestorable_blocks.clone_from(&self.origin_details.unrestorable_blocks);
     }
 }
 
@@ -55,6 +58,8 @@ pub struct StoredLogEnd {
     pub timestamp_micros: u64,
     /// The last cuts whose blocks cannot have been committed with another cut, consecutive.
     pub cuts: Vec<Arc<Cut>>,
+    /// Otherwise the missing voters may have committed later entries.
+    pub has_voter_majority: bool,
 }
 
 impl StoredLogEnd {
@@ -74,7 +79,8 @@ impl StoredLogEnd {
         let mut cuts = Vec::from(log.state.cuts.clone());
         // The most recent log of a majority has every committed entry. In a minority's log, a later
         // leader may have replaced the uncommitted ones.
-        if log.create_summary().voter_sets.iter().all(has_majority) {
+        let has_voter_majority = log.create_summary().voter_sets.iter().all(has_majority);
+        if has_voter_majority {
             cuts.extend(log.tail.iter().filter_map(|entry| match entry.decode() {
                 Entry::Cut { cut, .. } => Some(cut),
                 _ => None,
@@ -89,6 +95,7 @@ impl StoredLogEnd {
             last_active_block,
             timestamp_micros: last_timestamp_micros,
             cuts,
+            has_voter_majority,
         })
     }
 }

@@ -123,6 +123,7 @@ impl Driver {
                 reply.send(self.node.get_backup_source()).ok();
             }
             Input::BackupStatus(status) => self.node.set_backup_status(*status),
+            Input::TailWritten(last_blocks) => self.node.record_tail(&last_blocks),
             Input::ArchiveRepairRequest(shard, block) => {
                 self.node.request_archive_repair(shard, block)
             }

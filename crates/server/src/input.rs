@@ -39,6 +39,7 @@ pub(crate) enum Input {
     StatusRequest(oneshot::Sender<ServerStatus>),
     BackupSourceRequest(oneshot::Sender<Option<BackupSource>>),
     BackupStatus(Box<BackupStatus>),
+    TailWritten(Vec<(ShardId, BlockNumber)>),
     ArchiveRepairRequest(ShardId, BlockNumber),
     Shutdown,
 }

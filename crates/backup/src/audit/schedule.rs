@@ -43,6 +43,8 @@ pub(crate) struct AuditSchedule {
     report: Option<AuditReport>,
     error: Option<String>,
     restorable: PointName,
+    /// The last block that the tails complete.
+    tail_block: BlockNumber,
 }
 
 impl AuditSchedule {
@@ -65,7 +67,12 @@ impl AuditSchedule {
             report: None,
             error: None,
             restorable: PointName::default(),
+            tail_block: BlockNumber(0),
         }
+    }
+
+    pub fn set_tail_block(&mut self, block: BlockNumber) {
+        self.tail_block = block;
     }
 
     /// `point` is the last one that this node has written. Returns the blocks that need a repair.
@@ -83,7 +90,7 @@ impl AuditSchedule {
         let is_requested = self.pending_block.is_some_and(|block| block <= point.get_block());
         self.has_request = is_requested;
         if self.report.is_some() && !is_requested && self.error.is_none() {
-            self.publish_block(point, point.get_block());
+            self.publish_block(point, point.get_block().max(self.tail_block));
         }
         if let Some(mut auditor) =
             self.auditor.take_if(|_| is_requested || self.due_time <= Instant::now())

@@ -216,12 +216,7 @@ fn requested_audit_finds_corruption_that_keeps_size_and_modification_time() {
 fn failed_verification_makes_the_next_audit_find_silent_corruption() {
     let (directory, archive) = create_archive();
     let point = write_large_chain(&archive, 2);
-    let target = crate::RestoreTarget {
-        url: archive.get_url().clone(),
-        lineage: None,
-        block: None,
-        accepts_wrong_supply: false,
-    };
+    let target = crate::RestoreTarget::new(archive.get_url().clone(), None, None);
     let mut auditor = Auditor::new(archive, LINEAGE);
     flip_last_bit(&get_object_path(directory.path(), 1), |time| time);
     assert_eq!(find_periodic_limit(&mut auditor, &point), None);
@@ -325,6 +320,7 @@ fn restore_point_has_the_real_time_while_block_time_is_ahead() {
         origin_details: None,
         last_cut: Cut { block: recorded.block, timestamp_micros, ranges: Vec::new() }.into(),
         written_log_bytes: 0,
+        replicas: Vec::new(),
         store: Store::new(Arc::new(MemoryDisk::new(1)), HistoryOptions::default()),
     };
     create_progress_marker(&archive, LINEAGE, recorded.block).unwrap();

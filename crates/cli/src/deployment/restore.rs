@@ -35,6 +35,12 @@ pub struct RestoreOptions {
     /// If the backup's supply differs from its balances and history cannot correct it, set it to their sum
     #[arg(long, requires = "restore_from")]
     accept_wrong_supply: bool,
+    /// Accept that blocks after this one, the last restored, may be lost; states that the old cluster is stopped
+    #[arg(long, value_name = "BLOCK", requires = "restore_from")]
+    accept_loss_after: Option<BlockNumber>,
+    /// Restore a trial copy, and let the original ledger go on; the copy needs another archive
+    #[arg(long, requires = "restore_from")]
+    rehearsal: bool,
 }
 
 impl RestoreOptions {
@@ -44,13 +50,21 @@ impl RestoreOptions {
             lineage: self.lineage,
             block: self.to_block,
             accepts_wrong_supply: self.accept_wrong_supply,
+            accepted_last_block: self.accept_loss_after,
+            is_rehearsal: self.rehearsal,
         })
     }
 }
 
 /// Returns once every node has restored its shards. Nodes that already have are not restored again.
-pub(super) async fn restore_nodes(client: &Client, target: &RestoreTarget) -> anyhow::Result<()> {
+pub(super) async fn restore_nodes(
+    client: &Client,
+    target: &RestoreTarget,
+) -> anyhow::Result<Origin> {
     let source = &block_in_place(|| RestoreSource::open(target))?;
+    let cluster_id = client.get_cached_config().cluster_id;
+    block_in_place(|| source.check_accepted_loss(target, Some(cluster_id)))?;
+    source.tail_errors.iter().for_each(|error| print_diagnostic!("warning: {error}"));
     let inherits_history = can_inherit_history(client, target, source).await?;
     if inherits_history && source.point.id != source.point.lineage {
         print_diagnostic!(
@@ -62,7 +76,7 @@ pub(super) async fn restore_nodes(client: &Client, target: &RestoreTarget) -> an
     loop {
         let request = block_in_place(|| plan_restore(source, inherits_history, supply.clone()))?;
         execute_request(client, &request).await?;
-        let Some(error) = find_wrong_supply(client).await? else { return Ok(()) };
+        let Some(error) = find_wrong_supply(client).await? else { return Ok(request.origin) };
         supply = supply.choose_next_plan(error, &source.losses, target.accepts_wrong_supply)?;
         let remedy =
             match supply.corrections.is_empty() {

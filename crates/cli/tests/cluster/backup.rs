@@ -39,8 +39,26 @@ pub fn get_archive_path(cluster: &TestCluster) -> String {
     format!("{}/archive", cluster.get_directory().display())
 }
 
+/// Runs `command`, which must fail and name its last block. Returns the option that accepts the loss.
+#[track_caller]
+pub fn find_loss_option(cluster: &TestCluster, command: &str) -> String {
+    let output = cluster.run_command(&format!("--json {command}"));
+    assert_eq!(output.status.code(), Some(1), "{output:?}");
+    let error: Value =
+        serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"));
+    format!("--accept-loss-after {}", parse_block(&error["last_block"]))
+}
+
+/// Restores a trial copy, unless `arguments` give it the same archive.
 pub fn restore_cluster(archive: &str, arguments: &str) -> (TestCluster, BlockNumber) {
-    let cluster = TestCluster::start(&format!("--restore-from {archive} {arguments}"));
+    let arguments = format!("--restore-from {archive} {arguments}");
+    let option = if arguments.contains(&format!("--archive {archive}")) {
+        let command = format!("local start --directory . {arguments}");
+        find_loss_option(&TestCluster::create_directory(), &command)
+    } else {
+        "--rehearsal".to_owned()
+    };
+    let cluster = TestCluster::start(&format!("{arguments} {option}"));
     let block = parse_block(&cluster.read_manifest()["restored_block"]);
     (cluster, block)
 }
@@ -61,7 +79,7 @@ pub fn create_restore_request(
     supply: SupplyPlan,
 ) -> RestoreRequest {
     let url = archive.parse().unwrap();
-    let target = RestoreTarget { url, lineage: None, block, accepts_wrong_supply: false };
+    let target = RestoreTarget::new(url, None, block);
     plan_restore(&RestoreSource::open(&target).unwrap(), inherits_history, supply).unwrap()
 }
 

@@ -26,7 +26,7 @@ use mergeledger_storage::{
 use mergeledger_types::{BlockNumber, Lineage, MonotonicTime, NodeId, ShardId};
 
 use self::errors::{ArchiveErrors, ErrorSource};
-use self::handover::Handovers;
+use self::handover::{Handovers, send_archive_message};
 use self::maintenance::{
     CheckReason, MaintenanceStep, StepResult, choose_local_step, is_scrubbing_replica,
     remove_postponed_steps,
@@ -61,6 +61,8 @@ struct ShardMaintenance {
     retry_time: MonotonicTime,
     id_filter_update_time: MonotonicTime,
     repairs: RepairQueue,
+    /// See [`crate::TailReplica::tail_block`].
+    tail_block: BlockNumber,
 }
 
 pub(crate) struct Archiver {
@@ -150,6 +152,7 @@ impl Archiver {
             ArchiveMessage::CheckBlock(block) => {
                 self.shards.entry(shard).or_default().repairs.request_check(block.into())
             }
+            ArchiveMessage::TailThrough(block) => self.raise_tail_block(shard, block),
             ArchiveMessage::VerifyThrough(block) => {
                 self.handovers.handle_request((from, block), replica, context)
             }
@@ -157,6 +160,25 @@ impl Archiver {
                 self.handovers.handle_response(from, shard, block)
             }
         }
+    }
+
+    pub fn get_tail_block(&self, shard: ShardId) -> BlockNumber {
+        self.shards.get(&shard).map_or(BlockNumber(0), |state| state.tail_block)
+    }
+
+    /// This node has written a tail of `shard` through `block`, so its siblings need not.
+    pub fn record_tail(&mut self, shard: ShardId, block: BlockNumber, context: &mut Context) {
+        self.raise_tail_block(shard, block);
+        let mut siblings = context.feed.config.get_placement(shard).replicas.clone();
+        siblings.retain(|&node| node != context.node);
+        for node in siblings {
+            send_archive_message(node, shard, ArchiveMessage::TailThrough(block), context);
+        }
+    }
+
+    fn raise_tail_block(&mut self, shard: ShardId, block: BlockNumber) {
+        let state = self.shards.entry(shard).or_default();
+        state.tail_block = state.tail_block.max(block);
     }
 
     pub fn handle_tick(&mut self, replicas: &mut ReplicaSet, context: &mut Context) {

@@ -49,7 +49,9 @@ impl UploadSchedule {
         let block_count = feed.config.convert_to_block_count(limits.interval).max(1);
         let offset = u64::from(shard.0).wrapping_mul(STAGGER_MULTIPLIER) % block_count;
         let get_period = |block: BlockNumber| (block.0 + offset) / block_count;
+        // Tails extend a restore point, so a new ledger needs its first one at once.
         let is_due = proposed.is_some()
+            || (base.block.0 == 0 && feed.watermark.0 > 0)
             || get_period(feed.watermark) > get_period(base.block)
             || (base.block + 1..=feed.watermark).contains(&feed.archive.requested_block);
         let delay = takeover_timeout * self.find_rank(shard, context).filter(|_| is_due)?;

@@ -18,8 +18,11 @@ pub use self::restore::{RestoreJob, Restorer};
 pub use self::stopped_execution::{ExecutedBlock, execute_stopped_block};
 pub use self::stopped_node::{StoppedNode, StoppedShard};
 use crate::NodeError;
+use crate::archive::Archiver;
 use crate::context::Context;
 use crate::log::Frontier;
+use crate::replica::Replica;
+use crate::replica_set::ReplicaSet;
 
 /// A registered node's state at one moment.
 pub struct BackupSource {
@@ -33,15 +36,36 @@ pub struct BackupSource {
     /// Since the process started.
     pub written_log_bytes: u64,
     pub store: Store,
+    /// By ascending shard, without those that are catching up.
+    pub replicas: Vec<TailReplica>,
+}
+
+pub struct TailReplica {
+    pub shard: ShardId,
+    pub store: ShardStore,
+    /// The last block of `store` that may leave the cluster.
+    pub verified_block: BlockNumber,
+    /// The last block of the newest tail that this replica or a sibling has written.
+    pub tail_block: BlockNumber,
 }
 
 impl BackupSource {
     pub(crate) fn collect(
         sequencer: &Sequencer,
         restore: &Restore,
+        (replicas, archiver): (&ReplicaSet, &Archiver),
         context: &Context,
     ) -> Option<Self> {
         let Context { node, feed, log, store, .. } = context;
+        let collect_replica = |replica: &Replica| {
+            let (shard, store) = (replica.get_shard_id(), replica.get_current_store(context)?);
+            Some(TailReplica {
+                shard,
+                store: store.clone(),
+                verified_block: replica.get_verified_block().min(feed.last_block),
+                tail_block: archiver.get_tail_block(shard),
+            })
+        };
         Some(Self {
             node: *node,
             lineage: sequencer.get_lineage()?,
@@ -52,6 +76,7 @@ impl BackupSource {
             last_cut: Arc::clone(feed.find_cut(feed.last_block)?),
             written_log_bytes: log.get_written_bytes(),
             store: store.clone(),
+            replicas: replicas.iter().filter_map(collect_replica).collect(),
         })
     }
 }

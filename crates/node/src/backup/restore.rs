@@ -135,8 +135,10 @@ impl Restore {
         match &self.stage {
             Stage::Absent => Ok(FoundingPermit::default()),
             Stage::Complete(request) => {
-                let RestoreRequest { origin, assets, archive, .. } = *request.clone();
-                Ok(FoundingPermit { origin: Some(origin), assets, archive })
+                let RestoreRequest { origin, origin_details, assets, archive, .. } =
+                    *request.clone();
+                let origin_details = origin_details.unwrap_or_default();
+                Ok(FoundingPermit { origin: Some(origin), assets, archive, origin_details })
             }
             _ => Err(Rejection::Invalid(
                 "a restore is incomplete; repeat it, or empty the data directories".to_owned(),

@@ -44,6 +44,8 @@ pub enum ArchiveMessage {
     VerifyThrough(BlockNumber),
     /// The answer: the archive has all of the sender's blocks up to this one.
     VerifiedThrough(BlockNumber),
+    /// The sender has written a tail that ends with this block. A lost one only causes a second upload.
+    TailThrough(BlockNumber),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -45,6 +45,7 @@ mod shard;
 mod snapshot;
 mod sort;
 mod state;
+mod tail;
 mod version_check;
 mod window_filter;
 
@@ -68,6 +69,7 @@ pub use self::scrub::{ScrubPosition, ScrubStep};
 pub use self::shard::ShardStore;
 use self::shard::WeakShardStore;
 pub use self::snapshot::{SnapshotArchiveUse, SnapshotProgress, SnapshotReceiver};
+pub use self::tail::decode_tail_section;
 use crate::disk::RecentFileCache;
 use crate::{Disk, ObjectStore, StorageError};
 

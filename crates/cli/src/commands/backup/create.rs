@@ -14,7 +14,7 @@ use serde_json::json;
 use super::{find_archive_url, get_statuses};
 use crate::archive_health::find_restorable_block;
 use crate::options::GlobalOptions;
-use crate::output::{create_progress_bar, print_diagnostic, print_result};
+use crate::output::{create_progress_bar, print_result};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// After a failed audit, each new request makes the nodes replace what is missing, and audit again.
@@ -24,23 +24,18 @@ pub fn create_offline_backup(
     options: &GlobalOptions,
     directories: &[PathBuf],
     url: &ArchiveUrl,
+    accepted_last_block: Option<BlockNumber>,
 ) -> anyhow::Result<()> {
+    let archive = Archive::open(url)?;
     let bar = create_progress_bar("backing up shards", Some(1));
-    let result = back_up_directories(directories, &Archive::open(url)?, |count, total_count| {
-        bar.set_length(total_count);
-        bar.set_position(count);
-    });
+    let result =
+        back_up_directories(directories, &archive, accepted_last_block, |count, total_count| {
+            bar.set_length(total_count);
+            bar.set_position(count);
+        });
     bar.finish_and_clear();
-    let (point, last_active_block) = result?;
-    let block = point.get_block();
-    if last_active_block > block {
-        print_diagnostic!(
-            "warning: blocks {} to {last_active_block} may have confirmed payments that this backup \
-             lacks; to include them, repeat the command with the directories of the other rows too",
-            block + 1
-        );
-    }
-    print_backup(options, url, point.lineage, block)
+    let point = result?;
+    print_backup(options, url, point.lineage, point.get_block())
 }
 
 /// `handle_statuses` gets each sample of the nodes' statuses while the backup is incomplete.

@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
 use mergeledger_archive::{Archive, ArchiveUrl};
-use mergeledger_backup::{PointName, RestoreTarget, list_backups};
+use mergeledger_backup::{PointName, RestoreTarget, TailEnd, list_backups};
 use mergeledger_client::{Client, NodeStatus};
 use mergeledger_types::{BlockNumber, Lineage};
 use serde_json::json;
@@ -34,6 +34,9 @@ pub enum Arguments {
         #[arg(long, value_name = "URL", requires = "data_directory")]
         #[arg(value_parser = ArchiveUrl::parse_argument)]
         archive: Option<ArchiveUrl>,
+        /// Back up stopped nodes through this block although later blocks may be confirmed
+        #[arg(long, value_name = "BLOCK", requires = "data_directory")]
+        accept_loss_after: Option<BlockNumber>,
     },
     /// List restore points, which map times to blocks
     List(ArchiveOption),
@@ -41,7 +44,7 @@ pub enum Arguments {
     Verify {
         #[command(flatten)]
         archive: ArchiveOption,
-        /// The last block to verify [default: that of the newest restore point]
+        /// The last block to verify [default: the last one that the archive has]
         #[arg(long, value_name = "BLOCK")]
         to_block: Option<BlockNumber>,
         /// The ledger to verify, if the archive has several [default: the cluster's, without --archive]
@@ -80,8 +83,10 @@ impl ArchiveOption {
 
 pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> CommandResult {
     match arguments {
-        Arguments::Create { data_directory, archive: Some(url) } => {
-            block_in_place(|| create_offline_backup(options, &data_directory, &url))?;
+        Arguments::Create { data_directory, archive: Some(url), accept_loss_after } => {
+            block_in_place(|| {
+                create_offline_backup(options, &data_directory, &url, accept_loss_after)
+            })?;
         }
         Arguments::Create { archive: None, .. } => {
             create_online_backup(options, &options.connect_client().await?, |_| Ok(())).await?;
@@ -92,12 +97,7 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
         }
         Arguments::Verify { archive, to_block, lineage } => {
             let (url, cluster_lineage) = archive.resolve_url(options).await?;
-            let target = RestoreTarget {
-                url,
-                lineage: lineage.or(cluster_lineage),
-                block: to_block,
-                accepts_wrong_supply: false,
-            };
+            let target = RestoreTarget::new(url, lineage.or(cluster_lineage), to_block);
             return block_in_place(|| verify::run_command(options, &target));
         }
         Arguments::Recreate { declare_lost } => {
@@ -119,7 +119,12 @@ fn find_archive_url(statuses: &[NodeStatus]) -> anyhow::Result<ArchiveUrl> {
 fn print_restore_points(options: &GlobalOptions, url: &ArchiveUrl) -> anyhow::Result<()> {
     let mut table = Table::new(["LINEAGE", "BLOCK", "TIME", "SHARDS", "RESTORED FROM"]);
     let mut points = Vec::new();
-    for backup in list_backups(&Archive::open(url)?)? {
+    let archive = Archive::open(url)?;
+    for mut backup in list_backups(&archive)? {
+        let end = TailEnd::read(&archive, &backup.newest_point)?;
+        if end.block > backup.newest_point.get_block() {
+            backup.points.push(end.point.get_block_name(end.block));
+        }
         let lineage = backup.newest_point.lineage;
         let shard_count = backup.newest_point.get_shard_count().0;
         let parent = backup.newest_point.origin.map(|origin| origin.lineage);

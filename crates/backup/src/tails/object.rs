@@ -1,0 +1,129 @@
+//! The object `ID/tails/BLOCK-NODE-NONCE-BYTES`: a directory of `BYTES` bytes, and then one section per shard.
+//!
+//! `BLOCK` is its highest block. The name locates the directory, which locates and checksums each
+//! section. So no byte that a caller has chosen can act as a boundary.
+
+use std::ops::{Range, RangeInclusive};
+
+use mergeledger_archive::{Archive, ArchiveError};
+use mergeledger_protocol::config::Asset;
+use mergeledger_protocol::extensible;
+use mergeledger_storage::{
+    StorageError, append_object_trailer, decode_tail_section, verify_object_trailer,
+};
+use mergeledger_types::{BlockNumber, DecidedBlock, NodeId, ShardId};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::objects::{BackupObjects, parse_block};
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct TailName {
+    pub last_block: BlockNumber,
+    pub object_name: String,
+    directory_bytes: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct TailDirectory {
+    pub sections: Vec<Section>,
+    /// Those whose first block is not before all sections.
+    pub new_assets: Vec<Asset>,
+    /// No section has a later block.
+    pub last_cut_block: BlockNumber,
+    pub last_cut_micros: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Section {
+    pub shard: ShardId,
+    /// The section has each of them that is not empty.
+    pub blocks: RangeInclusive<BlockNumber>,
+    /// Relative to the end of the directory.
+    extent: Range<u64>,
+    checksum: u64,
+}
+
+impl TailDirectory {
+    pub fn append_section(
+        &mut self,
+        (shard, blocks): (ShardId, RangeInclusive<BlockNumber>),
+        bytes: &[u8],
+        body: &mut Vec<u8>,
+    ) {
+        assert!(self.sections.last().is_none_or(|last| last.shard < shard), "shards must ascend");
+        let extent = body.len() as u64..(body.len() + bytes.len()) as u64;
+        body.extend_from_slice(bytes);
+        self.sections.push(Section { shard, blocks, extent, checksum: xxh3_64(bytes) });
+    }
+
+    pub fn find_section(&self, shard: ShardId) -> Option<&Section> {
+        let index = self.sections.binary_search_by_key(&shard, |section| section.shard).ok()?;
+        Some(&self.sections[index])
+    }
+}
+
+impl BackupObjects<'_> {
+    pub(super) fn write_tail(
+        self,
+        node: NodeId,
+        directory: &TailDirectory,
+        body: &[u8],
+    ) -> anyhow::Result<()> {
+        let last_blocks = directory.sections.iter().map(|section| *section.blocks.end());
+        let last_block = last_blocks.max().expect("a tail has a section");
+        let content = extensible::encode(directory);
+        let directory_bytes = content.len() + append_object_trailer("", Vec::new()).len();
+        let (id, nonce) = (self.id, rand::random::<u32>());
+        let name = format!("{id}/tails/{last_block:012}-{node}-{nonce:08x}-{directory_bytes}");
+        let bytes = [&append_object_trailer(&name, content), body].concat();
+        Ok(self.archive.create_object(&name, bytes.into())?)
+    }
+
+    pub(super) fn list_tails(self) -> anyhow::Result<Vec<TailName>> {
+        let parse_name = |name: &str| {
+            let [block, _, _, byte_count] = Vec::from_iter(name.split('-')).try_into().ok()?;
+            Some((parse_block(block)?, byte_count.parse().ok()?))
+        };
+        let entries = self.list_entries("tails", parse_name)?.into_iter();
+        Ok(Vec::from_iter(entries.map(|((last_block, directory_bytes), entry)| TailName {
+            last_block,
+            object_name: entry.name,
+            directory_bytes,
+        })))
+    }
+}
+
+impl TailName {
+    pub fn read_directory(&self, archive: &Archive) -> anyhow::Result<TailDirectory> {
+        let bytes = archive.read_range(&self.object_name, 0..self.directory_bytes.into())?;
+        extensible::decode(verify_object_trailer(&self.object_name, &bytes)?)
+            .map_err(|error| self.create_corruption_error(error))
+    }
+
+    pub fn read_section(
+        &self,
+        archive: &Archive,
+        section: &Section,
+    ) -> anyhow::Result<Vec<DecidedBlock>> {
+        let [start, end] = [section.extent.start, section.extent.end]
+            .map(|offset| offset.saturating_add(self.directory_bytes.into()));
+        let bytes = archive.read_range(&self.object_name, start..end)?;
+        if xxh3_64(&bytes) != section.checksum {
+            return Err(self.create_corruption_error("checksum mismatch"));
+        }
+        decode_tail_section(&bytes).map_err(|error| self.create_corruption_error(error))
+    }
+
+    fn create_corruption_error(&self, reason: impl ToString) -> anyhow::Error {
+        ArchiveError::Unreadable { name: self.object_name.clone(), message: reason.to_string() }
+            .into()
+    }
+}
+
+/// Distinguishes a missing or corrupt tail from a failed request, which must not shorten a restore.
+pub(super) fn is_object_loss(error: &anyhow::Error) -> bool {
+    use ArchiveError::{NotFound, Truncated, Unreadable};
+    matches!(error.downcast_ref(), Some(NotFound(_) | Truncated(_) | Unreadable { .. }))
+        || error.downcast_ref().is_some_and(StorageError::is_object_loss)
+}
