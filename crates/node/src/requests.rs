@@ -18,7 +18,7 @@ use crate::ingest::{BatchPart, BatchValidator, Credits, LoadMeter};
 use crate::outgoing::{ConnectionId, ReplyAddress};
 use crate::replica::{PendingQuery, Replica};
 use crate::replica_set::ReplicaSet;
-use crate::revocation_gate::{ClientRequest, RevocationGate, can_reach_leader};
+use crate::revocation_gate::{ClientRequest, RevocationGate, can_reach_leader, renew_lease};
 use crate::status::collect_status;
 use crate::trace::TraceRing;
 
@@ -150,7 +150,7 @@ impl RequestHandler {
             Request::Ping => context.outgoing.send_response(address, Response::Pong),
             Request::GetStatus => {
                 *unmetered_count += 1;
-                let status = collect_status(
+                let mut status = collect_status(
                     roles.replicas,
                     roles.sequencer,
                     roles.exchange,
@@ -159,6 +159,12 @@ impl RequestHandler {
                     roles.backup_status,
                     context,
                 );
+                // The status must not wait for a quorum, so it omits what a read could not return.
+                if !status.hottest_accounts.is_empty()
+                    && !renew_lease(context.now, roles.sequencer, context)
+                {
+                    status.hottest_accounts.clear();
+                }
                 context.outgoing.send_response(address, Response::Status(Box::new(status)));
             }
             Request::GetTrace(first_block) => {

@@ -83,9 +83,7 @@ impl RevocationGate {
                     .is_some_and(|time| context.has_elapsed(time, MAX_STARTUP_DELAY))),
             _ if !context.feed.is_registered() => Err(Rejection::Unavailable),
             Request::Query { .. } | Request::Submit { .. } | Request::SubmitReplay { .. } => {
-                sequencer.request_confirmation(context.now, REVOCATION_LEASE / 2);
-                let is_confirmed = (sequencer.get_confirmation_time())
-                    .is_some_and(|time| *arrival_time < time + REVOCATION_LEASE);
+                let is_confirmed = renew_lease(*arrival_time, sequencer, context);
                 let timeout = context.limits.sequencer.request_timeout;
                 // Like a batch in the intake, a held one outlasts an election.
                 let is_held_batch = *was_held && !matches!(request, Request::Query { .. });
@@ -129,6 +127,16 @@ impl RevocationGate {
         self.held_bytes -= estimate_memory_bytes(&request.request);
         self.held_requests.pop_front()
     }
+}
+
+/// Returns whether a request that arrived at `arrival_time` may get ledger data now.
+pub(crate) fn renew_lease(
+    arrival_time: MonotonicTime,
+    sequencer: &mut Sequencer,
+    context: &Context,
+) -> bool {
+    sequencer.request_confirmation(context.now, REVOCATION_LEASE / 2);
+    sequencer.get_confirmation_time().is_some_and(|time| arrival_time < time + REVOCATION_LEASE)
 }
 
 /// Returns whether the answer to a barrier can be expected, also while a shard halts the cuts.

@@ -1,6 +1,7 @@
 //! Messages between the sequencers of different nodes. Each may be lost, duplicated or reordered.
 //!
-//! They are encoded by name, so a new field needs only `#[serde(default)]`.
+//! They are encoded by name, so a new field needs only `#[serde(default)]`. Those of every block
+//! are encoded by position, around entries, snapshots, routes and details that are encoded by name.
 
 use std::{sync::Arc, time::Duration};
 
@@ -23,8 +24,8 @@ use crate::voter_log::LogSummary;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Message {
-    Raft(RaftEnvelope),
-    Feed(Feed),
+    Raft(#[serde(with = "positional")] RaftEnvelope),
+    Feed(#[serde(with = "positional")] Feed),
     /// Asks any node for the committed entries after a position, or for a snapshot.
     FetchFeed(Option<LogPosition>),
     /// From a node to each of its relays.
@@ -147,7 +148,7 @@ pub(crate) enum FeedContent {
         base: LogPosition,
         entries: Vec<Bytes>,
     },
-    Snapshot(Arc<State>),
+    Snapshot(#[serde(with = "extensible")] Arc<State>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -159,6 +160,7 @@ pub(crate) struct Push {
     /// The fastest commit of this leadership, with which a successor compares its own.
     pub min_commit_duration: Option<Duration>,
     pub admission_limit: u64,
+    #[serde(with = "extensible")]
     pub routes: Arc<Routes>,
     /// Those of the push's recipients whose reports do not reach the leader.
     pub overdue_nodes: Vec<NodeId>,

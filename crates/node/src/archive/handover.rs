@@ -13,8 +13,7 @@ use std::time::Duration;
 use mergeledger_protocol::archive::ArchiveMessage;
 use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_protocol::peer::ReplicaMessage;
-use mergeledger_protocol::rules::RulesVersion;
-use mergeledger_storage::{ChainPosition, LinkCheck, LinkState, ShardStore};
+use mergeledger_storage::{ChainPosition, LinkCheck, ShardStore};
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
 
 use crate::context::Context;
@@ -30,8 +29,6 @@ pub(super) struct Handovers {
     verifications: BTreeMap<ShardId, Verification>,
     /// For the replicas that move here: the source, and the block that it has verified.
     verified_blocks: BTreeMap<ShardId, (NodeId, BlockNumber)>,
-    /// For the replicas that move here before rules version 3: the next link that this node verifies, and when.
-    destination_positions: BTreeMap<ShardId, (ChainPosition, MonotonicTime)>,
     /// When each source got the first request that it has not answered.
     unanswered_request_times: BTreeMap<NodeId, MonotonicTime>,
     next_request_time: MonotonicTime,
@@ -60,10 +57,7 @@ impl Handovers {
             let (source, destination) = find_move(&context.feed.config, shard).unzip();
             match source.filter(|_| destination == Some(context.node)) {
                 Some(source) => self.update_destination(replica, source, is_request_due, context),
-                None => {
-                    self.verified_blocks.remove(&shard);
-                    self.destination_positions.remove(&shard);
-                }
+                None => drop(self.verified_blocks.remove(&shard)),
             }
             match source == Some(context.node) || replica.is_releasing_history() {
                 true => self.update_source(replica, context),
@@ -106,12 +100,6 @@ impl Handovers {
         if is_planted(PlantedBug::RemovalSkipsArchiveVerification) {
             return None;
         }
-        if let Some(&(position, time)) = self.destination_positions.get(&shard) {
-            let is_due = context.now >= time
-                && position.block < store.get_first_local_block()
-                && position.block <= context.feed.archive.get_position(shard).object_block;
-            return is_due.then_some(position);
-        }
         let &Verification { position, request, .. } = self.verifications.get(&shard)?;
         let last_block = request.map_or(ALL_BLOCKS, |(block, _)| block);
         let last_block = last_block.min(context.feed.archive.get_position(shard).object_block);
@@ -119,21 +107,9 @@ impl Handovers {
         Some(if block == position.block { position } else { block.into() })
     }
 
-    /// A destination checks a lost link again at `retry_time`, because the source may still repair it.
-    pub fn record_check(
-        &mut self,
-        (shard, block): (ShardId, BlockNumber),
-        check: &LinkCheck,
-        retry_time: MonotonicTime,
-    ) {
-        let next_position = check.next_cursor.into();
+    pub fn record_check(&mut self, shard: ShardId, check: &LinkCheck) {
         if let Some(verification) = self.verifications.get_mut(&shard) {
-            verification.position = next_position;
-        }
-        match self.destination_positions.get_mut(&shard) {
-            Some((_, time)) if matches!(check.state, LinkState::Lost(_)) => *time = retry_time,
-            Some((position, _)) if position.block == block => *position = next_position,
-            _ => {}
+            verification.position = check.next_cursor.into();
         }
     }
 
@@ -145,30 +121,14 @@ impl Handovers {
         context: &mut Context,
     ) {
         let shard = replica.get_shard_id();
-        let has_messages = has_archive_messages(context);
-        if !has_messages
-            && context.peer_frame_times.get(&source) >= self.unanswered_request_times.get(&source)
-        {
-            self.unanswered_request_times.remove(&source);
-        }
         if let Some(store) = replica.find_history_store().filter(|_| is_request_due) {
             let last_block = store.get_first_local_block().saturating_sub(1);
-            let request = match has_messages {
-                true => ReplicaMessage::Archive(ArchiveMessage::VerifyThrough(last_block)),
-                false => ReplicaMessage::Ping { watermark: BlockNumber(0) },
-            };
+            let request = ReplicaMessage::Archive(ArchiveMessage::VerifyThrough(last_block));
             context.outgoing.send_to_sibling(source, shard, request);
             self.unanswered_request_times.entry(source).or_insert(context.now);
         }
         let is_silent = (self.unanswered_request_times.get(&source))
             .is_some_and(|&time| context.has_elapsed(time, get_silence_timeout(context)));
-        if has_messages || is_silent {
-            self.destination_positions.remove(&shard);
-        } else {
-            let start = (BlockNumber(1).into(), context.now);
-            let (position, _) = self.destination_positions.entry(shard).or_insert(start);
-            self.verified_blocks.insert(shard, (source, position.block.saturating_sub(1)));
-        }
         replica.set_handover_block(match self.verified_blocks.get(&shard) {
             _ if is_silent => ALL_BLOCKS,
             #[cfg(feature = "planted-bugs")]
@@ -212,18 +172,11 @@ fn find_move(config: &ClusterConfig, shard: ShardId) -> Option<(NodeId, NodeId)>
     Some((placement.leaving.unwrap_or(replica), placement.joining.unwrap_or(replica)))
 }
 
-fn has_archive_messages(context: &Context) -> bool {
-    context.feed.config.get_rules_version(context.feed.last_block) >= RulesVersion::PROTOCOL_3
-}
-
-/// Sends nothing until the rules version shows that every node can decode `message`.
 pub(super) fn send_archive_message(
     to: NodeId,
     shard: ShardId,
     message: ArchiveMessage,
     context: &mut Context,
 ) {
-    if has_archive_messages(context) {
-        context.outgoing.send_to_sibling(to, shard, ReplicaMessage::Archive(message));
-    }
+    context.outgoing.send_to_sibling(to, shard, ReplicaMessage::Archive(message));
 }

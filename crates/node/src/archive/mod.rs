@@ -359,7 +359,7 @@ impl Archiver {
                     None => state.retry_time = retry_time,
                     Some(StepResult::CheckedLink(reason, block, check)) => {
                         if reason == CheckReason::Handover {
-                            self.handovers.record_check((shard, block), &check, retry_time);
+                            self.handovers.record_check(shard, &check);
                         }
                         self.record_link_check(shard, block, check, context);
                     }

@@ -5,7 +5,6 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use mergeledger_protocol::client::{BlockSelector, Query, Request};
-use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_types::{BlockNumber, NodeId, ShardId};
 
 use super::Cluster;
@@ -35,11 +34,8 @@ impl LastCopyMonitor {
 }
 
 impl Cluster {
-    /// Under earlier rules, siblings cannot ask each other for a repair.
     pub(super) fn inject_archive_loss(&mut self) {
-        if self.config.rules.iter().any(|rules| rules.version >= RulesVersion::PROTOCOL_3)
-            && self.get_archive().is_some_and(|archive| archive.inject_loss())
-        {
+        if self.get_archive().is_some_and(|archive| archive.inject_loss()) {
             self.record_probe(Probe::LostObject);
         }
     }

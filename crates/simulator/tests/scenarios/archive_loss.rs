@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use mergeledger_node::planted_bugs::{PlantedBug, plant_bug};
-use mergeledger_node::{Lane, NodeLimits};
+use mergeledger_node::NodeLimits;
 use mergeledger_protocol::config::AdminCommand;
 use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_simulator::{
@@ -323,34 +323,6 @@ fn mount_that_is_lost_after_the_first_row_has_the_archive_stays_empty() {
         NODES.into_iter().for_each(|node| restart_with_limit(&mut ledger.cluster, node, None));
         assert_eq!(objects.list_objects(), [""; 0]);
         removed.into_iter().for_each(|(bytes, name)| _ = objects.replace_object(&name, bytes));
-    });
-}
-
-#[test]
-fn removal_during_an_upgrade_from_rules_version_2_waits_for_a_slow_repair() {
-    let create_parameters = |seed| {
-        let mut parameters = create_unscrubbed_parameters(seed, Some(1));
-        parameters.genesis.rules[0].version = RulesVersion::NETTING;
-        parameters
-    };
-    run_custom_scenario(create_parameters, |ledger| {
-        // Node 1 keeps the rules version until it restarts.
-        let holder = NodeId(2);
-        restart_with_limit(&mut ledger.cluster, holder, LARGE_LIMIT);
-        ledger.cluster.wait_until_archived(ledger.cluster.get_last_cut_block());
-        ledger.decide_operations(create_skewed_payments(ledger, 40, 0));
-        ledger.cluster.wait_until_archived(ledger.cluster.get_last_cut_block());
-        let id = list_shard_objects(&ledger.cluster).pop().unwrap();
-        run_payments(ledger, 20);
-        assert!(NODES.iter().all(|&it| has_deleted(&ledger.cluster, it, id) == (it != holder)));
-        // The destination needs no filter for these IDs, so it does not read their objects.
-        ledger.cluster.run_for(Duration::from_secs(125));
-        let action = NodeAction::SetLaneDelay(Lane::ArchiveMaintenance, Duration::from_secs(10));
-        ledger.cluster.apply_to_node(holder, action);
-        corrupt_last_page(&ledger.cluster, id);
-        replace_node(ledger, holder);
-        assert_eq!(ledger.cluster.get_config().rules.len(), 1);
-        assert!(is_intact(&ledger.cluster, id));
     });
 }
 

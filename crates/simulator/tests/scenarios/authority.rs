@@ -130,27 +130,38 @@ fn node_does_not_call_the_certificate_of_an_unknown_node_revoked() {
     });
 }
 
-fn request_config_from_starting_node(ledger: &mut Ledger, is_isolated: bool) {
-    ledger.cluster.apply_to_node(STALE_NODE, NodeAction::Kill);
-    revoke_certificate(ledger);
-    if is_isolated {
-        ledger.isolate_node(STALE_NODE);
-    }
-    ledger.cluster.apply_to_node(STALE_NODE, NodeAction::Start);
-    let response = send_leaked_request(ledger, Request::GetConfig);
-    assert!(response == REVOKED, "a revoked certificate got the configuration");
-}
-
 #[test]
 fn starting_node_learns_the_revocations_before_it_gives_its_configuration() {
-    run_scenario(3, |ledger| request_config_from_starting_node(ledger, false));
+    run_scenario(3, |ledger| {
+        ledger.cluster.apply_to_node(STALE_NODE, NodeAction::Kill);
+        revoke_certificate(ledger);
+        ledger.cluster.apply_to_node(STALE_NODE, NodeAction::Start);
+        assert_eq!(send_leaked_request(ledger, Request::GetConfig), REVOKED);
+    });
 }
 
-/// The node cannot distinguish this from the loss of the quorum, in which operators need its answer.
+/// Operators need the rest of the status when the quorum is lost, which looks the same to the node.
 #[test]
-#[should_panic(expected = "a revoked certificate got the configuration")]
-fn known_bug_isolated_node_gives_its_configuration_to_a_certificate_whose_revocation_it_missed() {
-    run_scenario(3, |ledger| request_config_from_starting_node(ledger, true));
+fn partitioned_node_gives_a_revoked_certificate_a_status_without_account_data() {
+    let count_hot_accounts =
+        |ledger: &mut Ledger| match send_leaked_request(ledger, Request::GetStatus) {
+            Some(Response::Status(status)) => status.hottest_accounts.len(),
+            response => panic!("expected a status, got {response:?}"),
+        };
+    let has_hot_accounts =
+        |cluster: &Cluster| !cluster.get_status(STALE_NODE).unwrap().hottest_accounts.is_empty();
+    run_scenario(3, |ledger| {
+        // This confirms the revocations for one lease.
+        send_leaked_request(ledger, Request::GetCurrentBlock);
+        let payments = (0..50).map(|_| ledger.create_payment()).collect();
+        ledger.decide_operations(payments);
+        assert!(ledger.cluster.run_until(Duration::from_secs(1), has_hot_accounts));
+        assert!(count_hot_accounts(ledger) > 0);
+        ledger.isolate_node(STALE_NODE);
+        revoke_certificate(ledger);
+        assert!(has_hot_accounts(&ledger.cluster));
+        assert_eq!(count_hot_accounts(ledger), 0);
+    });
 }
 
 /// A gateway's token lease covers only the second after a barrier, which may be long after a cut.
