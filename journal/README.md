@@ -44,6 +44,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [replica-placement](replica-placement.md) | Which replicas move when nodes change? |
 | | [speed-placement](speed-placement.md) | When does a slow node give shards away? |
 | | [versions](versions.md) | How do nodes of two versions run together? |
+| | [one-protocol](one-protocol.md) | Which values are encoded by name, and how does released data open? |
 | Storage | [write-ahead-log](write-ahead-log.md) | How are records synced, recovered and removed? |
 | | [history-store](history-store.md) | How does the duplicate check stay cheap as history grows? |
 | | [history-runs](history-runs.md) | What did earlier commits measure as history grew? |

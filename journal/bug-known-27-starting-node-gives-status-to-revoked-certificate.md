@@ -1,6 +1,6 @@
 # known-27: A starting node gives its status and configuration to a certificate whose revocation it missed
 
-Status: partly fixed
+Status: fixed for account data
 
 **Found by** the review in [library-assumptions.md](library-assumptions.md).
 
@@ -20,5 +20,10 @@ the node hears from no peer. In one, the peers are down, and the certificate is 
 certificate. The node's disk and inputs are the same in both, so its answer is too. In the first it must answer: `status` names the nodes that a recovery waits for, and a client needs the
 configuration to send `declare-lost`. Only a revocation that waited for every node would avoid this, and it could not finish while one is down.
 
-Such a certificate gets status, traces and configuration, which for an admin includes the tokens' hashes, and can start a restore on an empty node. It gets no ledger data, payment or command.
-The expected failure is `known_bug_isolated_node_gives_its_configuration_to_a_certificate_whose_revocation_it_missed`.
+Such a certificate gets health, traces and configuration, which for an admin includes the tokens' hashes, and can start a restore on an empty node. It gets no payment or command.
+
+**Account data (0.5.0).** This entry claimed that it got no ledger data. That was wrong: a running node's status listed the IDs and demanded amounts of its ten hottest accounts.
+A status now has them only under the 2 s revocation lease that reads need. It never waits for the lease, so the first `status` after an idle time may lack them, and `status --watch` has them from its next refresh.
+`partitioned_node_gives_a_revoked_certificate_a_status_without_account_data` fails without the fix, with 2 accounts. It replaces the expected failure that required a refusal of the configuration.
+
+**Rejected.** Serving the full status only on a Unix socket, and signing restores with the authority. An operator would need a shell on each node during exactly the outage in which `status` matters most.

@@ -4,8 +4,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use mergeledger_node::planted_bugs::{PlantedBug, plant_bug};
 use mergeledger_node::NodeLimits;
+use mergeledger_node::planted_bugs::{PlantedBug, plant_bug};
 use mergeledger_protocol::config::AdminCommand;
 use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_simulator::{
