@@ -10,6 +10,7 @@ import subprocess
 import threading
 import time
 import uuid
+from functools import partial
 
 import pytest
 
@@ -43,14 +44,33 @@ def verify_backup(archive):
     return run_command("backup", "verify", "--archive", archive, check=False)
 
 
-def restore_backup(archive, *options):
-    return LocalCluster("restored").start_nodes("--restore-from", archive, *options, check=False)
+def accept_loss(run_with_options):
+    """Repeats a command that names its last block, and accepts the loss of later ones."""
+    result = run_with_options("--json")
+    if result.returncode == 1 and result.stdout:
+        block = json.loads(result.stdout)["last_block"]
+        return run_with_options("--json", "--accept-loss-after", block)
+    return result
 
 
-def back_up_directories(cluster, archive, *nodes):
+def restore_backup(archive, *options, name="restored"):
+    start_nodes = LocalCluster(name).start_nodes
+    return accept_loss(partial(start_nodes, "--restore-from", archive, *options, check=False))
+
+
+def start_restored_cluster(archive, *options, name="restored"):
+    result = restore_backup(archive, *options, name=name)
+    require_condition(result.returncode == 0, format_result(result))
+    cluster = LocalCluster(name)
+    cluster.load_manifest()
+    return cluster
+
+
+def back_up_directories(cluster, archive, *nodes, accepts_loss=True):
     directories = map(cluster.get_data_directory, nodes)
     arguments = ["backup", "create", "--archive", archive, "--data-directory", *directories]
-    return run_command("--json", *arguments, check=False)
+    create_backup = partial(run_command, *arguments, check=False)
+    return accept_loss(create_backup) if accepts_loss else create_backup("--json")
 
 
 def back_up_first_row_stopped_in_turn(cluster, archive):
@@ -127,7 +147,7 @@ def test_backup_of_nodes_stopped_in_turn_is_restorable():
     )
     first.run_command("backup", "create")
     first.stop_nodes()
-    second = start_local_cluster("--restore-from", first_archive, "--nodes", 6, name="second")
+    second = start_restored_cluster(first_archive, "--nodes", 6, name="second")
     second.commit_operations([build_mint(account, 5) for account in accounts])
     time.sleep(1)
     if back_up_first_row_stopped_in_turn(second, archive).returncode == 0:
@@ -142,11 +162,11 @@ def test_restore_without_a_checkpoint_keeps_the_supply():
     first.commit_operations([build_mint(account, 1000) for account in range(1000)])
     first.run_command("backup", "create")
     first.stop_nodes()
-    second = start_local_cluster("--restore-from", first_archive, "--nodes", 6, name="second")
+    second = start_restored_cluster(first_archive, "--nodes", 6, name="second")
     second.run_command("audit")
     back_up_first_row_stopped_in_turn(second, archive).check_returncode()
     verify_backup(archive).check_returncode()
-    third = start_local_cluster("--restore-from", archive, name="third")
+    third = start_restored_cluster(archive, name="third")
     check_success(third.run_command("audit", check=False), "was minted")
 
 
@@ -154,8 +174,8 @@ def test_restore_without_a_checkpoint_keeps_the_supply():
 def test_lost_object_can_be_put_back_after_a_restore():
     archive = resolve_path("archive")
     object_path, payment = create_declared_loss(archive)
-    options = ["--archive", archive, *SMALL_HISTORY_OPTIONS, "--restore-from", archive]
-    restored = start_local_cluster(*options, name="restored")
+    options = ["--archive", archive, *SMALL_HISTORY_OPTIONS]
+    restored = start_restored_cluster(archive, *options)
     os.rename("saved-object", object_path)
     for path in archive.glob("*/repairs/*/*.lost"):
         path.unlink()
@@ -186,12 +206,12 @@ def test_verified_block_is_restorable_with_inherited_history():
 def test_verified_block_is_not_one_that_a_restore_skipped():
     first_archive, archive = resolve_path("archive-1"), resolve_path("archive-2")
     create_history("--archive", first_archive, "--shards", 4)
-    options = ["--restore-from", first_archive, "--archive", archive, "--shards", 4]
-    second = start_local_cluster(*options, name="second")
+    options = ["--archive", archive, "--shards", 4]
+    second = start_restored_cluster(first_archive, *options, name="second")
     second.run_command("backup", "create")
     second.stop_nodes()
     flip_first_bit(max(archive.glob("*/backup/checkpoints/00001/*")))
-    check_verified_block(archive, "no backup has that block")
+    check_verified_block(archive, "skip from block")
 
 
 @pytest.mark.resources(seconds=40)
@@ -265,8 +285,8 @@ def test_verification_rejects_the_backup_of_another_ledger():
     origin.create_accounts(1)
     origin.run_command("backup", "create")
     origin.stop_nodes()
-    options = ["--archive", archive, "--shards", 2, "--restore-from", archive]
-    restored = start_local_cluster(*options, name="restored")
+    options = ["--archive", archive, "--shards", 2]
+    restored = start_restored_cluster(archive, *options)
     restored.commit_operations([build_mint(1, 5)])
     lineage = restored.run_json_command("backup", "create")["lineage"]
     (archive / lineage).rename("lost-objects")
@@ -298,7 +318,7 @@ def test_loss_of_inherited_history_is_declared_promptly():
         origin.run_command("backup", "create")
     require_condition(has_deleted_history(origin), "a node has deleted no local history")
     origin.stop_nodes()
-    restored = start_local_cluster(*options, "--restore-from", archive, name="restored")
+    restored = start_restored_cluster(archive, *options)
     restored.run_command("backup", "create")
     archive.rename("lost-archive")
     try:
@@ -449,7 +469,9 @@ def test_backup_after_a_clean_stop_has_every_confirmed_payment():
         for thread in threads:
             thread.join()
         require_condition(not any(process.returncode for process in processes), "an unclean stop")
-        backup = back_up_directories(cluster, resolve_path(f"archive-{attempt}"), *cluster.ports)
+        archive = resolve_path(f"archive-{attempt}")
+        backup = back_up_directories(cluster, archive, *cluster.ports, accepts_loss=False)
+        check_success(backup, "may be lost")
         block, confirmed_block = json.loads(backup.stdout)["block"], max(confirmed_blocks)
         message = f"the backup ends at block {block}, but block {confirmed_block} was confirmed"
         check_promise(block >= confirmed_block, message)
@@ -472,7 +494,8 @@ def test_repeated_restore_does_not_report_an_earlier_error():
     origin.stop_nodes()
     object_path = min(archive.glob("*/history/*/*"))
     object_path.rename("saved-object")
-    restored, arguments = start_empty_nodes(), ["bootstrap", "--restore-from", archive]
+    restored = start_empty_nodes()
+    arguments = ["bootstrap", "--restore-from", archive, "--rehearsal"]
 
     def interrupt_restore():
         """The signal must arrive within the command's poll interval of 200 ms."""
@@ -506,8 +529,7 @@ def test_stopped_nodes_give_a_backup_without_an_index_file():
     back_up_directories(origin, archive, 1).check_returncode()
     # A restore moves the history from the log into segments.
     cluster = start_empty_nodes(shard_count=1)
-    cluster.run_command("bootstrap", "--restore-from", archive)
-    cluster.run_command("backup", "replay", "--skip")
+    cluster.run_command("bootstrap", "--restore-from", archive, "--rehearsal")
     cluster.wait_for_healthy_state()
     cluster.try_mint(7).check_returncode()
     time.sleep(1)

@@ -354,7 +354,8 @@ def test_index_notices_the_second_drop_of_a_partition():
     for number in range(5):
         cluster.run_command("backup", "create")
         cluster.stop_nodes()
-        cluster = start_ledger(number + 1, "--restore-from", resolve_path(f"archive-{number}"))
+        archive = resolve_path(f"archive-{number}")
+        cluster = start_ledger(number + 1, "--restore-from", archive, "--rehearsal")
     cluster.commit_operations([build_transfer(1, 2) for _ in range(5000)])
     check_repeated_loss(cluster, "DROP PARTITION 0")
 

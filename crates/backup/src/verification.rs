@@ -24,12 +24,14 @@ const THREAD_COUNT: usize = 8;
 #[derive(Serialize)]
 pub struct Verification {
     pub lineage: Lineage,
-    /// The block of the target, which by default is that of the newest restore point.
+    /// The block of the target, which by default is the last one that the tails complete.
     pub target_block: BlockNumber,
     /// The last block that a restore reaches.
     pub block: BlockNumber,
     /// Empty if `block` is the target's.
     pub errors: Vec<String>,
+    /// The missing, corrupt or conflicting tails that have a block after the default target.
+    pub tail_errors: Vec<String>,
     pub declared_losses: Vec<ShardBlocks>,
     #[serde(skip)]
     unreadable_objects: Vec<HistoryObjectId>,
@@ -95,6 +97,7 @@ impl RestoreSource {
             target_block,
             block,
             errors,
+            tail_errors: self.tail_errors.clone(),
             declared_losses,
             unreadable_objects,
         })

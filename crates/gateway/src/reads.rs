@@ -37,6 +37,7 @@ impl FromRequestParts<SharedGateway> for ReadConsistency {
         let Some(min_block) = min_block.map(BlockNumber) else {
             return Ok(Self(Consistency::Current));
         };
+        gateway.client.check_consistency(Consistency::AtLeast(min_block))?;
         reject_future_block(&gateway.client, "min_block", min_block).await?;
         Ok(Self(Consistency::AtLeast(min_block)))
     }

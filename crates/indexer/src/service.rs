@@ -140,6 +140,8 @@ impl Service {
         if lineage != indexer.lineage {
             return Err(IndexRejection::OtherLineage(indexer.lineage));
         }
+        let config = indexer.client.get_cached_config();
+        config.check_min_block(min_block).map_err(IndexRejection::BlocksLost)?;
         // An index that is being rebuilt would otherwise omit the rows between its end and the cursor.
         let mut min_block =
             query.get_cursor().map_or(min_block, |cursor| cursor.block.max(min_block));

@@ -7,7 +7,8 @@ use mergeledger_types::{AssetId, BlockNumber, Lineage, ShardCount};
 use serde::{Deserialize, Serialize};
 
 use crate::archive::ArchiveState;
-use crate::config::Asset;
+use crate::client::LostBlocks;
+use crate::config::{Asset, ClusterConfig};
 
 /// The backup from which a ledger was founded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +32,16 @@ impl Origin {
     /// Returns the blocks that the restore has skipped.
     pub fn get_gap(&self) -> Range<BlockNumber> {
         self.restored_block + 1..self.base_block
+    }
+}
+
+impl ClusterConfig {
+    /// Fails if a restore has skipped `min_block`: a commit in it is lost, so no read can reflect it.
+    pub fn check_min_block(&self, min_block: BlockNumber) -> Result<(), LostBlocks> {
+        let mut gaps = self.earlier_gaps.iter().cloned().chain(self.origin.map(|it| it.get_gap()));
+        gaps.find(|gap| gap.contains(&min_block)).map_or(Ok(()), |gap| {
+            Err(LostBlocks { first_block: gap.start, last_block: gap.end.saturating_sub(1) })
+        })
     }
 }
 

@@ -4,6 +4,7 @@ use std::fs;
 
 use mergeledger_types::NodeId;
 
+use crate::backup::back_up_minority;
 use crate::harness::{TestCluster, wait_until};
 use crate::ledger_content::LedgerContent;
 
@@ -69,10 +70,11 @@ fn deleted_history_is_read_from_a_directory() {
 
     let content = LedgerContent::read(&cluster);
     cluster.run_json("local stop --directory .");
-    let backup = cluster.run_json("backup create --archive archive --data-directory node-1/data");
+    let backup =
+        back_up_minority(&cluster, "backup create --archive archive --data-directory node-1/data");
     let lineage = backup["lineage"].as_str().unwrap();
     let restored = TestCluster::start(&format!(
-        "--nodes 1 --shards 1 --restore-from {path} --lineage {lineage}"
+        "--nodes 1 --shards 1 --restore-from {path} --lineage {lineage} --rehearsal"
     ));
     LedgerContent::read(&restored).assert_equal(&content);
 }
@@ -101,7 +103,8 @@ fn nothing_is_written_or_recorded_while_the_archive_is_unmounted() {
     fs::rename(&moved_path, &path).unwrap();
     cluster.run_json("backup create");
     let content = LedgerContent::read(&cluster);
-    let restored = TestCluster::start(&format!("--nodes 1 --shards 1 --restore-from {url}"));
+    let restored =
+        TestCluster::start(&format!("--nodes 1 --shards 1 --restore-from {url} --rehearsal"));
     LedgerContent::read(&restored).assert_equal(&content);
 }
 

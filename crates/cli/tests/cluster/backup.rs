@@ -19,9 +19,7 @@ use mergeledger_types::{
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::harness::{
-    BackgroundProcess, RecordedLoad, TestCluster, get_stderr, parse_output, wait_until,
-};
+use crate::harness::{BackgroundProcess, RecordedLoad, TestCluster, parse_output, wait_until};
 use crate::ledger_content::LedgerContent;
 
 const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
@@ -49,9 +47,26 @@ pub fn find_loss_option(cluster: &TestCluster, command: &str) -> String {
     format!("--accept-loss-after {}", parse_block(&error["last_block"]))
 }
 
-/// Restores a trial copy, unless `arguments` give it the same archive.
+/// Runs `backup create` for directories that may lack confirmed blocks.
+#[track_caller]
+pub fn back_up_minority(cluster: &TestCluster, command: &str) -> Value {
+    cluster.run_json(&format!("{command} {}", find_loss_option(cluster, command)))
+}
+
+/// Selects the ledger with the highest block.
+pub fn find_lineage_option(archive: &str) -> String {
+    let list =
+        TestCluster::create_directory().run_json(&format!("backup list --archive {archive}"));
+    let point = list["restore_points"].as_array().unwrap().last().unwrap();
+    format!("--lineage {}", point["lineage"].as_str().unwrap())
+}
+
+/// Restores a trial copy, unless `arguments` give it the same archive. The default ledger is the newest.
 pub fn restore_cluster(archive: &str, arguments: &str) -> (TestCluster, BlockNumber) {
-    let arguments = format!("--restore-from {archive} {arguments}");
+    let mut arguments = format!("--restore-from {archive} {arguments}");
+    if !arguments.contains("--lineage") {
+        arguments = format!("{arguments} {}", find_lineage_option(archive));
+    }
     let option = if arguments.contains(&format!("--archive {archive}")) {
         let command = format!("local start --directory . {arguments}");
         find_loss_option(&TestCluster::create_directory(), &command)
@@ -140,7 +155,7 @@ fn repeated_restore_does_not_fail_with_the_error_of_an_earlier_attempt() {
     fs::remove_file(&path).unwrap();
     let cluster = TestCluster::create_directory();
     cluster.run_text(
-        &format!("local start --directory . {SMALL_CLUSTER} --restore-from {archive}"),
+        &format!("local start --directory . {SMALL_CLUSTER} --restore-from {archive} --rehearsal"),
         1,
     );
 
@@ -153,7 +168,7 @@ fn repeated_restore_does_not_fail_with_the_error_of_an_earlier_attempt() {
         fs::read_to_string(&log_path).unwrap().contains("the restore failed")
     });
     fs::write(&path, &bytes).unwrap();
-    cluster.run_json(&format!("bootstrap --restore-from {archive}"));
+    cluster.run_json(&format!("bootstrap --restore-from {archive} --rehearsal"));
 }
 
 /// Sends updates whose result depends on their order, within one block and one shard.
@@ -233,7 +248,10 @@ fn restores_an_earlier_block_and_a_restored_ledger() {
     let block = create_backup(&origin);
     assert!(parse_block(&origin.get_health()["restorable_block"]) >= block);
     let points = origin.run_json("backup list")["restore_points"].take();
-    assert!(points.as_array().unwrap().iter().any(|point| point["block"] == block.0), "{points}");
+    assert!(
+        points.as_array().unwrap().iter().any(|point| parse_block(&point["block"]) >= block),
+        "{points}"
+    );
     origin.run_json("local stop --directory .");
 
     let arguments = format!("{SMALL_CLUSTER} --to-block {early_block} --archive {archive}");
@@ -266,6 +284,7 @@ fn block_that_a_restore_has_skipped_is_not_restored() {
     create_backup(&third);
     for archive in [archive, get_archive_path(&third)] {
         let start = format!("local start --directory . --restore-from {archive} --to-block 500000");
+        let start = format!("{start} {}", find_lineage_option(&archive));
         let text = TestCluster::create_directory().run_text(&start, 1);
         assert!(text.contains(&format!("skip from block {block} to block 1000000")), "{text}");
     }
@@ -308,7 +327,8 @@ fn bad_object_fails_the_restore_until_it_is_repaired() {
     let block = parse_block(&origin.run_json(backup)["block"]);
 
     let (archive, cluster) = (get_archive_path(&origin), TestCluster::create_directory());
-    let start = format!("local start --directory . {SMALL_CLUSTER} --restore-from {archive}");
+    let start =
+        format!("local start --directory . {SMALL_CLUSTER} --restore-from {archive} --rehearsal");
     let text = cluster.run_text(&format!("{start} --to-block {}", block + 1), 1);
     assert!(text.contains(&format!("the last restorable block is {block}")), "{text}");
     let objects = read_files(&archive);
@@ -350,7 +370,8 @@ fn bootstrap_continues_an_interrupted_restore() {
     fs::remove_file(&path).unwrap();
     assert!(Command::new("mkfifo").arg(&path).status().unwrap().success());
     let cluster = TestCluster::create_directory();
-    let start = format!("local start --directory . --shards 4 --restore-from {archive}");
+    let start =
+        format!("local start --directory . --shards 4 --restore-from {archive} --rehearsal");
     let process = BackgroundProcess::spawn(&mut cluster.create_command(&start));
     let is_restoring =
         |node: &NodeId| cluster.get_directory().join(format!("node-{node}/data/restore")).exists();
@@ -376,7 +397,7 @@ fn bootstrap_continues_an_interrupted_restore() {
     cluster.run_text("bootstrap --timeout 2s", 1);
     wait_until("the plans differ", || cluster.get_health().to_string().contains("the same backup"));
 
-    let bootstrap = format!("bootstrap --restore-from {archive}");
+    let bootstrap = format!("bootstrap --restore-from {archive} --rehearsal");
     assert!(cluster.run_json(&bootstrap)["restored_block"].is_u64());
     LedgerContent::read(&cluster).assert_equal(&content);
     assert!(cluster.run_text(&bootstrap, 1).contains("already founded"));
@@ -410,7 +431,7 @@ fn node_files_of_an_earlier_release_found_a_restored_ledger() {
     let _process = BackgroundProcess::spawn(&mut cluster.create_command("start node-1.toml"));
     wait_until("the node runs", || cluster.get_node_statuses().len() == 1);
 
-    let bootstrap = format!("bootstrap --restore-from {}", get_archive_path(&origin));
+    let bootstrap = format!("bootstrap --restore-from {} --rehearsal", get_archive_path(&origin));
     cluster.run_json(&bootstrap);
     cluster.run_json("pay --from 1 --to 2 --amount 1 --asset 1");
 }
@@ -430,7 +451,7 @@ fn one_row_of_stopped_nodes_is_backed_up_without_changes() {
     let files = read_row();
     let backup = "backup create --archive archive --data-directory node-1/data";
     assert!(origin.run_text(backup, 1).contains("no directory has an intact replica of shard 4"));
-    origin.run_json(&format!("{backup} node-4/data"));
+    back_up_minority(&origin, &format!("{backup} node-4/data"));
     assert!(read_row() == files);
 
     let (cluster, _) = restore_cluster(&get_archive_path(&origin), "--nodes 1 --shards 20");
@@ -456,25 +477,36 @@ pub fn extract_fixture(name: &str) -> TestCluster {
 fn back_up_first_release(nodes: &[NodeId]) -> (TestCluster, BlockNumber) {
     let origin = extract_first_release();
     let directories = String::from_iter(nodes.iter().map(|node| format!(" node-{node}/data")));
-    let output = origin.run_command(&format!(
-        "--json backup create --archive archive --data-directory{directories}"
-    ));
-    let has_warning =
-        get_stderr(&output).contains("may have confirmed payments that this backup lacks");
-    assert_eq!(has_warning, nodes.len() == 1, "{}", get_stderr(&output));
-    (origin, parse_block(&parse_output(output)["block"]))
+    let command = format!("backup create --archive archive --data-directory{directories}");
+    let backup = if nodes.len() == 1 {
+        back_up_minority(&origin, &command)
+    } else {
+        origin.run_json(&command)
+    };
+    (origin, parse_block(&backup["block"]))
 }
 
 #[test]
-#[should_panic(expected = "the backup lacks a confirmed outcome")]
-fn known_bug_backup_of_a_minority_of_voters_lacks_the_last_answered_block() {
-    let (origin, block) = back_up_first_release(&NODES[1..2]);
-    read_history_file(&origin.get_directory().join("bench.jsonl"), |event| {
-        if let HistoryEvent::Submission { result: SubmissionResult::Decided(outcome), .. } = event {
-            assert!(outcome.get_block() <= block, "the backup lacks a confirmed outcome");
-        }
-    })
-    .unwrap();
+fn backup_of_a_row_that_stopped_early_needs_the_accepted_block() {
+    let origin = TestCluster::start("--shards 4 --block-interval 50ms");
+    origin.import_accounts([(1, 100), (2, 0)]);
+    // The row's own log must show no unfinished block.
+    let idle_block = parse_block(&origin.get_health()["block"]) + 20;
+    wait_until("the ledger is idle", || parse_block(&origin.get_health()["block"]) > idle_block);
+    origin.kill_node(NODES[0]);
+    let payment = origin.run_json("pay --from 1 --to 2 --amount 5 --asset 1");
+    origin.run_json("local stop --directory .");
+
+    let command = "backup create --archive archive --data-directory node-1/data";
+    for option in ["", "--accept-loss-after 1"] {
+        let text = origin.run_text(&format!("{command} {option}"), 1);
+        assert!(text.contains("lack a majority") && text.contains("--accept-loss-after"), "{text}");
+    }
+    assert!(!Path::new(&get_archive_path(&origin)).exists());
+    let payment_block = parse_block(&payment["block"]);
+    assert!(parse_block(&back_up_minority(&origin, command)["block"]) < payment_block);
+    let backup = origin.run_json(&format!("{command} node-2/data node-3/data"));
+    assert!(parse_block(&backup["block"]) >= payment_block);
 }
 
 #[test]
@@ -551,7 +583,10 @@ fn s3_archive_is_restored() {
 
     let mut list = crate::harness::create_command(&format!("backup list --json --archive {url}"));
     let points = parse_output(list.output().unwrap())["restore_points"].take();
-    assert!(points.as_array().unwrap().iter().any(|point| point["block"] == block.0), "{points}");
+    assert!(
+        points.as_array().unwrap().iter().any(|point| parse_block(&point["block"]) >= block),
+        "{points}"
+    );
     let (cluster, _) = restore_cluster(&url, SMALL_CLUSTER);
     LedgerContent::read(&cluster).assert_equal(&content);
 }

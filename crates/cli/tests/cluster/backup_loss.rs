@@ -198,7 +198,8 @@ fn archive_with_the_only_copy_is_started_again_after_a_declaration() {
     let lost_block = parse_block(&report["declared_losses"][0]["last_block"]);
     cluster.run_json("local stop --directory .");
     let archive = get_archive_path(&cluster);
-    let start = format!("local start --directory . {SMALL_CLUSTER} --restore-from {archive}");
+    let start =
+        format!("local start --directory . {SMALL_CLUSTER} --restore-from {archive} --rehearsal");
     assert!(TestCluster::create_directory().run_text(&start, 1).contains("must have the archive"));
     let mut id_lists = list_objects(&cluster, "repairs");
     id_lists.retain(|path| path.extension() == Some("ids".as_ref()));

@@ -7,7 +7,7 @@ use mergeledger_types::{AssetId, NodeId};
 
 use crate::backup::{
     SMALL_CLUSTER, create_backup, create_restore_request, execute_restore_request,
-    get_archive_path, read_files, restore_cluster,
+    find_lineage_option, find_loss_option, get_archive_path, read_files, restore_cluster,
 };
 use crate::harness::{BackgroundProcess, TestCluster, get_stderr, wait_until};
 
@@ -24,7 +24,8 @@ fn create_ledger_with_wrong_supply(origin: &TestCluster) -> (TestCluster, Backgr
     let mut files = read_files(&archive).into_iter();
     let (path, bytes) = files.rfind(|(path, _)| path.iter().any(|name| name == "history")).unwrap();
     fs::write(&path, "corrupt").unwrap();
-    cluster.run_text(&format!("local start --directory . {arguments}"), 1);
+    let start = format!("local start --directory . {arguments}");
+    cluster.run_text(&format!("{start} {}", find_loss_option(&cluster, &start)), 1);
     fs::write(&path, bytes).unwrap();
     let process = BackgroundProcess::spawn(&mut cluster.create_command("start node-1.toml"));
     wait_until("the node runs", || cluster.get_node_statuses().len() == 1);
@@ -66,6 +67,8 @@ fn wrong_supply_is_not_restorable_after_a_declared_loss() {
 
     let arguments = format!("{OPTIONS} --archive {archive}");
     let start = format!("local start --directory . {arguments} --restore-from {archive}");
+    let start = format!("{start} {}", find_lineage_option(&archive));
+    let start = format!("{start} {}", find_loss_option(&TestCluster::create_directory(), &start));
     assert!(TestCluster::create_directory().run_text(&start, 1).contains("--accept-wrong-supply"));
     let (restored, _) = restore_cluster(&archive, &format!("{arguments} --accept-wrong-supply"));
     assert_eq!(restored.export_balances(), balances);

@@ -69,8 +69,9 @@ fn history_is_inherited_over_two_restores_and_copied_by_a_third() {
         .unwrap();
     fs::remove_file(path).unwrap();
     let second = TestCluster::create_directory();
-    let start =
-        format!("local start --directory . {options} --restore-from {archive} --to-block {block}");
+    let start = format!(
+        "local start --directory . {options} --restore-from {archive} --to-block {block} --accept-loss-after {block}"
+    );
     assert!(second.run_text(&start, 1).contains("history/00002/000000000001 is missing"));
     fs::write(path, bytes).unwrap();
     assert!(second.run_text(&start, 0).contains("Never delete them"));

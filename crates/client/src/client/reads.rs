@@ -1,7 +1,7 @@
 //! The calls that read accounts and payments.
 
 use mergeledger_protocol::client::{
-    Answer, BlockSelector, MAX_READ_KEY_COUNT, Query, Request, Response,
+    Answer, BlockSelector, MAX_READ_KEY_COUNT, Query, Rejection, Request, Response,
 };
 use mergeledger_types::{AccountId, BlockNumber, PaymentId, StoredOperation};
 
@@ -19,6 +19,7 @@ impl Client {
         ids: &[AccountId],
         consistency: Consistency,
     ) -> Result<AccountsAtBlock, ClientError> {
+        self.check_consistency(consistency)?;
         let consistency = self.include_further_drivers(consistency);
         // Several round trips can outlast the readable blocks. A pin also keeps all later blocks.
         let pin = match ids.len() > MAX_READ_KEY_COUNT {
@@ -41,6 +42,7 @@ impl Client {
         ids: &[AccountId],
         consistency: Consistency,
     ) -> Result<Vec<AccountAtBlock>, ClientError> {
+        self.check_consistency(consistency)?;
         let consistency = self.include_further_drivers(consistency);
         match self
             .run_call(ids.len(), |core, now| {
@@ -59,6 +61,7 @@ impl Client {
         ids: &[PaymentId],
         consistency: Consistency,
     ) -> Result<Vec<Option<StoredOperation>>, ClientError> {
+        self.check_consistency(consistency)?;
         let consistency = self.include_further_drivers(consistency);
         match self
             .run_call(ids.len(), |core, now| core.find_payments(now, ids, consistency))
@@ -87,6 +90,7 @@ impl Client {
         &self,
         consistency: Consistency,
     ) -> Result<AccountScan, ClientError> {
+        self.check_consistency(consistency)?;
         AccountScan::start(self, consistency).await
     }
 
@@ -136,6 +140,14 @@ impl Client {
             () = self.handle.drivers.wait_until_closed() => Err(ClientError::Closed),
             value = call => Ok(value),
         }
+    }
+
+    /// Fails with [`Rejection::BlocksLost`] if a restore has skipped the minimum block. Nodes check that
+    /// too, but may only get the newest block that this client has seen.
+    pub fn check_consistency(&self, consistency: Consistency) -> Result<(), ClientError> {
+        let Consistency::AtLeast(block) = consistency else { return Ok(()) };
+        let result = self.get_cached_config().check_min_block(block);
+        result.map_err(|blocks| ClientError::Rejected(Rejection::BlocksLost(blocks)))
     }
 
     /// A read reflects the outcomes that any driver has reported, and each recorded block.

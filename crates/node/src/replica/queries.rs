@@ -91,6 +91,13 @@ impl QueryQueue {
                 "a query can name at most {MAX_READ_KEY_COUNT} IDs"
             )));
         }
+        // Exports pass through skipped blocks, and an empty read only waits for its block.
+        if matches!(&query.query, Query::ReadAccounts(ids) if !ids.is_empty())
+            || matches!(query.query, Query::FindPayments(_))
+        {
+            let result = context.feed.config.check_min_block(query.get_required_block());
+            result.map_err(Rejection::BlocksLost)?;
+        }
         if self.cost_sum >= context.limits.max_query_key_count {
             return Err(Rejection::Overloaded);
         }

@@ -15,9 +15,16 @@ pub fn run_command(options: &GlobalOptions, target: &RestoreTarget) -> CommandRe
     });
     bar.finish_and_clear();
     let verification @ Verification {
-        lineage, target_block, block, errors, declared_losses, ..
+        lineage,
+        target_block,
+        block,
+        errors,
+        tail_errors,
+        declared_losses,
+        ..
     } = &result?;
-    let mut lines = errors.clone();
+    let mut lines = [&errors[..], tail_errors].concat();
+    let is_intact = lines.is_empty();
     lines.extend(declared_losses.iter().map(|loss| format!("{loss} are declared lost")));
     lines.push(match block.0 {
         _ if errors.is_empty() => format!("Lineage {lineage} is restorable through block {block}"),
@@ -25,7 +32,7 @@ pub fn run_command(options: &GlobalOptions, target: &RestoreTarget) -> CommandRe
         _ => format!("Block {target_block} of lineage {lineage} is not restorable; a restore needs --to-block {block}"),
     });
     let mut value = json!(verification);
-    (value["ok"], value["archive"]) = (json!(errors.is_empty()), json!(target.url));
+    (value["ok"], value["archive"]) = (json!(is_intact), json!(target.url));
     print_result(options, &value, lines.join("\n"))?;
-    Ok(ExitStatus::from_success(errors.is_empty()))
+    Ok(ExitStatus::from_success(is_intact))
 }
