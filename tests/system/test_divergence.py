@@ -1,6 +1,7 @@
 """Replicas whose histories differ."""
 
 import shutil
+import signal
 from pathlib import Path
 
 import pytest
@@ -8,6 +9,9 @@ import pytest
 from harness.checks import check_promise, poll_until, wait_until
 from harness.deployment import Deployment
 from harness.load import Bench
+from harness.operations import build_mint
+
+REFUSAL_EXIT_CODE = 3
 
 
 def restart_cluster(cluster, replace_files=lambda node: None):
@@ -22,6 +26,14 @@ def run_load_until(cluster, predicate, description):
     bench = Bench(cluster, "--rate", "max", "--duration", "600s", account_count="5k")
     wait_until(predicate, 300, description)
     bench.stop_load()
+
+
+def install_shard_files_of_copy(cluster, node):
+    directory = cluster.get_data_directory(node)
+    shutil.move(directory, f"original-{node}")
+    shutil.copytree(f"copy-{node}", directory, ignore=shutil.ignore_patterns("sequencer*"))
+    for path in Path(f"original-{node}").glob("sequencer*"):
+        shutil.copy(path, directory)
 
 
 @pytest.mark.resources(seconds=90, core_share=1, memory_gib=12)
@@ -49,10 +61,49 @@ def test_node_with_the_shard_files_of_another_copy_exits():
     pattern = "log-000000000001-*"
     run_load_until(cluster, lambda: not (has_file(1, pattern) or has_file(2, pattern)), "recycling")
 
-    shutil.move(get_directory(3), "original-3")
-    shutil.copytree("copy-3", get_directory(3), ignore=shutil.ignore_patterns("sequencer*"))
-    for path in Path("original-3").glob("sequencer*"):
-        shutil.copy(path, get_directory(3))
+    install_shard_files_of_copy(cluster, 3)
     cluster.start_nodes(3)
     has_exited = poll_until(lambda: cluster.processes[3].poll() is not None, 45)
     check_promise(has_exited, f"node 3 still runs after 45 s: {cluster.read_log(3)[-200:]}")
+
+
+@pytest.mark.exclusive
+@pytest.mark.parametrize("copy_lag_block_count", [0, 3])
+def test_lagging_replica_does_not_confirm_the_shard_files_of_another_copy(copy_lag_block_count):
+    """safety-1. Node 3 misses a mint, and node 1 then gets the files of a copy that minted more."""
+    cluster, last_block = Deployment([{}] * 3, shard_count=1), 100
+    cluster.bootstrap_ledger()
+    cluster.create_accounts(7)
+    cluster.stop_nodes(3)
+    cluster.signal_nodes(signal.SIGSTOP, 1, 2)
+    for node in (1, 2, 3):
+        shutil.copytree(cluster.get_data_directory(node), f"copy-{node}")
+    cluster.signal_nodes(signal.SIGCONT, 1, 2)
+
+    def swap_directories_at(block, saved_prefix, loaded_prefix):
+        poll_until(lambda: cluster.fetch_json("/v1/accounts/7")["block"] >= block, 60, 0.01)
+        cluster.stop_nodes(*cluster.processes)
+        for node in (1, 2, 3):
+            shutil.move(cluster.get_data_directory(node), f"{saved_prefix}-{node}")
+            shutil.move(f"{loaded_prefix}-{node}", cluster.get_data_directory(node))
+
+    deposit = build_mint(7, 100)
+    cluster.commit_operations([deposit])
+    # With fewer restarts than the copy has, its epochs reveal the files before any digest does.
+    for _ in range(3):
+        cluster.restart_node(1)
+        wait_until(lambda: cluster.is_ok("/v1/accounts/7"), 30, "node 1")
+    swap_directories_at(last_block, "original", "copy")
+    cluster.start_nodes(1, 2, 3)
+    cluster.wait_for_healthy_state()
+    cluster.commit_operations([build_mint(7, 1_000_000)])
+    swap_directories_at(last_block - copy_lag_block_count, "copy", "original")
+    install_shard_files_of_copy(cluster, 1)
+    cluster.start_nodes(1, 2, 3)
+
+    has_exited = poll_until(lambda: cluster.processes[1].poll() is not None, 30)
+    burn = cluster.run_command("burn", "--from", 7, "--amount", 500_000, "--asset", 1, check=False)
+    check_promise(burn.returncode == REFUSAL_EXIT_CODE, f"the overdraft ended with {burn}")
+    check_promise(cluster.is_ok(f"/v1/payments/{deposit['id']}", 3), "node 3 lacks the deposit")
+    check_promise(has_exited, f"node 1 still runs: {cluster.read_log(1)[-200:]}")
+    check_promise("disagrees with the majority" in cluster.read_log(1), cluster.read_log(1)[-200:])

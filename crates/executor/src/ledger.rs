@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use mergeledger_protocol::digest::ShardDigest;
 use mergeledger_protocol::{DecodeError, rules::RulesVersion};
 use mergeledger_types::{
     Account, AccountId, BlockNumber, OperationTable, ShardCount, ShardId, ShardSummary,
@@ -121,9 +122,9 @@ impl ShardLedger {
         self.state.may_have_deferrals
     }
 
-    /// Returns the chained digest of the last finished block.
-    pub fn get_digest(&self) -> u128 {
-        self.state.digest
+    /// Returns the digest of the newest block. No block may be staged.
+    pub fn compute_digest(&self) -> ShardDigest {
+        self.state.compute_digest()
     }
 
     /// Returns the demands of the deferred queue for the next block, which has `rules_version`. Its

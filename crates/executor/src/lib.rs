@@ -18,6 +18,7 @@ mod combiner;
 mod deduplication;
 mod delta;
 mod demand;
+mod digest;
 mod division;
 mod effects;
 mod execution;
@@ -63,6 +64,7 @@ use mergeledger_types::{
 };
 
 pub use deduplication::compute_repeat_result;
+pub use digest::{EffectsLink, are_effects_intact};
 pub use hash::HashSeed;
 pub use id_set::IdSet;
 pub use inbox::Inbox;

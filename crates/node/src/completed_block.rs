@@ -5,6 +5,7 @@ use mergeledger_executor::{BlockResults, BlockStatistics, Outbox};
 use mergeledger_protocol::client::OperationResult;
 use mergeledger_protocol::cut::StreamRange;
 use mergeledger_protocol::decisions::EntryDecisions;
+use mergeledger_protocol::digest::ShardDigest;
 use mergeledger_types::{BlockNumber, NodeId, Outcome, PaymentId};
 
 /// What the event loop needs of a block, whether it was executed or applied from effects.
@@ -19,7 +20,7 @@ pub(crate) struct CompletedBlock {
     pub resolved: Vec<(PaymentId, Outcome)>,
     pub effects: Bytes,
     pub may_have_deferrals: bool,
-    pub digest: u128,
+    pub digest: ShardDigest,
     pub statistics: BlockStatistics,
     pub account_count: u64,
     pub account_table_bytes: u64,

@@ -6,16 +6,19 @@ use std::time::Duration;
 use mergeledger_executor::HashSeed;
 use mergeledger_protocol::status::NodeCounters;
 use mergeledger_storage::Store;
-use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
+use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, OperationTable, ShardId};
 
 use crate::congestion::CongestionControl;
-use crate::disputes::Disputes;
+
 use crate::history_backlog::HistoryBacklog;
 use crate::log::LogWriter;
 use crate::outgoing::Outgoing;
 use crate::sequencer_view::SequencerView;
 use crate::throttle::SnapshotThrottle;
 use crate::{NodeError, NodeLimits};
+
+/// Alters the operations that a node executes, as faulty hardware might. Only the simulator sets one.
+pub type ExecutionFault = fn(&mut OperationTable);
 
 pub(crate) struct Context {
     pub node: NodeId,
@@ -27,7 +30,7 @@ pub(crate) struct Context {
     pub store: Store,
     pub history_backlog: HistoryBacklog,
     pub congestion: CongestionControl,
-    pub disputes: Disputes,
+    pub execution_fault: Option<ExecutionFault>,
     pub outgoing: Outgoing,
     pub snapshot_throttle: SnapshotThrottle,
     pub counters: NodeCounters,
@@ -62,35 +65,9 @@ impl Context {
         self.feed.is_following(self.node)
     }
 
-    /// Returns whether this node follows, although no majority of `shard` exists without a follower.
-    pub fn is_needed_follower(&self, shard: ShardId) -> bool {
-        self.is_following() && self.feed.routes.needs_follower_votes(&self.feed.config, shard)
-    }
-
-    /// Returns whether a result of `shard` needs a second replica's. None exists in a single row, or
-    /// beside a follower while only one replica executes. Older nodes do not send theirs in time.
+    /// Returns whether a result of `shard` needs a second execution. A single row has none.
     pub fn needs_verification(&self, shard: ShardId) -> bool {
-        self.needs_verification_without(shard, |_| false)
-    }
-
-    /// Like [`Self::needs_verification`], but a node for which `has_failed` holds is no executor.
-    pub fn needs_verification_without(
-        &self,
-        shard: ShardId,
-        has_failed: impl Fn(NodeId) -> bool,
-    ) -> bool {
-        let (feed, timeout) = (&self.feed, self.feed.timing.certification_timeout);
-        let replicas = &feed.config.get_placement(shard).replicas;
-        let is_executor =
-            |node: &&NodeId| !feed.routes.is_substituted(**node) && !has_failed(**node);
-        let is_follower = |&node: &NodeId| {
-            feed.routes.is_substituted(node)
-                && (node == self.node || !self.is_peer_silent(node, timeout))
-        };
-        feed.has_protocol_4()
-            && replicas.len() > 1
-            && (replicas.iter().filter(is_executor).count() > 1
-                || !replicas.iter().any(is_follower))
+        self.feed.config.get_placement(shard).replicas.len() > 1
     }
 
     /// The reserve is kept for checkpoints and for the entries of siblings.
@@ -111,11 +88,11 @@ impl Context {
         const MAX_NEEDED_WINDOW_COUNT: u64 = 64;
         // A silent sibling shows that need before the routes do.
         let timeout = self.feed.timing.control_period;
-        let is_silent = |&node: &NodeId| node != self.node && self.is_peer_silent(node, timeout);
-        let is_needed = || {
-            self.is_needed_follower(shard)
-                || self.feed.config.get_placement(shard).replicas.iter().any(is_silent)
+        let is_absent = |&node: &NodeId| {
+            node != self.node
+                && (self.feed.routes.is_substituted(node) || self.is_peer_silent(node, timeout))
         };
+        let is_needed = || self.feed.config.get_placement(shard).replicas.iter().any(is_absent);
         let is_behind = |window_count: u64| {
             block + window_count * self.get_buffer_window() < self.feed.last_block
         };

@@ -8,7 +8,6 @@ use mergeledger_types::MonotonicTime;
 
 use crate::archive::Archiver;
 use crate::backup::Restore;
-use crate::disputes::Disputes;
 use crate::identity::Identity;
 use crate::log::{LogWriter, ShardLog};
 use crate::replica_set::ReplicaSet;
@@ -19,7 +18,6 @@ use crate::{NodeError, NodeLimits};
 pub(crate) struct DataDirectory {
     pub log: LogWriter,
     pub store: Store,
-    pub disputes: Disputes,
     pub replicas: ReplicaSet,
     pub archiver: Archiver,
     pub restore: Restore,
@@ -45,16 +43,8 @@ impl DataDirectory {
         let logged_blocks = shard_logs.values().filter_map(ShardLog::find_last_block);
         let stored_block = logged_blocks.fold(store.find_last_checkpoint_block()?, Ord::max);
         let restore = Restore::open(Arc::clone(disk), stored_block)?;
-        let disputes = Disputes::open(disk.as_ref(), shard_logs.keys().copied(), stored_block)?;
         let scrub = Scrub::open(Arc::clone(disk), limits.scrub, now)?;
-        Ok(Self {
-            log,
-            store,
-            disputes,
-            replicas: ReplicaSet::new(shard_logs, scrub),
-            archiver,
-            restore,
-        })
+        Ok(Self { log, store, replicas: ReplicaSet::new(shard_logs, scrub), archiver, restore })
     }
 }
 

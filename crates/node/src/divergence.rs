@@ -1,10 +1,10 @@
-//! The last moments of an outvoted node. Its metrics end with its process, so it first tells its
+//! The exit of a node that has diverged. Its metrics end with its process, so it first tells its
 //! siblings, whose metrics raise the alert.
 
 use std::time::Duration;
 
 use mergeledger_protocol::peer::{PeerFrame, PeerMessage, ReplicaMessage};
-use mergeledger_storage::Disk;
+use mergeledger_storage::{Disk, StorageError};
 use mergeledger_types::{BlockNumber, Lineage, MonotonicTime, NodeId, ShardId};
 
 use crate::NodeError;
@@ -27,15 +27,16 @@ impl DivergenceExit {
     pub fn begin(
         (shard, block): (ShardId, BlockNumber),
         disk: &dyn Disk,
-        context: &mut Context,
+        context: &Context,
     ) -> Result<Self, NodeError> {
-        // A corrupt identity file is written anew, so it must not be the only mark.
-        context.disputes.insert_dispute(shard, block);
-        context.disputes.store_changes(disk)?;
         let (cluster_id, node) = (context.feed.config.cluster_id, context.node);
-        Identity { cluster_id, node, divergence: Some((shard, block)) }.write_file(disk)?;
-        let remaining_count = if context.feed.has_protocol_4() { ANNOUNCEMENT_COUNT } else { 0 };
-        Ok(Self { shard, block, remaining_count, next_time: context.now })
+        let identity = Identity { cluster_id, node, divergence: Some((shard, block)) };
+        match identity.write_file(disk) {
+            // Without the mark, the next process finds any wrong data by itself.
+            Ok(()) | Err(StorageError::NoSpace) => {}
+            Err(error) => return Err(error.into()),
+        }
+        Ok(Self { shard, block, remaining_count: ANNOUNCEMENT_COUNT, next_time: context.now })
     }
 
     /// Returns the frames to send, and the time of the next poll.
@@ -50,7 +51,7 @@ impl DivergenceExit {
             self.remaining_count =
                 self.remaining_count.checked_sub(1).ok_or(NodeError::Diverged { shard, block })?;
             self.next_time = context.now + ANNOUNCEMENT_INTERVAL;
-            let message = ReplicaMessage::Disagreement { block };
+            let message = ReplicaMessage::Diverged { block };
             let frame =
                 PeerFrame { lineage, messages: vec![PeerMessage::Replica { shard, message }] };
             let holders = context.feed.config.get_placement(shard).iter_holders();

@@ -11,7 +11,7 @@ mod context;
 mod control;
 mod counters;
 mod data_directory;
-mod disputes;
+
 mod divergence;
 mod error;
 mod exchange;
@@ -47,6 +47,7 @@ pub use backup::{
     BackupSource, ExecutedBlock, RestoreJob, Restorer, StoppedNode, StoppedShard, TailReplica,
     execute_stopped_block, read_ledger_checkpoint, write_ledger_checkpoint,
 };
+pub use context::ExecutionFault;
 pub use error::NodeError;
 pub use job::{Job, JobResult, Task, TaskResult};
 pub use lane::{Lane, MAX_ARCHIVE_READ_JOB_COUNT};

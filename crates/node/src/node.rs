@@ -18,7 +18,7 @@ use mergeledger_types::{BlockNumber, Lineage, MonotonicTime, NodeId, Principal, 
 use crate::archive::{Archiver, request_checks};
 use crate::backup::{BackupSource, Restore, Restorer};
 use crate::congestion::CongestionControl;
-use crate::context::Context;
+use crate::context::{Context, ExecutionFault};
 use crate::data_directory::{DataDirectory, check_compatibility};
 use crate::divergence::DivergenceExit;
 use crate::exchange::Exchange;
@@ -32,7 +32,7 @@ use crate::log::LogWriteResult;
 use crate::outgoing::{ConnectionId, Outgoing};
 use crate::peer_contact::list_keepalive_peers;
 use crate::peer_router::PeerRouter;
-use crate::replica::ReplicaOutput;
+use crate::replica::{Replica, ReplicaOutput};
 use crate::replica_set::ReplicaSet;
 use crate::requests::{RequestHandler, Roles, authenticate_principal};
 use crate::response_frames::create_response_frames;
@@ -100,7 +100,7 @@ impl Node {
     ) -> Result<Self, NodeError> {
         let NodeOptions { node, boot_nonce, hash_seed, genesis, limits, archive } = options;
         let identity = Identity { cluster_id: genesis.cluster_id, node, divergence: None };
-        let DataDirectory { log, store, disputes, replicas, archiver, restore } =
+        let DataDirectory { log, store, replicas, archiver, restore } =
             DataDirectory::open(identity, &disk, archive, &limits, now)?;
         let sequencer_options = SequencerOptions {
             node,
@@ -139,13 +139,14 @@ impl Node {
                 log,
                 store,
                 history_backlog: HistoryBacklog::default(),
-                disputes,
+
                 outgoing: Outgoing::new(node),
                 snapshot_throttle: SnapshotThrottle::default(),
                 counters: NodeCounters::default(),
                 peer_frame_times: BTreeMap::new(),
                 transfer_times: BTreeMap::new(),
                 failure: None,
+                execution_fault: None,
             },
         })
     }
@@ -306,12 +307,12 @@ impl Node {
         let lineage = self.sequencer.get_lineage();
         match self.context.failure.take() {
             Some(NodeError::Diverged { shard, block }) => {
-                let exit = DivergenceExit::begin((shard, block), &*self.disk, &mut self.context)?;
+                let exit = DivergenceExit::begin((shard, block), &*self.disk, &self.context)?;
                 self.divergence_exit = Some(exit);
                 return self.poll(now, unix_micros);
             }
             Some(error) => return Err(error),
-            None => self.context.disputes.store_changes(&*self.disk)?,
+            None => {}
         }
 
         Ok(Outputs {
@@ -374,6 +375,10 @@ impl Node {
     /// Like a `PermitFounding` request.
     pub fn permit_founding(&mut self) {
         self.sequencer.set_founding_permit(self.restore.create_founding_permit().ok());
+    }
+
+    pub fn set_execution_fault(&mut self, fault: Option<ExecutionFault>) {
+        self.context.execution_fault = fault;
     }
 
     /// Without one, a `Restore` request fails.
@@ -557,23 +562,24 @@ impl Node {
         context
             .store
             .set_index_memory_bytes(context.limits.compute_index_memory_bytes(table_bytes));
+        let backlog_bytes =
+            self.replicas.iter().map(|it| it.get_flush_backlog_bytes(context)).sum();
         let stores = self.replicas.iter().filter_map(|replica| replica.get_store());
         let Context { history_backlog, feed, limits, now, .. } = context;
         let id_window = (feed.config.get_id_window(), feed.config.block_interval);
         let stretched_block =
             history_backlog.track_stretched_blocks(*now, feed.last_block, id_window);
-        let (mut backlog_bytes, mut retained_bytes) = (0, 0);
-        for store in stores {
-            backlog_bytes += store.get_flush_backlog_bytes(feed.watermark);
-            retained_bytes += stretched_block.map_or(0, |it| store.get_backlog_bytes_through(it));
-        }
+
+        let retained_bytes = stretched_block
+            .map_or(0, |block| stores.map(|store| store.get_backlog_bytes_through(block)).sum());
         history_backlog.set_byte_count(backlog_bytes, retained_bytes, limits);
         self.archiver.handle_tick(&mut self.replicas, context);
-        let waiters: Vec<_> =
-            self.replicas.iter().filter_map(|replica| replica.get_waiter(context)).collect();
+        let waiters: Vec<_> = self.replicas.iter().filter_map(Replica::get_waiter).collect();
         #[cfg(feature = "planted-bugs")]
         crate::planted_bugs::inject_late_grants(&waiters, &mut self.exchange, context);
-        self.exchange.handle_tick();
+        self.exchange.handle_tick(
+            self.replicas.iter().map(|it| (it.get_shard_id(), it.get_verified_block())),
+        );
         self.exchange.bypass_late_sources(waiters.into_iter(), context);
         // Before that, the replicas that need the log do not exist yet.
         if context.feed.is_registered() {

@@ -52,11 +52,13 @@ pub enum PlantedBug {
     CopyNeedsAllSiblings,
     /// A follower executes only when the routes say so.
     FollowerHasNoTimeout,
-    /// While a replica is leaving, a needed follower reports its logged blocks despite a gap before them.
-    FollowerReportSkipsGap,
-    CopiedDigestVotes,
-    /// The watermark advances during a tie, so the tied block's messages are dropped.
-    TieRetainsNoMessages,
+    /// A replica reports its finished blocks before they are fsynced.
+    ReportPrecedesFsync,
+    /// A replica matches every watermark that it reaches.
+    CommittedDigestIsIgnored,
+    /// Copied effects are applied before they lead to a committed digest.
+    UnlinkedCopyIsApplied,
+    OneExecutionIsVerified,
     /// A writer takes a sibling's pending, deferred and skipped operations for commits.
     SiblingDecisionsOmitUndecided,
     /// A writer counts IDs as checked through the newest block of a sibling's decisions.

@@ -3,7 +3,7 @@
 use std::cell::LazyCell;
 
 use mergeledger_protocol::client::{Response, ResponseFrame};
-use mergeledger_protocol::flow::LagState;
+
 use mergeledger_types::{BlockNumber, Lineage};
 
 use crate::context::Context;
@@ -33,10 +33,6 @@ pub(crate) fn create_response_frames(
     } else {
         replicas.get_progress(context)
     };
-    // Its acknowledgements make its siblings late too, and clients must still prefer those.
-    if replicas.iter().any(|replica| context.is_needed_follower(replica.get_shard_id())) {
-        progress.lag = LagState::Lagging;
-    }
     if let Some(verified_block) = find_progress_limit(replicas, context) {
         progress.finished_block = progress.finished_block.min(verified_block);
     }

@@ -7,8 +7,9 @@ use std::time::Duration;
 use mergeledger_protocol::archive::ArchiveState;
 use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_protocol::cut::Cut;
+use mergeledger_protocol::digest::ShardDigest;
 use mergeledger_protocol::routes::Routes;
-use mergeledger_protocol::rules::RulesVersion;
+
 use mergeledger_protocol::timing::Timing;
 use mergeledger_sequencer::FeedUpdate;
 use mergeledger_storage::{DeletionTask, ExpectedMarkers, RecordedChain};
@@ -22,6 +23,7 @@ pub(crate) struct SequencerView {
     /// Those of the newest cut.
     pub routes: Arc<Routes>,
     pub watermark: BlockNumber,
+    watermark_digests: Arc<[ShardDigest]>,
     /// When the watermark last advanced.
     pub watermark_time: MonotonicTime,
     report_loss_time: Option<MonotonicTime>,
@@ -45,6 +47,7 @@ impl SequencerView {
             archive: Arc::default(),
             routes: Arc::default(),
             watermark: BlockNumber(0),
+            watermark_digests: Arc::default(),
             watermark_time: MonotonicTime::default(),
             report_loss_time: None,
             last_block: BlockNumber(0),
@@ -71,6 +74,7 @@ impl SequencerView {
         self.config = Arc::clone(&update.config);
         self.archive = Arc::clone(&update.archive);
         self.routes = Arc::clone(&update.routes);
+        self.watermark_digests = Arc::clone(&update.watermark_digests);
         if update.watermark > self.watermark {
             (self.watermark, self.watermark_time) = (update.watermark, now);
         }
@@ -101,19 +105,14 @@ impl SequencerView {
         matches!(self.burst_times, [Some(_), Some(time)] if now - time < halt_timeout)
     }
 
-    /// Returns whether every node knows the messages of followers.
-    pub fn can_follow(&self) -> bool {
-        self.config.get_rules_version(self.last_block + 1) >= RulesVersion::PROTOCOL_3
-    }
-
-    /// Returns whether every node knows the messages of peer protocol 4.
-    pub fn has_protocol_4(&self) -> bool {
-        self.config.get_rules_version(self.last_block + 1) >= RulesVersion::PROTOCOL_4
-    }
-
     /// Returns whether `node` applies its siblings' effects instead of executing.
     pub fn is_following(&self, node: NodeId) -> bool {
-        self.routes.is_substituted(node) && self.can_follow()
+        self.routes.is_substituted(node)
+    }
+
+    /// Returns the digest of `shard` at the watermark. See [`FeedUpdate::watermark_digests`].
+    pub fn find_committed_digest(&self, shard: ShardId) -> Option<ShardDigest> {
+        self.watermark_digests.get(shard.to_index()).copied()
     }
 
     pub fn is_registered(&self) -> bool {

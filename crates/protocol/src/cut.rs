@@ -4,6 +4,7 @@ use mergeledger_types::{BlockNumber, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::config::ShardEpoch;
+use crate::digest::ShardDigest;
 use crate::peer::EntryId;
 
 /// The entries that one replica accepted for one shard in one epoch. Positions start at 1.
@@ -52,14 +53,23 @@ impl Cut {
 }
 
 /// One replica's vote. It counts only while `epoch` is the shard's epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaReport {
     pub shard: ShardId,
     pub epoch: ShardEpoch,
     /// The replica has fsynced the operations and effects of all blocks up to this one.
     pub durable_block: BlockNumber,
+    /// Of the blocks after the reporter's watermark, through `durable_block`. It has executed them all.
+    pub digests: Vec<ShardDigest>,
     /// A majority has fsynced the reporter's own stream up to this position; 0 if all of it is cut.
     pub certified_position: u64,
     #[serde(with = "postcard::fixint::le")]
     pub certified_hash: u64,
+}
+
+impl ReplicaReport {
+    pub fn find_digest(&self, block: BlockNumber) -> Option<ShardDigest> {
+        let later_count = usize::try_from(self.durable_block.0.checked_sub(block.0)?).ok()?;
+        self.digests.iter().nth_back(later_count).copied()
+    }
 }

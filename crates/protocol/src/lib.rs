@@ -15,6 +15,7 @@ pub mod column;
 pub mod config;
 pub mod cut;
 pub mod decisions;
+pub mod digest;
 pub mod entry;
 mod error;
 pub mod extensible;

@@ -8,6 +8,7 @@ use crate::archive::ArchiveMessage;
 use crate::config::ShardEpoch;
 use crate::cut::{StreamId, StreamRange};
 use crate::decisions::Decisions;
+use crate::digest::ShardDigest;
 
 /// Everything that one node has for another at one moment. A frame may be lost, duplicated or
 /// reordered.
@@ -137,10 +138,12 @@ pub enum ReplicaMessage {
     /// Opaque outside the storage crate.
     FetchSnapshot(Bytes),
     SnapshotChunk(Bytes),
-    /// The sender's chained digest of all effects up to `block`.
+    /// Like `FetchSnapshot`, for the blocks of a corrupt history file.
+    FetchRepair(Bytes),
+    /// The sender has finished `block`.
     Digest {
         block: BlockNumber,
-        digest: u128,
+        digest: ShardDigest,
     },
     /// An idle writer's probe. An active replica answers with `Pong` after its next log write, or under peer
     /// protocol 2 if it has made `watermark` durable.
@@ -152,38 +155,18 @@ pub enum ReplicaMessage {
     Decisions(Decisions),
     /// Sent only from rules version 3 on.
     Archive(ArchiveMessage),
-    /// Asks for the digest of each block up to `last_block` as it finishes, and `source` also for
-    /// its `Effects`.
+    /// Asks `source` for the `Effects` of each block up to `last_block` as it finishes, and the other
+    /// siblings for none.
     Follow {
         last_block: BlockNumber,
         source: NodeId,
     },
     /// Without entries, which the follower has from their writers.
     Effects(CopiedBlock),
-    /// A `Digest` that is no vote, because it may depend on effects that the sender copied.
-    CopiedDigest {
-        block: BlockNumber,
-        digest: u128,
-    },
-    /// Replaces `CopiedDigest` from rules version 4 on. The sender has executed every block after
-    /// `copied_block`, so it is a vote for a receiver whose digest of that block is `copied_digest`.
-    DigestAfterCopy {
-        block: BlockNumber,
-        digest: u128,
-        copied_block: BlockNumber,
-        copied_digest: u128,
-    },
-    /// The sender's chain differs from a sibling's at or before `block`. Sent from rules version 4 on.
-    Disagreement {
+    /// The sender differs from the committed digest at or before `block`, and exits.
+    Diverged {
         block: BlockNumber,
     },
-    /// An active replica other than the sender and the receiver has this digest. It answers a repeated
-    /// digest, from rules version 4 on.
-    ForwardedDigest {
-        block: BlockNumber,
-        digest: u128,
-    },
-    /// Sent from rules version 4 on.
     RoundDigest(RoundDigest),
 }
 

@@ -21,12 +21,6 @@ impl Routes {
         self.substituted_nodes.contains(&node)
     }
 
-    /// Returns whether the replicas of `shard` that are not substituted are less than a majority.
-    pub fn needs_follower_votes(&self, config: &ClusterConfig, shard: ShardId) -> bool {
-        let replicas = config.get_placement(shard).replicas.iter();
-        replicas.filter(|&&node| !self.is_substituted(node)).count() < config.get_quorum_size()
-    }
-
     /// Returns the node that sends the messages of `shard` to `row`: the row's own replica, or its
     /// *substitute*. The siblings of a substituted node take its shards in turn.
     pub fn find_sender(&self, config: &ClusterConfig, shard: ShardId, row: u8) -> NodeId {

@@ -28,8 +28,8 @@ pub struct Timing {
     pub recovering_duration: Duration,
     /// A node rejects batches if no cut has reached it, or no report the leader, for this long.
     pub feed_timeout: Duration,
-    /// Replicas whose digests differ are suspended, unless a third has decided within this time.
-    pub tie_timeout: Duration,
+    /// The ledger counts as halted once the watermark has not risen for this long.
+    pub halt_timeout: Duration,
 }
 
 impl Timing {
@@ -47,7 +47,7 @@ impl Timing {
             slow_write_time: control_period / 4,
             recovering_duration: Duration::from_secs(3),
             feed_timeout: block_interval + Duration::from_millis(1200),
-            tie_timeout: block_interval + Duration::from_secs(3),
+            halt_timeout: block_interval + Duration::from_secs(3),
         };
         let renewal_time = block_interval + control_period * 2;
         assert!(

@@ -7,12 +7,14 @@ use std::{sync::Arc, time::Duration};
 
 use mergeledger_protocol::config::DEFAULT_BLOCK_INTERVAL;
 use mergeledger_protocol::cut::{Cut, ReplicaReport, StreamId, StreamRange};
+use mergeledger_protocol::digest::ShardDigest;
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId};
 
 use crate::consensus::MemberClocks;
 use crate::context::Context;
 use crate::reports::ReportTable;
 use crate::state::{Entry, State};
+use crate::watermark::find_agreed_block;
 
 /// Lets the nodes' reports reach a new leader, whose first cut would otherwise be empty.
 const FIRST_CUT_DELAY: Duration = Duration::from_millis(15);
@@ -49,7 +51,7 @@ impl CutScheduler {
         }
         let block_interval = state.config.block_interval;
         let block = state.last_block + 1;
-        let watermark = compute_watermark(state, reports);
+        let (watermark, digests) = compute_watermark(state, reports);
         if block > watermark + context.limits.get_cut_window(block_interval) {
             return None;
         }
@@ -67,7 +69,7 @@ impl CutScheduler {
         let timestamp_micros = unix_micros.max(state.last_timestamp_micros);
         clocks.record_block_time(context.now, timestamp_micros);
         let cut = Cut { block, timestamp_micros, ranges: collect_ranges(state, reports) };
-        Some(Entry::Cut { cut: Arc::new(cut), watermark })
+        Some(Entry::Cut { cut: Arc::new(cut), watermark, digests: digests.into() })
     }
 }
 
@@ -80,33 +82,30 @@ fn compute_cut_delay(unix_micros: u64, block_interval: Duration) -> Duration {
     if delay < block_interval / 4 { delay + block_interval } else { delay }
 }
 
-/// Yields each voting replica's row, node and report.
+/// Yields each voting replica's node and report.
 fn iter_votes<'a>(
     state: &'a State,
     reports: &'a ReportTable,
-) -> impl Iterator<Item = (usize, NodeId, &'a ReplicaReport)> {
-    reports.iter_replica_reports(state).filter_map(|(node, report)| {
-        let replicas = &state.config.get_placement(report.shard).replicas;
-        Some((replicas.iter().position(|&replica| replica == node)?, node, report))
-    })
+) -> impl Iterator<Item = (NodeId, &'a ReplicaReport)> {
+    reports
+        .iter_replica_reports(state)
+        .filter(|(node, report)| state.config.get_placement(report.shard).replicas.contains(node))
 }
 
-fn compute_watermark(state: &State, reports: &ReportTable) -> BlockNumber {
-    let row_count = usize::from(state.config.row_count);
-    let mut durable_blocks = vec![BlockNumber(0); state.config.shards.len() * row_count];
-    for (row, _, report) in iter_votes(state, reports) {
-        durable_blocks[report.shard.to_index() * row_count + row] = report.durable_block;
+/// Returns no digests if the watermark does not rise.
+fn compute_watermark(state: &State, reports: &ReportTable) -> (BlockNumber, Vec<ShardDigest>) {
+    let mut votes = vec![Vec::new(); state.config.shards.len()];
+    for (_, report) in iter_votes(state, reports) {
+        votes[report.shard.to_index()].push(report);
     }
-    let majority_index = row_count - state.config.get_quorum_size();
-    let majority_blocks = durable_blocks
-        .chunks_mut(row_count)
-        .map(|blocks| *blocks.select_nth_unstable(majority_index).1);
-    majority_blocks.min().unwrap_or_default().clamp(state.watermark, state.last_block)
+    let blocks = (state.watermark.0 + 1..=state.last_block.0).map(BlockNumber);
+    find_agreed_block(blocks, &votes, state.config.get_quorum_size())
+        .unwrap_or((state.watermark, Vec::new()))
 }
 
 fn collect_ranges(state: &State, reports: &ReportTable) -> Vec<StreamRange> {
     let mut ranges: Vec<_> = iter_votes(state, reports)
-        .filter_map(|(_, writer, report)| {
+        .filter_map(|(writer, report)| {
             let stream = StreamId { shard: report.shard, epoch: report.epoch, writer };
             let cut_position = state.get_stream_position(stream);
             (report.certified_position > cut_position).then(|| StreamRange {

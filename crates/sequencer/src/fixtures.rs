@@ -49,7 +49,7 @@ pub(crate) fn create_entries() -> Vec<Entry> {
     vec![
         Entry::Barrier,
         Entry::Register { node: NODE, boot_nonce: 7 },
-        Entry::Cut { cut, watermark: BlockNumber(4) },
+        Entry::Cut { cut, watermark: BlockNumber(4), digests: Arc::default() },
         Entry::Command { node: NODE, sequence: 8, command: AdminCommand::RemoveNode(NodeId(2)) },
         Entry::ChangeMembership(create_initial_state().membership),
         Entry::RaiseBallotFloor(LATER_BALLOT),

@@ -174,6 +174,7 @@ impl Follower {
                 archive: state.archive.clone(),
                 routes: Arc::clone(routes),
                 watermark: state.watermark,
+                watermark_digests: Arc::clone(&state.watermark_digests),
                 last_block: state.last_block,
                 report_loss_time,
                 idle_blocks: state.idle_blocks.list_blocks(),

@@ -59,12 +59,13 @@ mod trailing_index;
 mod vote_latency;
 mod voter;
 mod voter_log;
+mod watermark;
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use mergeledger_protocol::archive::ArchiveState;
-use mergeledger_protocol::{config::ClusterConfig, cut::Cut, routes::Routes};
+use mergeledger_protocol::{config::ClusterConfig, cut::Cut, digest::ShardDigest, routes::Routes};
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
 
 pub use backup::{FoundingPermit, StoredLedger, StoredLogEnd, read_stored_ledger};
@@ -130,6 +131,9 @@ pub struct FeedUpdate {
     /// For the blocks that no earlier update contained.
     pub routes: Arc<Routes>,
     pub watermark: BlockNumber,
+    /// Each shard's digest at `watermark`. Empty until the watermark first rises after a founding, or
+    /// after an upgrade from a release before 0.5.0.
+    pub watermark_digests: Arc<[ShardDigest]>,
     pub last_block: BlockNumber,
     /// Since then, the leader has missed this node's reports, and no proxy has been found.
     pub report_loss_time: Option<MonotonicTime>,

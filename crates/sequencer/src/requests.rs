@@ -48,7 +48,7 @@ impl Reporter {
             };
             self.uncut_report = self.uncut_report.take().or_else(|| {
                 let (_, report) = self.replicas.iter().zip(&replicas).find(has_advanced)?;
-                Some((*report, now))
+                Some((report.clone(), now))
             });
             self.replicas = replicas;
             self.expire_timers();

@@ -27,17 +27,9 @@ const SLOW_RATIO: u32 = 2;
 const MIN_DELAY_DIVISOR: u32 = 4;
 /// A follower has no clients and sends no rounds, so its delay counts this many times.
 const FOLLOWER_DELAY_FACTOR: f64 = 1.5;
-/// Single blocks of an executor that keeps up exceed a control period, so it limits the ledger only
-/// above this many. It then follows although a majority needs it, and checks no digest.
-const LIMITING_DELAY_FACTOR: f64 = 1.3;
-/// The limit for a new follower's last measured delay. Above it, the node would return only to build
-/// the backlog that makes it follow again.
-const NEW_FOLLOWER_LIMITING_DELAY_FACTOR: f64 = 1.2;
 /// A delay above one control period limits the ledger once the watermark trails by this many.
 /// The cut window closes one period later.
 const MIN_BACKLOG_PERIOD_COUNT: u32 = 7;
-/// For this long, a new follower still reports the delay of its execution.
-const STALE_DELAY_PERIOD_COUNT: u32 = 5;
 /// A node that still reports is substituted only after it has been slow for this long.
 const MIN_SLOW_DURATION: Duration = Duration::from_secs(1);
 /// A node returns after this long at a normal speed. Each further substitution doubles the backoff.
@@ -47,11 +39,7 @@ const MAX_BACKOFF: Duration = Duration::from_secs(64);
 
 pub(crate) struct RoutePlanner {
     routes: Arc<Routes>,
-    /// When this leader last changed `routes`.
-    change_time: MonotonicTime,
     slow_nodes: BTreeSet<NodeId>,
-    /// Those of `slow_nodes` whose delay has limited the ledger since they became slow.
-    limiting_nodes: BTreeSet<NodeId>,
     /// The time that each node was slow, less the time that it was not, up to `MIN_SLOW_DURATION`.
     slow_durations: BTreeMap<NodeId, Duration>,
     update_time: MonotonicTime,
@@ -83,9 +71,9 @@ impl RoutePlanner {
         let backoffs = routes.substituted_nodes.iter().map(|&node| (node, backoff)).collect();
         Self {
             routes,
-            change_time: MonotonicTime::default(),
+
             slow_nodes: BTreeSet::new(),
-            limiting_nodes: BTreeSet::new(),
+
             slow_durations: BTreeMap::new(),
             update_time: now,
             backoffs,
@@ -116,7 +104,7 @@ impl RoutePlanner {
             let nodes = routes.substituted_nodes.iter();
             let delays: Vec<_> = nodes.map(|node| (node.0, members[node].delay)).collect();
             tracing::info!(block = %state.last_block, ?delays, "changing the substituted nodes");
-            (self.routes, self.change_time) = (Arc::new(routes), context.now);
+            self.routes = Arc::new(routes);
         }
     }
 
@@ -152,19 +140,6 @@ impl RoutePlanner {
                 is_slow((node, was_slow), members, median_delay, &self.routes, config)
             })
             .collect();
-        let control_period = config.get_timing().control_period;
-        let is_change_recent = now < self.change_time + control_period * STALE_DELAY_PERIOD_COUNT;
-        let is_limiting = |node: &NodeId| {
-            let factor = match (self.routes.is_substituted(*node), is_change_recent) {
-                (false, _) => LIMITING_DELAY_FACTOR,
-                (true, true) => NEW_FOLLOWER_LIMITING_DELAY_FACTOR,
-                (true, false) => 1.0,
-            };
-            let max_delay = self.scale_delay(*node, control_period.mul_f64(factor));
-            self.limiting_nodes.contains(node)
-                || members[node].delay.is_none_or(|delay| delay > max_delay)
-        };
-        self.limiting_nodes = self.slow_nodes.iter().copied().filter(is_limiting).collect();
     }
 
     /// An executor's delay near one control period does not show whether it keeps up. The backlog does.
@@ -178,7 +153,6 @@ impl RoutePlanner {
                 !self.routes.is_substituted(**node) && members[*node].delay > Some(control_period)
             };
             for &node in self.slow_nodes.iter().filter(is_overrunning) {
-                self.limiting_nodes.insert(node);
                 // The backlog is older than `MIN_SLOW_DURATION`, and the next update may take a whole
                 // block of this node.
                 self.slow_durations.insert(node, MIN_SLOW_DURATION);
@@ -253,17 +227,15 @@ impl RoutePlanner {
         let mut free_counts: Vec<_> = (0..config.row_count).map(count_slots).collect();
         let mut selected = BTreeSet::new();
         for (&node, member) in candidates {
-            // Executors check each other's digests, so a majority executes unless that limits the ledger.
-            let min_count =
-                if self.limiting_nodes.contains(&node) { 1 } else { config.get_quorum_size() };
+            // The watermark needs a majority of executions, so no substitution leaves fewer.
             let is_executing = |&&other: &&NodeId| {
                 other != node && !selected.contains(&other) && members[&other].delay.is_some()
             };
             let has_executors = |&shard: &ShardId| {
                 config.get_placement(shard).replicas.iter().filter(is_executing).count()
-                    >= min_count
+                    >= config.get_quorum_size()
             };
-            // A silent node needs no slot: unless it is listed, it counts as one of the majority.
+            // A silent node needs no slot.
             let slot_count = usize::from(member.delay.is_some());
             let free_count = &mut free_counts[usize::from(member.row)];
             if *free_count >= slot_count && member.shards.iter().all(has_executors) {
@@ -299,8 +271,7 @@ fn list_row_shards(row: u8, state: &State) -> BTreeMap<NodeId, Vec<ShardId>> {
 }
 
 /// Marks the nodes that report but cannot vote. The lag of a node with a stalled disk does not show
-/// that, if the watermark waits for it. Skips a node whose shards have no majority without it, because
-/// a substitution would then only disable the verification of the last executor.
+/// that, if the watermark waits for it. Skips a node whose shards have no majority without it.
 fn mark_nonvoting_nodes(
     members: &mut Members,
     context: &Context,
@@ -358,9 +329,7 @@ fn compute_lag(report: &NodeReport, shards: &[ShardId], state: &State) -> Durati
     let durable_block = (votes.clone().map(|vote| vote.durable_block).min())
         .filter(|_| votes.count() == shards.len())
         .unwrap_or(BlockNumber(0));
-    // A follower that a majority needs reports blocks that it has not finished.
-    let finished_block = durable_block.min(report.load.last_block.block);
-    let block_count = state.watermark.saturating_sub(finished_block.0).0;
+    let block_count = state.watermark.saturating_sub(durable_block.0).0;
     let lag = state.config.block_interval * u32::try_from(block_count).unwrap_or(u32::MAX);
     lag.saturating_sub(state.config.get_timing().control_period * 2)
 }

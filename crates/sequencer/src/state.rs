@@ -10,8 +10,9 @@ use bytes::Bytes;
 use mergeledger_protocol::archive::{ArchiveState, ArchiveVote};
 use mergeledger_protocol::config::{AdminCommand, ClusterConfig, ShardPlacement};
 use mergeledger_protocol::cut::{Cut, StreamId, StreamRange};
+use mergeledger_protocol::digest::ShardDigest;
 use mergeledger_protocol::rules::{RulesActivation, RulesVersion};
-use mergeledger_protocol::{DecodeError, extensible};
+use mergeledger_protocol::{DecodeError, extensible, positional};
 use mergeledger_types::{BlockNumber, Lineage, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +46,9 @@ pub(crate) enum Entry {
     Cut {
         cut: Arc<Cut>,
         watermark: BlockNumber,
+        /// Each shard's digest at `watermark`. Empty if that does not rise.
+        #[serde(default, with = "positional")]
+        digests: Arc<[ShardDigest]>,
     },
     Register {
         node: NodeId,
@@ -126,6 +130,9 @@ pub(crate) struct State {
     pub last_block: BlockNumber,
     pub last_timestamp_micros: u64,
     pub watermark: BlockNumber,
+    /// See [`crate::FeedUpdate::watermark_digests`].
+    #[serde(default, with = "positional")]
+    pub watermark_digests: Arc<[ShardDigest]>,
     /// Every cut above the watermark.
     pub cuts: VecDeque<Arc<Cut>>,
     #[serde(default)]
@@ -156,6 +163,7 @@ impl State {
             last_block: BlockNumber(0),
             last_timestamp_micros: 0,
             watermark: BlockNumber(0),
+            watermark_digests: Arc::default(),
             cuts: VecDeque::new(),
             archive: Arc::default(),
             idle_blocks: IdleBlocks::default(),
@@ -214,7 +222,7 @@ impl State {
         self.position.index += 1;
         match entry {
             Entry::Barrier => {}
-            Entry::Cut { cut, watermark } => self.apply_cut(cut, *watermark),
+            Entry::Cut { cut, watermark, digests } => self.apply_cut(cut, *watermark, digests),
             Entry::Register { node, boot_nonce } => self.register_process(*node, *boot_nonce),
             Entry::Command { node, sequence, command } => {
                 let result = execute_command(self, command);
@@ -235,7 +243,7 @@ impl State {
         }
     }
 
-    fn apply_cut(&mut self, cut: &Arc<Cut>, watermark: BlockNumber) {
+    fn apply_cut(&mut self, cut: &Arc<Cut>, watermark: BlockNumber, digests: &Arc<[ShardDigest]>) {
         let Cut { block, timestamp_micros, .. } = **cut;
         assert!(block == self.last_block + 1, "cut {block} follows block {}", self.last_block);
         assert!(
@@ -255,7 +263,16 @@ impl State {
         }
         self.last_block = block;
         self.last_timestamp_micros = timestamp_micros;
-        self.watermark = watermark;
+        if watermark > self.watermark {
+            // Only the stored cuts of releases before 0.5.0 have none.
+            assert!(
+                digests.len() == self.config.shards.len()
+                    || digests.is_empty() && self.watermark_digests.is_empty(),
+                "cut {block} raises the watermark with {} digests",
+                digests.len()
+            );
+            (self.watermark, self.watermark_digests) = (watermark, Arc::clone(digests));
+        }
         self.idle_blocks.apply_cut(cut, self.config.get_rules_version(block), watermark);
         self.cuts.push_back(cut.clone());
         self.cuts.retain(|cut| cut.block > watermark);
@@ -349,7 +366,7 @@ mod tests {
         let mut cut = Cut { block: BlockNumber(6), timestamp_micros, ranges: vec![range] };
         let mut watermark = state.watermark;
         modify(&mut cut, &mut watermark);
-        state.apply_entry(&Entry::Cut { cut: Arc::new(cut), watermark });
+        state.apply_entry(&Entry::Cut { cut: Arc::new(cut), watermark, digests: Arc::default() });
         state
     }
 

@@ -13,7 +13,7 @@ pub(crate) struct DataLossBudget {
     /// Nodes with an emptied, rolled-back or destroyed disk that have not recovered.
     recovering: BTreeSet<NodeId>,
     /// Corruption stays latent until a read or the scrub finds it, and the scrub does not cover the
-    /// logs. So only a new disk is certain to end it.
+    /// logs. So only a new disk is certain to end it. Each node of a row with wrong data counts too.
     corrupted: BTreeSet<NodeId>,
     corrupted_backups: BTreeSet<NodeId>,
     /// Those since `recovering` was last empty. A status omits the outgoing voters of a change,
@@ -30,11 +30,20 @@ impl DataLossBudget {
     pub fn admit_action(&mut self, action: &Action, cluster: &Cluster) -> bool {
         self.recovering.retain(|&node| !cluster.has_recovered(node) && !cluster.is_removed(node));
         self.corrupted.retain(|&node| !cluster.is_removed(node));
+        self.corrupted.extend(list_row_nodes(cluster.find_suspect_row(), cluster));
         if self.recovering.is_empty() {
             self.voter_sets.clear();
         }
         let &Action::Node(node, action) = action else { return true };
+        let row = cluster.get_record(node).row;
+        let is_wrong_data =
+            matches!(action, NodeAction::Miscompute(Some(_)) | NodeAction::InstallForeignDisk);
         let is_corrupted = match action {
+            // Two rows with the same fault would verify each other.
+            _ if is_wrong_data && cluster.find_suspect_row().is_some_and(|it| it != row) => {
+                return false;
+            }
+            _ if is_wrong_data => true,
             NodeAction::SaveBackup => {
                 set_membership(&mut self.corrupted_backups, node, self.corrupted.contains(&node));
                 return true;
@@ -50,6 +59,11 @@ impl DataLossBudget {
         faulty.insert(node);
         let mut latent = self.corrupted.clone();
         set_membership(&mut latent, node, is_corrupted);
+        latent.extend(list_row_nodes(
+            cluster.find_suspect_row().or(is_wrong_data.then_some(row)),
+            cluster,
+        ));
+        faulty.extend(&latent);
         self.voter_sets.extend(cluster.list_voter_sets());
         let keeps_majority = |voters: &Vec<NodeId>| has_voter_majority(voters, &faulty, &latent);
         if !is_minority(&faulty, &latent, cluster) || !self.voter_sets.iter().all(keeps_majority) {
@@ -101,4 +115,10 @@ fn set_membership(set: &mut BTreeSet<NodeId>, node: NodeId, is_member: bool) {
     } else {
         set.remove(&node);
     }
+}
+
+fn list_row_nodes(row: Option<u8>, cluster: &Cluster) -> Vec<NodeId> {
+    let mut nodes = cluster.list_nodes();
+    nodes.retain(|&node| Some(cluster.get_record(node).row) == row);
+    nodes
 }

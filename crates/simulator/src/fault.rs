@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use mergeledger_node::Lane;
-use mergeledger_types::{BlockNumber, NodeId};
+use mergeledger_node::{ExecutionFault, Lane};
+use mergeledger_types::{Body, NodeId, Operation, OperationTable};
 
 use crate::{ArchiveAction, FrameFaults};
 
@@ -64,12 +64,57 @@ pub enum NodeAction {
     Destroy,
     /// Overwrites a random range of a random file, also under a running process.
     CorruptDisk,
-    /// Makes the node's replicas disagree with their siblings, until its disk is replaced.
-    Diverge,
-    /// Like `Diverge`, with a fault that lies after this block.
-    DivergeAfter(BlockNumber),
-    /// Ends `Diverge`, as if the other nodes had copied this node's chain.
-    EndDivergence,
+    /// Lasts until `None`, or until the disk is replaced.
+    Miscompute(Option<Miscomputation>),
+    /// Runs a copy of the whole cluster for `block_count` blocks, and saves its disk of this node.
+    SaveForeignDisk {
+        block_count: u64,
+    },
+    /// Cuts the power, and replaces all files but the sequencer's with those of the foreign disk.
+    InstallForeignDisk,
+    /// Makes the node's snapshots come from the foreign disk, until the faults are healed.
+    ServeForeignSnapshots,
+}
+
+/// What a node changes in each transfer, mint and burn that it executes. All IDs stay the same.
+#[derive(Clone, Copy, Debug)]
+pub enum Miscomputation {
+    /// Changes the messages to the node's row too.
+    Amount,
+    /// Changes only the node's history.
+    Reference,
+}
+
+impl Miscomputation {
+    pub const ALL: [Self; 2] = [Self::Amount, Self::Reference];
+
+    pub(crate) fn to_fault(self) -> ExecutionFault {
+        match self {
+            Self::Amount => |operations| Self::Amount.alter_operations(operations),
+            Self::Reference => |operations| Self::Reference.alter_operations(operations),
+        }
+    }
+
+    fn alter_operations(self, operations: &mut OperationTable) {
+        let alter_operation = |mut operation: Operation| {
+            let (amount, reference) = match &mut operation.body {
+                Body::Transfer { legs, reference, .. } => (&mut legs[0].amount, reference),
+                Body::Mint(change) | Body::Burn(change) => {
+                    (&mut change.amount, &mut change.reference)
+                }
+                _ => return operation,
+            };
+            match self {
+                Self::Amount => *amount = if *amount > 1 { *amount - 1 } else { 2 },
+                Self::Reference => *reference ^= 1,
+            }
+            operation
+        };
+        let mut altered: OperationTable =
+            operations.iter_operations().map(alter_operation).collect();
+        altered.set_actors(0, (0..operations.len()).map(|index| operations.get_actor(index)));
+        *operations = altered;
+    }
 }
 
 /// Returns both directions of every link between one of `group` and another of `nodes`.

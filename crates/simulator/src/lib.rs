@@ -12,7 +12,7 @@ mod client;
 mod cluster;
 mod connections;
 mod data_loss;
-mod divergence;
+
 mod environment;
 mod fault;
 mod history;
@@ -35,8 +35,8 @@ mod workload;
 pub use archive::{ArchiveAction, SimulatedArchive};
 pub use cluster::Cluster;
 pub use cluster::load::{LoadParameters, LoadSimulation, StepReport};
-pub use divergence::check_divergence_detection;
-pub use fault::{Action, NodeAction, list_partition_links};
+
+pub use fault::{Action, Miscomputation, NodeAction, list_partition_links};
 pub use history::{Call, CallRecord};
 pub use load::{CallerOptions, CallerReport, Hardware, PaymentMix};
 pub use monitor::FrameCounts;

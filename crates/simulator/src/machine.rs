@@ -17,10 +17,10 @@ use mergeledger_protocol::decode;
 use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_protocol::status::NodeStatus;
 use mergeledger_storage::{MemoryDisk, StorageError};
-use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, Principal, Role};
+use mergeledger_types::{MonotonicTime, NodeId, Principal, Role};
 
-use crate::Probe;
-use crate::divergence::{alter_digests, alter_effects};
+use crate::{Miscomputation, Probe};
+
 use crate::environment::{Environment, Event};
 use crate::random::Random;
 
@@ -63,9 +63,15 @@ pub(crate) struct Machine {
     is_powered: bool,
     /// An operator has asked for the node's removal.
     pub is_decommissioned: bool,
-    pub is_diverged: bool,
-    /// The last block before the divergence, if that is known.
-    pub fork_block: Option<BlockNumber>,
+    pub miscomputation: Option<Miscomputation>,
+    pub foreign_disk: Option<MemoryDisk>,
+    /// Stays true, because a backup may have those files too.
+    pub has_foreign_files: bool,
+    pub serves_foreign_snapshots: bool,
+    /// A process has exited because of wrong data on the current disk.
+    pub has_diverged: bool,
+    /// It found the messages of a round inconsistent, before it could store or report any result.
+    pub has_rejected_round: bool,
     pub is_reachable_by_clients: bool,
     /// Multiplies the durations of polls and jobs.
     pub slowdown: u32,
@@ -110,8 +116,12 @@ impl Machine {
             disk_capacity_bytes: 0,
             is_powered: true,
             is_decommissioned: false,
-            is_diverged: false,
-            fork_block: None,
+            miscomputation: None,
+            foreign_disk: None,
+            has_foreign_files: false,
+            serves_foreign_snapshots: false,
+            has_diverged: false,
+            has_rejected_round: false,
             is_reachable_by_clients: true,
             slowdown: 1,
             lane_delays: BTreeMap::new(),
@@ -122,6 +132,17 @@ impl Machine {
             limits,
             random,
             max_job_micros,
+        }
+    }
+
+    /// Returns a stopped machine with a copy of the disk.
+    pub fn create_copy(&self, random: Random) -> Self {
+        let (genesis, limits) = (self.genesis.clone(), self.limits.clone());
+        Self {
+            disk: self.disk.create_deep_copy(),
+            limits: limits.clone(),
+            is_decommissioned: self.is_decommissioned,
+            ..Self::new(self.id, genesis, limits, self.max_job_micros, random)
         }
     }
 
@@ -180,8 +201,8 @@ impl Machine {
         self.is_powered = false;
         self.disk.crash();
         if let Some(disk) = new_disk {
-            (self.disk, self.is_disk_limited, self.is_diverged) = (disk, false, false);
-            self.fork_block = None;
+            (self.disk, self.is_disk_limited, self.has_diverged) = (disk, false, false);
+            self.miscomputation = None;
         }
     }
 
@@ -206,6 +227,7 @@ impl Machine {
     pub fn clear_faults(&mut self, environment: &mut Environment) {
         (self.slowdown, self.is_reachable_by_clients) = (1, true);
         self.lane_delays.clear();
+        (self.miscomputation, self.serves_foreign_snapshots) = (None, false);
         self.superseded_process = None;
         self.limit_disk(None, environment);
         self.resume_process(environment);
@@ -331,8 +353,9 @@ impl Machine {
         process.poll_time = None;
         let (queues, time) = (&environment.network.queues, environment.get_time());
         process.node.handle_link_backlogs(now, |peer| queues.find_backlog(time, (self.id, peer)));
+        process.node.set_execution_fault(self.miscomputation.map(Miscomputation::to_fault));
         for input in process.inputs.drain(..) {
-            deliver_input(&mut process.node, now, input, self.is_diverged, self.fork_block);
+            deliver_input(&mut process.node, now, input);
         }
         let unix_micros =
             environment.get_unix_micros().saturating_add_signed(self.clock_offset_micros);
@@ -423,20 +446,10 @@ pub(crate) fn create_principal(credential: usize) -> Principal {
     Principal::Client { name: credential.to_string(), role: Role::Admin }
 }
 
-fn deliver_input(
-    node: &mut Node,
-    now: MonotonicTime,
-    input: Input,
-    is_diverged: bool,
-    fork_block: Option<BlockNumber>,
-) {
+fn deliver_input(node: &mut Node, now: MonotonicTime, input: Input) {
     match input {
         Input::Peer(from, bytes) => {
-            let mut frame = decode(&bytes).expect("a peer frame decodes");
-            if is_diverged {
-                alter_digests(&mut frame, fork_block);
-                alter_effects(&mut frame);
-            }
+            let frame = decode(&bytes).expect("a peer frame decodes");
             node.handle_peer_frame(now, from, frame);
         }
         Input::Request { connection, principal, bytes } => {

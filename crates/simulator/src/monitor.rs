@@ -1,7 +1,8 @@
 //! Watches frames and statuses for forks that no client has seen yet, and for rare paths.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
+use mergeledger_protocol::digest::ShardDigest;
 use mergeledger_protocol::encode;
 use mergeledger_protocol::peer::{PeerFrame, PeerMessage, ReplicaMessage, RoundDigest, RoundId};
 use mergeledger_protocol::status::NodeStatus;
@@ -29,24 +30,21 @@ pub struct FrameCounts {
 
 #[derive(Default)]
 pub(crate) struct Monitor {
-    digests: BTreeMap<(ShardId, BlockNumber), (NodeId, u128)>,
+    digests: BTreeMap<(ShardId, BlockNumber), (NodeId, ShardDigest)>,
     round_digests: BTreeMap<(ShardId, RoundId), (NodeId, u128)>,
     /// The last status in which each node was serving.
     statuses: BTreeMap<NodeId, NodeStatus>,
     pub frame_counts: BTreeMap<NodeId, FrameCounts>,
-    /// By receiver and shard, the newest block that a sibling's digest has named as copied.
-    pub copied_blocks: BTreeMap<(NodeId, ShardId), BlockNumber>,
-    /// The receiver, shard and sender of each newest digest that was no vote: its sender had not
-    /// agreed with the receiver since its last copy.
-    pub uncompared_copies: BTreeSet<(NodeId, ShardId, NodeId)>,
 }
 
 impl Monitor {
+    /// The digests of a sender that `is_suspect` may be wrong.
     pub fn inspect_frame(
         &mut self,
         from: NodeId,
         to: NodeId,
         frame: &PeerFrame,
+        is_suspect: bool,
         probes: &mut ProbeCounts,
     ) {
         let exchange_messages = frame.messages.iter().filter(|message| {
@@ -87,7 +85,7 @@ impl Monitor {
                 PeerMessage::Replica {
                     shard,
                     message: ReplicaMessage::RoundDigest(RoundDigest { round, digest, .. }),
-                } => {
+                } if !is_suspect => {
                     let (other, expected) =
                         *self.round_digests.entry((shard, round)).or_insert((from, digest));
                     assert!(
@@ -97,26 +95,8 @@ impl Monitor {
                 }
                 PeerMessage::Replica {
                     shard,
-                    message:
-                        ReplicaMessage::Digest { block, digest }
-                        | ReplicaMessage::CopiedDigest { block, digest }
-                        | ReplicaMessage::DigestAfterCopy { block, digest, .. },
-                } => {
-                    if let PeerMessage::Replica {
-                        message: ReplicaMessage::DigestAfterCopy { copied_block, .. },
-                        ..
-                    } = *message
-                    {
-                        probes.record_hit(Probe::CopiedDigest);
-                        let newest_block = self.copied_blocks.entry((to, shard)).or_default();
-                        *newest_block = copied_block.max(*newest_block);
-                    }
-                    match message {
-                        PeerMessage::Replica { message: ReplicaMessage::Digest { .. }, .. } => {
-                            self.uncompared_copies.remove(&(to, shard, from))
-                        }
-                        _ => self.uncompared_copies.insert((to, shard, from)),
-                    };
+                    message: ReplicaMessage::Digest { block, digest },
+                } if !is_suspect => {
                     let (other, expected) =
                         *self.digests.entry((shard, block)).or_insert((from, digest));
                     assert!(

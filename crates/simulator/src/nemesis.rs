@@ -10,7 +10,7 @@ use crate::fault::{Action, NodeAction, list_partition_links};
 use crate::operator::Operator;
 use crate::random::Random;
 use crate::scheduler::Scheduler;
-use crate::{ArchiveAction, Cluster, FrameFaults};
+use crate::{ArchiveAction, Cluster, FrameFaults, Miscomputation};
 
 #[derive(Clone, Copy, Debug)]
 enum FaultKind {
@@ -57,6 +57,7 @@ const OPERATOR_POLL_INTERVAL: Duration = Duration::from_millis(100);
 enum Step {
     DrawFault,
     DrawArchiveFault,
+    DrawWrongData,
     PollOperator,
     Apply(Action),
 }
@@ -105,6 +106,10 @@ impl Nemesis {
         self.steps.schedule_after(Duration::ZERO, Step::DrawArchiveFault);
     }
 
+    pub fn add_wrong_data(&mut self, delay: Duration) {
+        self.steps.schedule_after(delay, Step::DrawWrongData);
+    }
+
     /// Applies the steps up to `elapsed`, the time since the first fault, and returns when the next
     /// one is due.
     pub fn inject_faults(&mut self, elapsed: Duration, cluster: &mut Cluster) -> Duration {
@@ -119,6 +124,11 @@ impl Nemesis {
                     cluster.apply_action(Action::Archive(ArchiveAction::draw(&mut self.random)));
                     let gap = self.random.draw_millis(100..=3000);
                     self.steps.schedule_after(gap, Step::DrawArchiveFault);
+                }
+                Step::DrawWrongData => {
+                    self.plan_wrong_data(cluster);
+                    let gap = self.random.draw_millis(500..=4000);
+                    self.steps.schedule_after(cluster.scale_duration(gap), Step::DrawWrongData);
                 }
                 Step::Apply(action) if self.data_loss_budget.admit_action(&action, cluster) => {
                     if let Action::Node(node, NodeAction::Destroy) = action {
@@ -187,6 +197,34 @@ impl Nemesis {
         };
         self.plan_node_action(Duration::ZERO, node, fault);
         self.plan_node_action(duration, node, repair);
+    }
+
+    fn plan_wrong_data(&mut self, cluster: &Cluster) {
+        let mut nodes = cluster.list_nodes();
+        nodes.retain(|&node| cluster.find_suspect_row().is_none() || cluster.is_suspect(node));
+        if nodes.is_empty() {
+            return;
+        }
+        let node = self.random.choose_item(&nodes);
+        let duration = cluster.scale_duration(self.random.draw_millis(200..=3000));
+        let (fault, second_action) = match self.random.draw_bool(0.6) {
+            true => (
+                NodeAction::Miscompute(Some(self.random.choose_item(&Miscomputation::ALL))),
+                NodeAction::Miscompute(None),
+            ),
+            false => (
+                NodeAction::SaveForeignDisk { block_count: self.random.draw_integer(1..=8) },
+                NodeAction::InstallForeignDisk,
+            ),
+        };
+        self.plan_node_action(Duration::ZERO, node, fault);
+        // With fewer restarts than the copy has had, its epochs reveal a foreign disk before any digest.
+        if matches!(fault, NodeAction::SaveForeignDisk { .. }) && self.random.draw_bool(0.5) {
+            self.plan_cluster_power_loss(Duration::ZERO, cluster);
+        }
+        self.plan_node_action(duration, node, second_action);
+        let downtime = self.random.draw_millis(20..=self.max_fault_millis);
+        self.plan_node_action(duration + downtime, node, NodeAction::Start);
     }
 
     /// A move is too brief for the random faults to hit its shard often.

@@ -22,7 +22,7 @@ define_probes! {
     SiblingReply, SiblingReplay, SiblingResolution, SiblingSkip,
     ColdId, SkippedEntry, PipelinedBlock, PipelinedAccountUpdate, RecoveredDeferredRepeat,
     FetchedEntry, Deferral, Replay, Overloaded, LeaderChange, VoterChange, ReplicaMove,
-    Substitution, SubstituteFailure, Follower, PushedEffects, CopiedDigest, DigestTie,
+    Substitution, SubstituteFailure, Follower, PushedEffects, MiscomputingNode, ForeignDisk, DigestTie,
     SiblingFailureDuringMove,
     Commit, Refusal, IdConflict, Cancellation, ContendedRefusal, UnknownOutcome, Read, Lookup,
     Kill, PowerLoss, FailedDiskWrite, EmptiedDisk, SupersededProcess, RolledBackDisk, CorruptedDisk, FullDisk,

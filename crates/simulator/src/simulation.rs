@@ -4,15 +4,17 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use mergeledger_protocol::config::DEFAULT_BLOCK_INTERVAL;
+use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_types::NodeId;
 
-use crate::divergence::{check_detection_beside_copy, check_divergence_detection};
 use crate::nemesis::Nemesis;
 use crate::operator::Operator;
 use crate::outage::{SETTLING_TIME, begin_outage, check_call_latencies, check_settled_latency};
 use crate::random::Random;
 use crate::traffic::Traffic;
-use crate::{Action, ArchiveAction, Cluster, ClusterParameters, NodeAction, ProbeCounts};
+use crate::{
+    Action, ArchiveAction, Cluster, ClusterParameters, Miscomputation, NodeAction, ProbeCounts,
+};
 
 /// Per 12 shards, because a node may move only one replica at a time.
 const MEMBERSHIP_CHANGE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -72,12 +74,22 @@ pub fn run_modified_seed(seed: u64, modify: impl FnOnce(&mut ClusterParameters))
     let has_outage = draw_outage(&parameters, &mut random);
     let has_frequent_checkpoints = parameters.limits.max_checkpoint_interval.as_secs() < 2;
     let archive_loss = ArchiveAction::SetLossRate(parameters.archive_loss_rate);
+    // A single row has no second execution, and earlier rules hash only the IDs of operations.
+    let detects_wrong_data = parameters.genesis.row_count > 1
+        && parameters.genesis.rules[0].version >= RulesVersion::WALLET;
     let mut cluster = Cluster::new(parameters, random.draw_u64());
     let mut traffic = Traffic::new(random.fork(), &mut cluster);
     let mut nemesis = Nemesis::new(random.fork(), cluster.may_move_replicas());
     if cluster.get_archive().is_some() && random.draw_bool(0.7) {
         nemesis.add_archive_faults();
     }
+
+    // Drawn from a second sequence, so that the other faults of recorded seeds stay the same.
+    let mut data_random = Random::new(!seed);
+    if detects_wrong_data && data_random.draw_bool(0.2) {
+        nemesis.add_wrong_data(data_random.draw_millis(0..=2000));
+    }
+    cluster.set_disk_replacement(true);
 
     if random.draw_bool(0.1) {
         // The faults meet a cluster that has not formed yet.
@@ -110,65 +122,35 @@ pub fn run_modified_seed(seed: u64, modify: impl FnOnce(&mut ClusterParameters))
             &mut random,
         );
     }
-    if random.draw_bool(0.05) {
-        for fault in
-            [DivergenceFault::AtOnce, DivergenceFault::AfterBlock, DivergenceFault::AfterComparison]
-        {
-            run_divergence(&mut cluster, &mut traffic, &mut nemesis, fault, &mut random);
+    if random.draw_bool(0.05) && detects_wrong_data {
+        for fault in Miscomputation::ALL {
+            run_divergence(&mut cluster, &mut nemesis, fault, &mut random);
         }
     }
     RunReport { limit_usage_percent, ..cluster.verify_run() }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum DivergenceFault {
-    /// Changes all digests of the node as soon as the cluster is healthy.
-    AtOnce,
-    /// Changes the digests after its last finished block, under traffic.
-    AfterBlock,
-    /// Changes all digests once every sibling votes, so the node must always stop.
-    AfterComparison,
-}
-
-/// Does nothing if the cluster cannot afford to lose the chosen node's disk.
+/// Does nothing if the cluster cannot afford to lose the disks of the chosen row.
 fn run_divergence(
     cluster: &mut Cluster,
-    traffic: &mut Traffic,
     nemesis: &mut Nemesis,
-    fault: DivergenceFault,
+    fault: Miscomputation,
     random: &mut Random,
 ) {
     cluster.heal_faults();
     cluster.wait_until_healthy();
-    if fault == DivergenceFault::AfterComparison {
-        cluster.run_for(cluster.get_config().block_interval * 8 + Duration::from_secs(1));
-    }
     let placement = random.choose_item(&cluster.get_config().shards);
-    let node = random.choose_item(&placement.replicas);
-    // A move could take the node's last replica before the next comparison.
+    let (node, action) =
+        (random.choose_item(&placement.replicas), NodeAction::Miscompute(Some(fault)));
+    // A move could take the node's last replica, and a follower computes nothing.
     if !cluster.may_move_replicas()
-        && nemesis
-            .data_loss_budget
-            .admit_action(&Action::Node(node, NodeAction::EmptyDisk), cluster)
+        && cluster.get_status(node).is_some_and(|status| !status.routes.is_substituted(node))
+        && nemesis.data_loss_budget.admit_action(&Action::Node(node, action), cluster)
     {
-        let fork_block = cluster.get_status(node).expect("the cluster is healthy").finished_block;
-        match fault {
-            DivergenceFault::AtOnce => {
-                cluster.apply_to_node(node, NodeAction::Diverge);
-                check_detection_beside_copy(cluster, node, |it| it.has_uncompared_sibling(node));
-            }
-            DivergenceFault::AfterBlock => {
-                cluster.apply_to_node(node, NodeAction::DivergeAfter(fork_block));
-                run_traffic(cluster, traffic, random.draw_millis(100..=600));
-                let has_copy = |it: &Cluster| it.has_sibling_copied_after(node, fork_block);
-                check_detection_beside_copy(cluster, node, has_copy);
-            }
-            DivergenceFault::AfterComparison => {
-                cluster.apply_to_node(node, NodeAction::Diverge);
-                run_traffic(cluster, traffic, random.draw_millis(100..=600));
-                check_divergence_detection(cluster, node);
-            }
-        }
+        cluster.set_disk_replacement(false);
+        cluster.apply_to_node(node, action);
+        cluster.check_divergence_detection(node);
+        cluster.set_disk_replacement(true);
     }
 }
 

@@ -155,3 +155,10 @@ fn mismatch_that_stops_the_writer_stops_a_correct_node() {
         plant_bug(PlantedBug::MismatchStopsWriter)
     });
 }
+
+#[test]
+fn result_of_one_execution_breaks_a_promise() {
+    assert_bug_is_caught("the history breaks a promise", |_| {
+        plant_bug(PlantedBug::OneExecutionIsVerified)
+    });
+}

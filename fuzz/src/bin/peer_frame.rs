@@ -4,6 +4,7 @@
 
 use mergeledger_fuzz::cluster::{Injection, handle_peer_frame, record_peer_messages};
 use mergeledger_fuzz::define_target;
+use mergeledger_protocol::digest::ShardDigest;
 use mergeledger_protocol::{archive::ArchiveMessage, decode_prefix, encode, peer::*};
 use mergeledger_types::{BlockNumber, NodeId, ShardId};
 
@@ -38,14 +39,14 @@ fn create_recovery_messages() -> Vec<PeerMessage> {
         ReplicaMessage::Blocks(vec![copy.clone()]),
         ReplicaMessage::Effects(copy),
         ReplicaMessage::Follow { last_block: block + 20, source: NodeId(1) },
-        ReplicaMessage::CopiedDigest { block, digest: 0 },
+        ReplicaMessage::FetchRepair(vec![0].into()),
         ReplicaMessage::Archive(ArchiveMessage::CheckBlock(block)),
         ReplicaMessage::Archive(ArchiveMessage::VerifyThrough(block)),
         ReplicaMessage::Archive(ArchiveMessage::VerifiedThrough(block)),
         ReplicaMessage::BlocksUnavailable { first_block: block, checkpoint_block: block },
         ReplicaMessage::FetchSnapshot(vec![0].into()),
         ReplicaMessage::SnapshotChunk(vec![0].into()),
-        ReplicaMessage::Digest { block, digest: 0 },
+        ReplicaMessage::Digest { block, digest: ShardDigest { effects: 0, state: 0 } },
     ];
     let mut messages = vec![
         PeerMessage::Exchange(bundle.clone()),

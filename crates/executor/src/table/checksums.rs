@@ -1,4 +1,4 @@
-//! Detects accounts that have changed in memory. Digests cover only the accounts that a block changes.
+//! Detects accounts that have changed in memory. The sum of the checksums is a part of the digest.
 //!
 //! A group of consecutive accounts has one checksum. It is linear in each balance, so an update needs
 //! only the difference, and never adopts a corrupt value.
@@ -14,17 +14,21 @@ use crate::hash::{hash_account, hash_period_usage, mix_words};
 const GROUP_ACCOUNT_COUNT: usize = 8;
 
 #[derive(Default)]
-pub struct GroupChecksums(Vec<u64>);
+pub struct GroupChecksums {
+    groups: Vec<u64>,
+    /// Of `groups`.
+    sum: u64,
+}
 
 impl GroupChecksums {
     pub fn get_memory_bytes(&self) -> usize {
-        size_of_val(&self.0[..])
+        size_of_val(&self.groups[..])
     }
 
     /// `index` must be at most the number of accounts.
     pub fn add_account(&mut self, index: AccountIndex, account: &Account) {
-        if index as usize == self.0.len() * GROUP_ACCOUNT_COUNT {
-            self.0.push(0);
+        if index as usize == self.groups.len() * GROUP_ACCOUNT_COUNT {
+            self.groups.push(0);
         }
         self.add_term(index, compute_term(index, account));
     }
@@ -35,12 +39,18 @@ impl GroupChecksums {
 
     #[inline]
     pub fn add_term(&mut self, index: AccountIndex, term: u64) {
-        let checksum = &mut self.0[index as usize / GROUP_ACCOUNT_COUNT];
+        let checksum = &mut self.groups[index as usize / GROUP_ACCOUNT_COUNT];
         *checksum = checksum.wrapping_add(term);
+        self.sum = self.sum.wrapping_add(term);
     }
 }
 
 impl AccountTable {
+    /// Is equal on all replicas that have equal accounts.
+    pub fn get_checksum_sum(&self) -> u64 {
+        self.checksums.sum
+    }
+
     /// Must accompany each change of a record's balance.
     #[inline]
     pub fn update_checksum(&mut self, index: AccountIndex, difference: i64) {
@@ -70,7 +80,7 @@ impl AccountTable {
                 .map(|index| compute_term(index, &self.get_account(index)))
                 .fold(0, u64::wrapping_add);
             assert!(
-                checksum == self.checksums.0[group],
+                checksum == self.checksums.groups[group],
                 "memory is corrupt: the accounts at indices {start}..{end} do not match their checksum"
             );
         }

@@ -90,8 +90,9 @@ impl Publisher {
         }
     }
 
-    /// The watermark, the routes or a timeout may have ended the need for a sibling's digest.
-    pub fn handle_tick(&mut self) {
+    /// The messages of a verified block need no digest.
+    pub fn handle_tick(&mut self, verified_blocks: impl Iterator<Item = (ShardId, BlockNumber)>) {
+        self.digests.verified_blocks.extend(verified_blocks);
         self.due_outboxes.clone_from(&self.held_outboxes);
     }
 

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use mergeledger_executor::Outbox;
 use mergeledger_protocol::peer::{ReplicaMessage, RoundDigest, RoundId};
-use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
+use mergeledger_types::{BlockNumber, NodeId, ShardId};
 
 use super::{find_row, get_first_round};
 use crate::context::Context;
@@ -19,8 +19,8 @@ pub(super) type OutboxId = (RoundId, ShardId);
 #[derive(Default)]
 pub(super) struct RoundDigests {
     comparisons: BTreeMap<OutboxId, Comparison>,
-    /// For each sibling, when it got the first request after one of its frames.
-    request_times: BTreeMap<NodeId, MonotonicTime>,
+    /// Of this node's replicas, as of the last tick.
+    pub verified_blocks: BTreeMap<ShardId, BlockNumber>,
 }
 
 #[derive(Default)]
@@ -91,10 +91,13 @@ impl RoundDigests {
 
     /// Returns whether other rows may use `outbox`.
     pub fn verify_outbox(&mut self, id: OutboxId, outbox: &Outbox, context: &mut Context) -> bool {
+        if !self.needs_sibling_digest(id, context) {
+            return true;
+        }
         let Some(comparison) =
             self.comparisons.get_mut(&id).filter(|it| !it.sibling_digests.is_empty())
         else {
-            return !self.needs_sibling_digest(id, context);
+            return false;
         };
         let own_digest = comparison.get_own_digest(outbox);
         let has_match = comparison.sibling_digests.values().any(|&digest| digest == own_digest);
@@ -110,25 +113,8 @@ impl RoundDigests {
         self.comparisons = self.comparisons.split_off(&(get_first_round(block), ShardId(0)));
     }
 
-    /// At or below the watermark, the results of every shard are verified already. A shard's only
-    /// executor gets no digest. All shards wait for its messages, so beside a follower it does not
-    /// wait for the routes to list a sibling that has sent no frame since a request.
     fn needs_sibling_digest(&self, (round, shard): OutboxId, context: &Context) -> bool {
-        let has_failed = |node| {
-            self.find_unanswered_request_time(node, context)
-                .is_some_and(|time| context.has_elapsed(time, context.feed.timing.control_period))
-        };
-        round.block > context.feed.watermark
-            && context.needs_verification_without(shard, has_failed)
-    }
-
-    fn find_unanswered_request_time(
-        &self,
-        node: NodeId,
-        context: &Context,
-    ) -> Option<MonotonicTime> {
-        let time = *self.request_times.get(&node)?;
-        context.is_peer_silent(node, context.now - time).then_some(time)
+        context.needs_verification(shard) && self.verified_blocks.get(&shard) < Some(&round.block)
     }
 
     fn send_digest(
@@ -141,9 +127,6 @@ impl RoundDigests {
     ) {
         let digest = self.comparisons.entry(id).or_default().get_own_digest(outbox);
         for sibling in siblings {
-            if is_request && self.find_unanswered_request_time(sibling, context).is_none() {
-                self.request_times.insert(sibling, context.now);
-            }
             let message = ReplicaMessage::RoundDigest(RoundDigest { round, digest, is_request });
             context.outgoing.send_to_sibling(sibling, source, message);
         }

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use mergeledger_protocol::client::OperationResult;
 use mergeledger_protocol::decisions::{DecisionStage, Decisions, EntryDecisions};
 use mergeledger_protocol::peer::ReplicaMessage;
-use mergeledger_protocol::rules::RulesVersion;
+
 use mergeledger_types::{BlockNumber, NodeId, ShardId};
 
 use crate::context::Context;
@@ -18,17 +18,14 @@ use crate::context::Context;
 /// Sends each sibling what `select_decisions` returns for it, unless that tells it nothing.
 pub(crate) fn send_decisions(
     shard: ShardId,
-    (block, stage): (BlockNumber, DecisionStage),
+
     select_decisions: impl Fn(NodeId) -> Decisions,
     context: &mut Context,
 ) {
     let config = &context.feed.config;
-    if config.get_rules_version(block) < RulesVersion::PROTOCOL_3 {
-        return;
-    }
     for &sibling in config.get_placement(shard).replicas.iter().filter(|&&it| it != context.node) {
         let mut decisions = select_decisions(sibling);
-        if stage == DecisionStage::Finished {
+        if decisions.stage == DecisionStage::Finished {
             // The last grant round has sent all outcomes.
             decisions.resolved.clear();
             decisions.entries.retain(|entry| {

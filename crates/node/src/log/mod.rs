@@ -9,6 +9,6 @@ mod tests;
 mod writer;
 
 pub(crate) use frontier::Frontier;
-pub(crate) use record::{DigestVote, Payload, PayloadError, RecordHeader};
+pub(crate) use record::{BlockOrigin, EffectsHeader, Payload, PayloadError, RecordHeader};
 pub(crate) use shard_log::{BlockSource, EntrySource, ShardLog};
 pub(crate) use writer::{LogSize, LogWriteResult, LogWriter};

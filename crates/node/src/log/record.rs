@@ -11,31 +11,35 @@ use serde::{Deserialize, Serialize};
 pub(crate) enum RecordHeader {
     /// The payload is the entry's batches.
     Entry { id: EntryId, previous_hash: u64 },
-    /// The payload is the executor's effects. The entries of `ranges` were logged before it.
-    Effects { shard: ShardId, block: BlockNumber, ranges: Vec<StreamRange> },
-    /// Like `Effects`, of a block that this node has executed itself. Since rules version 4.
-    ExecutedEffects {
-        shard: ShardId,
-        block: BlockNumber,
-        ranges: Vec<StreamRange>,
-        vote: DigestVote,
-    },
+    /// The payload is a sibling's effects. The entries of `ranges` were logged before it. Releases
+    /// before 0.4.0 wrote it for executed blocks too.
+    CopiedEffects(EffectsHeader),
+    /// The form of `ExecutedEffects` that 0.4.0 wrote. Its second field is ignored.
+    ExecutedEffectsWithVote(EffectsHeader, (NodeId, u128, Vec<NodeId>)),
+    /// Like `CopiedEffects`, of a block that this node has executed.
+    ExecutedEffects(EffectsHeader),
 }
 
-/// A replica's digest after a block, and the siblings against which it counts as a vote.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct DigestVote {
-    /// A copy of the file on another node has no vote.
-    pub executor: NodeId,
-    pub digest: u128,
-    pub siblings: Vec<NodeId>,
+pub(crate) struct EffectsHeader {
+    pub shard: ShardId,
+    pub block: BlockNumber,
+    pub ranges: Vec<StreamRange>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum BlockOrigin {
+    Executed,
+    Copied,
 }
 
 impl RecordHeader {
     pub fn get_shard(&self) -> ShardId {
         match self {
             Self::Entry { id, .. } => id.stream.shard,
-            Self::Effects { shard, .. } | Self::ExecutedEffects { shard, .. } => *shard,
+            Self::CopiedEffects(header)
+            | Self::ExecutedEffectsWithVote(header, _)
+            | Self::ExecutedEffects(header) => header.shard,
         }
     }
 
@@ -43,7 +47,9 @@ impl RecordHeader {
     pub fn get_block(&self) -> Option<BlockNumber> {
         match self {
             Self::Entry { .. } => None,
-            Self::Effects { block, .. } | Self::ExecutedEffects { block, .. } => Some(*block),
+            Self::CopiedEffects(header)
+            | Self::ExecutedEffectsWithVote(header, _)
+            | Self::ExecutedEffects(header) => Some(header.block),
         }
     }
 }

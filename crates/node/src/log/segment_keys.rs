@@ -21,13 +21,11 @@ pub(super) struct SegmentKeys {
 
 impl SegmentKeys {
     pub fn include_record(&mut self, header: &RecordHeader) {
-        match *header {
-            RecordHeader::Entry { id, .. } => {
-                include_key(self.entry_ranges.entry(id.stream).or_insert(id..=id), id);
-            }
-            RecordHeader::Effects { block, .. } | RecordHeader::ExecutedEffects { block, .. } => {
-                include_key(self.block_range.get_or_insert(block..=block), block);
-            }
+        if let RecordHeader::Entry { id, .. } = *header {
+            include_key(self.entry_ranges.entry(id.stream).or_insert(id..=id), id);
+        }
+        if let Some(block) = header.get_block() {
+            include_key(self.block_range.get_or_insert(block..=block), block);
         }
     }
 }

@@ -6,12 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet, btree_map};
 
 use bytes::Bytes;
+use mergeledger_executor::EffectsLink;
+use mergeledger_protocol::config::ShardEpoch;
 use mergeledger_protocol::cut::StreamRange;
 use mergeledger_protocol::peer::{EntryId, StreamEntry};
 use mergeledger_storage::{LogLocation, LogReader};
-use mergeledger_types::{BlockNumber, NodeId, ShardId};
+use mergeledger_types::BlockNumber;
 
-use super::record::{DigestVote, Payload, PayloadError, RecordHeader};
+use super::record::{BlockOrigin, EffectsHeader, Payload, PayloadError, RecordHeader};
 use super::segment_keys::SegmentKeys;
 use super::{Frontier, LogWriter};
 
@@ -34,8 +36,8 @@ struct LoggedEntry {
 struct LoggedBlock {
     ranges: Vec<StreamRange>,
     effects: Payload,
-    /// Only of a block that an earlier process executed.
-    recovered_vote: Option<Box<DigestVote>>,
+    link: EffectsLink,
+    origin: BlockOrigin,
 }
 
 /// An entry that a task can load.
@@ -91,16 +93,28 @@ impl ShardLog {
                 let hash = StreamEntry::compute_hash(previous_hash, bytes);
                 self.entries.insert(id, LoggedEntry { previous_hash, hash, batches: payload });
             }
-            RecordHeader::Effects { block, ranges, .. } => {
-                self.blocks
-                    .insert(block, LoggedBlock { ranges, effects: payload, recovered_vote: None });
+            RecordHeader::CopiedEffects(header) => {
+                self.insert_block(header, BlockOrigin::Copied, payload, bytes)
             }
-            RecordHeader::ExecutedEffects { block, ranges, vote, .. } => {
-                let recovered_vote = Some(Box::new(vote));
-                self.blocks.insert(block, LoggedBlock { ranges, effects: payload, recovered_vote });
+            RecordHeader::ExecutedEffects(header)
+            | RecordHeader::ExecutedEffectsWithVote(header, _) => {
+                self.insert_block(header, BlockOrigin::Executed, payload, bytes)
             }
         }
         self.mark_durable(&header, location);
+    }
+
+    fn insert_block(
+        &mut self,
+        header: EffectsHeader,
+        origin: BlockOrigin,
+        effects: Payload,
+        bytes: &[u8],
+    ) {
+        // The default equals no committed digest.
+        let link = EffectsLink::decode(bytes).unwrap_or_default();
+        self.blocks
+            .insert(header.block, LoggedBlock { ranges: header.ranges, effects, link, origin });
     }
 
     /// Queues `entry` for the disk unless it is known. Returns the stream's hash after it.
@@ -121,25 +135,22 @@ impl ShardLog {
         }
     }
 
-    /// Queues a block's effects for the disk. Those that a sibling has supplied have no `vote`.
+    /// Queues a block's effects for the disk.
     pub fn append_block(
         &mut self,
-        (shard, block): (ShardId, BlockNumber),
-        ranges: Vec<StreamRange>,
+        header: EffectsHeader,
+        origin: BlockOrigin,
         effects: Bytes,
-        vote: Option<DigestVote>,
         log: &mut LogWriter,
     ) {
-        let header = match vote {
-            Some(vote) => {
-                RecordHeader::ExecutedEffects { shard, block, ranges: ranges.clone(), vote }
-            }
-            None => RecordHeader::Effects { shard, block, ranges: ranges.clone() },
-        };
-        log.queue_record(header, effects.clone());
-        let effects = Payload::from_memory(effects);
-        self.blocks.insert(block, LoggedBlock { ranges, effects, recovered_vote: None });
+        let block = header.block;
+        self.insert_block(header.clone(), origin, Payload::from_memory(effects.clone()), &effects);
         self.record_block_dependencies(block);
+        let header = match origin {
+            BlockOrigin::Executed => RecordHeader::ExecutedEffects(header),
+            BlockOrigin::Copied => RecordHeader::CopiedEffects(header),
+        };
+        log.queue_record(header, effects);
     }
 
     pub fn mark_durable(&mut self, header: &RecordHeader, location: LogLocation) {
@@ -147,8 +158,8 @@ impl ShardLog {
             RecordHeader::Entry { id, .. } => {
                 self.entries.get_mut(id).map(|entry| &mut entry.batches)
             }
-            RecordHeader::Effects { block, .. } | RecordHeader::ExecutedEffects { block, .. } => {
-                self.blocks.get_mut(block).map(|block| &mut block.effects)
+            _ => {
+                header.get_block().and_then(|block| Some(&mut self.blocks.get_mut(&block)?.effects))
             }
         };
         let Some(payload) = payload else { return };
@@ -243,8 +254,8 @@ impl ShardLog {
         sources
     }
 
-    pub fn find_recovered_vote(&self, block: BlockNumber, node: NodeId) -> Option<&DigestVote> {
-        self.blocks.get(&block)?.recovered_vote.as_deref().filter(|vote| vote.executor == node)
+    pub fn find_link(&self, block: BlockNumber) -> Option<(EffectsLink, BlockOrigin)> {
+        self.blocks.get(&block).map(|logged| (logged.link, logged.origin))
     }
 
     pub fn find_last_block(&self) -> Option<BlockNumber> {
@@ -259,6 +270,22 @@ impl ShardLog {
 
     pub fn remove_block(&mut self, block: BlockNumber) {
         self.blocks.remove(&block);
+    }
+
+    /// Drops the copies of all blocks after `block`. Returns false instead while the write of one is
+    /// pending, because its location would be taken for that of its replacement.
+    pub fn remove_copies_after(&mut self, block: BlockNumber) -> bool {
+        let is_copy = |logged: &LoggedBlock| logged.origin == BlockOrigin::Copied;
+        let mut copies = self.blocks.range(block + 1..).filter(|(_, logged)| is_copy(logged));
+        let are_durable = copies.all(|(_, logged)| logged.effects.get_location().is_some());
+        if are_durable {
+            self.blocks.extract_if(block + 1.., |_, logged| is_copy(logged)).for_each(drop);
+        }
+        are_durable
+    }
+
+    pub fn find_last_epoch(&self) -> Option<ShardEpoch> {
+        self.entries.keys().next_back().map(|id| id.stream.epoch)
     }
 
     /// Drops the durable records for whose location `is_gone` holds. Returns whether it found any.

@@ -9,7 +9,7 @@ use mergeledger_storage::LogLocation;
 use mergeledger_types::{BlockNumber, NodeId, ShardId};
 use proptest::prelude::*;
 
-use super::{DigestVote, Frontier, RecordHeader, ShardLog};
+use super::{BlockOrigin, EffectsHeader, Frontier, RecordHeader, ShardLog};
 
 #[derive(Clone, Debug)]
 enum Action {
@@ -75,7 +75,8 @@ impl Model {
             }
             Action::LogBlock(block, ids) => {
                 let ranges = ids.iter().map(create_range).collect();
-                let header = RecordHeader::Effects { shard: ShardId(0), block, ranges };
+                let header =
+                    RecordHeader::CopiedEffects(EffectsHeader { shard: ShardId(0), block, ranges });
                 self.log.recover_record(header, location, &[]);
                 self.blocks.insert(block, (location.segment, ids));
             }
@@ -131,20 +132,15 @@ proptest! {
 }
 
 #[test]
-fn recovered_vote_belongs_only_to_its_executor() {
-    let (executor, block, mut log) = (NodeId(3), BlockNumber(1), ShardLog::default());
-    let vote = DigestVote { executor, digest: 7, siblings: vec![NodeId(1)] };
-    let header =
-        RecordHeader::ExecutedEffects { shard: ShardId(0), block, ranges: Vec::new(), vote };
-    log.recover_record(header, LogLocation { segment: 1, offset: 0, length: 0 }, &[]);
-    assert!(log.find_recovered_vote(block, executor).is_some());
-    assert!(log.find_recovered_vote(block, NodeId(2)).is_none());
-}
-
-#[test]
-fn vote_record_has_fixed_bytes() {
-    let vote = DigestVote { executor: NodeId(3), digest: 7, siblings: vec![NodeId(4)] };
-    let (shard, block) = (ShardId(5), BlockNumber(6));
-    let header = RecordHeader::ExecutedEffects { shard, block, ranges: Vec::new(), vote };
-    assert_eq!(mergeledger_protocol::encode(&header), [2, 5, 6, 0, 3, 7, 1, 4]);
+fn stored_effects_headers_decode_with_their_origin() {
+    let cases: [(&[u8], _); 3] = [
+        (&[1, 5, 6, 0], BlockOrigin::Copied),
+        (&[2, 5, 6, 0, 3, 7, 1, 4], BlockOrigin::Executed),
+        (&[3, 5, 6, 0], BlockOrigin::Executed),
+    ];
+    for (bytes, expected) in cases {
+        let (header, mut log) = (mergeledger_protocol::decode(bytes).unwrap(), ShardLog::default());
+        log.recover_record(header, LogLocation { segment: 1, offset: 0, length: 0 }, &[]);
+        assert_eq!(log.find_link(BlockNumber(6)).unwrap().1, expected);
+    }
 }

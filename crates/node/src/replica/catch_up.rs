@@ -2,23 +2,25 @@
 //! or below the watermark.
 //!
 //! A follower and a replica that is behind do the same: they subscribe to the effects of new blocks,
-//! and fetch those that no push has supplied. If a majority needs such a replica, it also logs
-//! effects above the watermark and votes for them, so that commits do not wait for its ledger.
+//! and fetch those that no push has supplied. Copies are logged, and [verified](super::chain_check)
+//! before they are applied.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use mergeledger_executor::are_effects_intact;
 use mergeledger_protocol::cut::Cut;
 use mergeledger_protocol::peer::{BlockRequest, CopiedBlock, ReplicaMessage};
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
 
+use super::duty::Duty;
 use super::execution::Execution;
 use super::following::EffectsSubscription;
 use super::membership::list_siblings;
 use crate::context::Context;
-use crate::log::ShardLog;
+use crate::log::{BlockOrigin, EffectsHeader, ShardLog};
 #[cfg(feature = "planted-bugs")]
 use crate::planted_bugs::{PlantedBug, is_planted};
 
@@ -40,12 +42,8 @@ pub(super) struct CatchUp {
     pub subscription: EffectsSubscription,
     /// Of unfinished blocks. The feed drops a cut soon after the watermark has passed it.
     cuts: BTreeMap<BlockNumber, Arc<Cut>>,
-    /// Of the last request for blocks above the watermark.
-    vote_request: Option<(BlockNumber, MonotonicTime)>,
     /// Of the first block that the log lacks.
     progress: BlockProgress,
-    /// The active replicas whose effects were logged for each block that has not advanced the ledger yet.
-    effect_sources: BTreeMap<BlockNumber, BTreeSet<NodeId>>,
 }
 
 /// The attempts to obtain one block.
@@ -73,10 +71,9 @@ impl CatchUp {
             is_copying: false,
             trailing_time: None,
             cuts: BTreeMap::new(),
-            vote_request: None,
+
             subscription: EffectsSubscription::new(shard),
             progress: BlockProgress::default(),
-            effect_sources: BTreeMap::new(),
         }
     }
 
@@ -91,47 +88,40 @@ impl CatchUp {
         }
     }
 
-    /// Decides whether `execution` follows, and sends the requests that are due. Returns a sibling if
-    /// only its snapshot can help.
+    /// Sends the requests that are due. `gap_block` is the first block that the log lacks before the next
+    /// committed digest. Returns a sibling if only its snapshot can help.
     pub fn request_missing_data(
         &mut self,
-        execution: &mut Execution,
+        execution: &Execution,
+        gap_block: Option<BlockNumber>,
         log: &mut ShardLog,
         byte_limit: usize,
         context: &mut Context,
     ) -> Option<NodeId> {
         let next_block = execution.get_next_block();
-        // No cut may come to end the following, because the cut window closes with the watermark.
-        // A tie between the executors stalls it too, so that this replica's digest decides.
-        let is_stalled = next_block > context.feed.watermark
-            && context.has_elapsed(context.feed.watermark_time, context.limits.max_execution_lag);
-        #[cfg(feature = "planted-bugs")]
-        let is_stalled = is_stalled && !is_planted(PlantedBug::FollowerHasNoTimeout);
-        execution.is_following = context.is_following() && !is_stalled;
         self.is_copying &= next_block <= context.feed.watermark;
         self.trailing_time = (next_block + MAX_STEADY_LAG_BLOCK_COUNT <= context.feed.watermark)
             .then(|| self.trailing_time.unwrap_or(context.now));
-        self.effect_sources.extract_if(..next_block, |_, _| true).for_each(drop);
         if next_block > context.feed.last_block || context.log.is_blocked() {
             return None;
         }
         if (self.is_copying || context.is_following())
-            && context.feed.can_follow()
             && !context.is_distant(self.shard, next_block)
         {
             self.subscription.renew_subscription(context);
         }
-        self.log_pushed_blocks(next_block, log, context);
-        self.request_blocks_for_votes(next_block, log, byte_limit, context);
-        let block = self.find_missing_block(next_block, log, context)?;
+
+        let gap_block = gap_block.filter(|&block| !log.has_block(block));
+        let block =
+            self.find_missing_block(next_block, log, context).into_iter().chain(gap_block).min()?;
         if self.progress.block != block {
             if self.progress.has_slow_answer {
                 self.avoid_slow_sibling(context);
             }
             self.progress = BlockProgress { block, ..BlockProgress::default() };
         }
-        let is_far_behind = execution.is_far_behind(context);
-        if block == next_block && execution.is_idle() && !is_far_behind {
+
+        if block == next_block && execution.is_idle() && execution.duty != Duty::CatchUp {
             self.request_entries(log, context);
         }
         if block > context.feed.watermark {
@@ -142,8 +132,7 @@ impl CatchUp {
         let lag_time = self.trailing_time.map_or(overtaken_time, |time| time.min(overtaken_time));
         let is_joining =
             context.feed.config.get_placement(self.shard).joining == Some(context.node);
-        self.is_copying |= is_far_behind
-            || execution.is_following
+        self.is_copying |= execution.duty != Duty::Execute
             || (is_joining && self.trailing_time.is_some())
             || context.has_elapsed(lag_time, context.limits.max_execution_lag);
         let is_push_due = self.subscription.is_push_expected(block)
@@ -158,17 +147,15 @@ impl CatchUp {
     /// Logs copied blocks, from where they are applied like the replica's own.
     pub fn handle_blocks(
         &mut self,
-        from: NodeId,
         blocks: Vec<CopiedBlock>,
-        execution: &Execution,
+        execution: &mut Execution,
         log: &mut ShardLog,
         context: &mut Context,
     ) {
         let is_slow = |time| context.has_elapsed(time, context.limits.fetch_timeout / 8);
         self.progress.has_slow_answer = self.progress.block_request_time.is_some_and(is_slow);
-        for block in blocks.into_iter().filter(|copied| copied.block >= execution.get_next_block())
-        {
-            self.log_block(from, block, log, context);
+        for block in blocks {
+            self.log_block(block, execution, log, context);
         }
     }
 
@@ -188,15 +175,10 @@ impl CatchUp {
         self.shorten_timeout(context);
     }
 
-    /// Asks another sibling for `block`. Returns the active replicas that have supplied effects for it.
-    pub fn handle_rejected_effects(
-        &mut self,
-        block: BlockNumber,
-        context: &Context,
-    ) -> Vec<NodeId> {
+    /// Asks another sibling for `block`.
+    pub fn handle_rejected_effects(&mut self, block: BlockNumber, context: &Context) {
         self.progress = BlockProgress { block, ..BlockProgress::default() };
         self.shorten_timeout(context);
-        self.effect_sources.get(&block).into_iter().flatten().copied().collect()
     }
 
     /// Leaves a pause in case no sibling has the block yet.
@@ -224,58 +206,29 @@ impl CatchUp {
             .find(|&block| !log.has_block(block))
     }
 
-    fn get_last_loggable_block(&self, context: &Context) -> BlockNumber {
-        let feed = &context.feed;
-        if context.is_needed_follower(self.shard) { feed.last_block } else { feed.watermark }
-    }
-
-    /// Fetches the loggable blocks above the watermark that a failed sibling did not push.
-    fn request_blocks_for_votes(
+    pub fn log_pushed_blocks(
         &mut self,
-        next_block: BlockNumber,
-        log: &ShardLog,
-        byte_limit: usize,
-        context: &mut Context,
-    ) {
-        let (first_block, last_block) =
-            (next_block.max(context.feed.watermark + 1), self.get_last_loggable_block(context));
-        let mut blocks = (first_block.0..=last_block.0).map(BlockNumber);
-        if let Some(block) = blocks.find(|&block| !log.has_block(block))
-            && context.feed.get_block_age(block, context.now) >= context.feed.timing.max_read_delay
-            && let Some(source) = self.subscription.get_source()
-            && self.vote_request.is_none_or(|(requested_block, time)| {
-                requested_block != block
-                    || context.has_elapsed(time, context.limits.fetch_timeout / 2)
-            })
-        {
-            self.vote_request = Some((block, context.now));
-            self.send_block_request(source, block..=last_block, log, byte_limit, context);
-        }
-    }
-
-    fn log_pushed_blocks(
-        &mut self,
-        next_block: BlockNumber,
+        execution: &mut Execution,
         log: &mut ShardLog,
         context: &mut Context,
     ) {
+        if context.log.is_blocked() {
+            return;
+        }
+        let next_block = execution.get_next_block();
         let is_ready = |pushed: &CopiedBlock| {
             pushed.block < next_block || log.list_missing_entries(&pushed.ranges).is_empty()
         };
-        for (from, pushed) in
-            self.subscription.take_blocks(self.get_last_loggable_block(context), is_ready)
-        {
-            if pushed.block >= next_block {
-                self.log_block(from, pushed, log, context);
-            }
+        for pushed in self.subscription.take_blocks(context.feed.watermark, is_ready) {
+            self.log_block(pushed, execution, log, context);
         }
     }
 
     /// One source suffices: the other may be down, and the block's messages are gone.
     fn log_block(
-        &mut self,
-        from: NodeId,
+        &self,
         CopiedBlock { block, ranges, entries, effects }: CopiedBlock,
+        execution: &mut Execution,
         log: &mut ShardLog,
         context: &mut Context,
     ) {
@@ -287,9 +240,10 @@ impl CatchUp {
         {
             return;
         }
-        if block > self.get_last_loggable_block(context)
+        if !(execution.get_next_block()..=context.feed.watermark).contains(&block)
             || log.has_block(block)
             || context.log.is_blocked()
+            || !are_effects_intact(&effects)
         {
             return;
         }
@@ -297,12 +251,11 @@ impl CatchUp {
             log.append_entry(entry, &mut context.log);
         }
         if log.list_missing_entries(&ranges).is_empty() {
-            log.append_block((self.shard, block), ranges, effects, None, &mut context.log);
+            let header = EffectsHeader { shard: self.shard, block, ranges };
+            log.append_block(header, BlockOrigin::Copied, effects, &mut context.log);
             context.counters.copied_block_count += 1;
-            if context.feed.config.get_placement(self.shard).replicas.contains(&from) {
-                self.effect_sources.entry(block).or_default().insert(from);
-            }
         }
+        execution.chain_check.unlink_blocks_from(block);
     }
 
     /// A sibling serves blocks with its spare CPU, so a slow answer shows that it has none. Call this

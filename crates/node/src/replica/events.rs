@@ -9,6 +9,7 @@ use mergeledger_storage::{ScrubStep, ShardStore, SnapshotProgress, StorageError}
 use mergeledger_types::{BlockNumber, NodeId, ShardId, StoredOperation};
 
 use super::cross_check::report_duplicates;
+use super::membership::list_siblings;
 use super::open_shard::OpenShard;
 use super::shard::{CheckpointExtent, QueuedBlock, Shard, ShardError, StepResult};
 use super::snapshot::SnapshotResult;
@@ -18,6 +19,7 @@ use crate::completed_block::CompletedBlock;
 use crate::context::Context;
 use crate::ingest::IdCheckResult;
 use crate::limits::STORAGE_RETRY_INTERVAL;
+use crate::log::{BlockOrigin, EffectsHeader};
 use crate::outgoing::ReplyAddress;
 #[cfg(feature = "planted-bugs")]
 use crate::planted_bugs::{PlantedBug, is_planted};
@@ -64,7 +66,7 @@ impl Replica {
         context: &mut Context,
     ) -> Option<ReplicaOutput> {
         self.task_count -= 1;
-        self.reject_batches_if_suspended(context);
+
         let output = self.apply_event(event, context).unwrap_or_else(|error| {
             self.handle_error(error, context).map(ReplicaOutput::ReadFailed)
         });
@@ -80,8 +82,8 @@ impl Replica {
         match (event, &mut self.phase) {
             (ReplicaEvent::Opened(result), Phase::Opening) => {
                 let (shard, checkpoint) = result?;
-                let mut open =
-                    OpenShard::new(self.id, shard, checkpoint.block, &self.log, context.node);
+                let mut open = OpenShard::new(shard, checkpoint.block);
+                open.record_watermark(context)?;
                 open.catch_up.skip_siblings(self.failed_transfer_count);
                 self.phase = Phase::Open(Box::new(open));
                 self.checkpoint = checkpoint;
@@ -121,21 +123,12 @@ impl Replica {
                 Phase::Open(open),
             ) => {
                 open.execution.become_idle();
-                open.record_block(&mut completed, context);
+                open.record_block(&mut completed, context)?;
                 // The cut has fixed the outcomes, so the reply need not wait for the effects' fsync.
                 self.streams.answer_block(&completed, context);
-                let CompletedBlock { block, layout, effects, digest, .. } = *completed;
-                let vote = context
-                    .feed
-                    .has_protocol_4()
-                    .then(|| open.digests.create_vote(digest, context));
-                self.log.append_block(
-                    (self.id, block),
-                    layout.ranges,
-                    effects,
-                    vote,
-                    &mut context.log,
-                );
+                let CompletedBlock { block, layout, effects, .. } = *completed;
+                let header = EffectsHeader { shard: self.id, block, ranges: layout.ranges };
+                self.log.append_block(header, BlockOrigin::Executed, effects, &mut context.log);
                 context.counters.executed_block_count += 1;
             }
             (ReplicaEvent::Stepped(_, Err(error)), Phase::Open(open)) => {
@@ -157,13 +150,8 @@ impl Replica {
             (ReplicaEvent::Applied(blocks, result), Phase::Open(open)) => {
                 open.execution.become_idle();
                 for mut completed in blocks {
-                    open.digests.mark_copied(
-                        completed.block,
-                        completed.digest,
-                        &self.log,
-                        context.node,
-                    );
-                    open.record_block(&mut completed, context);
+                    open.applied_block = completed.block;
+                    open.record_block(&mut completed, context)?;
                     self.streams.answer_block(&completed, context);
                 }
                 result?;
@@ -202,8 +190,13 @@ impl Replica {
             }
             (ReplicaEvent::SnapshotAdvanced(result), Phase::Receiving(transfer)) => {
                 let (receiver, progress) = result?;
-                if let SnapshotProgress::HistoryDiffers(block) = progress {
-                    self.differing_histories.insert(transfer.get_source(), block);
+                match progress {
+                    // Only a replica that has matched a committed digest serves a snapshot.
+                    SnapshotProgress::HistoryDiffers(block) => {
+                        return Err(ShardError::Diverged(block));
+                    }
+                    SnapshotProgress::Installed => self.unmatched_snapshot_count += 1,
+                    _ => {}
                 }
                 if !transfer.handle_progress(receiver, progress, context) {
                     self.enter_phase(Phase::Closed(context.now), context);
@@ -211,6 +204,10 @@ impl Replica {
             }
             (ReplicaEvent::HistoryStored(result), Phase::Releasing(_)) => {
                 self.handle_history_stored(result?)
+            }
+            (ReplicaEvent::Removed(result), Phase::Discarding) => {
+                result?;
+                self.phase = Phase::Closed(context.now);
             }
             (ReplicaEvent::Removed(result), Phase::Removing) => {
                 result?;
@@ -269,8 +266,27 @@ impl Replica {
         }
     }
 
+    /// Discards a snapshot that has never matched, and asks the next sibling. Once each sibling has had
+    /// its turn, or without a snapshot, the replica's own data is the cause.
+    fn handle_divergence(&mut self, block: BlockNumber, context: &mut Context) {
+        let sibling_count = list_siblings(self.id, context).len();
+        if !(1..=sibling_count).contains(&self.unmatched_snapshot_count) {
+            context.stop_node(NodeError::Diverged { shard: self.id, block });
+            return self.enter_phase(Phase::Diverged, context);
+        }
+        tracing::error!(shard = %self.id, %block, "a copied snapshot differs from the committed digest; asking another sibling");
+        context.counters.digest_tie_count += 1;
+        self.failed_transfer_count += 1;
+        self.checkpoint = CheckpointExtent::default();
+        self.enter_phase(Phase::Discarding, context);
+    }
+
     /// Returns `error` if it is a read failure.
-    fn handle_error(&mut self, error: ShardError, context: &mut Context) -> Option<StorageError> {
+    pub(super) fn handle_error(
+        &mut self,
+        error: ShardError,
+        context: &mut Context,
+    ) -> Option<StorageError> {
         let shard = self.id;
         match (error, &mut self.phase) {
             (ShardError::LostRecord(location), _) => {
@@ -280,11 +296,16 @@ impl Replica {
                     self.request_checkpoint();
                 }
             }
+            (ShardError::Diverged(block), _) => self.handle_divergence(block, context),
+            (ShardError::RejectedEffects(block), Phase::Open(open))
+                if open.execution.chain_check.is_linked(block) =>
+            {
+                self.handle_divergence(block, context)
+            }
             (ShardError::RejectedEffects(block), Phase::Open(open)) => {
                 tracing::warn!(%shard, %block, "effects do not continue the digest; fetching others");
                 self.log.remove_block(block);
-                let sources = open.catch_up.handle_rejected_effects(block, context);
-                open.digests.record_rejection(block, sources, context);
+                open.catch_up.handle_rejected_effects(block, context);
             }
             (ShardError::Storage(StorageError::NoSpace), Phase::Open(open)) => {
                 open.maintenance.handle_full_disk(context.now);

@@ -14,6 +14,8 @@ use mergeledger_executor::{IdSet, Inbox};
 use mergeledger_protocol::peer::RoundId;
 use mergeledger_types::{BlockNumber, MonotonicTime, ShardId};
 
+use super::chain_check::ChainCheck;
+use super::duty::Duty;
 use super::shard::{CutSource, QueuedBlock, Shard, ShardError};
 use super::{ReplicaEvent, Work};
 use crate::context::Context;
@@ -36,8 +38,8 @@ pub(super) struct Execution {
     deferred_demand_block: BlockNumber,
     /// No block starts before this time.
     retry_time: MonotonicTime,
-    /// The replica waits for a sibling's effects, and starts no block.
-    pub is_following: bool,
+    pub duty: Duty,
+    pub chain_check: ChainCheck,
 }
 
 enum Stage {
@@ -70,7 +72,8 @@ impl Execution {
             may_have_deferrals,
             deferred_demand_block: finished_block,
             retry_time: MonotonicTime::default(),
-            is_following: false,
+            duty: Duty::CatchUp,
+            chain_check: ChainCheck::default(),
         }
     }
 
@@ -86,26 +89,17 @@ impl Execution {
         matches!(self.stage, Stage::Idle)
     }
 
-    /// Returns whether other nodes may have dropped the messages or the cut of the next block.
-    pub fn is_far_behind(&self, context: &Context) -> bool {
-        let next_block = self.get_next_block();
-        next_block <= context.feed.watermark
-            && (next_block + context.get_execution_slack() <= context.feed.watermark
-                || context.feed.find_cut(next_block).is_none())
+    fn can_apply_next_block(&self, log: &ShardLog, context: &Context) -> bool {
+        let block = self.get_next_block();
+        block <= context.feed.watermark
+            && self.chain_check.can_apply_block(block, log)
+            && log.has_block(block)
     }
 
-    pub fn can_apply_next_block(&self, log: &ShardLog, context: &Context) -> bool {
-        self.get_next_block() <= context.feed.watermark && log.has_block(self.get_next_block())
-    }
-
-    pub fn get_waiter(&self, context: &Context) -> Option<Waiter> {
+    pub fn get_waiter(&self) -> Option<Waiter> {
         let Stage::Waiting { step, since, .. } = self.stage else { return None };
         let round = RoundId { block: self.get_next_block(), step };
-        (!self.is_following && !self.is_far_behind(context)).then_some(Waiter {
-            shard: self.id,
-            round,
-            since,
-        })
+        (self.duty == Duty::Execute).then_some(Waiter { shard: self.id, round, since })
     }
 
     /// Returns work that computes the first demands of the next block, or else of the one after it.
@@ -232,6 +226,9 @@ impl Execution {
         }
         self.stage = Stage::Running;
         let sources = log.find_blocks(self.get_next_block(), context.feed.watermark, byte_limit);
+        let sources = Vec::from_iter(
+            sources.into_iter().take_while(|it| self.chain_check.can_apply_block(it.block, log)),
+        );
         let (shard, now) = (Arc::clone(shard), context.now);
         Some(Box::new(move || {
             let mut blocks = Vec::with_capacity(sources.len());
@@ -283,8 +280,7 @@ impl Execution {
 
     fn can_execute_next_block(&self, log: &ShardLog, context: &Context) -> bool {
         context.now >= self.retry_time
-            && !self.is_following
-            && !self.is_far_behind(context)
+            && self.duty == Duty::Execute
             && !self.can_apply_next_block(log, context)
     }
 
@@ -298,7 +294,7 @@ impl Execution {
         let entries = log.find_entries(cut.get_shard_ranges(self.id))?;
         let (assets, rules_version) =
             (context.feed.get_assets(block), context.feed.config.get_rules_version(block));
-        let id_window = context.feed.config.get_id_window();
-        Some(CutSource { shard: self.id, cut, entries, assets, rules_version, id_window })
+        let (id_window, fault) = (context.feed.config.get_id_window(), context.execution_fault);
+        Some(CutSource { shard: self.id, cut, entries, assets, rules_version, id_window, fault })
     }
 }

@@ -12,24 +12,24 @@ use super::membership::list_siblings;
 use crate::completed_block::CompletedBlock;
 use crate::context::Context;
 
-/// The sending side: each follower's last subscribed block, and its source.
+/// The sending side: each follower's last subscribed block.
 #[derive(Default)]
-pub(super) struct Followers(BTreeMap<NodeId, (BlockNumber, NodeId)>);
+pub(super) struct Followers(BTreeMap<NodeId, BlockNumber>);
 
 impl Followers {
-    pub fn insert_follower(&mut self, follower: NodeId, last_block: BlockNumber, source: NodeId) {
-        self.0.insert(follower, (last_block, source));
+    /// `last_block` is `None` if `follower` has chosen another source.
+    pub fn update_follower(&mut self, follower: NodeId, last_block: Option<BlockNumber>) {
+        self.0.insert(follower, last_block.unwrap_or_default());
     }
 
-    /// Returns whether any sibling follows the block.
     pub fn push_effects(
         &mut self,
         shard: ShardId,
         completed: &CompletedBlock,
         context: &mut Context,
-    ) -> bool {
-        self.0.retain(|_, (last_block, _)| *last_block >= completed.block);
-        for (&follower, _) in self.0.iter().filter(|(_, (_, source))| *source == context.node) {
+    ) {
+        self.0.retain(|_, last_block| *last_block >= completed.block);
+        for &follower in self.0.keys() {
             if context.outgoing.links.is_congested(follower) {
                 continue;
             }
@@ -41,7 +41,6 @@ impl Followers {
             };
             context.outgoing.send_to_sibling(follower, shard, ReplicaMessage::Effects(block));
         }
-        !self.0.is_empty()
     }
 }
 
@@ -54,8 +53,7 @@ pub(super) struct EffectsSubscription {
     /// The source may have finished earlier blocks before the subscription reached it.
     first_block: BlockNumber,
     last_block: BlockNumber,
-    /// With their senders.
-    pushed_blocks: BTreeMap<BlockNumber, (NodeId, CopiedBlock)>,
+    pushed_blocks: BTreeMap<BlockNumber, CopiedBlock>,
 }
 
 impl EffectsSubscription {
@@ -85,10 +83,6 @@ impl EffectsSubscription {
         }
     }
 
-    pub fn get_source(&self) -> Option<NodeId> {
-        self.source
-    }
-
     pub fn is_push_expected(&self, block: BlockNumber) -> bool {
         (self.first_block..=self.last_block).contains(&block)
     }
@@ -100,22 +94,22 @@ impl EffectsSubscription {
         }
     }
 
-    pub fn insert_block(&mut self, from: NodeId, block: CopiedBlock, context: &Context) {
+    pub fn insert_block(&mut self, block: CopiedBlock, context: &Context) {
         if block.block <= self.last_block {
-            self.pushed_blocks.insert(block.block, (from, block));
+            self.pushed_blocks.insert(block.block, block);
         }
         if self.pushed_blocks.len() as u64 > context.get_buffer_window() {
             self.pushed_blocks.pop_first();
         }
     }
 
-    /// Returns the blocks up to `last_block` for which `is_ready` holds, with their senders.
+    /// Returns the blocks up to `last_block` for which `is_ready` holds.
     pub fn take_blocks(
         &mut self,
         last_block: BlockNumber,
         mut is_ready: impl FnMut(&CopiedBlock) -> bool,
-    ) -> Vec<(NodeId, CopiedBlock)> {
-        let blocks = self.pushed_blocks.extract_if(..=last_block, |_, (_, block)| is_ready(block));
+    ) -> Vec<CopiedBlock> {
+        let blocks = self.pushed_blocks.extract_if(..=last_block, |_, block| is_ready(block));
         blocks.map(|(_, pushed)| pushed).collect()
     }
 }

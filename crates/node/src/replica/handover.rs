@@ -49,10 +49,9 @@ impl Replica {
     pub(super) fn update_ownership(&mut self, context: &mut Context) {
         let is_held = context.feed.config.get_placement(self.id).has_holder(context.node);
         let phase = match (&self.phase, is_held) {
+            (Phase::Discarding | Phase::Diverged, _) => return,
             (Phase::Releasing(_), true) => Phase::Closed(context.now),
             (_, true) | (Phase::Releasing(_) | Phase::Removing | Phase::Removed, false) => return,
-            // Its files may be the only copy of the correct chain, so they stay for the operator.
-            _ if context.disputes.contains_shard(self.id) => Phase::Removed,
             _ if context.store.has_archive() => {
                 let shard = self.get_open_shard().map(|open| Arc::clone(&open.shard));
                 Phase::Releasing(Release::Logged(shard))

@@ -1,4 +1,4 @@
-//! The answers to queries whose block no sibling has [verified](super::digests) yet.
+//! The answers to queries whose block no sibling has [verified](super::sibling_digests) yet.
 
 use std::collections::VecDeque;
 

@@ -1,11 +1,11 @@
 //! One shard's checkpoints, history flushes and scrub steps.
 //!
-//! A checkpoint is encoded at a finished block and written only once the watermark has passed that
-//! block. So a checkpoint on disk is always usable, and one file is enough.
+//! A checkpoint is encoded at a finished block, and written only once the replica has matched a
+//! committed digest of that block or a later one. So one on disk is always usable, and one is enough.
 
 use std::sync::Arc;
 
-use mergeledger_types::MonotonicTime;
+use mergeledger_types::{BlockNumber, MonotonicTime};
 
 use super::membership::Membership;
 use super::shard::{CheckpointExtent, Shard};
@@ -44,14 +44,16 @@ impl Maintenance {
         &mut self,
         shard: &Arc<Shard>,
         membership: &Membership,
+        matched_block: Option<BlockNumber>,
+        flushable_block: BlockNumber,
         context: &Context,
     ) -> Option<Work> {
         if context.now < self.retry_time {
             return None;
         }
-        let watermark = context.feed.watermark;
+
         match std::mem::replace(&mut self.checkpoint, CheckpointStage::Running) {
-            CheckpointStage::Requested => {
+            CheckpointStage::Requested if matched_block.is_some() => {
                 let (shard, (epoch, start_block)) =
                     (Arc::clone(shard), membership.get_epoch_start());
                 Some(Box::new(move || {
@@ -59,7 +61,7 @@ impl Maintenance {
                     ReplicaEvent::CheckpointEncoded(extent, bytes)
                 }))
             }
-            CheckpointStage::Encoded(extent, bytes) if extent.block <= watermark => {
+            CheckpointStage::Encoded(extent, bytes) if Some(extent.block) <= matched_block => {
                 let shard = Arc::clone(shard);
                 Some(Box::new(move || {
                     let result = shard.store.write_checkpoint(extent.block, &bytes);
@@ -69,9 +71,10 @@ impl Maintenance {
             }
             stage => {
                 self.checkpoint = stage;
-                let shard = shard.store.is_maintenance_due(watermark).then(|| Arc::clone(shard))?;
+                let shard =
+                    shard.store.is_maintenance_due(flushable_block).then(|| Arc::clone(shard))?;
                 Some(Box::new(move || {
-                    ReplicaEvent::Maintained(shard.store.run_maintenance(watermark))
+                    ReplicaEvent::Maintained(shard.store.run_maintenance(flushable_block))
                 }))
             }
         }

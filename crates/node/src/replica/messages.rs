@@ -3,19 +3,20 @@
 use mergeledger_protocol::peer::{BlockRequest, ReplicaMessage, StreamEntry};
 use mergeledger_types::{BlockNumber, NodeId};
 
-use super::digests::Digest;
 use super::{Phase, Replica, can_report};
 use crate::context::Context;
 
 impl Replica {
     pub fn handle_message(&mut self, from: NodeId, message: ReplicaMessage, context: &mut Context) {
-        self.reject_batches_if_suspended(context);
         if !self.sibling_requests.admit_message(from, &message, context) {
             return;
         }
         let can_log_entries = self.can_log_entries(context);
+        // Replicas with corrupt history may need each other's blocks before any of them can match.
+        let can_serve_repair = self.has_matched()
+            || context.has_elapsed(context.feed.watermark_time, context.feed.timing.halt_timeout);
         match (message, &mut self.phase) {
-            (_, Phase::Releasing(_) | Phase::Removing | Phase::Removed) => {}
+            (_, Phase::Diverged | Phase::Releasing(_) | Phase::Removing | Phase::Removed) => {}
             (ReplicaMessage::Entries(entries), _) if can_log_entries => {
                 self.handle_entries(from, entries, context)
             }
@@ -37,15 +38,12 @@ impl Replica {
                 self.handle_block_request(from, request, context)
             }
             (ReplicaMessage::Blocks(blocks), Phase::Open(open)) => {
-                open.catch_up.handle_blocks(from, blocks, &open.execution, &mut self.log, context);
+                open.catch_up.handle_blocks(blocks, &mut open.execution, &mut self.log, context);
             }
             (
                 ReplicaMessage::BlocksUnavailable { first_block, checkpoint_block },
                 Phase::Open(open),
             ) => {
-                // Only another sibling's snapshot can then continue this replica's history.
-                let is_usable = !self.differing_histories.contains_key(&from);
-                let checkpoint_block = if is_usable { checkpoint_block } else { BlockNumber(0) };
                 open.catch_up.handle_blocks_unavailable(
                     from,
                     first_block,
@@ -53,11 +51,16 @@ impl Replica {
                     context,
                 );
             }
-            (ReplicaMessage::FetchSnapshot(request), Phase::Open(open)) => {
+            (ReplicaMessage::FetchSnapshot(request), Phase::Open(open)) if open.has_matched() => {
                 self.log_leases.renew_lease(context.now, from, self.checkpoint.block + 1);
                 self.sibling_requests.queue_snapshot_request(from, request, &open.shard.store);
             }
-            (ReplicaMessage::FetchSnapshot(request), Phase::Receiving(transfer)) => {
+            (ReplicaMessage::FetchRepair(request), Phase::Open(open)) if can_serve_repair => {
+                self.sibling_requests.queue_snapshot_request(from, request, &open.shard.store);
+            }
+            (ReplicaMessage::FetchRepair(request), Phase::Receiving(transfer))
+                if can_serve_repair =>
+            {
                 self.sibling_requests.queue_snapshot_request(from, request, transfer.get_store());
             }
             (ReplicaMessage::SnapshotChunk(chunk), Phase::Open(open)) => {
@@ -68,33 +71,27 @@ impl Replica {
                 context.snapshot_throttle.record_chunk(chunk.len());
                 transfer.handle_chunk(from, chunk)
             }
-            (
-                message @ (ReplicaMessage::Digest { block, digest }
-                | ReplicaMessage::CopiedDigest { block, digest }),
-                _,
-            ) => {
-                let is_vote = matches!(message, ReplicaMessage::Digest { .. });
-                self.handle_digest(from, block, Digest { value: digest, is_vote }, context);
-            }
-            (
-                ReplicaMessage::DigestAfterCopy { block, digest, copied_block, copied_digest },
-                Phase::Open(open),
-            ) => {
-                let is_vote = open.digests.compare_copied_digest(from, copied_block, copied_digest);
-                self.handle_digest(from, block, Digest { value: digest, is_vote }, context);
-            }
-            (ReplicaMessage::ForwardedDigest { block, digest }, Phase::Open(open)) => {
-                open.digests.handle_forwarded_digest(block, digest);
+            (ReplicaMessage::Digest { block, digest }, Phase::Open(open)) => {
+                let own_digest = open.digests.find_own_digest(block);
+                open.sibling_digests.handle_sibling_digest(
+                    from,
+                    (block, digest),
+                    own_digest,
+                    context,
+                );
+                self.log_leases.record_digest(context.now, from, block);
                 self.release_verified_results(context);
             }
-            (ReplicaMessage::Disagreement { block }, Phase::Open(open)) => {
-                open.digests.handle_disagreement(from, block, context);
+            (ReplicaMessage::Diverged { block }, _) => {
+                tracing::error!(shard = %self.id, %block, sibling = %from, "a sibling has diverged, and exits");
+                context.counters.digest_tie_count += 1;
             }
             (ReplicaMessage::Follow { last_block, source }, Phase::Open(open)) => {
-                open.followers.insert_follower(from, last_block, source);
+                open.followers
+                    .update_follower(from, (source == context.node).then_some(last_block));
             }
             (ReplicaMessage::Effects(block), Phase::Open(open)) => {
-                open.catch_up.subscription.insert_block(from, block, context);
+                open.catch_up.subscription.insert_block(block, context);
             }
             // The sender repeats the message or no longer needs an answer.
             _ => {}
@@ -107,19 +104,6 @@ impl Replica {
         !context.is_distant(self.id, self.get_finished_block())
             && !context.log.is_blocked()
             && (can_report(context) || !context.log.has_long_queue())
-    }
-
-    fn handle_digest(
-        &mut self,
-        from: NodeId,
-        block: BlockNumber,
-        digest: Digest,
-        context: &mut Context,
-    ) {
-        let Phase::Open(open) = &mut self.phase else { return };
-        open.digests.handle_sibling_digest(from, block, digest, context);
-        self.log_leases.record_digest(context.now, from, block);
-        self.release_verified_results(context);
     }
 
     fn handle_entries(&mut self, from: NodeId, entries: Vec<StreamEntry>, context: &mut Context) {
@@ -142,16 +126,11 @@ impl Replica {
             request.first_block.max(oldest_block)
         };
         self.log_leases.renew_lease(context.now, from, leased_block);
-        if self.sibling_requests.queue_block_request(
-            from,
-            request,
-            context.feed.watermark,
-            &self.log,
-        ) {
+        if self.sibling_requests.queue_block_request(from, request, &self.log) {
             return;
         }
         let checkpoint_block =
-            self.get_open_shard().map_or(BlockNumber(0), |_| self.checkpoint.block);
+            if self.has_matched() { self.checkpoint.block } else { BlockNumber(0) };
         let message = ReplicaMessage::BlocksUnavailable {
             first_block: request.first_block,
             checkpoint_block,

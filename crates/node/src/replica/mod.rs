@@ -1,13 +1,15 @@
 //! One replica of one shard: its life cycle, and the dispatch to its roles.
 //!
 //! A replica that starts or installs a snapshot always takes the same path: it opens its checkpoint,
-//! applies effects up to the watermark, and executes from there.
+//! applies effects up to the watermark, matches the committed digest, and executes from there.
 
 mod archive_queries;
 mod catch_up;
+mod chain_check;
 mod checkpoints;
+mod committed_digests;
 mod cross_check;
-mod digests;
+mod duty;
 mod events;
 mod execution;
 mod following;
@@ -23,12 +25,11 @@ mod queries;
 mod repair;
 mod service;
 mod shard;
+mod sibling_digests;
 mod sibling_requests;
 mod snapshot;
 mod streams;
 mod tasks;
-
-use std::collections::BTreeMap;
 
 use mergeledger_protocol::client::Rejection;
 use mergeledger_protocol::cut::ReplicaReport;
@@ -36,7 +37,7 @@ use mergeledger_protocol::flow::LagState;
 use mergeledger_protocol::status::NodeStatus;
 use mergeledger_sequencer::FeedUpdate;
 use mergeledger_storage::LogLocation;
-use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
+use mergeledger_types::{BlockNumber, MonotonicTime, ShardId};
 
 pub(crate) use self::events::{ReplicaEvent, ReplicaOutput};
 use self::log_leases::LogLeases;
@@ -52,11 +53,14 @@ pub(crate) use self::shard::{CutSource, Shard, ShardError, StepResult};
 use self::sibling_requests::SiblingRequests;
 use self::snapshot::SnapshotTransfer;
 use self::streams::Streams;
+use crate::NodeError;
 use crate::context::Context;
 use crate::exchange::Waiter;
 use crate::ingest::{BatchPart, Intake};
 use crate::lane;
 use crate::log::{RecordHeader, ShardLog};
+#[cfg(feature = "planted-bugs")]
+use crate::planted_bugs::{PlantedBug, is_planted};
 
 type Work = lane::Work<ReplicaEvent>;
 pub(crate) type ReplicaTask = lane::ShardWork<ReplicaEvent>;
@@ -78,8 +82,8 @@ pub(crate) struct Replica {
     handover_block: BlockNumber,
     /// Each snapshot transfer that times out selects the next sibling as the source.
     failed_transfer_count: usize,
-    /// The siblings whose snapshot does not continue this replica's history, with a block that differs.
-    differing_histories: BTreeMap<NodeId, BlockNumber>,
+    /// The snapshots that were installed since the replica last matched a committed digest.
+    unmatched_snapshot_count: usize,
 }
 
 enum Phase {
@@ -88,6 +92,10 @@ enum Phase {
     Opening,
     Open(Box<OpenShard>),
     Receiving(SnapshotTransfer),
+    /// The node deletes a wrong snapshot, and then opens the shard again.
+    Discarding,
+    /// The node exits, and keeps the files.
+    Diverged,
     /// The node no longer holds the shard, and verifies the archive before it deletes the history.
     Releasing(handover::Release),
     /// The node deletes the files.
@@ -96,7 +104,15 @@ enum Phase {
 }
 
 impl Replica {
-    pub fn new(id: ShardId, log: ShardLog, context: &Context) -> Self {
+    pub fn new(id: ShardId, log: ShardLog, context: &mut Context) -> Self {
+        // An active replica's start begins a new epoch, so only another copy of the cluster can have
+        // written such entries. They would hide new entries with the same IDs.
+        let placement = context.feed.config.get_placement(id);
+        if placement.replicas.contains(&context.node)
+            && log.find_last_epoch() >= Some(placement.epoch)
+        {
+            context.stop_node(NodeError::Diverged { shard: id, block: context.feed.watermark });
+        }
         Self {
             id,
             phase: Phase::Closed(context.now),
@@ -111,7 +127,7 @@ impl Replica {
             log_leases: LogLeases::default(),
             handover_block: BlockNumber(0),
             failed_transfer_count: 0,
-            differing_histories: BTreeMap::new(),
+            unmatched_snapshot_count: 0,
         }
     }
 
@@ -125,10 +141,14 @@ impl Replica {
         self.streams.update_epoch(context);
         self.streams.writer.mark_cut(update.cut_positions.get(&self.id).copied().unwrap_or(0));
         self.membership.update_placement(self.id, context);
+        if let Phase::Open(open) = &mut self.phase
+            && let Err(error) = open.record_watermark(context)
+        {
+            self.handle_error(error, context);
+        }
         self.release_verified_results(context);
-        // Two siblings' decisions hide a late row, but not a slow machine, and not during an upgrade.
+        // Two siblings' decisions hide a late row, but not a slow machine.
         let is_lag_visible = std::mem::take(&mut self.pings.has_slow_write)
-            || !context.feed.can_follow()
             || self.pings.count_responsive_siblings(self.id, context) < 2;
         let work = PendingWork {
             execution_block: (is_lag_visible && self.can_vote()).then(|| self.get_finished_block()),
@@ -155,7 +175,7 @@ impl Replica {
 
     pub fn queue_query(&mut self, query: PendingQuery, context: &Context) -> Result<(), Rejection> {
         let is_answerable = self.can_vote()
-            && !self.is_suspended(context)
+            && !self.is_disputed()
             && (query.get_required_block() <= self.get_finished_block()
                 || self.is_current(context));
         match &mut self.phase {
@@ -199,10 +219,7 @@ impl Replica {
 
     /// Returns whether batches wait for the links.
     pub fn append_batches(&mut self, context: &mut Context) -> bool {
-        if !self.membership.is_active()
-            || context.log.is_blocked()
-            || !self.can_check_ids(context)
-            || self.is_suspended(context)
+        if !self.membership.is_active() || context.log.is_blocked() || !self.can_check_ids(context)
         {
             self.streams.reject_all(context);
         }
@@ -216,18 +233,7 @@ impl Replica {
             self.pings.send_due_ping(self.id, is_suspected, context);
         }
         if let Phase::Open(open) = &mut self.phase {
-            open.digests.send_digest(context);
-            self.differing_histories.retain(|_, block| *block > open.digests.get_confirmed_block());
-            if let Some(&block) = self.differing_histories.values().max() {
-                let next_block = open.execution.get_next_block();
-                let sources = open.digests.list_rejected_sources(next_block);
-                let block = if sources.is_empty() { block } else { block.max(next_block) };
-                let sources =
-                    sources.iter().filter(|it| !self.differing_histories.contains_key(it));
-                let siblings =
-                    Vec::from_iter(self.differing_histories.keys().chain(sources).copied());
-                open.digests.record_disagreement(block, &siblings, context);
-            }
+            open.sibling_digests.send_due_digest(context);
         }
     }
 
@@ -241,13 +247,12 @@ impl Replica {
             open.has_complete_index = open.shard.store.is_index_complete();
             open.archive_queries.expire_queries(context);
             open.held_answers.expire_answers(context);
-            open.digests.resend_unverified_digest(context);
+            open.sibling_digests.resend_unverified_digest(context);
             let (now, timeout) = (context.now, context.limits.query_timeout);
-            let is_suspended = open.digests.is_suspended(context);
+
             open.reject_queries(
                 &|query| {
-                    is_suspended
-                        || now - query.arrival_time >= timeout
+                    now - query.arrival_time >= timeout
                         || !is_current && query.get_required_block() > finished_block
                 },
                 context,
@@ -263,22 +268,20 @@ impl Replica {
         context: &mut Context,
     ) {
         match &mut self.phase {
-            Phase::Open(open) if !open.digests.permits_next_block(context) => {
-                open.execution.is_following = true;
-            }
             Phase::Open(open) => {
-                let source = open.catch_up.request_missing_data(
-                    &mut open.execution,
-                    &mut self.log,
-                    byte_limit,
-                    context,
-                );
-                if let Some(source) = source.filter(|_| *free_transfer_count > 0)
-                    && open.digests.permit_snapshot(open.execution.get_next_block(), context)
-                {
-                    *free_transfer_count -= 1;
-                    let transfer = SnapshotTransfer::new(self.id, source, open.shard.store.clone());
-                    self.enter_phase(Phase::Receiving(transfer), context);
+                match open.request_missing_data(&mut self.log, byte_limit, context) {
+                    // The transfer flushes all finished blocks, which needs their log records.
+                    Ok(Some(source))
+                        if *free_transfer_count > 0
+                            && open.durable_block == open.execution.get_finished_block() =>
+                    {
+                        *free_transfer_count -= 1;
+                        let transfer =
+                            SnapshotTransfer::new(self.id, source, open.shard.store.clone());
+                        self.enter_phase(Phase::Receiving(transfer), context);
+                    }
+                    Ok(_) => {}
+                    Err(error) => _ = self.handle_error(error, context),
                 }
             }
             Phase::Receiving(transfer) => {
@@ -294,7 +297,13 @@ impl Replica {
 
     /// A replica that is joining reports too, so that the sequencer learns when it has caught up.
     pub fn create_report(&self, context: &Context) -> Option<ReplicaReport> {
-        let durable_block = self.get_open_shard()?.get_reported_block(&self.log, context);
+        let open = self.get_open_shard().filter(|open| open.has_matched())?;
+        let durable_block = open.durable_block;
+        #[cfg(feature = "planted-bugs")]
+        let durable_block = match is_planted(PlantedBug::ReportPrecedesFsync) {
+            true => open.execution.get_finished_block(),
+            false => durable_block,
+        };
         // No move may replace a complete index with an incomplete one.
         let is_joining = context.feed.config.get_placement(self.id).joining == Some(context.node)
             && self.has_complete_index()
@@ -302,10 +311,11 @@ impl Replica {
         let (certified_position, certified_hash) =
             self.streams.writer.get_cuttable_prefix(context.limits.max_cut_bytes);
         let (shard, epoch) = (self.id, self.streams.writer.get_epoch());
-        (is_joining || self.can_vote()).then_some(ReplicaReport {
+        (is_joining || self.can_vote()).then(|| ReplicaReport {
             shard,
             epoch,
             durable_block,
+            digests: open.digests.list_own_digests(context.feed.watermark + 1..=durable_block),
             certified_position,
             certified_hash,
         })
@@ -344,9 +354,7 @@ impl Replica {
     /// Beyond half of the ID window, a check could expire before its cut, again and again.
     fn can_check_ids(&self, context: &Context) -> bool {
         #[cfg(feature = "planted-bugs")]
-        if crate::planted_bugs::is_planted(
-            crate::planted_bugs::PlantedBug::DistantWriterAcceptsBatches,
-        ) {
+        if is_planted(PlantedBug::DistantWriterAcceptsBatches) {
             return true;
         }
         let feed = &context.feed;
@@ -354,33 +362,35 @@ impl Replica {
         self.get_verified_block() >= oldest_block.min(feed.watermark)
     }
 
-    fn is_suspended(&self, context: &Context) -> bool {
-        self.get_open_shard().is_some_and(|open| open.digests.is_suspended(context))
+    fn is_disputed(&self) -> bool {
+        self.get_open_shard().is_some_and(|open| open.sibling_digests.is_disputed())
     }
 
-    /// No later decision then reaches a client, whichever replica has made it.
-    fn reject_batches_if_suspended(&mut self, context: &mut Context) {
-        if self.is_suspended(context) {
-            self.streams.reject_all(context);
-        }
+    fn has_matched(&self) -> bool {
+        self.get_open_shard().is_some_and(OpenShard::has_matched)
     }
 
     /// Sends the results and answers of the blocks that are now verified.
     fn release_verified_results(&mut self, context: &mut Context) {
-        self.reject_batches_if_suspended(context);
         let Phase::Open(open) = &mut self.phase else { return };
-        if open.digests.is_suspended(context) {
-            return open.held_answers.reject_answers(context);
+        if open.has_matched() {
+            self.unmatched_snapshot_count = 0;
         }
-        open.digests.accept_unverifiable_block(open.execution.get_finished_block(), context);
-        let block = open.digests.get_verified_block();
+        let block = open.get_verified_block();
         open.held_answers.send_answers(block, context);
         self.streams.answer_verified_blocks(block, context);
     }
 
     /// The ID check ends at this block, so that a stored outcome is verified too.
     pub fn get_verified_block(&self) -> BlockNumber {
-        self.get_open_shard().map_or(BlockNumber(0), |open| open.digests.get_verified_block())
+        self.get_open_shard().map_or(BlockNumber(0), OpenShard::get_verified_block)
+    }
+
+    pub fn get_flush_backlog_bytes(&self, context: &Context) -> usize {
+        let get_bytes = |open: &OpenShard| {
+            open.shard.store.get_flush_backlog_bytes(open.get_flushable_block(context))
+        };
+        self.get_open_shard().map_or(0, get_bytes)
     }
 
     fn is_live(&self, context: &Context) -> bool {
@@ -403,8 +413,8 @@ impl Replica {
         self.get_open_shard().map_or(BlockNumber(0), |open| open.execution.get_finished_block())
     }
 
-    pub fn get_waiter(&self, context: &Context) -> Option<Waiter> {
-        self.get_open_shard()?.execution.get_waiter(context)
+    pub fn get_waiter(&self) -> Option<Waiter> {
+        self.get_open_shard()?.execution.get_waiter()
     }
 
     pub fn get_uncut_cost(&self) -> u64 {
@@ -435,7 +445,7 @@ impl Replica {
         self.can_vote()
             && self.can_check_ids(context)
             && self.has_complete_index()
-            && !self.is_suspended(context)
+            && !self.is_disputed()
     }
 
     pub fn is_active(&self) -> bool {
@@ -470,7 +480,7 @@ impl Replica {
             status.replica_count += 1;
             status.serving_shards.extend(self.is_serving(context).then_some(self.id));
         }
-        status.disputed_replica_count += u32::from(context.disputes.contains_shard(self.id));
+        status.disputed_replica_count += u32::from(self.is_disputed());
         let durable_block = self.get_open_shard().map_or(BlockNumber(0), |open| open.durable_block);
         if self.membership.is_leaving_with_gaps(durable_block) {
             let reason = || format!("the move of shard {} from node {}", self.id, context.node);
@@ -486,7 +496,8 @@ impl Replica {
     }
 
     fn can_vote(&self) -> bool {
-        self.get_open_shard().is_some_and(|open| self.membership.can_vote(open.durable_block))
+        self.get_open_shard()
+            .is_some_and(|open| open.has_matched() && self.membership.can_vote(open.durable_block))
     }
 
     fn has_complete_index(&self) -> bool {

@@ -3,31 +3,33 @@
 use std::sync::Arc;
 
 use mergeledger_protocol::status::HotAccount;
-use mergeledger_types::{BlockNumber, NodeId, ShardId};
+use mergeledger_types::{BlockNumber, NodeId};
 
 use super::archive_queries::ArchiveQueries;
 use super::catch_up::CatchUp;
+use super::chain_check::ChainState;
+use super::committed_digests::CommittedDigests;
 use super::cross_check::CrossCheck;
-use super::digests::Digests;
+use super::duty::Duty;
 use super::execution::Execution;
 use super::following::Followers;
 use super::held_answers::HeldAnswers;
 use super::maintenance::Maintenance;
 use super::queries::{PendingQuery, QueryQueue};
 use super::repair::Repair;
-use super::shard::Shard;
+use super::shard::{Shard, ShardError};
+use super::sibling_digests::SiblingDigests;
 use crate::completed_block::CompletedBlock;
 use crate::context::Context;
-use crate::log::ShardLog;
-#[cfg(feature = "planted-bugs")]
-use crate::planted_bugs::{PlantedBug, is_planted};
+use crate::log::{BlockOrigin, ShardLog};
 
 pub(super) struct OpenShard {
     pub shard: Arc<Shard>,
     pub execution: Execution,
     pub catch_up: CatchUp,
     pub followers: Followers,
-    pub digests: Digests,
+    pub digests: CommittedDigests,
+    pub sibling_digests: SiblingDigests,
     pub maintenance: Maintenance,
     pub queries: QueryQueue,
     /// Apart from `queries`, because they may wait for the disk.
@@ -39,6 +41,8 @@ pub(super) struct OpenShard {
     pub repair: Repair,
     /// Every block up to this one is finished, and is in the checkpoint or fsynced in the log.
     pub durable_block: BlockNumber,
+    /// The newest block that came from the checkpoint or the log, and not from this process's execution.
+    pub applied_block: BlockNumber,
     /// As of the last tick. A check fails by itself if the index has lost a run since.
     pub has_complete_index: bool,
     pub account_count: u64,
@@ -47,19 +51,14 @@ pub(super) struct OpenShard {
 }
 
 impl OpenShard {
-    pub fn new(
-        id: ShardId,
-        shard: Arc<Shard>,
-        checkpoint_block: BlockNumber,
-        log: &ShardLog,
-        node: NodeId,
-    ) -> Self {
+    pub fn new(shard: Arc<Shard>, checkpoint_block: BlockNumber) -> Self {
         let (may_have_deferrals, digest) = {
             let ledger = &shard.lock_state().ledger;
-            (ledger.may_have_deferrals(), ledger.get_digest())
+            (ledger.may_have_deferrals(), ledger.compute_digest())
         };
-        let mut digests = Digests::new(id, checkpoint_block, digest);
-        digests.restore_vote(log, node);
+        let digests =
+            CommittedDigests::new((checkpoint_block, digest), shard.store.get_last_block());
+        let id = shard.id;
         Self {
             has_complete_index: shard.store.is_index_complete(),
             shard,
@@ -67,6 +66,7 @@ impl OpenShard {
             catch_up: CatchUp::new(id),
             followers: Followers::default(),
             digests,
+            sibling_digests: SiblingDigests::new(id),
             maintenance: Maintenance::default(),
             queries: QueryQueue::default(),
             history_queries: QueryQueue::default(),
@@ -75,51 +75,104 @@ impl OpenShard {
             cross_check: CrossCheck::default(),
             repair: Repair::default(),
             durable_block: checkpoint_block,
+            applied_block: checkpoint_block,
             account_count: 0,
             account_table_bytes: 0,
             hottest_accounts: Vec::new(),
         }
     }
 
-    pub fn record_block(&mut self, completed: &mut CompletedBlock, context: &mut Context) {
+    pub fn record_block(
+        &mut self,
+        completed: &mut CompletedBlock,
+        context: &mut Context,
+    ) -> Result<(), ShardError> {
+        let digest = (completed.block, completed.digest);
+        self.digests.record_own_digest(digest, context.feed.watermark)?;
         self.execution.handle_block_completed(completed.block, completed.may_have_deferrals);
-        let has_follower = self.followers.push_effects(self.shard.id, completed, context);
-        self.digests.record_own_digest((completed.block, completed.digest), has_follower, context);
+        self.followers.push_effects(self.shard.id, completed, context);
+        self.sibling_digests.record_own_digest(digest, context);
+        self.verify_matched_block(context);
         self.cross_check.record_sample(completed.block, std::mem::take(&mut completed.sampled_ids));
         self.account_count = completed.account_count;
         self.account_table_bytes = completed.account_table_bytes;
         self.hottest_accounts = std::mem::take(&mut completed.statistics.hottest_accounts);
         let entry_count = &mut context.counters.max_account_entry_count;
         *entry_count = completed.statistics.max_account_entry_count.max(*entry_count);
+        Ok(())
     }
 
-    /// A needed follower also reports the blocks that it has only logged. It skips those at or below the
-    /// watermark, which a majority of the same placement has, except while a replica is leaving: the new
-    /// placement may lack them, and its reports let that replica delete the shard.
-    /// A tied or unverified block holds the watermark, so that the nodes retain its messages.
-    pub fn get_reported_block(&self, log: &ShardLog, context: &Context) -> BlockNumber {
-        let is_needed = context.is_needed_follower(self.shard.id);
-        let may_skip_gap = context.feed.config.get_placement(self.shard.id).leaving.is_none();
-        #[cfg(feature = "planted-bugs")]
-        let may_skip_gap = may_skip_gap || is_planted(PlantedBug::FollowerReportSkipsGap);
-        let skipped_block = if may_skip_gap { context.feed.watermark } else { BlockNumber(0) };
-        let later_blocks = (self.durable_block.max(skipped_block).0 + 1..).map(BlockNumber);
-        let logged_blocks = later_blocks
-            .take_while(|&block| is_needed && log.has_block(block) && log.is_block_durable(block));
-        let last_block = logged_blocks.last().unwrap_or(self.durable_block);
-        #[cfg(feature = "planted-bugs")]
-        if is_planted(PlantedBug::TieRetainsNoMessages) {
-            return last_block;
+    pub fn record_watermark(&mut self, context: &Context) -> Result<(), ShardError> {
+        let feed = &context.feed;
+        self.digests.record_watermark(feed.watermark, feed.find_committed_digest(self.shard.id))?;
+        self.verify_matched_block(context);
+        Ok(())
+    }
+
+    fn verify_matched_block(&mut self, context: &Context) {
+        if let Some(block) = self.digests.find_matched_block()
+            && context.feed.find_committed_digest(self.shard.id).is_some()
+        {
+            self.sibling_digests.mark_verified(block);
         }
-        // A follower has no digest of those blocks, so two executors verify them.
-        let agreed_block = is_needed.then(|| self.digests.find_agreed_block(context)).flatten();
-        let verified_block = agreed_block.unwrap_or(context.feed.watermark);
-        let last_block = match context.needs_verification(self.shard.id) {
-            true => last_block.min(self.digests.get_verified_block().max(verified_block)),
-            false => last_block,
-        };
-        let tied_block = self.digests.find_tied_block();
-        tied_block.map_or(last_block, |block| block.saturating_sub(1).min(last_block))
+    }
+
+    pub fn has_matched(&self) -> bool {
+        self.digests.find_matched_block().is_some()
+    }
+
+    pub fn get_verified_block(&self) -> BlockNumber {
+        if self.has_matched() { self.sibling_digests.get_verified_block() } else { BlockNumber(0) }
+    }
+
+    /// History files outlast a restart unchecked. So they get only blocks that are known to be
+    /// correct, or whose log record would show the fault again. Before a match, that is all blocks.
+    pub fn get_flushable_block(&self, context: &Context) -> BlockNumber {
+        let get_limit = |block: BlockNumber| block.max(self.applied_block).min(self.durable_block);
+        self.digests.find_matched_block().map_or(context.feed.watermark, get_limit)
+    }
+
+    /// Chooses the duty, and sends the requests that are due. Returns a sibling if only its snapshot
+    /// can help.
+    pub fn request_missing_data(
+        &mut self,
+        log: &mut ShardLog,
+        byte_limit: usize,
+        context: &mut Context,
+    ) -> Result<Option<NodeId>, ShardError> {
+        self.execution.duty =
+            Duty::choose(self.execution.get_next_block(), self.has_matched(), context);
+        self.catch_up.log_pushed_blocks(&mut self.execution, log, context);
+        let gap_block = self.link_logged_blocks(log, context)?;
+        Ok(self.catch_up.request_missing_data(&self.execution, gap_block, log, byte_limit, context))
+    }
+
+    /// Discards wrong copies. Returns the first block that the log lacks before the next committed digest.
+    fn link_logged_blocks(
+        &mut self,
+        log: &mut ShardLog,
+        context: &mut Context,
+    ) -> Result<Option<BlockNumber>, ShardError> {
+        let finished_block = self.execution.get_finished_block();
+        let (block, origin) =
+            match self.execution.chain_check.link_blocks(finished_block, &self.digests, log) {
+                ChainState::Linked => return Ok(None),
+                ChainState::Gap(block) => return Ok(Some(block)),
+                ChainState::Mismatch(block, origin) => (block, origin),
+            };
+        let stored_block = self.shard.store.get_last_block();
+        if origin == BlockOrigin::Executed || block <= stored_block {
+            return Err(ShardError::Diverged(block));
+        }
+        if !log.remove_copies_after(stored_block) {
+            context.log.request_write();
+            return Ok(None);
+        }
+        tracing::error!(shard = %self.shard.id, %block, "copied effects differ from the committed digest; asking another sibling");
+        context.counters.digest_tie_count += 1;
+        self.execution.chain_check.unlink_blocks_from(stored_block + 1);
+        self.catch_up.skip_siblings(1);
+        Ok(None)
     }
 
     pub fn reject_queries(

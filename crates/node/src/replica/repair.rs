@@ -43,7 +43,7 @@ impl Repair {
     pub fn send_request(&mut self, shard: ShardId, request: Bytes, context: &mut Context) {
         self.next_start_time = context.now + context.limits.fetch_timeout;
         for sibling in list_siblings(shard, context) {
-            let message = ReplicaMessage::FetchSnapshot(request.clone());
+            let message = ReplicaMessage::FetchRepair(request.clone());
             context.outgoing.send_to_sibling(sibling, shard, message);
         }
     }

@@ -1,7 +1,7 @@
 //! Serves entries, blocks and snapshot chunks to siblings.
 //!
-//! This is no vote, so a replica serves whatever it has in every state. The receiver verifies
-//! entries against the cut, and effects against its digest.
+//! A replica serves entries and blocks in every state. The receiver verifies entries against the
+//! cut, and effects against a committed digest.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -24,8 +24,7 @@ const MIN_UNCACHED_BLOCK_BYTES: usize = 32 << 10;
 #[derive(Default)]
 pub(super) struct SiblingRequests {
     entries: BTreeMap<NodeId, Vec<EntrySource>>,
-    /// By sibling, and by whether they start above the watermark.
-    blocks: BTreeMap<(NodeId, bool), Vec<BlockSource>>,
+    blocks: BTreeMap<NodeId, Vec<BlockSource>>,
     snapshot_chunks: BTreeMap<NodeId, (ShardStore, Bytes)>,
     /// Since then, `blocks` or `snapshot_chunks` may have had a request.
     pub transfer_request_time: Option<MonotonicTime>,
@@ -58,7 +57,7 @@ impl SiblingRequests {
                 self.transfer_request_time.get_or_insert(context.now);
                 last.block.replace(request.first_block) == last.block
             }
-            ReplicaMessage::FetchSnapshot(request) => {
+            ReplicaMessage::FetchSnapshot(request) | ReplicaMessage::FetchRepair(request) => {
                 self.transfer_request_time.get_or_insert(context.now);
                 last.snapshot_request.replace(request.clone()) == last.snapshot_request
             }
@@ -89,7 +88,7 @@ impl SiblingRequests {
         &mut self,
         from: NodeId,
         request: BlockRequest,
-        watermark: BlockNumber,
+
         log: &ShardLog,
     ) -> bool {
         let byte_limit = MAX_ANSWER_BYTES.min(request.byte_limit as usize);
@@ -102,7 +101,7 @@ impl SiblingRequests {
         {
             source.entries.clear();
         }
-        self.blocks.insert((from, request.first_block > watermark), sources);
+        self.blocks.insert(from, sources);
         true
     }
 
@@ -118,7 +117,7 @@ impl SiblingRequests {
     /// These answers are large, and must yield the links to this node's own blocks.
     pub fn create_transfer_work(&mut self, context: &mut Context) -> Option<Work> {
         let links = &mut context.outgoing.links;
-        let blocks = self.blocks.extract_if(.., |&(sibling, _), sources| {
+        let blocks = self.blocks.extract_if(.., |&sibling, sources| {
             links.reserve_transfer(sibling, sources.iter().map(BlockSource::get_byte_count).sum())
         });
         let mut requests = Self { blocks: blocks.collect(), ..Self::default() };
@@ -154,7 +153,7 @@ impl SiblingRequests {
         for (sibling, sources) in self.entries {
             messages.push((sibling, ReplicaMessage::Entries(load_entries(sources, reader)?)));
         }
-        for ((sibling, _), sources) in self.blocks {
+        for (sibling, sources) in self.blocks {
             let blocks = sources.into_iter().map(|source| load_block(source, reader));
             messages.push((sibling, ReplicaMessage::Blocks(blocks.collect::<Result<_, _>>()?)));
         }

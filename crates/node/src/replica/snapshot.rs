@@ -45,10 +45,6 @@ impl SnapshotTransfer {
         }
     }
 
-    pub fn get_source(&self) -> NodeId {
-        self.source
-    }
-
     pub fn get_store(&self) -> &ShardStore {
         &self.store
     }

@@ -135,7 +135,7 @@ impl Streams {
     ) -> Decisions {
         let own = select_decisions(context.node);
         self.handle_decisions(context.node, own.clone(), context);
-        send_decisions(self.shard, (own.block, own.stage), select_decisions, context);
+        send_decisions(self.shard, select_decisions, context);
         own
     }
 

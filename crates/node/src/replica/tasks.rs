@@ -84,7 +84,7 @@ impl Replica {
         take_parts: impl FnOnce(&mut Intake, BlockNumber) -> Option<Vec<BatchPart>>,
     ) -> Option<ReplicaTask> {
         let Phase::Open(open) = &self.phase else { return None };
-        let block = open.digests.get_verified_block();
+        let block = open.get_verified_block();
         let (parts, store) =
             (take_parts(&mut self.streams.intake, block)?, open.shard.store.clone());
         Some(self.create_task(Box::new(move || {
@@ -126,11 +126,11 @@ impl Replica {
             }
             Phase::Receiving(transfer) => transfer.create_work(archive_lineage, context)?,
             Phase::Releasing(_) => self.create_release_work(context)?,
-            Phase::Removing => {
+            Phase::Discarding | Phase::Removing => {
                 let store = context.store.clone();
                 Box::new(move || ReplicaEvent::Removed(store.remove_shard(id)))
             }
-            Phase::Closed(_) | Phase::Opening | Phase::Removed => {
+            Phase::Closed(_) | Phase::Opening | Phase::Diverged | Phase::Removed => {
                 return None;
             }
         };
@@ -153,8 +153,17 @@ impl Replica {
 
     pub fn create_background_task(&mut self, context: &Context) -> Option<ReplicaTask> {
         let Phase::Open(open) = &mut self.phase else { return None };
-        let work = (open.repair.create_work(&open.shard.store, context))
-            .or_else(|| open.maintenance.create_work(&open.shard, &self.membership, context))?;
+        let (matched_block, flushable_block) =
+            (open.digests.find_matched_block(), open.get_flushable_block(context));
+        let work = (open.repair.create_work(&open.shard.store, context)).or_else(|| {
+            open.maintenance.create_work(
+                &open.shard,
+                &self.membership,
+                matched_block,
+                flushable_block,
+                context,
+            )
+        })?;
         Some(self.create_task(work))
     }
 

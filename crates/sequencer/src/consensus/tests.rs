@@ -145,7 +145,9 @@ fn message_that_contradicts_the_log_does_not_panic_a_member() {
 fn known_bug_committed_entry_that_contradicts_the_state_panics_a_member() {
     let mut harness = Harness::new(true);
     let cut = Cut { block: BlockNumber(9), timestamp_micros: 0, ranges: Vec::new() };
-    let context = Entry::Cut { cut: Arc::new(cut), watermark: BlockNumber(0) }.encode();
+    let context =
+        Entry::Cut { cut: Arc::new(cut), watermark: BlockNumber(0), digests: Arc::default() }
+            .encode();
     let index = harness.state.position.index;
     let entry = eraftpb::Entry { index: index + 1, term: 2, context, ..Default::default() };
     harness.deliver_message(RaftMessage {

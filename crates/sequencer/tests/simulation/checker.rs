@@ -8,7 +8,7 @@ use mergeledger_protocol::cut::{Cut, ReplicaReport, StreamId};
 use mergeledger_sequencer::FeedUpdate;
 use mergeledger_types::{BlockNumber, NodeId, ShardId};
 
-use crate::process::compute_stream_hash;
+use crate::process::{compute_digest, compute_stream_hash};
 
 #[derive(Clone, Default)]
 pub struct Checker {
@@ -79,6 +79,14 @@ impl Checker {
         self.check_config(&update.config);
         update.cuts.iter().for_each(|cut| self.check_cut(cut));
         self.check_watermark(update);
+        let shards =
+            update.config.get_shard_count().iter_shards().filter(|_| update.watermark.0 > 0);
+        let expected_digests = shards.map(|shard| compute_digest(shard, update.watermark));
+        assert!(
+            expected_digests.eq(update.watermark_digests.iter().copied()),
+            "watermark {} has other digests",
+            update.watermark
+        );
     }
 
     fn check_registration(&self, node: NodeId, config: &ClusterConfig) {

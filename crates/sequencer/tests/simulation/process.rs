@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use mergeledger_protocol::config::ShardEpoch;
 use mergeledger_protocol::cut::ReplicaReport;
+use mergeledger_protocol::digest::ShardDigest;
 use mergeledger_sequencer::{FeedUpdate, Sequencer};
-use mergeledger_types::{MonotonicTime, NodeId, ShardId};
+use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
 
 /// The number of updates that a joining replica needs to copy its shard.
 const COPY_UPDATE_COUNT: u64 = 3;
@@ -49,10 +50,14 @@ impl Process {
             let update_count = previous_counts.get(&key).unwrap_or(&0) + 1;
             self.update_counts.insert(key, update_count);
             if is_voting || update_count > COPY_UPDATE_COUNT {
+                let durable_block = if is_voting { update.last_block } else { update.watermark };
                 reports.push(ReplicaReport {
                     shard,
                     epoch: placement.epoch,
-                    durable_block: if is_voting { update.last_block } else { update.watermark },
+                    durable_block,
+                    digests: (update.watermark.0 + 1..=durable_block.0)
+                        .map(|block| compute_digest(shard, BlockNumber(block)))
+                        .collect(),
                     certified_position: update_count,
                     certified_hash: compute_stream_hash(node, update_count),
                 });
@@ -64,4 +69,8 @@ impl Process {
 
 pub fn compute_stream_hash(writer: NodeId, position: u64) -> u64 {
     (u64::from(writer.0) << 32) + position
+}
+
+pub fn compute_digest(shard: ShardId, block: BlockNumber) -> ShardDigest {
+    ShardDigest { effects: !block.0, state: !u64::from(shard.0) }
 }

@@ -104,11 +104,28 @@ impl Cluster {
                     environment.probes.record_hit(Probe::CorruptedDisk);
                 }
             }
-            NodeAction::Diverge => machine.is_diverged = true,
-            NodeAction::DivergeAfter(block) => {
-                (machine.is_diverged, machine.fork_block) = (true, Some(block))
+            NodeAction::Miscompute(fault) => {
+                machine.miscomputation = fault;
+                if fault.is_some() {
+                    environment.probes.record_hit(Probe::MiscomputingNode);
+                    self.divergence.suspect_row = Some(self.records[&node].row);
+                }
             }
-            NodeAction::EndDivergence => machine.is_diverged = false,
+            NodeAction::SaveForeignDisk { block_count } => {
+                let disk = Some(self.run_copy(node, block_count));
+                self.machines.entry(node).and_modify(|machine| machine.foreign_disk = disk);
+            }
+            NodeAction::InstallForeignDisk => {
+                let disk = machine.foreign_disk.take();
+                if let Some(disk) = &disk {
+                    machine.has_foreign_files = true;
+                    disk.replace_files("sequencer", &machine.disk);
+                    environment.probes.record_hit(Probe::ForeignDisk);
+                    self.divergence.suspect_row = Some(self.records[&node].row);
+                }
+                self.cut_power(node, disk);
+            }
+            NodeAction::ServeForeignSnapshots => machine.serves_foreign_snapshots = true,
             NodeAction::LimitDisk { free_bytes } => machine.limit_disk(free_bytes, environment),
             NodeAction::FailDisk { operation_count } if !machine.disk.has_failed() => {
                 machine.disk.fail_after_operations(operation_count);

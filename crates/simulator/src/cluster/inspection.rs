@@ -7,7 +7,7 @@ use std::time::Duration;
 use mergeledger_protocol::config::{ClusterConfig, NodeRecord};
 use mergeledger_protocol::status::NodeStatus;
 use mergeledger_storage::MemoryDisk;
-use mergeledger_types::{BlockNumber, NodeId, ShardId};
+use mergeledger_types::{BlockNumber, NodeId};
 
 use super::Cluster;
 use crate::machine::Machine;
@@ -113,25 +113,6 @@ impl Cluster {
             write!(text, "\n  shard {shard}: {placement:?}").expect("writing to a string");
         }
         text
-    }
-
-    /// Returns whether that holds in every shard of `node`.
-    pub(crate) fn has_sibling_copied_after(&self, node: NodeId, block: BlockNumber) -> bool {
-        let mut shards = self.iter_shards_of_node(node);
-        shards.all(|shard| self.monitor.copied_blocks.get(&(node, shard)) > Some(&block))
-    }
-
-    /// Returns whether in each shard of `node`, a sibling has not agreed with it since its last copy.
-    pub(crate) fn has_uncompared_sibling(&self, node: NodeId) -> bool {
-        self.iter_shards_of_node(node).all(|shard| {
-            let mut siblings = self.config.get_placement(shard).replicas.iter();
-            siblings.any(|&it| self.monitor.uncompared_copies.contains(&(node, shard, it)))
-        })
-    }
-
-    fn iter_shards_of_node(&self, node: NodeId) -> impl Iterator<Item = ShardId> {
-        let shards = self.config.get_shard_count().iter_shards();
-        shards.filter(move |&it| self.config.get_placement(it).replicas.contains(&node))
     }
 
     pub(crate) fn may_move_replicas(&self) -> bool {

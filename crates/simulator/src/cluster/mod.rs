@@ -7,6 +7,7 @@ mod actions;
 mod archive;
 mod archive_loss;
 mod calls;
+mod divergence;
 mod inspection;
 pub(crate) mod load;
 mod moves;
@@ -21,11 +22,11 @@ use mergeledger_protocol::client::{RequestId, Response};
 use mergeledger_protocol::config::{ClusterConfig, NodeRecord};
 use mergeledger_protocol::encode;
 use mergeledger_storage::StorageError;
-use mergeledger_types::{BlockNumber, NodeId};
+use mergeledger_types::NodeId;
 
 use crate::client::SimulatedClient;
 use crate::connections::{ConnectionEvent, Connections};
-use crate::divergence::alter_digests;
+
 use crate::environment::{Environment, Event};
 use crate::history::History;
 use crate::machine::{Input, Machine, create_principal};
@@ -56,6 +57,7 @@ pub struct Cluster {
     monitor: Monitor,
     last_copies: archive_loss::LastCopyMonitor,
     moves: moves::MoveMonitor,
+    divergence: divergence::DivergenceState,
     direct_responses: BTreeMap<RequestId, Response>,
     /// The one that arrived last among the responses to `send_requests`.
     pub last_direct_response: Option<Response>,
@@ -65,27 +67,8 @@ pub struct Cluster {
 impl Cluster {
     /// Starts every node on an empty disk.
     pub fn new(parameters: ClusterParameters, seed: u64) -> Self {
-        let mut random = Random::new(seed);
-        let mut environment = Environment::new(Network::new(random.fork(), parameters.max_latency));
-        environment.scheduler.schedule_after(OBSERVATION_INTERVAL, Event::ObserveNodes);
         let genesis = parameters.genesis.clone();
-        let mut cluster = Self {
-            parameters,
-            random,
-            environment,
-            machines: BTreeMap::new(),
-            records: BTreeMap::new(),
-            config: Arc::new(genesis.clone()),
-            clients: Vec::new(),
-            connections: Connections::default(),
-            history: History::default(),
-            monitor: Monitor::default(),
-            last_copies: Default::default(),
-            moves: Default::default(),
-            direct_responses: BTreeMap::new(),
-            last_direct_response: None,
-            direct_request_count: 0,
-        };
+        let mut cluster = Self::without_machines(parameters, seed);
         if cluster.parameters.has_archive {
             cluster.create_archive();
         }
@@ -93,6 +76,31 @@ impl Cluster {
             cluster.add_machine(record.clone(), genesis.clone());
         }
         cluster
+    }
+
+    fn without_machines(parameters: ClusterParameters, seed: u64) -> Self {
+        let mut random = Random::new(seed);
+        let mut environment = Environment::new(Network::new(random.fork(), parameters.max_latency));
+        environment.scheduler.schedule_after(OBSERVATION_INTERVAL, Event::ObserveNodes);
+        let genesis = parameters.genesis.clone();
+        Self {
+            parameters,
+            random,
+            environment,
+            machines: BTreeMap::new(),
+            records: BTreeMap::new(),
+            config: Arc::new(genesis),
+            clients: Vec::new(),
+            connections: Connections::default(),
+            history: History::default(),
+            monitor: Monitor::default(),
+            last_copies: Default::default(),
+            moves: Default::default(),
+            divergence: Default::default(),
+            direct_responses: BTreeMap::new(),
+            last_direct_response: None,
+            direct_request_count: 0,
+        }
     }
 
     pub fn get_time(&self) -> Duration {
@@ -163,8 +171,10 @@ impl Cluster {
                 }
             }
             Event::PeerFrame { from, to, bytes } => {
-                if let Some(machine) = self.machines.get_mut(&to) {
-                    machine.receive_peer_frame(from, bytes, environment);
+                if !self.serve_foreign_snapshot(from, to, &bytes)
+                    && let Some(machine) = self.machines.get_mut(&to)
+                {
+                    machine.receive_peer_frame(from, bytes, &mut self.environment);
                 }
             }
             Event::Connection(id, event) => {
@@ -184,6 +194,7 @@ impl Cluster {
                 for status in self.machines.values().filter_map(Machine::get_status) {
                     self.monitor.inspect_status(status, &mut environment.probes);
                 }
+                self.replace_diverged_disks();
                 self.check_local_deletions();
                 self.check_last_copies();
                 self.inject_archive_loss();
@@ -228,6 +239,7 @@ impl Cluster {
             self.check_moves(from, &config);
             self.config = config;
         }
+        let is_suspect = self.is_suspect(from);
         let environment = &mut self.environment;
         let machine = &self.machines[&from];
         if let Some((node, archive)) = machine.get_node().zip(environment.archive.as_ref()) {
@@ -239,13 +251,9 @@ impl Cluster {
             frames.into_iter().map(move |(frame, queue_delay)| (to, frame, queue_delay))
         };
         let frames = Vec::from_iter(outputs.peer_frames.into_iter().flat_map(queue_frame));
-        for (to, mut frame, queue_delay) in frames {
+        for (to, frame, queue_delay) in frames {
             assert_ne!(from, to, "a node sends no frame to itself");
-            self.monitor.inspect_frame(from, to, &frame, &mut environment.probes);
-            if machine.is_diverged {
-                // The node rejects effects after the fault, so every block that it has copied is correct.
-                alter_digests(&mut frame, machine.fork_block.map(|_| BlockNumber(u64::MAX)));
-            }
+            self.monitor.inspect_frame(from, to, &frame, is_suspect, &mut environment.probes);
             let bytes = encode(&frame);
             environment.hash_frame(&bytes);
             let copy_count = if machine.can_reach_peer(to) {
@@ -278,7 +286,8 @@ impl Cluster {
 
     /// Panics unless an injected fault or the node's removal explains `error`.
     fn handle_exit(&mut self, node: NodeId, error: &NodeError) {
-        let machine = &self.machines[&node];
+        let is_suspect = self.is_suspect(node);
+        let machine = self.machines.get_mut(&node).expect("the process has a machine");
         let is_explained = match error {
             NodeError::Storage(StorageError::Io(_)) => machine.disk.has_failed(),
             NodeError::Storage(StorageError::NoSpace) => {
@@ -287,9 +296,13 @@ impl Cluster {
             NodeError::StoppedBySequencer(_) => {
                 machine.disk.has_failed() || machine.is_decommissioned
             }
-            NodeError::Diverged { .. } => {
+            NodeError::Diverged { .. }
+            | NodeError::AheadOfCluster { .. }
+            | NodeError::MalformedInput { .. } => {
                 self.environment.probes.record_hit(Probe::DetectedDivergence);
-                machine.is_diverged
+                machine.has_diverged = true;
+                machine.has_rejected_round = matches!(error, NodeError::MalformedInput { .. });
+                is_suspect
             }
             _ => false,
         };

@@ -33,7 +33,10 @@ impl MoveMonitor {
             NodeAction::CorruptDisk | NodeAction::Supersede => {
                 self.unreliable_nodes.insert(node);
             }
-            NodeAction::EmptyDisk | NodeAction::RestoreBackup | NodeAction::Destroy => {
+            NodeAction::EmptyDisk
+            | NodeAction::RestoreBackup
+            | NodeAction::InstallForeignDisk
+            | NodeAction::Destroy => {
                 self.switches.values_mut().for_each(|switch| _ = switch.replaced_disks.insert(node))
             }
             _ => {}
@@ -78,9 +81,9 @@ impl Cluster {
         }
     }
 
-    /// Returns the last block that the node's disk reaches without a gap.
+    /// Returns the last block that the node's synced writes reach without a gap.
     fn find_stored_block(&self, node: NodeId, shard: ShardId) -> Option<BlockNumber> {
-        let disk = Arc::new(self.machines.get(&node)?.disk.create_seeded_copy(0));
+        let disk = Arc::new(self.machines.get(&node)?.disk.create_synced_copy());
         StoppedNode::open(disk, Arc::new(MemoryObjectStore::default())).ok()?.find_last_block(shard)
     }
 }

@@ -6,11 +6,11 @@ use mergeledger_node::planted_bugs::{PlantedBug, plant_bug};
 use mergeledger_node::{Lane, NodeLimits};
 use mergeledger_protocol::config::AdminCommand;
 use mergeledger_simulator::{
-    Action, ClusterParameters, NORMAL_LATENCY, NodeAction, check_divergence_detection,
-    list_partition_links,
+    Action, ClusterParameters, NORMAL_LATENCY, NodeAction, list_partition_links,
 };
 use mergeledger_types::{BlockNumber, NodeId, ShardId};
 
+use crate::divergence::WRONG_REFERENCE;
 use crate::ledger::{Ledger, OPENING_BALANCE, assert_scenario_fails, run_custom_scenario};
 use crate::routes::{
     SLOW_JOB_DELAY, choose_node, list_replicas, set_job_delay, wait_for_substitution,
@@ -84,7 +84,7 @@ fn follower_without_a_timeout_fails_the_watermark_check() {
 }
 
 #[test]
-fn executors_without_a_link_verify_each_other_through_their_follower() {
+fn executors_without_a_link_verify_each_other_through_the_watermark() {
     run_custom_scenario(create_parameters, |ledger| {
         let [follower, first, second] = create_follower(ledger);
         set_job_delay(ledger, follower, Duration::from_millis(400));
@@ -98,7 +98,47 @@ fn executors_without_a_link_verify_each_other_through_their_follower() {
 }
 
 #[test]
-fn needed_follower_votes_beside_two_executors_of_five_rows() {
+fn executors_without_a_link_keep_the_normal_latency_with_short_blocks() {
+    let create_parameters = |seed| {
+        let mut parameters = ClusterParameters::new(3, 3, 4, seed);
+        parameters.limits = NodeLimits::default();
+        parameters.genesis.block_interval = Duration::from_millis(100);
+        parameters
+    };
+    run_custom_scenario(create_parameters, |ledger| {
+        let [follower, first, second] = create_follower(ledger);
+        set_job_delay(ledger, follower, Duration::from_millis(400));
+        ledger.cluster.apply_action(Action::BlockLinks(list_partition_links(&[first], &[second])));
+        ledger.run_load(Duration::from_secs(3));
+        let first_call = ledger.cluster.get_calls().len();
+        ledger.run_load(Duration::from_secs(8));
+        let latency = ledger.measure_max_latency(first_call);
+        assert!(latency < NORMAL_LATENCY, "a payment took {latency:?}");
+    });
+}
+
+/// Requires that the watermark passes no block that `slow_node` has not executed, and keeps pace
+/// again once that node is fast.
+fn assert_watermark_waits_and_resumes(ledger: &mut Ledger, slow_node: NodeId) {
+    let start_block = ledger.cluster.get_last_cut_block();
+    let mut copied_block_count = None;
+    for step in 0..300 {
+        if step == 110 {
+            set_job_delay(ledger, slow_node, Duration::ZERO);
+        }
+        ledger.run_load(Duration::from_millis(100));
+        let status = ledger.cluster.get_status(slow_node).unwrap();
+        assert!(status.watermark <= status.finished_block.max(start_block), "{status:?}");
+        if status.watermark > start_block + 8 && step < 110 {
+            let count = status.counters.copied_block_count;
+            assert_eq!(*copied_block_count.get_or_insert(count), count);
+        }
+    }
+    assert_watermark_advances(ledger, slow_node);
+}
+
+#[test]
+fn needed_follower_executes_beside_two_executors_of_five_rows() {
     let create_parameters = |seed| ClusterParameters {
         limits: NodeLimits::default(),
         ..ClusterParameters::new(10, 5, 4, seed)
@@ -110,8 +150,7 @@ fn needed_follower_votes_beside_two_executors_of_five_rows() {
         replicas[1..3]
             .iter()
             .for_each(|&node| ledger.cluster.apply_to_node(node, NodeAction::Kill));
-        ledger.run_load(Duration::from_secs(3));
-        assert_watermark_advances(ledger, replicas[3]);
+        assert_watermark_waits_and_resumes(ledger, replicas[0]);
     });
 }
 
@@ -136,15 +175,15 @@ fn copy_that_needs_all_siblings_fails_the_watermark_check() {
     assert_bug_is_caught(bug, "the watermark stalled", catch_up_from_one_sibling);
 }
 
-/// The only executor loses its disk, so the blocks of the outage survive only in the follower's log.
+/// The other executor loses its disk, so the blocks of the outage survive only on the former follower.
 #[test]
-fn blocks_that_a_needed_follower_only_logged_survive_the_loss_of_their_executor() {
+fn blocks_wait_for_a_needed_follower_and_survive_the_loss_of_the_other_executor() {
     run_custom_scenario(create_parameters, |ledger| {
         let [follower, failed_node, executor] = create_follower(ledger);
         set_job_delay(ledger, follower, Duration::from_secs(5));
         ledger.run_load(Duration::from_secs(3));
         ledger.cluster.apply_to_node(failed_node, NodeAction::Kill);
-        assert_watermark_advances(ledger, executor);
+        assert_watermark_waits_and_resumes(ledger, follower);
         let payment = ledger.create_payment();
         ledger.commit_operation(&payment);
         ledger.run_load(Duration::from_millis(600));
@@ -156,6 +195,23 @@ fn blocks_that_a_needed_follower_only_logged_survive_the_loss_of_their_executor(
     });
 }
 
+/// Removes `source`, and returns once its replica of shard 0 is leaving.
+fn switch_replica(ledger: &mut Ledger, source: NodeId) {
+    ledger.cluster.decommission_node(source);
+    ledger.cluster.run_command(ledger.client, AdminCommand::RemoveNode(source));
+    while ledger.cluster.get_config().get_placement(ShardId(0)).leaving.is_none() {
+        ledger.cluster.run_for(Duration::from_millis(1));
+        assert!(ledger.cluster.get_time() < Duration::from_secs(60), "the move did not switch");
+    }
+}
+
+fn wait_for_removal(ledger: &mut Ledger, source: NodeId) {
+    ledger.cluster.wait_until("the source is removed", Duration::from_secs(60), |cluster| {
+        cluster.get_config().find_node(source).is_none()
+    });
+    ledger.cluster.apply_to_node(source, NodeAction::Destroy);
+}
+
 /// The follower misses blocks, and can fetch none. The destination of a move fails at the switch.
 fn switch_beside_follower_with_gap(ledger: &mut Ledger) {
     let shard = ShardId(0);
@@ -163,12 +219,7 @@ fn switch_beside_follower_with_gap(ledger: &mut Ledger) {
         ledger.cluster.get_config().get_placement(shard).replicas.clone().try_into().unwrap();
     ledger.cluster.apply_to_node(follower, NodeAction::Pause);
     ledger.run_load(Duration::from_secs(3));
-    ledger.cluster.decommission_node(source);
-    ledger.cluster.run_command(ledger.client, AdminCommand::RemoveNode(source));
-    while ledger.cluster.get_config().get_placement(shard).leaving.is_none() {
-        ledger.cluster.run_for(Duration::from_millis(1));
-        assert!(ledger.cluster.get_time() < Duration::from_secs(60), "the move did not switch");
-    }
+    switch_replica(ledger, source);
     let destination = ledger.cluster.get_config().get_placement(shard).replicas[0];
     ledger.cluster.apply_to_node(destination, NodeAction::Kill);
     let stall = NodeAction::SetLaneDelay(Lane::Transfer, Duration::from_secs(600));
@@ -181,10 +232,7 @@ fn switch_beside_follower_with_gap(ledger: &mut Ledger) {
     // A restart ends the stalled job.
     ledger.cluster.apply_to_node(executor, NodeAction::Kill);
     ledger.cluster.heal_faults();
-    ledger.cluster.wait_until("the source is removed", Duration::from_secs(60), |cluster| {
-        cluster.get_config().find_node(source).is_none()
-    });
-    ledger.cluster.apply_to_node(source, NodeAction::Destroy);
+    wait_for_removal(ledger, source);
 }
 
 #[test]
@@ -192,17 +240,32 @@ fn follower_with_a_gap_does_not_finish_a_move() {
     run_custom_scenario(create_parameters, switch_beside_follower_with_gap);
 }
 
+fn finish_move_with_slow_logs(ledger: &mut Ledger) {
+    let source = ledger.cluster.get_config().get_placement(ShardId(0)).replicas[0];
+    switch_replica(ledger, source);
+    ledger.apply_to_all_nodes(NodeAction::SetLaneDelay(Lane::Log, Duration::from_secs(2)));
+    wait_for_removal(ledger, source);
+}
+
 #[test]
-fn report_that_skips_a_gap_fails_the_deletion_check() {
-    let bug = PlantedBug::FollowerReportSkipsGap;
-    assert_bug_is_caught(bug, "early deletion", switch_beside_follower_with_gap);
+fn move_waits_for_synced_blocks() {
+    run_custom_scenario(create_parameters, finish_move_with_slow_logs);
+}
+
+#[test]
+fn report_before_the_fsync_fails_the_deletion_check() {
+    assert_bug_is_caught(
+        PlantedBug::ReportPrecedesFsync,
+        "early deletion",
+        finish_move_with_slow_logs,
+    );
 }
 
 fn diverge_executor(ledger: &mut Ledger) {
     let [_, executor, _] = create_follower(ledger);
-    ledger.cluster.apply_to_node(executor, NodeAction::Diverge);
+    ledger.cluster.apply_to_node(executor, WRONG_REFERENCE);
     ledger.run_load(Duration::from_secs(2));
-    check_divergence_detection(&mut ledger.cluster, executor);
+    ledger.cluster.check_divergence_detection(executor);
 }
 
 #[test]
@@ -214,76 +277,13 @@ fn follower_breaks_a_tie_by_executing() {
 fn diverge_executor_beside_paused_follower(ledger: &mut Ledger) {
     let [follower, executor, _] = create_follower(ledger);
     ledger.cluster.apply_to_node(follower, NodeAction::Pause);
-    ledger.cluster.apply_to_node(executor, NodeAction::Diverge);
+    ledger.cluster.apply_to_node(executor, WRONG_REFERENCE);
     ledger.run_load(Duration::from_millis(1500));
     ledger.cluster.apply_to_node(follower, NodeAction::Resume);
-    check_divergence_detection(&mut ledger.cluster, executor);
+    ledger.cluster.check_divergence_detection(executor);
 }
 
 #[test]
 fn tie_retains_the_messages_for_a_late_follower() {
     run_custom_scenario(create_parameters, diverge_executor_beside_paused_follower);
-}
-
-#[test]
-fn tie_that_retains_no_messages_fails_the_divergence_check() {
-    let bug = PlantedBug::TieRetainsNoMessages;
-    assert_bug_is_caught(bug, "the diverged node stops", diverge_executor_beside_paused_follower);
-}
-
-fn copy_from_diverged_executor(ledger: &mut Ledger) {
-    check_copy_of_diverged_executor(ledger, &[]);
-}
-
-/// The follower copies from one sibling only, and so shares its divergence. No majority exists.
-/// The cluster panics if the correct node stops. `follower_actions` apply once the follower executes again.
-fn check_copy_of_diverged_executor(ledger: &mut Ledger, follower_actions: &[NodeAction]) {
-    let [follower, executor, correct_node] = create_follower(ledger);
-    let links = list_partition_links(&[follower], &[correct_node]);
-    ledger.cluster.apply_action(Action::BlockLinks(links.clone()));
-    ledger.run_load(Duration::from_secs(3));
-    set_job_delay(ledger, follower, Duration::ZERO);
-    wait_for_substitution(ledger, &[], Duration::from_secs(20));
-    // A digest that is sent before the fault and compared after it would be a vote against the copy.
-    let block = ledger.cluster.get_last_cut_block() + 1;
-    ledger.cluster.wait_until("all three finish a block", Duration::from_secs(5), |cluster| {
-        let is_finished = |node| cluster.get_status(node).unwrap().finished_block >= block;
-        [follower, executor, correct_node].into_iter().all(is_finished)
-    });
-    ledger.cluster.run_for(Duration::from_millis(20));
-    for node in [executor, follower] {
-        ledger.cluster.apply_to_node(node, NodeAction::Diverge);
-    }
-    for &action in follower_actions {
-        ledger.cluster.apply_to_node(follower, action);
-    }
-    ledger.cluster.apply_action(Action::UnblockLinks(links));
-    ledger.run_load(Duration::from_secs(8));
-    assert!(ledger.cluster.get_status(correct_node).unwrap().counters.digest_tie_count > 0);
-    assert_watermark_advances(ledger, correct_node);
-    assert!(!ledger.cluster.get_status(correct_node).unwrap().is_serving);
-    // The ledger has continued on the other chain, so the operator makes this node copy that.
-    for node in [executor, follower] {
-        ledger.cluster.apply_to_node(node, NodeAction::EndDivergence);
-    }
-    for action in [NodeAction::EmptyDisk, NodeAction::Start] {
-        ledger.cluster.apply_to_node(correct_node, action);
-    }
-}
-
-#[test]
-fn copy_of_a_diverged_executor_never_stops_the_correct_node() {
-    run_custom_scenario(create_parameters, copy_from_diverged_executor);
-}
-
-#[test]
-fn restart_gives_no_vote_to_the_copy_of_a_diverged_executor() {
-    run_custom_scenario(create_parameters, |ledger| {
-        check_copy_of_diverged_executor(ledger, &[NodeAction::Kill, NodeAction::Start]);
-    });
-}
-
-#[test]
-fn copied_digest_that_votes_fails_the_exit_check() {
-    assert_bug_is_caught(PlantedBug::CopiedDigestVotes, "stopped:", copy_from_diverged_executor);
 }

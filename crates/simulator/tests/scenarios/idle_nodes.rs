@@ -101,7 +101,6 @@ fn new_clients_avoid_a_row_of_slow_machines() {
     [100, 250].into_iter().for_each(check_slow_row);
 }
 
-/// Under the previous rules, siblings send no decisions, so a writer's lag delays its replies.
 #[test]
 fn new_clients_avoid_a_late_row_during_an_upgrade() {
     let create_parameters = |seed| {

@@ -3,13 +3,10 @@
 use std::time::Duration;
 
 use mergeledger_client::Consistency;
-use mergeledger_node::NodeLimits;
-use mergeledger_simulator::{
-    Action, Call, ClusterParameters, NORMAL_LATENCY, NodeAction, list_partition_links, run_seed,
-};
+
+use mergeledger_simulator::{Call, ClusterParameters, NodeAction, run_seed};
 use mergeledger_types::NodeId;
 
-use crate::followers::create_follower;
 use crate::ledger::{
     ACCOUNTS, Ledger, OPENING_BALANCE, create_leg, run_custom_scenario, run_scenario,
 };
@@ -46,28 +43,6 @@ fn known_bug_reads_do_not_wait_for_a_slow_needed_executor() {
         let latency = reads.map(|read| read.end_time.unwrap() - read.start_time).max().unwrap();
         assert!(latency < Duration::from_secs(3), "digests-4: a read took {latency:?}");
         ledger.cluster.heal_faults();
-    });
-}
-
-/// sweep-3. `block_interval` is below `retransmit_timeout`, so each new digest postpones the resend.
-#[test]
-#[should_panic(expected = "sweep-3: a payment took")]
-fn known_bug_executors_without_a_link_keep_the_normal_latency_with_short_blocks() {
-    let create_parameters = |seed| {
-        let mut parameters = ClusterParameters::new(3, 3, 4, seed);
-        parameters.limits = NodeLimits::default();
-        parameters.genesis.block_interval = Duration::from_millis(100);
-        parameters
-    };
-    run_custom_scenario(create_parameters, |ledger| {
-        let [follower, first, second] = create_follower(ledger);
-        set_job_delay(ledger, follower, Duration::from_millis(400));
-        ledger.cluster.apply_action(Action::BlockLinks(list_partition_links(&[first], &[second])));
-        ledger.run_load(Duration::from_secs(3));
-        let first_call = ledger.cluster.get_calls().len();
-        ledger.run_load(Duration::from_secs(8));
-        let latency = ledger.measure_max_latency(first_call);
-        assert!(latency < NORMAL_LATENCY, "sweep-3: a payment took {latency:?}");
     });
 }
 

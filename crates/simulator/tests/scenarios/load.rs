@@ -5,7 +5,7 @@ use std::time::Duration;
 use mergeledger_node::NodeLimits;
 use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_simulator::{
-    CallerOptions, Hardware, LoadParameters, LoadSimulation, MAX_OUTAGE_LATENCY, NORMAL_LATENCY,
+    CallerOptions, CallerReport, Hardware, LoadParameters, LoadSimulation, NORMAL_LATENCY,
     NodeAction, PaymentMix,
 };
 use mergeledger_types::NodeId;
@@ -187,38 +187,33 @@ fn many_callers_send_early_enough_for_the_next_cut() {
 
 /// Node 6 has the CPU time to follow, but not to execute.
 #[test]
-fn commits_continue_when_the_sibling_of_a_saturated_follower_fails() {
+fn commits_wait_and_resume_when_the_sibling_of_a_saturated_follower_fails() {
     const RATE: f64 = 300_000.0;
     let mut parameters = create_parameters(2, 5.0, DEFAULT_INTERVAL);
     parameters.hardware.slowdowns[5] = 12.0;
     let mut simulation = LoadSimulation::new(&parameters, 0);
     simulation.add_caller(&CallerOptions::new(PaymentMix::Peak, RATE));
     simulation.run_step(Duration::from_secs(6));
-    check_failure_of_node_5(&mut simulation, RATE, 2 * NORMAL_LATENCY);
+    check_failure_beside_slow_node_6(&mut simulation, RATE);
 }
 
 #[test]
-fn commits_continue_when_the_sibling_of_a_resumed_node_fails() {
-    check_failure_of_node_5(&mut pause_and_resume_node_6(10, 2), NODE_CAPACITY, 2 * NORMAL_LATENCY);
+fn commits_wait_and_resume_when_the_sibling_of_a_resumed_node_fails() {
+    check_failure_of_node_5(&mut pause_and_resume_node_6(10, 2));
 }
 
 /// The entries of the pause arrive at once, and would fill the node's log queue.
 #[test]
-fn commits_continue_when_the_sibling_of_a_distant_node_fails() {
-    check_failure_of_node_5(&mut pause_and_resume_node_6(20, 1), NODE_CAPACITY, 2 * NORMAL_LATENCY);
+fn commits_wait_and_resume_when_the_sibling_of_a_distant_node_fails() {
+    check_failure_of_node_5(&mut pause_and_resume_node_6(20, 1));
 }
 
 /// A replica that no majority needs logs no new entries at this distance.
 #[test]
-fn commits_continue_when_the_sibling_of_a_node_200_blocks_behind_fails() {
-    let mut simulation = pause_and_resume_node_6(45, 1);
-    simulation.cluster.apply_to_node(NodeId(5), NodeAction::Kill);
-    let report = simulation.run_step(Duration::from_secs(10)).callers[0];
-    assert!(report.max_commit_gap <= NORMAL_LATENCY, "{report}");
-    assert!(report.p99_latency <= MAX_OUTAGE_LATENCY, "{report}");
+fn commits_wait_and_resume_when_the_sibling_of_a_node_200_blocks_behind_fails() {
+    check_failure_of_node_5(&mut pause_and_resume_node_6(45, 1));
 }
 
-/// Of three nodes, the follower has the median delay once its sibling lags further.
 fn check_sibling_fault_beside_distant_follower(inject_fault: fn(&mut LoadSimulation, NodeId)) {
     for seed in 0..4 {
         let mut parameters = create_parameters(1, 40.0, DEFAULT_INTERVAL);
@@ -231,20 +226,20 @@ fn check_sibling_fault_beside_distant_follower(inject_fault: fn(&mut LoadSimulat
             simulation.run_step(Duration::from_secs(seconds));
         }
         inject_fault(&mut simulation, NodeId(2));
-        let report = simulation.run_step(Duration::from_secs(10)).callers[0];
-        assert!(report.max_commit_gap <= MAX_OUTAGE_LATENCY, "seed {seed}: {report}");
+        check_wait_for_second_execution(&mut simulation, [2, 3].map(NodeId));
+        wait_for_commits(&mut simulation, |report| report.committed_rate >= 0.97 * 300_000.0);
     }
 }
 
 #[test]
-fn commits_continue_when_the_sibling_of_a_distant_follower_has_a_full_disk() {
+fn commits_wait_and_resume_when_the_sibling_of_a_distant_follower_has_a_full_disk() {
     check_sibling_fault_beside_distant_follower(|simulation, node| {
         simulation.cluster.apply_to_node(node, NodeAction::LimitDisk { free_bytes: Some(0) });
     });
 }
 
 #[test]
-fn commits_continue_when_the_sibling_of_a_distant_follower_returns_with_an_empty_disk() {
+fn commits_wait_and_resume_when_the_sibling_of_a_distant_follower_returns_with_an_empty_disk() {
     check_sibling_fault_beside_distant_follower(|simulation, node| {
         simulation.cluster.apply_to_node(node, NodeAction::EmptyDisk);
         simulation.run_step(Duration::from_secs(3));
@@ -266,12 +261,47 @@ fn pause_and_resume_node_6(paused_seconds: u64, resumed_seconds: u64) -> LoadSim
     simulation
 }
 
-fn check_failure_of_node_5(simulation: &mut LoadSimulation, rate: f64, max_latency: Duration) {
+fn check_failure_of_node_5(simulation: &mut LoadSimulation) {
     simulation.cluster.apply_to_node(NodeId(5), NodeAction::Kill);
-    let report = simulation.run_step(Duration::from_secs(10)).callers[0];
-    assert!(report.max_commit_gap <= NORMAL_LATENCY, "{report}");
-    assert!(report.p99_latency <= max_latency, "{report}");
-    assert!(report.committed_rate >= 0.97 * rate, "{report}");
+    check_wait_for_second_execution(simulation, [5, 6].map(NodeId));
+    wait_for_normal_commits(simulation, NODE_CAPACITY);
+}
+
+/// Commits continue at the speed of node 6, and at `rate` once node 5 has returned.
+pub fn check_failure_beside_slow_node_6(simulation: &mut LoadSimulation, rate: f64) {
+    simulation.cluster.apply_to_node(NodeId(5), NodeAction::Kill);
+    check_wait_for_second_execution(simulation, [5, 6].map(NodeId));
+    wait_for_commits(simulation, |report| report.committed_rate > 0.0);
+    simulation.cluster.apply_to_node(NodeId(5), NodeAction::Start);
+    wait_for_commits(simulation, |report| report.committed_rate >= 0.97 * rate);
+}
+
+/// Requires for 10 s that the watermark passes only blocks that one of `nodes` has finished.
+fn check_wait_for_second_execution(simulation: &mut LoadSimulation, nodes: [NodeId; 2]) {
+    let start_block = simulation.cluster.get_last_cut_block();
+    for _ in 0..50 {
+        simulation.run_step(DEFAULT_INTERVAL);
+        let statuses = nodes.iter().filter_map(|&node| simulation.cluster.get_status(node));
+        let block = statuses.map(|status| status.finished_block).fold(start_block, Ord::max);
+        let watermark = simulation.cluster.get_status(NodeId(1)).unwrap().watermark;
+        assert!(watermark <= block, "watermark {watermark} is after block {block}");
+    }
+}
+
+fn wait_for_normal_commits(simulation: &mut LoadSimulation, rate: f64) {
+    wait_for_commits(simulation, |report| {
+        report.committed_rate >= 0.97 * rate
+            && report.max_commit_gap <= NORMAL_LATENCY
+            && report.p99_latency <= NORMAL_LATENCY
+    });
+}
+
+/// Requires that `is_expected` holds for a step of 2 s within 60 s.
+fn wait_for_commits(simulation: &mut LoadSimulation, is_expected: impl Fn(&CallerReport) -> bool) {
+    let mut reports = (0..30)
+        .map(|_| simulation.run_step(Duration::from_secs(2)).callers[0])
+        .inspect(|report| println!("{report}"));
+    assert!(reports.any(|report| is_expected(&report)), "commits have not resumed");
 }
 
 #[test]

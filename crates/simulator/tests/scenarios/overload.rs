@@ -98,14 +98,12 @@ pub fn check_latency_of_many_callers(slowdown: f64) {
 
 /// Node 6 lacks 75% of its CPU time, at 86% of the cluster's capacity.
 #[test]
-fn commits_continue_when_the_sibling_of_an_overloaded_follower_fails() {
+fn commits_wait_and_resume_when_the_sibling_of_an_overloaded_follower_fails() {
     let mut parameters = create_parameters(2, 20.0, DEFAULT_INTERVAL);
     parameters.hardware.slowdowns[5] = 4.0;
     let mut simulation = LoadSimulation::new(&parameters, 0);
     simulation.add_caller(&CallerOptions::new(PaymentMix::Peak, 2.4e6));
     let report = simulation.run_step(Duration::from_secs(6)).callers[0];
     assert!(report.max_commit_gap <= NORMAL_LATENCY, "before the failure: {report}");
-    simulation.cluster.apply_to_node(NodeId(5), NodeAction::Kill);
-    let report = simulation.run_step(Duration::from_secs(10)).callers[0];
-    assert!(report.max_commit_gap <= NORMAL_LATENCY, "commits stopped: {report}");
+    crate::load::check_failure_beside_slow_node_6(&mut simulation, 2.4e6);
 }

@@ -243,17 +243,18 @@ fn client_resends_no_batch_whose_block_awaits_verification() {
 }
 
 #[test]
-fn node_that_cannot_keep_up_still_follows_when_its_sibling_fails() {
+fn node_that_cannot_keep_up_executes_when_its_sibling_fails() {
     run_routes_scenario(3, |ledger| {
         let replicas = list_replicas(&ledger.cluster, choose_node(ledger));
         set_job_delay(ledger, replicas[0], SLOW_JOB_DELAY * 3 / 2);
         wait_for_substitution(ledger, &replicas[..1], Duration::from_secs(3));
         let first_call = ledger.cluster.get_calls().len();
         ledger.cluster.apply_to_node(replicas[1], NodeAction::CutPower);
-        wait_for_substitution(ledger, &replicas[..2], Duration::from_secs(2));
-        ledger.run_load(Duration::from_secs(5));
-        wait_for_substitution(ledger, &replicas[..2], Duration::ZERO);
-        assert!(ledger.measure_max_latency(first_call) < MAX_OUTAGE_LATENCY);
+        wait_for_substitution(ledger, &replicas[1..2], Duration::from_secs(2));
+        assert_substitution_lasts(ledger, &replicas[1..2]);
+        assert!(ledger.measure_max_latency(first_call) > NORMAL_LATENCY);
+        set_job_delay(ledger, replicas[0], Duration::ZERO);
+        assert_fault_is_hidden(ledger, ledger.cluster.get_calls().len());
     });
 }
 

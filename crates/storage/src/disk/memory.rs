@@ -71,6 +71,13 @@ impl Inode {
         self.unsynced_writes.clear();
     }
 
+    fn revert_unsynced_writes(&mut self) {
+        for (range, old_bytes) in self.unsynced_writes.drain(..).rev() {
+            self.bytes[range].copy_from_slice(&old_bytes);
+        }
+        self.bytes.truncate(self.durable_length);
+    }
+
     fn simulate_crash(&mut self, random: &mut SmallRng) {
         for (range, old_bytes) in self.unsynced_writes.drain(..).rev() {
             let loss_probability = [0.0, 0.1, 0.5, 1.0][random.random_range(0..4)];
@@ -171,21 +178,42 @@ impl MemoryDisk {
     /// Returns an independent disk on which the currently visible content is durable.
     pub fn create_deep_copy(&self) -> Self {
         let seed = self.0.lock().random.random();
-        self.create_seeded_copy(seed)
+        Self::from_files(&self.0.lock().files, seed, |_| {})
     }
 
-    /// Like [`Self::create_deep_copy`], but does not advance this disk's random sequence.
-    pub fn create_seeded_copy(&self, seed: u64) -> Self {
-        let (state, copy) = (self.0.lock(), Self::new(seed));
+    /// Returns an independent disk with only the synced content. It does not advance this disk's
+    /// random sequence.
+    pub fn create_synced_copy(&self) -> Self {
+        Self::from_files(&self.0.lock().durable_files, 0, Inode::revert_unsynced_writes)
+    }
+
+    fn from_files(
+        files: &BTreeMap<String, SharedInode>,
+        seed: u64,
+        prepare_inode: fn(&mut Inode),
+    ) -> Self {
+        let copy = Self::new(seed);
         let mut copy_state = copy.0.lock();
-        for (name, inode) in &state.files {
+        for (name, inode) in files {
             let mut inode = inode.lock().clone();
+            prepare_inode(&mut inode);
             inode.mark_durable();
             copy_state.files.insert(name.clone(), Arc::new(Mutex::new(inode)));
         }
         copy_state.durable_files = copy_state.files.clone();
         drop(copy_state);
         copy
+    }
+
+    /// Durably replaces the files whose names start with `prefix` by those of `source`.
+    pub fn replace_files(&self, prefix: &str, source: &Self) {
+        let mut files = source.create_deep_copy().0.lock().files.clone();
+        files.retain(|name, _| name.starts_with(prefix));
+        let state = &mut *self.0.lock();
+        for own_files in [&mut state.files, &mut state.durable_files] {
+            own_files.retain(|name, _| !name.starts_with(prefix));
+            own_files.extend(files.clone());
+        }
     }
 
     /// Changes a random range of up to two pages in a random non-empty file whose name starts with

@@ -12,6 +12,8 @@ pub(crate) enum ShardError {
     LostRecord(LogLocation),
     /// The effects of this block do not continue the ledger's digest.
     RejectedEffects(BlockNumber),
+    /// The replica differs from the committed chain at or before this block.
+    Diverged(BlockNumber),
     Malformed(DecodeError),
 }
 

@@ -13,6 +13,7 @@ use mergeledger_types::{AssetId, BlockNumber, OperationTable, ShardId, StoredOpe
 
 use super::ShardError;
 use crate::completed_block::BlockLayout;
+use crate::context::ExecutionFault;
 use crate::log::EntrySource;
 #[cfg(feature = "planted-bugs")]
 use crate::planted_bugs::inject_checked_block;
@@ -28,6 +29,7 @@ pub(crate) struct CutSource {
     pub assets: Arc<[AssetId]>,
     pub rules_version: RulesVersion,
     pub id_window: u64,
+    pub fault: Option<ExecutionFault>,
 }
 
 pub(super) struct LoadedBlock {
@@ -54,12 +56,15 @@ impl CutSource {
         store: &ShardStore,
         last_stored_block: BlockNumber,
     ) -> Result<LoadedBlock, ShardError> {
-        let Self { shard, cut, entries, assets, rules_version, id_window } = self;
+        let Self { shard, cut, entries, assets, rules_version, id_window, fault } = self;
         let (block, timestamp_micros) = (cut.block, cut.timestamp_micros);
         let decoded = decode_entries(log_reader, cut.get_shard_ranges(shard).to_vec(), entries)?;
         let (unchecked, skipped_indices) =
             decoded.classify_indices(block.saturating_sub(id_window), last_stored_block);
-        let DecodedEntries { operations, layout, .. } = decoded;
+        let DecodedEntries { mut operations, layout, .. } = decoded;
+        if let Some(alter_operations) = fault {
+            alter_operations(&mut operations);
+        }
         let stored = find_stored_operations(store, &operations, unchecked, last_stored_block)?;
         let input = BlockInput {
             block,

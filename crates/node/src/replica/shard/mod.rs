@@ -19,6 +19,7 @@ use mergeledger_types::{BlockNumber, MonotonicTime, ShardCount, ShardId};
 pub(crate) use self::error::ShardError;
 pub(crate) use self::input::CutSource;
 use self::input::{DecodedEntries, LoadedBlock, decode_entries};
+
 use self::pins::Pins;
 pub(crate) use self::start::QueuedBlock;
 pub use self::start::RarePaths;
@@ -204,7 +205,7 @@ impl Shard {
             resolved,
             effects,
             may_have_deferrals,
-            digest,
+            digest: _,
             statistics,
         } = finished;
         #[cfg(feature = "planted-bugs")]
@@ -224,7 +225,7 @@ impl Shard {
             resolved,
             effects,
             may_have_deferrals,
-            digest,
+            digest: state.ledger.compute_digest(),
             statistics,
             account_count: state.ledger.get_account_count(),
             account_table_bytes: state.ledger.get_memory_bytes(),
