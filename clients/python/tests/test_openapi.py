@@ -20,7 +20,7 @@ CHECKS = [
 # The rules that docs/api.md lists, because the document cannot state them.
 DOCUMENTED_ERRORS = re.compile(
     "from and to must differ|floating point|^Idempotency-Key:|^id: .*(bytes|differs)"
-    "|is not a time|is not a next_cursor|period is reversed|^legs: excludes amount|^leg: "
+    "|is not a time|is not a next_cursor|period is reversed|^legs: excludes amount|^leg: |^memo: "
 )
 
 
@@ -57,13 +57,14 @@ def list_boundary_values():
 
 def test_document_accepts_exactly_the_valid_operations(cluster):
     leg = {"from": 11, "to": 12, "amount": 1, "asset": 1}
-    caller_data = {"code": 1, "reference": 1}
+    caller_data = {"code": 1, "reference": 1, "memo": "a"}
     limits = {"floor": 0, "ceiling": 1, "debit_cap_per_block": 1, "debits_frozen": False}
     limits |= {"debit_cap_per_day": 1, "credit_cap_per_month": 1, "utc_offset_seconds": 1}
     valid_operations = [
         {"type": "transfer", **leg, **caller_data},
         {"type": "transfer", "legs": [leg]},
         {"type": "mint", "to": 11, "amount": 1, "asset": 1, **caller_data},
+        {"type": "sweep", "from": 11, "to": 12, "asset": 1, "keep": 0, "max_amount": 1, "memo": ""},
         {"type": "create_account", "account": 11, "asset": 99, "reference": 1, **limits},
         {"type": "update_account", "account": 11, **limits},
     ]

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use mergeledger_schema::escape_formula;
 use serde::Serialize;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,12 +22,7 @@ impl Format {
 
     /// Keeps a caller's text from running as a formula when a spreadsheet opens the file.
     pub(crate) fn escape_formula(self, text: &str) -> Cow<'_, str> {
-        let is_formula = text.trim_start().starts_with(['=', '+', '-', '@']);
-        if self == Self::Csv && (is_formula || text.starts_with(['\t', '\r'])) {
-            format!("'{text}").into()
-        } else {
-            text.into()
-        }
+        if self == Self::Csv { escape_formula(text.into()) } else { text.into() }
     }
 }
 

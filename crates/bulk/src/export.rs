@@ -3,13 +3,13 @@
 //! Fetching, encoding and writing overlap, and encoding uses several threads, but the output keeps
 //! the order of the input. A slow reader slows the export down; nothing is dropped.
 
-use std::sync::Arc;
+use std::{borrow::Cow, sync::Arc};
 
 use foldhash::HashSet;
 use futures_util::{Stream, TryStreamExt, stream};
 use mergeledger_client::{Client, ClientError, Consistency};
-use mergeledger_schema::Decimal;
 use mergeledger_schema::response::{AccountResponse, PaymentResponse};
+use mergeledger_schema::{Decimal, escape_controls, escape_formula};
 use mergeledger_types::{AccountId, BlockNumber, DecidedBlock, Lineage};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
@@ -51,7 +51,7 @@ pub fn encode_balance_header(format: Format) -> Vec<u8> {
 
 pub fn encode_payment_header(format: Format, accounts: &[AccountId]) -> Vec<u8> {
     let filter_columns = if accounts.is_empty() { "" } else { ",omitted_leg_count" };
-    format.encode_header(&format!("{PAYMENT_COLUMNS}{filter_columns}"))
+    format.encode_header(&format!("{PAYMENT_COLUMNS}{filter_columns},memo"))
 }
 
 /// Yields every account as of the current block, in no particular order.
@@ -128,20 +128,22 @@ pub fn parse_payment_row(line: &[u8]) -> Option<(Format, BlockNumber)> {
     if let Ok(BlockField { block }) = serde_json::from_slice(line) {
         return Some((Format::JsonLines, BlockNumber(block)));
     }
-    // No field of a row needs quotes.
+    // Only the last field of a row can have quotes.
     let mut fields = PAYMENT_COLUMNS.split(',').zip(str::from_utf8(line).ok()?.split(','));
     let (_, block) = fields.find(|&(column, _)| column == "block")?;
     Some((Format::Csv, block.parse().ok()?))
 }
 
-/// Ignores the field `lineage`, which release 0.3.0 did not print.
+/// Ignores what earlier releases did not print in `right`: the field `lineage`, and an empty column `memo`.
 pub fn is_same_payment_row(left: &[u8], right: &[u8]) -> bool {
     let parse_fields = |line| {
         let mut fields: serde_json::Map<_, _> = serde_json::from_slice(line).ok()?;
         fields.remove("lineage");
         Some(fields)
     };
-    left == right || parse_fields(left).is_some_and(|fields| parse_fields(right) == Some(fields))
+    left == right
+        || left.strip_suffix(b",\n").is_some_and(|row| right.strip_suffix(b"\n") == Some(row))
+        || parse_fields(left).is_some_and(|fields| parse_fields(right) == Some(fields))
 }
 
 fn encode_in_parallel<T: Send + 'static>(
@@ -225,6 +227,8 @@ struct PaymentRow<'a> {
     /// In all rows of a filtered export.
     #[serde(skip_serializing_if = "Option::is_none")]
     omitted_leg_count: Option<usize>,
+    /// Has no line break, because a resumed export takes each line for a row.
+    memo: Option<Cow<'a, str>>,
 }
 
 /// Encodes one row per leg.
@@ -249,6 +253,7 @@ fn encode_csv_rows(
         reference: payment.reference,
         timestamp,
         omitted_leg_count,
+        memo: payment.memo.as_deref().map(escape_controls).map(escape_formula),
     };
     if payment.legs.is_empty() {
         encoder.encode_row(&row);

@@ -50,6 +50,11 @@ pub fn collect_deltas(body: &Body) -> Vec<Delta> {
             let side = if matches!(body, Body::Mint(_)) { Side::Credit } else { Side::Debit };
             deltas.push(create_delta(change.account, side, change.asset, change.amount));
         }
+        // A sweep asks for no amount. The module `sweeps` checks the one that it got.
+        Body::Sweep(sweep) => {
+            deltas.push(create_delta(sweep.from, Side::Debit, sweep.asset, 0));
+            deltas.push(create_delta(sweep.to, Side::Credit, sweep.asset, 0));
+        }
         Body::CreateAccount { .. }
         | Body::OpenAccount(_)
         | Body::UpdateAccount { .. }

@@ -20,6 +20,7 @@ mod reads;
 mod refusals;
 mod replay;
 mod report;
+mod sweeps;
 
 use std::path::PathBuf;
 
@@ -107,7 +108,7 @@ impl Checker {
             let block = decisions[0].block;
             reads.check_reads_before(Some(block), &mut ledger, &mut report);
             let get_entry = |decision: &outcomes::Decision| {
-                (outcomes.get_operation(decision.index), decision.refusal)
+                (outcomes.get_operation(decision.index), decision.refusal, decision.amount)
             };
             let versions = activations.iter().filter(|entry| entry.1 <= block).map(|entry| entry.0);
             let has_netting = versions.max().map(|version| version > 1);

@@ -30,6 +30,8 @@ enum Evidence {
 pub struct Decision {
     pub block: BlockNumber,
     pub refusal: Option<Refusal>,
+    /// Present exactly for a committed sweep.
+    pub amount: Option<u64>,
     pub index: usize,
 }
 
@@ -151,7 +153,18 @@ impl Resolver<'_> {
             _ if !is_replayed => {}
             [content] if records.iter().any(|record| record.is_submission_of(&content.body)) => {
                 let (block, refusal) = (outcome.get_block(), outcome.get_refusal());
-                self.resolution.decisions.push(Decision { block, refusal, index: content.index });
+                let amount = outcome.get_amount();
+                if amount.is_some() != (refusal.is_none() && matches!(content.body, Body::Sweep(_)))
+                {
+                    let message = format_args!("{id} ({:?}) has {outcome:?}", content.body);
+                    self.report.add_violation(PhantomOutcome, message);
+                }
+                self.resolution.decisions.push(Decision {
+                    block,
+                    refusal,
+                    amount,
+                    index: content.index,
+                });
             }
             [] | [_] => {
                 let message = format_args!("{id} has {outcome:?}, but no matching submission");

@@ -26,7 +26,9 @@ pub fn check_refusal(
     let possible_refusals = find_possible_refusals(ledger, changes, body);
     let is_correct = match refusal.account {
         Some(account) => possible_refusals.contains(&(account, refusal.reason)),
-        None if refusal.reason == Contended => !collect_deltas(body).is_empty(),
+        None if refusal.reason == Contended => {
+            !collect_deltas(body).is_empty() && !matches!(body, Body::Sweep(_))
+        }
         None => false,
     };
     if !is_correct && !is_about_unchecked_account {
@@ -75,6 +77,10 @@ fn find_possible_refusals(
                 }
             }
         }
+    }
+    if matches!(body, Body::Sweep(_)) {
+        refusals
+            .retain(|(_, reason)| [AccountNotFound, AssetMismatch, AccountFrozen].contains(reason));
     }
     refusals
 }

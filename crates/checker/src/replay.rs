@@ -13,6 +13,7 @@ use crate::account::{AccountState, Allowance, Delta, Side, collect_deltas};
 use crate::funding::check_funding;
 use crate::periods::{BlockTime, BlockTimes};
 use crate::refusals::check_refusal;
+use crate::sweeps::check_sweeps;
 
 #[derive(Default)]
 pub struct Ledger {
@@ -78,7 +79,7 @@ impl Ledger {
         &mut self,
         block: BlockNumber,
         has_netting: Option<bool>,
-        outcomes: impl Iterator<Item = (Operation, Option<Refusal>)> + Clone,
+        outcomes: impl Iterator<Item = (Operation, Option<Refusal>, Option<u64>)> + Clone,
         report: &mut CheckReport,
     ) {
         report.block_count += 1;
@@ -103,9 +104,18 @@ impl Ledger {
         if has_netting != Some(false) {
             check_funding(self, &changes, commits, report);
         }
-        for (operation, refusal) in outcomes {
+        for (operation, refusal, _) in outcomes.clone() {
             if let Some(refusal) = refusal {
                 check_refusal(self, &changes, &operation, refusal, report);
+            }
+        }
+        let sweeps = outcomes.filter_map(|(operation, _, amount)| match operation.body {
+            Body::Sweep(sweep) => Some((operation.id, sweep, amount?.into())),
+            _ => None,
+        });
+        for ((account, side), amount) in check_sweeps(self, &changes, sweeps.collect(), report) {
+            if let Some(state) = self.accounts.get_mut(&account) {
+                state.balance += if side == Side::Credit { amount } else { -amount };
             }
         }
         for ((account, side), UsedAmounts { gross: amount, .. }) in changes.used_amounts {

@@ -42,7 +42,7 @@ pub struct Violation {
 pub enum ViolationKind {
     /// A lookup missed an outcome from a block that the client had seen.
     LostOutcome,
-    /// A committed operation broke a floor, ceiling, cap or freeze, or named the wrong asset.
+    /// A committed operation broke a floor, ceiling, cap, freeze or bound of a sweep, or named the wrong asset.
     LimitBroken,
     /// A scan's account count or balance sum differs from the replayed one.
     SupplyMismatch,
@@ -60,6 +60,8 @@ pub enum ViolationKind {
     UnjustifiedRefusal,
     /// A justified refusal names the wrong reason or account.
     WrongRefusalReason,
+    /// A sweep moved less than its block left for it.
+    ShortSweep,
 }
 
 impl ViolationKind {
@@ -76,7 +78,7 @@ impl ViolationKind {
             Self::WrongIdConflict | Self::PhantomOutcome => "P3",
             Self::StaleRead => "P4",
             Self::WrongRead => "P1/P4/P5",
-            Self::UnjustifiedRefusal | Self::WrongRefusalReason => "P6",
+            Self::UnjustifiedRefusal | Self::WrongRefusalReason | Self::ShortSweep => "P6",
         }
     }
 }

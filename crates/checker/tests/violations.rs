@@ -461,3 +461,44 @@ fn block_without_a_time_may_be_in_any_period_that_later_times_allow() {
     let context = [context, vec![pay_amount(1, 10, commit_in(4))]].concat();
     assert_detects(&context, record_time(5, 0), record_time(5, -1), LimitBroken);
 }
+
+/// Sweeps from account 1 to account 2 in block 3.
+fn sweep_amount(id: u128, keep: u64, max_amount: Option<u64>, amount: u64) -> HistoryEvent {
+    let outcome = Outcome::Committed { block: BlockNumber(3), amount: Some(amount) };
+    let sweep = Sweep { keep, max_amount, ..Sweep::new(AccountId(1), AccountId(2), ASSET) };
+    submit_body(id, Body::Sweep(sweep), SubmissionResult::Decided(outcome))
+}
+
+#[test]
+fn detects_a_sweep_of_too_much_or_too_little() {
+    let limit_account = |account, edit: fn(&mut LimitsPatch)| {
+        update_account(1, account, build_patch(edit), commit_in(3))
+    };
+    for (context, keep, max_amount, amount) in [
+        (pay_amount(1, 60, commit_in(3)), 0, None, 40),
+        (pay_amount(1, 60, commit_in(3)), 15, None, 25),
+        (pay_amount(1, 60, commit_in(3)), 0, Some(7), 7),
+        (sweep_amount(1, 0, Some(30), 30), 0, None, 70),
+        (limit_account(1, |patch| patch.floor = Some(-9)), 0, None, 100),
+        (limit_account(1, |patch| patch.debit_cap_per_block = Some(Some(8))), 0, None, 8),
+        (limit_account(2, |patch| patch.ceiling = Some(9)), 0, None, 9),
+    ] {
+        let (context, create_sweep) =
+            ([context], |amount| sweep_amount(2, keep, max_amount, amount));
+        assert_detects(&context, create_sweep(amount), create_sweep(amount + 1), LimitBroken);
+        assert_detects(&context, create_sweep(amount), create_sweep(amount - 1), ShortSweep);
+    }
+}
+
+#[test]
+fn detects_a_sweep_with_two_amounts_or_none_or_a_refusal_for_a_limit() {
+    let (sweep, body) =
+        (sweep_amount(1, 0, None, 100), Body::Sweep(Sweep::new(AccountId(2), AccountId(1), ASSET)));
+    let report = check_history(create_history(&[sweep.clone(), sweep_amount(1, 0, None, 0)]));
+    assert_eq!(report.violations[0].kind, ConflictingOutcomes);
+    assert_violations(&[sweep, read_account(3, 3, build_account(2, 100))], &[]);
+    assert_violations(&[submit_body(1, body.clone(), commit_in(3))], &[PhantomOutcome]);
+    for refusal in [refuse_in(3, InsufficientFunds, 2), refuse_in(3, Contended, None)] {
+        assert_violations(&[submit_body(1, body.clone(), refusal)], &[UnjustifiedRefusal]);
+    }
+}

@@ -82,7 +82,10 @@ pub fn print_submission_result(options: &GlobalOptions, value: &impl serde::Seri
 
 pub fn format_outcome(outcome: &Outcome) -> String {
     match outcome {
-        Outcome::Committed { block, .. } => format!("committed in block {block}"),
+        Outcome::Committed { block, amount: None } => format!("committed in block {block}"),
+        Outcome::Committed { block, amount: Some(amount) } => {
+            format!("committed in block {block} with {amount} minor units")
+        }
         Outcome::Refused { block, refusal } => {
             let account = refusal.account.map(|account| format!(" at account {account}"));
             format!("refused in block {block}: {}{}", refusal.reason, account.unwrap_or_default())

@@ -1,5 +1,7 @@
 //! A staged block: steps the requester and the owner through the rounds of each pass.
 
+use std::borrow::Cow;
+
 use mergeledger_protocol::DecodeError;
 use mergeledger_types::{
     AccountOpening, AssetId, Body, OperationTable, Refusal, RefusalReason, ShardCount,
@@ -16,13 +18,14 @@ use crate::owner::Owner;
 use crate::requester::{AccountRequest, Requester, combine_queue};
 use crate::rounds::{self, StepInput};
 use crate::settlement::collect_deferred;
+use crate::sweep::Sweeps;
 use crate::table::AccountTable;
 use crate::worklist::{DeferredQueue, Disposition, Position, Worklist, find_disposition};
 use crate::{BlockInput, version1};
 
 pub struct StagedBlock {
     options: ExecutionOptions,
-    /// The step whose messages were sent last.
+    /// The step whose messages were sent last. The passes of sweeps do not count.
     step: u8,
     operations: OperationTable,
     decisions: Decisions,
@@ -30,6 +33,7 @@ pub struct StagedBlock {
     supply_positions: Vec<Position>,
     requester: Requester,
     owner: Owner,
+    sweeps: Sweeps,
     /// Present under rules version 1.
     version1_pass: Option<version1::Pass>,
 }
@@ -45,7 +49,7 @@ impl StagedBlock {
         let worklist = Worklist { queue: &DeferredQueue::default(), input: &input.operations };
         let format = EffectsFormat::from_rules(input.rules_version);
         let input_checksum = compute_input_checksum(&input.operations, format);
-        let (mut requests, supply_positions) =
+        let (mut requests, supply_positions, sweeps) =
             classify_operations(worklist, deduplication, &input.assets, options.shard_count);
         if options.has_netting() {
             // History keeps no order within a block, and a restore must apply updates as they were.
@@ -77,6 +81,7 @@ impl StagedBlock {
                 supply_positions,
                 requester,
                 owner,
+                sweeps,
                 version1_pass,
             },
             outbox,
@@ -139,7 +144,8 @@ impl StagedBlock {
         queue: &DeferredQueue,
         inbox: &Inbox,
     ) -> Result<Option<Outbox>, DecodeError> {
-        let input = StepInput {
+        let inbox = &*self.sweeps.detach_first_demands(self.step, inbox)?;
+        let mut input = StepInput {
             step: self.step,
             options: self.options,
             inbox,
@@ -149,19 +155,36 @@ impl StagedBlock {
             requester: &mut self.requester,
             owner: &mut self.owner,
         };
-        let outbox = match &mut self.version1_pass {
-            Some(pass) => version1::advance_step(pass, input)?,
-            None => rounds::advance_step(input)?,
+        let mut outbox = None;
+        if !self.sweeps.has_started() {
+            outbox = match &mut self.version1_pass {
+                Some(pass) => version1::advance_step(pass, input.reborrow())?,
+                None => rounds::advance_step(input.reborrow())?,
+            };
+            self.step += 1;
+        }
+        let outbox = match outbox {
+            Some(outbox) => {
+                Some(self.sweeps.attach_first_demands(self.step, outbox, self.options.shard_count))
+            }
+            None => self.sweeps.advance_step(input)?,
         };
         sort_dispositions(&mut self.decisions.dispositions)?;
-        self.step += 1;
         Ok(outbox)
     }
 
     /// Returns the dispositions if the last step decided payments. Undecided ones are `Deferred`.
-    pub fn get_early_dispositions(&self) -> Option<&[(Position, Disposition)]> {
+    pub fn get_early_dispositions(
+        &self,
+        queue: &DeferredQueue,
+    ) -> Option<Cow<'_, [(Position, Disposition)]>> {
         let follows_grants = self.step > 0 && self.step.is_multiple_of(rounds::ROUND_COUNT);
-        (self.version1_pass.is_none() && follows_grants).then_some(&self.decisions.dispositions)
+        (self.version1_pass.is_none() && follows_grants || self.sweeps.follows_grants()).then(
+            || {
+                self.sweeps
+                    .add_unfinished(&self.decisions.dispositions, queue.ages.len() as Position)
+            },
+        )
     }
 
     /// Takes apart a block whose last step is done.
@@ -194,15 +217,16 @@ impl StagedBlock {
     }
 }
 
-/// Returns the account operations to send, and the positions that change the supply. Refuses
+/// Returns the account operations to send, the positions that change the supply, and the sweeps. Refuses
 /// creations in an unregistered asset; no account has one, so payments need no such check.
 fn classify_operations(
     worklist: Worklist,
     deduplication: &mut Deduplication,
     assets: &[AssetId],
     shard_count: ShardCount,
-) -> (Vec<AccountRequest>, Vec<Position>) {
-    let (mut requests, mut supply_positions) = (Vec::new(), Vec::new());
+) -> (Vec<AccountRequest>, Vec<Position>, Sweeps) {
+    let (mut requests, mut supply_positions, mut sweeps) =
+        (Vec::new(), Vec::new(), Sweeps::default());
     let has_other_bodies = [worklist.input, &worklist.queue.operations]
         .iter()
         .any(|table| table.may_have_other_bodies());
@@ -210,6 +234,10 @@ fn classify_operations(
         let item = worklist.get_item(position);
         let account = match item.get_other_body() {
             None | Some(Body::Transfer { .. } | Body::Cancel) => continue,
+            Some(Body::Sweep(sweep)) => {
+                sweeps.add_sweep(position, sweep);
+                continue;
+            }
             Some(Body::Mint(_) | Body::Burn(_)) => {
                 supply_positions.push(position);
                 continue;
@@ -237,7 +265,7 @@ fn classify_operations(
             account,
         });
     }
-    (requests, supply_positions)
+    (requests, supply_positions, sweeps)
 }
 
 fn sort_dispositions(dispositions: &mut [(Position, Disposition)]) -> Result<(), DecodeError> {

@@ -97,6 +97,31 @@ impl Inbox {
         *self = joined;
     }
 
+    /// Returns whether a message starts with `marker`.
+    pub(crate) fn has_prefix(&self, marker: u8) -> bool {
+        let get_first_byte =
+            |span: &Span| self.buffers[span.buffer_index as usize][span.start as usize];
+        self.spans.iter().any(|span| get_first_byte(span) == marker)
+    }
+
+    /// Removes and returns what [`crate::Outbox::attach_prefixes`] has added to the messages.
+    pub(crate) fn detach_prefixes(&mut self, marker: u8) -> Result<Self, DecodeError> {
+        let (mut prefixes, mut remainders) = (Self::default(), Self::default());
+        for Span { source, buffer_index, start, length } in self.sort_spans(ShardOrder::ASCENDING) {
+            let (buffer, end) = (&self.buffers[buffer_index as usize], (start + length) as usize);
+            let mut input = &buffer[start as usize..end];
+            if input[0] == marker {
+                let (_, prefix_length): (u8, usize) = decode_prefix(&mut input)?;
+                let prefix_start = end - input.len();
+                input = input.get(prefix_length..).ok_or(DecodeError::Truncated)?;
+                prefixes.insert_message(source, buffer, prefix_start..end - input.len());
+            }
+            remainders.insert_message(source, buffer, end - input.len()..end);
+        }
+        *self = remainders;
+        Ok(prefixes)
+    }
+
     pub(crate) fn get_byte_count(&self) -> usize {
         self.byte_count
     }
@@ -126,9 +151,17 @@ impl Inbox {
     /// Calls `visit` with the source and the content of each postcard record, by ascending source.
     pub(crate) fn visit_records<R: DeserializeOwned>(
         &self,
+        visit: impl FnMut(ShardId, R) -> Result<(), DecodeError>,
+    ) -> Result<(), DecodeError> {
+        self.visit_records_in_order(ShardOrder::ASCENDING, visit)
+    }
+
+    pub(crate) fn visit_records_in_order<R: DeserializeOwned>(
+        &self,
+        order: ShardOrder,
         mut visit: impl FnMut(ShardId, R) -> Result<(), DecodeError>,
     ) -> Result<(), DecodeError> {
-        for Message { source, padded_bytes, length } in self.iter_messages(ShardOrder::ASCENDING) {
+        for Message { source, padded_bytes, length } in self.iter_messages(order) {
             let mut input = &padded_bytes[..length];
             while !input.is_empty() {
                 visit(source, decode_prefix(&mut input)?)?;

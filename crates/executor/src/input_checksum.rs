@@ -43,6 +43,8 @@ fn hash_body(seed: u64, body: BodyView, buffer: &mut Vec<u8>) -> u64 {
 
 #[inline(always)]
 fn hash_leg(seed: u64, &Leg { from, to, amount, asset }: &Leg) -> u64 {
-    let hash = chain_word(seed, mix_words(from.0, to.0));
-    hash.wrapping_add(mix_words(amount, asset.0.into()))
+    // `seed` is also a term of its own, because one value of a word makes `mix_words` return 0.
+    let accounts = mix_words(from.0 ^ seed, to.0);
+    seed.wrapping_add(accounts)
+        .wrapping_add(mix_words(amount ^ seed.rotate_left(32), asset.0.into()))
 }

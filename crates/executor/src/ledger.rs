@@ -177,8 +177,8 @@ impl ShardLedger {
     /// Returns the staged block's results so far, if its last step handled a grant round. An
     /// operation that is `Deferred` in them may still be decided in this block.
     pub fn collect_early_results(&self) -> Option<BlockResults> {
-        let dispositions = self.staged_block.as_ref()?.get_early_dispositions()?;
-        Some(collect_results(self.state.block + 1, &self.state.queue, dispositions))
+        let dispositions = self.staged_block.as_ref()?.get_early_dispositions(&self.state.queue)?;
+        Some(collect_results(self.state.block + 1, &self.state.queue, &dispositions))
     }
 
     /// Drops the staged block, if any.

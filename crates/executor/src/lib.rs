@@ -9,7 +9,7 @@
 //! | grant, at odd steps | owner | grants below the demand, with the unused allowance; refusals of account operations |
 //!
 //! A block ends with a demand round without demands. Blocks that were cut under rules version 1
-//! take the rounds of the module `version1` instead.
+//! take the rounds of the module `version1` instead. The passes of the module `sweep` follow.
 //!
 //! The crate is pure. Messages and effects are functions of the committed state and the block's
 //! input, so they are byte-identical on all replicas of a shard.
@@ -36,6 +36,8 @@ mod owner;
 mod period_changes;
 mod period_recount;
 mod pipeline;
+#[cfg(feature = "planted-bugs")]
+pub mod planted_bugs;
 mod priority;
 mod release;
 mod renewal;
@@ -49,6 +51,7 @@ mod sort;
 mod staged_limits;
 mod state;
 mod supply_sum;
+mod sweep;
 mod table;
 mod usage;
 mod version1;
@@ -74,14 +77,17 @@ pub use pipeline::{BlockStarter, StartedBlock};
 pub use priority::compute_first_shard;
 pub use replay::{Replay, ReplayError, UsageReplay, find_overlapping_shards};
 pub use supply_sum::SupplySum;
+pub use sweep::MAX_SWEEP_PASS_COUNT;
 pub use versions::PartialSummary;
 
 /// The passes that a block may take. What is undecided after them is deferred.
 pub const MAX_PASS_COUNT: u8 = 4;
 
 /// Exceeds every step of every rules version.
-pub const MAX_STEP_COUNT: u8 = options::VERSION1_MAX_PASS_COUNT * version1::ROUND_COUNT;
-const _: () = assert!(MAX_PASS_COUNT * rounds::ROUND_COUNT < MAX_STEP_COUNT);
+pub const MAX_STEP_COUNT: u8 = MAX_PAYMENT_STEP_COUNT + 2 * MAX_SWEEP_PASS_COUNT;
+/// The same for a block without sweeps.
+pub const MAX_PAYMENT_STEP_COUNT: u8 = options::VERSION1_MAX_PASS_COUNT * version1::ROUND_COUNT;
+const _: () = assert!(MAX_PASS_COUNT * rounds::ROUND_COUNT < MAX_PAYMENT_STEP_COUNT);
 
 /// A payment that is undecided after this many deferrals is refused as `contended`.
 pub const MAX_AGE: u8 = mergeledger_protocol::rules::MAX_DEFERRAL_COUNT;

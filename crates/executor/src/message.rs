@@ -116,6 +116,18 @@ impl Outbox {
         Self::from_messages(Messages::from_offsets(bytes, offsets))
     }
 
+    /// Starts each message with `marker`, the length of that of `prefixes`, and its bytes.
+    pub(crate) fn attach_prefixes(
+        self,
+        marker: u8,
+        prefixes: &Self,
+        shard_count: ShardCount,
+    ) -> Self {
+        let create_record = |shard| (shard, (marker, prefixes.get_message(shard)));
+        let records = Vec::from_iter(shard_count.iter_shards().map(create_record));
+        Self::from_records(shard_count, &records).concatenate_messages(self, shard_count)
+    }
+
     pub(crate) fn from_messages(messages: Messages) -> Self {
         Self { messages: (!messages.bytes.is_empty()).then(|| Arc::new(messages)) }
     }

@@ -3,11 +3,11 @@
 //! Until the block commits, the table changes only in ways that readers ignore: created
 //! accounts follow the committed ones, and a record holds the index of its [`Usage`].
 
-use std::{cmp::Reverse, hint::select_unpredictable};
+use std::{cmp::Reverse, collections::BTreeMap, hint::select_unpredictable};
 
 use mergeledger_protocol::{DecodeError, status::HotAccount};
 use mergeledger_types::{
-    Account, AccountOpening, BlockNumber, Limits, RefusalReason, ShardCount, ShardId,
+    Account, AccountId, AccountOpening, BlockNumber, Limits, RefusalReason, ShardCount, ShardId,
 };
 
 use crate::BlockStatistics;
@@ -35,6 +35,8 @@ pub struct Owner {
     staged_limits: StagedLimits,
     usages: Vec<Usage>,
     large_amounts: LargeAmounts,
+    /// By side, the part of each usage that sweeps took. It counts for no period limit.
+    swept_amounts: BTreeMap<AccountIndex, [u64; 2]>,
     hottest_accounts: Vec<HotAccount>,
     /// The usages whose reservations exceeded an allowance of the snapshot in any pass.
     pub divided_usage_indices: Vec<usize>,
@@ -73,6 +75,7 @@ impl Owner {
             staged_limits: StagedLimits::new(timestamp_micros),
             usages: Vec::new(),
             large_amounts: LargeAmounts::default(),
+            swept_amounts: BTreeMap::new(),
             hottest_accounts: Vec::new(),
             divided_usage_indices: Vec::new(),
             targets: Vec::new(),
@@ -262,6 +265,34 @@ impl Owner {
         Ok(())
     }
 
+    /// Counts a demand of sweeps in the statistics. Returns the usage index, if the account exists.
+    pub fn add_sweep_demand(&mut self, table: &mut AccountTable, id: AccountId) -> Option<usize> {
+        let (account_index, new_index) = (table.find_index(id)?, self.usages.len());
+        assert!(new_index < MAX_USAGE_COUNT, "{TOO_MANY_USAGES}");
+        let mut usage_index = new_index;
+        let set_index = |_: &AccountIndex, account: FoundAccount| {
+            usage_index = account.record.get_or_set_usage_index(new_index as u32) as usize;
+        };
+        table.visit_records(&[account_index], |&index| index, set_index);
+        if usage_index == new_index {
+            self.usages.push(Usage { account_index, ..Usage::default() });
+        }
+        self.count_exceptions(Target::new(usage_index as u32, Side::Debit), 1);
+        Some(usage_index)
+    }
+
+    /// `amount` must fit the unused allowance of `side`.
+    pub fn add_swept_amount(&mut self, usage_index: usize, side: Side, amount: u64) {
+        let usage = &mut self.usages[usage_index];
+        let used_amount = usage.get_amount(side, &self.large_amounts) + u128::from(amount);
+        usage.set_amount(side, used_amount, &mut self.large_amounts);
+        self.swept_amounts.entry(usage.account_index).or_default()[side as usize] += amount;
+    }
+
+    pub fn get_swept_amounts(&self, usage_index: usize) -> [u64; 2] {
+        self.swept_amounts.get(&self.usages[usage_index].account_index).copied().unwrap_or_default()
+    }
+
     /// Requires that the usages hold only the first pass's demands.
     fn find_hottest_accounts(&self, table: &AccountTable) -> Vec<HotAccount> {
         let get_amount =
@@ -298,7 +329,8 @@ impl Owner {
         first_created_index: AccountIndex,
     ) -> (AccountChanges, BlockStatistics) {
         self.add_usages_of_updated_accounts(table);
-        let Self { usages, large_amounts, staged_limits, hottest_accounts, .. } = self;
+        let Self { usages, large_amounts, swept_amounts, staged_limits, hottest_accounts, .. } =
+            self;
         let (mut created_accounts, mut balance_checksum) = (Vec::new(), 0u64);
         table
             .encode_accounts(first_created_index..table.get_account_count(), &mut created_accounts);
@@ -310,7 +342,14 @@ impl Owner {
             let difference = if account.record.has_extended_limits()
                 || has_staged_limits && staged_limits.may_have_update(account.index)
             {
-                compute_extended_difference(&account, &staged_limits, amounts, &mut period_changes)
+                let swept = swept_amounts.get(&account.index).copied().unwrap_or_default();
+                compute_extended_difference(
+                    &account,
+                    &staged_limits,
+                    amounts,
+                    swept,
+                    &mut period_changes,
+                )
             } else {
                 compute_checked_difference(
                     account.record,
@@ -377,11 +416,13 @@ fn compute_extended_difference(
     found: &FoundAccount,
     staged_limits: &StagedLimits,
     gross_amounts: [u128; 2],
+    swept_amounts: [u64; 2],
     period_changes: &mut Vec<PeriodChange>,
 ) -> i64 {
     let stored = found.to_account();
     let account = staged_limits.stage_account(found.index, stored);
-    let period_usage = compute_checked_usage(&account, gross_amounts);
+    let counted_amounts = [0, 1].map(|side| gross_amounts[side] - u128::from(swept_amounts[side]));
+    let period_usage = compute_checked_usage(&account, counted_amounts);
     if period_usage != stored.period_usage {
         period_changes.push(PeriodChange::new(found.index, &stored.period_usage, &period_usage));
     }

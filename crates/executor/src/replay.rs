@@ -254,7 +254,11 @@ impl Replay {
                     target.insert_account(Account { balance: 0, ..account })?;
                 }
             }
-            Body::Transfer { .. } | Body::Mint(_) | Body::Burn(_) | Body::Cancel => {}
+            Body::Transfer { .. }
+            | Body::Mint(_)
+            | Body::Burn(_)
+            | Body::Sweep(_)
+            | Body::Cancel => {}
         }
         Ok(())
     }

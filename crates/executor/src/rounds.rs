@@ -32,6 +32,14 @@ pub struct StepInput<'a> {
     pub owner: &'a mut Owner,
 }
 
+impl StepInput<'_> {
+    pub fn reborrow(&mut self) -> StepInput<'_> {
+        let Self { step, options, inbox, worklist, .. } = *self;
+        let Self { table, dispositions, requester, owner, .. } = self;
+        StepInput { step, options, inbox, table, worklist, dispositions, requester, owner }
+    }
+}
+
 /// Returns the messages of the next step, or `None` at the end of the block.
 pub fn advance_step(input: StepInput) -> Result<Option<Outbox>, DecodeError> {
     match input.step % ROUND_COUNT {

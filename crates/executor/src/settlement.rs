@@ -3,7 +3,7 @@
 //! Execution and the copy path both end here, so they cannot report a block differently.
 
 use mergeledger_protocol::{DecodeError, client::OperationResult};
-use mergeledger_types::{BlockNumber, DecidedBlock, OperationTable, Outcome};
+use mergeledger_types::{BlockNumber, Body, DecidedBlock, OperationTable, Outcome};
 
 use crate::deduplication::ID_CONFLICT;
 use crate::effects::Decisions;
@@ -23,9 +23,12 @@ pub fn validate_dispositions(
     dispositions: &[(Position, Disposition)],
 ) -> Result<(), DecodeError> {
     let positions = dispositions.iter().map(|entry| entry.0).chain([worklist.get_length()]);
+    let is_sweep =
+        |position| matches!(worklist.get_item(position).get_other_body(), Some(Body::Sweep(_)));
     let is_applicable = |&(position, disposition): &(Position, Disposition)| match disposition {
         Disposition::Refused(_) => true,
-        Disposition::Deferred => worklist.get_item(position).age < MAX_AGE,
+        Disposition::Deferred => worklist.get_item(position).age < MAX_AGE && !is_sweep(position),
+        Disposition::CommittedAmount(_) => is_sweep(position),
         _ => position >= worklist.get_queue_length(),
     };
     let is_valid = positions.is_sorted_by(|left, right| left < right)
@@ -54,7 +57,19 @@ pub fn settle_block(
             Disposition::Refused(refusal) => {
                 decided.refusals.push((index - removed_indices.len() as u32, refusal))
             }
-            _ => removed_indices.push(index as usize),
+            Disposition::CommittedAmount(amount) => {
+                let row = &decided.operations.get_rows()[index as usize];
+                let Some(Body::Sweep(sweep)) = decided.operations.get_other_body(row) else {
+                    panic!("{} committed the amount {amount}, but is no sweep", row.id);
+                };
+                let legs = (amount > 0).then(|| sweep.to_leg(amount)).into_iter().collect();
+                decided.actual_legs.push((index - removed_indices.len() as u32, legs));
+            }
+            Disposition::Deferred
+            | Disposition::IdConflict
+            | Disposition::Replayed(_)
+            | Disposition::Repeats(_)
+            | Disposition::Skipped => removed_indices.push(index as usize),
         }
     }
     if !removed_indices.is_empty() {
@@ -113,6 +128,7 @@ fn get_result(
     match disposition {
         Disposition::Refused(refusal) => OperationResult::Refused(refusal),
         Disposition::Deferred | Disposition::Skipped => OperationResult::Deferred,
+        Disposition::CommittedAmount(amount) => OperationResult::CommittedAmount(amount),
         Disposition::IdConflict => ID_CONFLICT,
         Disposition::Replayed(outcome) => OperationResult::Replayed(outcome),
         Disposition::Repeats(first) => {
@@ -129,6 +145,9 @@ fn get_outcome(block: BlockNumber, disposition: Option<Disposition>) -> Option<O
     match disposition {
         None => Some(Outcome::new(block, None)),
         Some(Disposition::Refused(refusal)) => Some(Outcome::Refused { block, refusal }),
+        Some(Disposition::CommittedAmount(amount)) => {
+            Some(Outcome::Committed { block, amount: Some(amount) })
+        }
         Some(_) => None,
     }
 }

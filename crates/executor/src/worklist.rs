@@ -40,7 +40,7 @@ impl<'a> WorkItem<'a> {
     }
 }
 
-/// What a block did with a position, unless it committed it. Part of the disk format.
+/// What a block did with a position, unless it committed it as requested. Part of the disk format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Disposition {
     Refused(Refusal),
@@ -53,6 +53,8 @@ pub enum Disposition {
     Repeats(Position),
     /// The operation did not take part, and its ID stays unused.
     Skipped,
+    /// A sweep committed with this amount.
+    CommittedAmount(u64),
 }
 
 /// Returns the disposition of `position` in a sorted list, or `None` if it committed.

@@ -4,11 +4,12 @@
 use std::collections::BTreeMap;
 
 use mergeledger_schema::request::integer_schema::{
-    InitialCeilingInput, InitialFloorInput, U16Input, U64Input, U128Input, create_range_pattern,
+    InitialCeilingInput, InitialFloorInput, SweepAmountInput, U16Input, U64Input, U128Input,
+    create_range_pattern,
 };
 use mergeledger_schema::request::{
     AccountPatch, AccountSettings, AccountTarget, BurnRequest, CaptureRequest, LegRequest,
-    MintRequest, RefundLegRequest, RefundRequest, TransferRequest,
+    MintRequest, RefundLegRequest, RefundRequest, SweepRequest, TransferRequest,
 };
 use mergeledger_schema::{MAX_ID_BYTES, OperationType};
 use utoipa::openapi::schema::{
@@ -30,7 +31,7 @@ use crate::problem::{PROBLEM_MEDIA_TYPE, ProblemResponse};
     ),
     components(schemas(
         AccountPatch, InitialCeilingInput, InitialFloorInput, LegRequest, ProblemResponse, U16Input,
-        U128Input
+        SweepAmountInput, U128Input
     )),
     security(("token" = [])),
     modifiers(&BearerScheme)
@@ -202,6 +203,7 @@ fn list_forms(operation_type: OperationType) -> Vec<(&'static str, Vec<Object>)>
         }
         OperationType::Mint => vec![("Mint", vec![get_fields::<MintRequest>()])],
         OperationType::Burn => vec![("Burn", vec![get_fields::<BurnRequest>()])],
+        OperationType::Sweep => vec![("Sweep", vec![get_fields::<SweepRequest>()])],
         OperationType::CreateAccount => {
             vec![("CreateAccount", vec![target, get_fields::<AccountSettings>()])]
         }
@@ -240,7 +242,7 @@ impl ToSchema for OperationRequest {}
 impl PartialSchema for OperationRequest {
     fn schema() -> RefOr<Schema> {
         use OperationType::*;
-        let operation_types = [Transfer, Mint, Burn, CreateAccount, UpdateAccount, Cancel];
+        let operation_types = [Transfer, Mint, Burn, Sweep, CreateAccount, UpdateAccount, Cancel];
         describe_operations("Operation", &operation_types, |_| &["id", "type"])
     }
 }
@@ -252,7 +254,7 @@ impl ToSchema for PaymentRequest {}
 impl PartialSchema for PaymentRequest {
     fn schema() -> RefOr<Schema> {
         use OperationType::*;
-        describe_operations("Payment", &[Transfer, Mint, Burn], |operation_type| {
+        describe_operations("Payment", &[Transfer, Mint, Burn, Sweep], |operation_type| {
             if operation_type == Transfer { &[] } else { &["type"] }
         })
     }

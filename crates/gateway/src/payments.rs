@@ -39,8 +39,8 @@ pub(crate) async fn create_payment(
     let envelope = Envelope::parse_json(&request.text)?;
     let id = choose_id(key, &envelope)?;
     let body = envelope.parse_body(Some(OperationType::Transfer))?;
-    if !matches!(body, Body::Transfer { .. } | Body::Mint(_) | Body::Burn(_)) {
-        return Err(FieldError::new("type", "expected transfer, mint or burn").into());
+    if !matches!(body, Body::Transfer { .. } | Body::Mint(_) | Body::Burn(_) | Body::Sweep(_)) {
+        return Err(FieldError::new("type", "expected transfer, mint, burn or sweep").into());
     }
     submit_operation(&caller, id, body).await
 }

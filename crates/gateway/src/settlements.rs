@@ -112,13 +112,15 @@ async fn settle_payment(
     signal: &DisconnectSignal,
     path: Result<Path<String>, PathRejection>,
     key: IdempotencyKey,
-    request: SettlementRequest,
+    (request, memo): (SettlementRequest, String),
 ) -> SettleResponse {
     let (payment, key) = (parse_path_id(path)?.id, key.require_key("pay twice")?.id);
     // The caller may since have got `payment_not_found` from another gateway.
     let is_abandoned = || signal.is_disconnected();
-    let result =
-        caller.client.settle_payment_unless_abandoned(payment, key, &request, &is_abandoned).await;
+    let result = caller
+        .client
+        .settle_payment_unless_abandoned(payment, key, &request, &memo, &is_abandoned)
+        .await;
     let response = SettlementResponse::from(&result);
     let settlement = result.map_err(convert_error)?;
     if let Some(reason) = response.result.reason {

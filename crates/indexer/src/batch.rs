@@ -1,6 +1,6 @@
 //! Turns blocks of the feed into rows.
 
-use mergeledger_protocol::index::{Entry, ReferenceRow, RowPosition};
+use mergeledger_protocol::index::{Entry, EntryKind, ReferenceRow, RowPosition};
 use mergeledger_types::{
     AccountId, BlockNumber, Body, BodyView, CallerData, DecidedBlock, Lineage, OperationRow,
     Posting, iter_postings,
@@ -206,7 +206,7 @@ impl EntrySource {
     fn create_entry(&self, key: &EntryKey, row: &OperationRow) -> Entry {
         let part = &self.0[key.part_index as usize];
         let body = part.operations.get_body(row);
-        let CallerData { code, reference, .. } = body.get_caller_data();
+        let CallerData { code, reference, memo } = body.get_caller_data();
         let mut postings = iter_postings(body, part.find_actual_legs(key.operation_index as usize));
         let Posting { account, amount, asset, counterparty, leg_index, .. } =
             postings.nth(key.posting_index.into()).expect("the key is of this source");
@@ -221,6 +221,11 @@ impl EntrySource {
             counterparty,
             code,
             reference,
+            kind: match body {
+                BodyView::Other(Body::Sweep(_)) => EntryKind::Sweep,
+                _ => EntryKind::Plain,
+            },
+            memo: memo.into(),
         }
     }
 }

@@ -1,7 +1,7 @@
 //! The hashes of rows, and the checksum of a block. Stores keep checksums, so these must not change.
 
-use mergeledger_protocol::index::{Entry, ReferenceRow};
-use mergeledger_types::{BlockNumber, Lineage};
+use mergeledger_protocol::index::{Entry, EntryKind, ReferenceRow};
+use mergeledger_types::{BlockNumber, Lineage, MAX_MEMO_BYTES};
 
 /// The wrapping sums of one block's row hashes in `entries`, `payment_references` and `blocks`.
 pub type TableHashes = [u64; 3];
@@ -37,7 +37,7 @@ pub(crate) fn hash_reference(row: &ReferenceRow) -> u64 {
 
 pub(crate) fn hash_entry(entry: &Entry) -> u64 {
     let Entry { reference, position, timestamp_micros, payment_id, .. } = *entry;
-    hash_fields([
+    let hash = hash_fields([
         hash_reference(&ReferenceRow { reference, position, timestamp_micros, payment_id }),
         entry.account.0,
         entry.leg_index.into(),
@@ -46,7 +46,18 @@ pub(crate) fn hash_entry(entry: &Entry) -> u64 {
         entry.counterparty.is_none().into(),
         entry.counterparty.map_or(0, |account| account.0),
         entry.code.into(),
-    ])
+    ]);
+    if entry.kind == EntryKind::Plain && entry.memo.is_empty() {
+        return hash;
+    }
+    let mut bytes = [0; MAX_MEMO_BYTES];
+    bytes.iter_mut().zip(entry.memo.bytes()).for_each(|(byte, value)| *byte = value);
+    let hash = hash_fields([hash, entry.kind as u64, entry.memo.len() as u64]);
+    bytes
+        .as_chunks()
+        .0
+        .iter()
+        .fold(hash, |hash, &word| hash_integer(hash ^ u64::from_le_bytes(word)))
 }
 
 pub(crate) fn hash_block(block: BlockNumber, timestamp_micros: u64, lineage: Lineage) -> u64 {
@@ -64,16 +75,16 @@ pub(crate) fn format_hash_expressions() -> [String; 3] {
         let add_field = |hash, field| format!("intHash64(bitXor({hash}, toUInt64({field})))");
         fields.iter().fold("0".to_owned(), add_field)
     };
-    let format_half =
+    let format_word =
         |column, offset| format!("reinterpretAsUInt64(substring({column}, {offset}, 8))");
     let reference_hash = format_hash(&[
         "block",
         "row_index",
         "timestamp_micros",
-        &format_half("payment_id", 1),
-        &format_half("payment_id", 9),
-        &format_half("reference", 1),
-        &format_half("reference", 9),
+        &format_word("payment_id", 1),
+        &format_word("payment_id", 9),
+        &format_word("reference", 1),
+        &format_word("reference", 9),
     ]);
     let entry_hash = format_hash(&[
         &reference_hash,
@@ -85,5 +96,10 @@ pub(crate) fn format_hash_expressions() -> [String; 3] {
         "ifNull(counterparty, 0)",
         "code",
     ]);
+    let words = Vec::from_iter((1..MAX_MEMO_BYTES).step_by(8).map(|it| format_word("memo", it)));
+    let fields =
+        [&entry_hash, "kind", "length(memo)"].into_iter().chain(words.iter().map(String::as_str));
+    let full_hash = format_hash(&Vec::from_iter(fields));
+    let entry_hash = format!("if(kind = 0 AND empty(memo), {entry_hash}, {full_hash})");
     [entry_hash, reference_hash, format_hash(&["block", "timestamp_micros", "lineage"])]
 }

@@ -216,7 +216,7 @@ impl ResponseFrame {
     }
 }
 
-/// The result of one position of a block that is not a first commit in that block.
+/// The result of one position of a block that is not a first commit of the requested amounts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OperationResult {
     /// The operation was refused in this block.
@@ -225,6 +225,8 @@ pub enum OperationResult {
     Replayed(Outcome),
     /// The ID's outcome comes in another response.
     Deferred,
+    /// The operation committed in this block, with this amount that the ledger determined.
+    CommittedAmount(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

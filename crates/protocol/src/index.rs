@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use mergeledger_types::{AccountId, AssetId, BlockNumber, Lineage, PaymentId};
+use mergeledger_types::{AccountId, AssetId, BlockNumber, Lineage, Memo, PaymentId};
 use serde::{Deserialize, Serialize};
 
 /// The indexer reduces a larger [`PageRequest::limit`] to this.
@@ -96,8 +96,8 @@ pub enum IndexAnswer {
     References { rows: Vec<ReferenceRow>, next_cursor: Option<RowPosition> },
 }
 
-/// One account's side of a committed leg, mint, burn or opening balance.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// One account's side of a committed leg, sweep, mint, burn or opening balance.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub account: AccountId,
     pub position: RowPosition,
@@ -111,6 +111,26 @@ pub struct Entry {
     pub counterparty: Option<AccountId>,
     pub code: u16,
     pub reference: u128,
+    pub kind: EntryKind,
+    pub memo: Memo,
+}
+
+/// Stores keep the discriminants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EntryKind {
+    /// A transfer, a mint or a burn, which the counterparty and the sign distinguish.
+    Plain = 0,
+    Sweep = 1,
+}
+
+impl EntryKind {
+    pub fn is_sweep(self) -> bool {
+        self == Self::Sweep
+    }
+
+    pub fn from_discriminant(discriminant: u8) -> Option<Self> {
+        [Self::Plain, Self::Sweep].into_iter().find(|&kind| kind as u8 == discriminant)
+    }
 }
 
 /// A committed or refused payment with a non-zero reference.

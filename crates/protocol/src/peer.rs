@@ -89,7 +89,7 @@ pub struct RoundId {
 impl RoundId {
     /// Carries the first demands of deferred payments, after a block that may have deferred some.
     /// Step 0 is handled once both are complete.
-    pub const DEFERRED_DEMAND_STEP: u8 = 15;
+    pub const DEFERRED_DEMAND_STEP: u8 = u8::MAX;
 }
 
 /// The messages of one round from every shard in `sources` to every shard in `destinations`.

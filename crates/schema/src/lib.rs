@@ -9,12 +9,14 @@ mod integer;
 mod operation_type;
 pub mod request;
 pub mod response;
+mod text;
 mod time;
 
 pub use asset::{find_asset, format_major_units};
 pub use id::{MAX_ID_BYTES, OperationId, parse_account_id};
 pub use integer::{Decimal, Integer, parse_amount, parse_integer, parse_reference};
 pub use operation_type::OperationType;
+pub use text::{escape_controls, escape_formula, quote_text};
 pub use time::{format_timestamp, parse_timestamp};
 
 /// Why one value was rejected.
@@ -35,14 +37,5 @@ impl FieldError {
 impl From<mergeledger_types::InvalidOperation> for FieldError {
     fn from(error: mergeledger_types::InvalidOperation) -> Self {
         Self::new(error.get_field_name(), error.to_string())
-    }
-}
-
-/// Quotes untrusted text for a message: control characters are escaped and the length is bounded.
-pub fn quote_text(text: &str) -> String {
-    const MAX_CHARACTER_COUNT: usize = 64;
-    match text.char_indices().nth(MAX_CHARACTER_COUNT) {
-        Some((offset, _)) => format!("{:?}...", &text[..offset]),
-        None => format!("{text:?}"),
     }
 }

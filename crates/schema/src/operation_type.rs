@@ -10,6 +10,7 @@ pub enum OperationType {
     Transfer,
     Mint,
     Burn,
+    Sweep,
     CreateAccount,
     UpdateAccount,
     Cancel,
@@ -21,6 +22,7 @@ impl OperationType {
             Body::Transfer { .. } => Self::Transfer,
             Body::Mint(_) => Self::Mint,
             Body::Burn(_) => Self::Burn,
+            Body::Sweep(_) => Self::Sweep,
             // Readers compute the supply from the mints and burns of an export.
             Body::OpenAccount(account) if account.balance > 0 => Self::Mint,
             Body::OpenAccount(account) if account.balance < 0 => Self::Burn,
@@ -35,6 +37,7 @@ impl OperationType {
             Self::Transfer => "transfer",
             Self::Mint => "mint",
             Self::Burn => "burn",
+            Self::Sweep => "sweep",
             Self::CreateAccount => "create_account",
             Self::UpdateAccount => "update_account",
             Self::Cancel => "cancel",

@@ -109,7 +109,11 @@ impl CallRecorder for History {
                 SubmitResult::Decided { outcome, .. } => {
                     *newest_block = outcome.get_block().max(*newest_block);
                     probes.record_hit(match outcome.get_refusal().map(|refusal| refusal.reason) {
-                        None => Probe::Commit,
+                        None => match outcome.get_amount() {
+                            None => Probe::Commit,
+                            Some(0) => Probe::EmptySweep,
+                            Some(_) => Probe::Sweep,
+                        },
                         Some(RefusalReason::IdConflict) => Probe::IdConflict,
                         Some(RefusalReason::Cancelled) => Probe::Cancellation,
                         Some(RefusalReason::Contended) => Probe::ContendedRefusal,

@@ -24,6 +24,7 @@ define_probes! {
     FetchedEntry, Deferral, Replay, Overloaded, LeaderChange, VoterChange, ReplicaMove,
     Substitution, SubstituteFailure, Follower, PushedEffects, MiscomputingNode, ForeignDisk, DigestTie,
     SiblingFailureDuringMove,
+    Sweep, EmptySweep,
     Commit, Refusal, IdConflict, Cancellation, ContendedRefusal, UnknownOutcome, Read, Lookup,
     Kill, PowerLoss, FailedDiskWrite, EmptiedDisk, SupersededProcess, RolledBackDisk, CorruptedDisk, FullDisk,
     ScrubPass, ScrubbedCorruption, Outage, AddedNode, RemovedNode, DetectedDivergence,

@@ -2,7 +2,7 @@
 
 use mergeledger_types::{
     AccountId, AccountOpening, AssetId, Body, Leg, Limits, LimitsPatch, MAX_AMOUNT, MAX_LEG_COUNT,
-    Operation, PaymentId, ShardCount, SupplyChange,
+    MAX_MEMO_BYTES, Operation, PaymentId, ShardCount, SupplyChange, Sweep,
 };
 
 use crate::random::Random;
@@ -34,6 +34,10 @@ enum OperationKind {
 
 pub(crate) struct Workload {
     random: Random,
+    /// Draws sweeps and memos, without shifting the other draws.
+    variant_random: Random,
+    sweep_probability: f64,
+    memo_probability: f64,
     shard_count: ShardCount,
     accounts: Vec<AccountId>,
     /// With a debit cap of 1, and used only by bursts. Empty in most runs.
@@ -73,7 +77,11 @@ impl Workload {
         weights.extend(max_weights.map(|(kind, max)| (kind, random.draw_integer(0..=max))));
         let has_bursts = shard_count.0 >= MIN_BURST_SHARD_COUNT && random.draw_bool(0.6);
         let capped_count = if has_bursts { shard_count.0 + 1 } else { 0 };
+        let mut variant_random = random.clone().fork();
         Self {
+            sweep_probability: variant_random.choose_item(&[0.0, 0.0, 0.05, 0.4]),
+            memo_probability: variant_random.choose_item(&[0.0, 0.0, 0.3]),
+            variant_random,
             shard_count,
             accounts,
             capped_accounts: (0..capped_count).map(|_| AccountId(random.draw_u64())).collect(),
@@ -193,7 +201,31 @@ impl Workload {
         }
     }
 
+    /// Turns some transfers into sweeps, and gives some payments a memo.
     fn draw_body(&mut self, kind: OperationKind) -> Body {
+        let mut body = self.draw_base_body(kind);
+        let random = &mut self.variant_random;
+        if let Body::Transfer { legs, .. } = &body
+            && random.draw_bool(self.sweep_probability)
+        {
+            let [keep, max_amount] = [4, 2].map(|scale| {
+                random.draw_bool(0.5).then(|| random.draw_integer(0..=self.max_amount * scale))
+            });
+            let sweep = Sweep::new(legs[0].from, legs[0].to, legs[0].asset);
+            body = Body::Sweep(Sweep { keep: keep.unwrap_or(0), max_amount, ..sweep });
+        }
+        if let Body::Transfer { memo, .. }
+        | Body::Mint(SupplyChange { memo, .. })
+        | Body::Burn(SupplyChange { memo, .. })
+        | Body::Sweep(Sweep { memo, .. }) = &mut body
+            && random.draw_bool(self.memo_probability)
+        {
+            *memo = "\u{e4}".repeat(random.draw_count(1..=MAX_MEMO_BYTES / 2)).into();
+        }
+        body
+    }
+
+    fn draw_base_body(&mut self, kind: OperationKind) -> Body {
         match kind {
             OperationKind::MultiLegTransfer => {
                 let leg_count = self

@@ -3,6 +3,7 @@
 use std::panic::{self, AssertUnwindSafe};
 
 use mergeledger_checker::ViolationKind;
+use mergeledger_executor::planted_bugs as rule_bugs;
 use mergeledger_node::planted_bugs::{PlantedBug, plant_bug};
 use mergeledger_simulator::{ClusterParameters, RunReport, run_modified_seed, sweep_seeds};
 
@@ -160,5 +161,19 @@ fn mismatch_that_stops_the_writer_stops_a_correct_node() {
 fn result_of_one_execution_breaks_a_promise() {
     assert_bug_is_caught("the history breaks a promise", |_| {
         plant_bug(PlantedBug::OneExecutionIsVerified)
+    });
+}
+
+#[test]
+fn sweep_that_ignores_its_keep_breaks_a_limit() {
+    assert_bug_is_caught("P2 LimitBroken", |_| {
+        rule_bugs::plant_bug(rule_bugs::PlantedBug::SweepIgnoresKeep)
+    });
+}
+
+#[test]
+fn sweep_that_ends_with_a_short_grant_is_a_short_sweep() {
+    assert_bug_is_caught("P6 ShortSweep", |_| {
+        rule_bugs::plant_bug(rule_bugs::PlantedBug::ShortSweepGrantIsFinal)
     });
 }

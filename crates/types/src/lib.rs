@@ -26,7 +26,7 @@ pub use ids::{
 pub use lineage::Lineage;
 pub use operation::{
     Body, InvalidOperation, Leg, Legs, MAX_AMOUNT, MAX_LEG_COUNT, MAX_MEMO_BYTES, Memo, Operation,
-    SupplyChange,
+    SupplyChange, Sweep,
 };
 pub use outcome::{Outcome, Refusal, RefusalReason};
 pub use period::{

@@ -54,6 +54,7 @@ pub enum Body {
     Cancel,
     /// Creates an account with all its limits, and mints or burns its balance, atomically.
     OpenAccount(AccountOpening),
+    Sweep(Sweep),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,6 +84,42 @@ impl SupplyChange {
     }
 }
 
+/// Moves the balance of `from` above `keep`, as far as `max_amount`, the floor, the ceiling and the caps
+/// per block allow. It follows the other payments of its block. Its outcome has the amount, which may be 0.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sweep {
+    pub from: AccountId,
+    pub to: AccountId,
+    pub asset: AssetId,
+    pub keep: u64,
+    pub max_amount: Option<u64>,
+    pub code: u16,
+    pub reference: u128,
+    #[serde(default)]
+    pub memo: Memo,
+}
+
+impl Sweep {
+    /// Creates a sweep of the whole balance, without caller data.
+    pub fn new(from: AccountId, to: AccountId, asset: AssetId) -> Self {
+        let (keep, max_amount, code, reference, memo) = Default::default();
+        Self { from, to, asset, keep, max_amount, code, reference, memo }
+    }
+
+    pub fn to_leg(&self, amount: u64) -> Leg {
+        Leg { from: self.from, to: self.to, amount, asset: self.asset }
+    }
+
+    pub(crate) fn validate(&self) -> Result<(), InvalidOperation> {
+        match (self.keep, self.max_amount) {
+            _ if self.from == self.to => Err(InvalidOperation::SameAccount(self.from)),
+            (keep, _) if keep > MAX_AMOUNT => Err(InvalidOperation::Keep(keep)),
+            (_, Some(amount)) if amount > MAX_AMOUNT => Err(InvalidOperation::MaxAmount(amount)),
+            _ => Ok(()),
+        }
+    }
+}
+
 /// Why an operation can never be executed. Nothing is stored for it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 pub enum InvalidOperation {
@@ -104,6 +141,10 @@ pub enum InvalidOperation {
     UtcOffset(i32),
     #[error("memo must have at most {MAX_MEMO_BYTES} bytes of UTF-8, got {0}")]
     MemoLength(usize),
+    #[error("keep must be between 0 and {MAX_AMOUNT}, got {0}")]
+    Keep(u64),
+    #[error("max_amount must be between 0 and {MAX_AMOUNT}, got {0}")]
+    MaxAmount(u64),
 }
 
 impl InvalidOperation {
@@ -117,6 +158,8 @@ impl InvalidOperation {
             Self::OpeningBalance { .. } => "opening_balance",
             Self::UtcOffset(_) => "utc_offset_seconds",
             Self::MemoLength(_) => "memo",
+            Self::Keep(_) => "keep",
+            Self::MaxAmount(_) => "max_amount",
         }
     }
 }

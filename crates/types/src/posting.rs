@@ -51,12 +51,17 @@ pub fn iter_postings<'a>(body: BodyView<'a>, actual_legs: Option<&'a [Leg]>) -> 
             Body::OpenAccount(account) => {
                 PostingSource::Supply(account.id, account.balance, account.asset)
             }
+            // Its request states no amount.
+            Body::Sweep(_) => {
+                PostingSource::Legs(actual_legs.expect("a committed sweep has actual legs"))
+            }
             Body::CreateAccount { .. } | Body::UpdateAccount { .. } | Body::Cancel => {
                 PostingSource::Legs(&[])
             }
         },
     };
-    let counts_for_periods = !matches!(body, BodyView::Other(Body::OpenAccount(_)));
+    let counts_for_periods =
+        !matches!(body, BodyView::Other(Body::OpenAccount(_) | Body::Sweep(_)));
     let source = actual_legs.map_or(requested, PostingSource::Legs);
     Postings { source, counts_for_periods, next_index: 0 }
 }

@@ -3,7 +3,7 @@
 
 use crate::{
     AccountId, AccountOpening, Body, InvalidOperation, Leg, Limits, MAX_LEG_COUNT, MAX_MEMO_BYTES,
-    PaymentId, Role, SupplyChange,
+    PaymentId, Role, SupplyChange, Sweep,
     operation::{validate_amount, validate_utc_offset},
 };
 
@@ -84,7 +84,8 @@ impl<'a> BodyView<'a> {
             Self::Other(body) => match *body {
                 Body::Transfer { code, reference, ref memo, .. }
                 | Body::Mint(SupplyChange { code, reference, ref memo, .. })
-                | Body::Burn(SupplyChange { code, reference, ref memo, .. }) => {
+                | Body::Burn(SupplyChange { code, reference, ref memo, .. })
+                | Body::Sweep(Sweep { code, reference, ref memo, .. }) => {
                     CallerData { code, reference, memo }
                 }
                 Body::OpenAccount(AccountOpening { balance, reference, .. }) if balance != 0 => {
@@ -111,6 +112,7 @@ impl<'a> BodyView<'a> {
             }
             Self::Transfer { legs, .. } => legs.iter().try_for_each(Leg::validate),
             Self::Other(Body::Mint(change) | Body::Burn(change)) => validate_amount(change.amount),
+            Self::Other(Body::Sweep(sweep)) => sweep.validate(),
             Self::Other(Body::CreateAccount { limits, .. }) if limits.floor > 0 => {
                 Err(InvalidOperation::Floor(limits.floor))
             }
@@ -141,7 +143,12 @@ impl<'a> BodyView<'a> {
                 Body::CreateAccount { account, .. } | Body::UpdateAccount { account, .. },
             ) => predicate(account),
             Self::Other(Body::OpenAccount(account)) => predicate(&account.id),
-            _ => self.get_legs().iter().any(|leg| predicate(&leg.from) || predicate(&leg.to)),
+            Self::Other(Body::Sweep(sweep)) => predicate(&sweep.from) || predicate(&sweep.to),
+            Self::Plain(_)
+            | Self::Transfer { .. }
+            | Self::Other(Body::Transfer { .. } | Body::Cancel) => {
+                self.get_legs().iter().any(|leg| predicate(&leg.from) || predicate(&leg.to))
+            }
         }
     }
 
@@ -156,6 +163,8 @@ impl<'a> BodyView<'a> {
             Body::Transfer { .. } | Body::Cancel => Role::Pay,
             Body::CreateAccount { limits, .. } if *limits == Limits::default() => Role::Pay,
             Body::Mint(_) | Body::Burn(_) => Role::Mint,
+            // No daily or monthly limit binds a sweep.
+            Body::Sweep(_) => Role::Admin,
             Body::CreateAccount { .. } | Body::UpdateAccount { .. } | Body::OpenAccount(_) => {
                 Role::Admin
             }

@@ -103,13 +103,14 @@ class Client:
         key: str,
         amount: int | None = None,
         legs: Mapping[int, int | None] | None = None,
+        memo: str | None = None,
     ) -> SettlementResult:
         """Refund a payment, or release a hold. Each `key` applies at most once to a payment.
 
         Pass `amount` for a payment with one leg, or `legs`, which maps a leg's index to an amount
         or to `None` for its remainder. The default is the remainder of every leg.
         """
-        body: dict[str, Any] = _encode_parameters(amount=amount)
+        body: dict[str, Any] = _encode_parameters(amount=amount, memo=memo)
         if legs is not None:
             body["legs"] = [_encode_parameters(leg=index, amount=legs[index]) for index in legs]
         return self._settle_payment(f"{derive_uuid(payment_id)}/refunds", key, body)
@@ -123,13 +124,14 @@ class Client:
         amount: int | None = None,
         leg: int | None = None,
         release_remainder: bool = False,
+        memo: str | None = None,
     ) -> SettlementResult:
         """Pay `amount` of a hold, by default its remainder, to `to_account`.
 
         `leg` is the index of one of several legs. `release_remainder` also refunds the rest of
         that leg, atomically. Each `key` applies at most once to a payment.
         """
-        body: dict[str, Any] = _encode_parameters(to=to_account, amount=amount, leg=leg)
+        body: dict[str, Any] = _encode_parameters(to=to_account, amount=amount, leg=leg, memo=memo)
         body["release_remainder"] = release_remainder
         return self._settle_payment(f"{derive_uuid(payment_id)}/captures", key, body)
 

@@ -65,9 +65,12 @@ class Transfer(Operation):
     legs: Sequence[Leg]
     code: int = 0
     reference: int = 0
+    memo: str = ""
 
     def encode_json(self) -> dict[str, Any]:
         fields = _encode_fields({"id": self.id, "code": self.code, "reference": self.reference})
+        if self.memo:
+            fields["memo"] = self.memo
         legs = [_encode_fields(vars(leg)) for leg in self.legs]
         return {"type": self.type, "legs": legs, **fields}
 
@@ -82,6 +85,7 @@ class Mint(Operation):
     asset: int
     code: int = 0
     reference: int = 0
+    memo: str = ""
 
 
 @dataclass(frozen=True)
@@ -94,6 +98,31 @@ class Burn(Operation):
     asset: int
     code: int = 0
     reference: int = 0
+    memo: str = ""
+
+
+@dataclass(frozen=True)
+class Sweep(Operation):
+    """Moves the balance above `keep`, as far as `max_amount` and the accounts' limits allow.
+
+    The result has the `amount`, which may be 0. It needs the role admin.
+    """
+
+    type = "sweep"
+    from_account: int
+    to_account: int
+    asset: int
+    keep: int = 0
+    max_amount: int | None = None
+    code: int = 0
+    reference: int = 0
+    memo: str = ""
+
+    def encode_json(self) -> dict[str, Any]:
+        fields = super().encode_json()
+        if self.max_amount is None:
+            del fields["max_amount"]
+        return fields
 
 
 @dataclass(frozen=True)

@@ -22,7 +22,10 @@ def _decode_legs(fields: dict[str, Any]) -> tuple[Leg, ...]:
 
 @dataclass(frozen=True)
 class Result:
-    """`committed` and `refused` are final. After `unknown`, resend or cancel the same ID."""
+    """`committed` and `refused` are final. After `unknown`, resend or cancel the same ID.
+
+    Among the results of submissions, only a committed sweep has an `amount`.
+    """
 
     id: str
     status: Status
@@ -32,6 +35,7 @@ class Result:
     account: int | None = None
     field: str | None = None
     message: str | None = None
+    amount: int | None = None
 
     @classmethod
     def decode_json(cls, fields: dict[str, Any]) -> Self:
@@ -44,6 +48,7 @@ class Result:
             account=_parse_optional_integer(fields.get("account")),
             field=fields.get("field"),
             message=fields.get("message"),
+            amount=_parse_optional_integer(fields.get("amount")),
         )
 
 
@@ -112,6 +117,11 @@ class Payment:
         return cls(fields["type"], Result.decode_json(fields), _decode_legs(fields), fields)
 
     @property
+    def memo(self) -> str:
+        """The caller's text, or an empty string."""
+        return str(self.fields.get("memo", ""))
+
+    @property
     def timestamp(self) -> datetime:
         """The time of the block that decided the operation."""
         return datetime.fromisoformat(self.fields["timestamp"])
@@ -151,7 +161,7 @@ class FeedPage:
 
 @dataclass(frozen=True)
 class Entry:
-    """One account's side of a committed leg, mint or burn. A debit's `amount` is negative."""
+    """One account's side of a committed payment's leg. A debit's `amount` is negative."""
 
     payment_id: str
     leg: int
@@ -163,6 +173,7 @@ class Entry:
     counterparty: int | None
     code: int
     reference: int
+    memo: str = ""
 
     @classmethod
     def decode_json(cls, fields: dict[str, Any]) -> Self:
@@ -177,6 +188,7 @@ class Entry:
             counterparty=_parse_optional_integer(fields["counterparty"]),
             code=fields["code"],
             reference=int(fields["reference"]),
+            memo=fields.get("memo", ""),
         )
 
 

@@ -6,6 +6,7 @@ use mergeledger_client::{Asset, Client, SubmitResult};
 use mergeledger_schema::{FieldError, find_asset, parse_account_id, parse_amount, quote_text};
 use mergeledger_types::{
     AccountId, Body, BodyView, Leg, Operation, PaymentId, Role, StoredOperation, SupplyChange,
+    Sweep,
 };
 use smallvec::smallvec;
 
@@ -20,13 +21,28 @@ const AMOUNT: usize = 4;
 const ASSET: usize = 5;
 const CODE: usize = 6;
 const REFERENCE: usize = 7;
+const MEMO: usize = 8;
+const KEEP: usize = 9;
+const MAX_AMOUNT: usize = 10;
 
-/// A transfer, a mint or a burn.
+/// A transfer, a mint, a burn or a sweep.
 pub(super) struct PaymentRecord(Operation);
 
 impl Record for PaymentRecord {
     type Key = PaymentId;
-    const COLUMNS: &[&str] = &["id", "kind", "from", "to", "amount", "asset", "code", "reference"];
+    const COLUMNS: &[&str] = &[
+        "id",
+        "kind",
+        "from",
+        "to",
+        "amount",
+        "asset",
+        "code",
+        "reference",
+        "memo",
+        "keep",
+        "max_amount",
+    ];
     const REQUIRED_COLUMNS: &[&str] = &["id", "amount", "asset"];
     const REQUIRED_INTEGER_COLUMN: &str = "amount";
     const TOTAL_COLUMN: &str = "amount";
@@ -40,32 +56,42 @@ impl Record for PaymentRecord {
 
     fn parse_row(id: PaymentId, row: &InputRow, assets: &[Asset]) -> Result<Self, FieldError> {
         let parse_account = |column| row.parse_required(column, parse_account_id);
-        let amount = row.parse_required(AMOUNT, parse_amount)?;
+        let kind = row.get_text(KIND).unwrap_or("transfer");
+        let is_kind = |name| kind.eq_ignore_ascii_case(name);
+        let require_empty = |column| match row.get_text(column) {
+            Some(_) => Err(row.create_error(column, "must be empty for this kind")),
+            None => Ok(()),
+        };
+        let amount = if is_kind("sweep") {
+            require_empty(AMOUNT).map(|()| 0)?
+        } else {
+            require_empty(KEEP).and(require_empty(MAX_AMOUNT))?;
+            row.parse_required(AMOUNT, parse_amount)?
+        };
         let asset = row.parse_required(ASSET, |text| find_asset(assets, text))?.id;
         let code = row.parse_integer(CODE)?.unwrap_or(0);
         let reference = row.parse_integer(REFERENCE)?.unwrap_or(0);
-        let parse_change = |column, unused_column| match row.get_text(unused_column) {
-            Some(_) => Err(row.create_error(unused_column, "must be empty for this kind")),
-            None => Ok(SupplyChange {
-                account: parse_account(column)?,
-                amount,
-                asset,
-                code,
-                reference,
-                memo: Default::default(),
-            }),
+        let memo = row.get_text(MEMO).unwrap_or_default().into();
+        let parse_change = |column, unused_column, memo| -> Result<_, FieldError> {
+            let account = require_empty(unused_column).and(parse_account(column))?;
+            Ok(SupplyChange { account, amount, asset, code, reference, memo })
         };
-        let body = match row.get_text(KIND).unwrap_or("transfer") {
-            kind if kind.eq_ignore_ascii_case("transfer") => {
-                let leg = Leg { from: parse_account(FROM)?, to: parse_account(TO)?, amount, asset };
-                Body::Transfer { legs: smallvec![leg], code, reference, memo: Default::default() }
-            }
-            kind if kind.eq_ignore_ascii_case("mint") => Body::Mint(parse_change(TO, FROM)?),
-            kind if kind.eq_ignore_ascii_case("burn") => Body::Burn(parse_change(FROM, TO)?),
-            kind => {
-                let message = format!("expected transfer, mint or burn, got {}", quote_text(kind));
-                return Err(row.create_error(KIND, message));
-            }
+        let body = if is_kind("transfer") {
+            let leg = Leg { from: parse_account(FROM)?, to: parse_account(TO)?, amount, asset };
+            Body::Transfer { legs: smallvec![leg], code, reference, memo }
+        } else if is_kind("mint") {
+            Body::Mint(parse_change(TO, FROM, memo)?)
+        } else if is_kind("burn") {
+            Body::Burn(parse_change(FROM, TO, memo)?)
+        } else if is_kind("sweep") {
+            let (from, to) = (parse_account(FROM)?, parse_account(TO)?);
+            let (keep, max_amount) =
+                (row.parse_integer(KEEP)?.unwrap_or(0), row.parse_integer(MAX_AMOUNT)?);
+            Body::Sweep(Sweep { from, to, asset, keep, max_amount, code, reference, memo })
+        } else {
+            let message =
+                format!("expected transfer, mint, burn or sweep, got {}", quote_text(kind));
+            return Err(row.create_error(KIND, message));
         };
         body.validate()?;
         Ok(Self(Operation { id, body }))
@@ -73,8 +99,13 @@ impl Record for PaymentRecord {
 
     fn append_row(&mut self, next: Self) -> Result<(), FieldError> {
         let (
-            Body::Transfer { legs, code, reference, .. },
-            Body::Transfer { legs: next_legs, code: next_code, reference: next_reference, .. },
+            Body::Transfer { legs, code, reference, memo },
+            Body::Transfer {
+                legs: next_legs,
+                code: next_code,
+                reference: next_reference,
+                memo: next_memo,
+            },
         ) = (&mut self.0.body, next.0.body)
         else {
             return Err(FieldError::new(
@@ -84,6 +115,9 @@ impl Record for PaymentRecord {
         };
         if ![(0, 0), (*code, *reference)].contains(&(next_code, next_reference)) {
             return Err(FieldError::new("code", "code or reference differs from the first leg's"));
+        }
+        if !next_memo.is_empty() && next_memo != *memo {
+            return Err(FieldError::new("memo", "differs from the first leg's"));
         }
         let Leg { from, to, .. } = next_legs[0];
         if legs.iter().any(|leg| (leg.from, leg.to) == (from, to)) {
@@ -114,6 +148,7 @@ impl Record for PaymentRecord {
             Body::Burn(change) => {
                 totals.count_row(change.asset).burned.0 += u128::from(change.amount)
             }
+            Body::Sweep(sweep) => _ = totals.count_row(sweep.asset),
             _ => unreachable!("a payments file has no other kind"),
         }
     }

@@ -11,8 +11,8 @@ mod periods;
 
 use foldhash::HashMap;
 use mergeledger_types::{
-    Account, AccountId, AssetId, BlockNumber, Body, Outcome, Posting, Refusal, RefusalReason,
-    StoredOperation, iter_postings,
+    Account, AccountId, AssetId, BlockNumber, Body, MAX_AMOUNT, Outcome, Posting, Refusal,
+    RefusalReason, StoredOperation, Sweep, iter_postings,
 };
 use smallvec::SmallVec;
 
@@ -188,14 +188,17 @@ impl Planner {
     /// Adds a row that another run has committed to the projections that were read before it.
     fn project_stored_operation(&mut self, stored: &StoredOperation) -> Result<(), BulkError> {
         let Outcome::Committed { block, .. } = stored.outcome else { return Ok(()) };
-        for Posting { account, amount, .. } in stored.to_view().iter_postings() {
+        for Posting { account, amount, counts_for_periods, .. } in stored.to_view().iter_postings()
+        {
             if let Some(mut projection) =
                 self.projections.find_value(account.0)?.map(Projection::decode_bytes)
                 && projection.block < block
             {
                 projection.balance = projection.balance.wrapping_add(amount);
                 self.projections.insert_value(account.0, projection.encode_bytes())?;
-                if let Some(bytes) = self.period_projections.find_value(account.0)? {
+                if counts_for_periods
+                    && let Some(bytes) = self.period_projections.find_value(account.0)?
+                {
                     let mut projection = PeriodProjection::decode_bytes(bytes);
                     let remainder =
                         &mut projection.remainders[if amount < 0 { DEBIT } else { CREDIT }];
@@ -212,6 +215,57 @@ impl Planner {
     }
 
     pub fn plan_payment(&mut self, body: &Body) -> Prediction {
+        match body {
+            Body::Sweep(sweep) => self.plan_sweep(sweep),
+            body => self.plan_exact_payment(body),
+        }
+    }
+
+    /// Gives the sweep a stage of its own on each account whose state determines its amount.
+    fn plan_sweep(&mut self, sweep: &Sweep) -> Prediction {
+        let deltas = collect_deltas(&sweep.to_leg(1).into());
+        let find_freeze =
+            |delta| self.check_limits(delta).filter(|it| it.reason == RefusalReason::AccountFrozen);
+        let refusal =
+            deltas.iter().find_map(|it| self.check_account(it).or_else(|| find_freeze(it)));
+        if refusal.is_some() {
+            return Prediction { refusal, ..Prediction::default() };
+        }
+        let (source, destination) = (&self.accounts[&sweep.from], &self.accounts[&sweep.to]);
+        let get_allowance = |plan: &SidePlan| plan.margin.min(plan.cap.unwrap_or(u64::MAX));
+        let balance = source.floor.wrapping_add_unsigned(source.sides[DEBIT].margin).max(0) as u64;
+        let funds = (balance.saturating_sub(sweep.keep).min(get_allowance(&source.sides[DEBIT])))
+            .min(sweep.max_amount.unwrap_or(MAX_AMOUNT));
+        let amount = funds.min(get_allowance(&destination.sides[CREDIT]));
+        let accounts = &[sweep.from, sweep.to][..if amount < funds { 2 } else { 1 }];
+        let get_end = |plan: &SidePlan| plan.first_stage.max(plan.commit_end).max(plan.hold_end);
+        let sides = accounts.iter().flat_map(|account| &self.accounts[account].sides);
+        let mut stage = sides.map(get_end).max().unwrap_or(0);
+        self.delay_accounts(accounts, stage);
+        if amount > 0 {
+            // A sweep neither needs nor uses the remainder of a period.
+            let periods = [(sweep.from, DEBIT), (sweep.to, CREDIT)].map(|(id, side)| {
+                (id, side, std::mem::take(&mut self.get_plan(id).sides[side].period))
+            });
+            stage = self.plan_exact_payment(&sweep.to_leg(amount).into()).stage;
+            for (id, side, period) in periods {
+                self.get_plan(id).sides[side].period = period;
+            }
+        }
+        self.delay_accounts(accounts, stage + 1);
+        Prediction { stage, ..Prediction::default() }
+    }
+
+    /// Gives all further payments of `accounts` at least `stage`.
+    fn delay_accounts(&mut self, accounts: &[AccountId], stage: u32) {
+        for &account in accounts {
+            for plan in &mut self.get_plan(account).sides {
+                plan.first_stage = plan.first_stage.max(stage);
+            }
+        }
+    }
+
+    fn plan_exact_payment(&mut self, body: &Body) -> Prediction {
         let deltas = collect_deltas(body);
         if let Some(refusal) = deltas.iter().find_map(|delta| self.check_account(delta)) {
             return Prediction { refusal: Some(refusal), ..Prediction::default() };
@@ -399,7 +453,11 @@ impl Delta {
 }
 
 pub(super) fn iter_accounts(body: &Body) -> impl Iterator<Item = AccountId> + use<> {
-    collect_deltas(body).into_iter().map(|delta| delta.account)
+    let deltas = match body {
+        Body::Sweep(sweep) => collect_deltas(&sweep.to_leg(1).into()),
+        body => collect_deltas(body),
+    };
+    deltas.into_iter().map(|delta| delta.account)
 }
 
 /// Sorts by account, because a refusal names the lowest account that fails.

@@ -88,8 +88,8 @@ fn set_value(row: &mut InputRow, column: usize, json: &str) {
         _ if row.get_text(column).is_some() => row.set_error(name, "occurs twice"),
         b"null" => {}
         [b'"', ..] => match serde_json::from_str(json) {
-            // Trimming would change the stored ID of a payment that has already committed.
-            Ok(Text(text)) if name == "id" => row.set_field(column, &text),
+            // Trimming would change the ID or the memo of a payment that has already committed.
+            Ok(Text(text)) if matches!(name, "id" | "memo") => row.set_field(column, &text),
             Ok(Text(text)) => row.set_field(column, text.trim()),
             Err(_) => row.set_error(name, "has an invalid escape sequence"),
         },

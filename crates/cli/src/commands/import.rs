@@ -50,7 +50,7 @@ pub struct FileArguments {
     /// Apply the file even if the ledger will refuse some rows; a refusal is final for its id
     #[arg(long)]
     allow_refusals: bool,
-    /// A column to ignore, such as a name or a memo
+    /// A column to ignore, such as a name
     #[arg(long = "ignore-column", value_name = "NAME")]
     ignored_columns: Vec<String>,
     /// Apply nothing unless the amounts or opening balances add up to this, in minor units; without it,

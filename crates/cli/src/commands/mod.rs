@@ -72,6 +72,8 @@ pub enum Command {
     Mint(pay::MintArguments),
     /// Destroy money in an account
     Burn(pay::BurnArguments),
+    /// Move an account's balance to another, as far as their limits allow
+    Sweep(pay::SweepArguments),
     /// Look up or cancel a payment by its ID
     #[command(subcommand)]
     Payment(payment::Arguments),
@@ -133,6 +135,7 @@ impl Command {
             Self::Pay(arguments) => pay::run_pay(options, arguments).await,
             Self::Mint(arguments) => pay::run_mint(options, arguments).await,
             Self::Burn(arguments) => pay::run_burn(options, arguments).await,
+            Self::Sweep(arguments) => pay::run_sweep(options, arguments).await,
             Self::Payment(arguments) => payment::run_command(options, arguments).await,
             Self::Import(arguments) => import::run_command(options, arguments).await,
             Self::Export(arguments) => export::run_command(options, arguments).await,

@@ -1,7 +1,7 @@
-//! `mergeledger pay`, `mint` and `burn`.
+//! `mergeledger pay`, `mint`, `burn` and `sweep`.
 
 use mergeledger_schema::{parse_account_id, parse_amount, parse_integer};
-use mergeledger_types::{AccountId, Body, Leg, SupplyChange};
+use mergeledger_types::{AccountId, Body, Leg, SupplyChange, Sweep};
 
 use crate::assets::resolve_asset;
 use crate::exit::CommandResult;
@@ -42,10 +42,36 @@ pub struct BurnArguments {
 }
 
 #[derive(clap::Args)]
+pub struct SweepArguments {
+    /// The account to debit
+    #[arg(long, value_name = "ACCOUNT", value_parser = parse_account_id)]
+    from: AccountId,
+    /// The account to credit
+    #[arg(long, value_name = "ACCOUNT", value_parser = parse_account_id)]
+    to: AccountId,
+    /// The balance to leave, in minor units
+    #[arg(long, value_name = "AMOUNT", default_value = "0", allow_negative_numbers = true)]
+    #[arg(value_parser = parse_integer::<u64>)]
+    keep: u64,
+    /// The most to move, in minor units
+    #[arg(long, value_name = "AMOUNT", allow_negative_numbers = true)]
+    #[arg(value_parser = parse_integer::<u64>)]
+    max_amount: Option<u64>,
+    #[command(flatten)]
+    common: CommonArguments,
+}
+
+#[derive(clap::Args)]
 struct PaymentArguments {
     /// In minor units: 1250 for 12.50
     #[arg(long, allow_negative_numbers = true, value_parser = parse_amount)]
     amount: u64,
+    #[command(flatten)]
+    common: CommonArguments,
+}
+
+#[derive(clap::Args)]
+struct CommonArguments {
     /// The asset's ID or code [default: the account's asset]
     #[arg(long)]
     asset: Option<String>,
@@ -57,6 +83,9 @@ struct PaymentArguments {
     /// Your own 128-bit number, stored with the payment
     #[arg(long, default_value = "0", value_parser = parse_integer::<u128>)]
     reference: u128,
+    /// Your own text of up to 128 bytes, stored with the payment forever
+    #[arg(long, default_value = "", hide_default_value = true)]
+    memo: String,
 }
 
 #[derive(Clone)]
@@ -83,7 +112,8 @@ fn parse_leg(text: &str) -> Result<LegArgument, String> {
 pub async fn run_pay(options: &GlobalOptions, arguments: PayArguments) -> CommandResult {
     let client = options.connect_client().await?;
     let PayArguments { from, to, payment, legs: further_legs } = arguments;
-    let PaymentArguments { amount, asset, id, code, reference } = payment;
+    let PaymentArguments { amount, common } = payment;
+    let CommonArguments { asset, id, code, reference, memo } = common;
     let mut legs = Vec::new();
     for leg in [LegArgument { from, to, amount, asset }].into_iter().chain(further_legs) {
         let asset = resolve_asset(&client, leg.asset.as_deref(), leg.from).await?;
@@ -93,7 +123,7 @@ pub async fn run_pay(options: &GlobalOptions, arguments: PayArguments) -> Comman
         options,
         &client,
         id,
-        Body::Transfer { legs: legs.into(), code, reference, memo: Default::default() },
+        Body::Transfer { legs: legs.into(), code, reference, memo: memo.into() },
     )
     .await
 }
@@ -106,21 +136,25 @@ pub async fn run_burn(options: &GlobalOptions, arguments: BurnArguments) -> Comm
     change_supply(options, Body::Burn, arguments.from, arguments.payment).await
 }
 
+pub async fn run_sweep(options: &GlobalOptions, arguments: SweepArguments) -> CommandResult {
+    let client = options.connect_client().await?;
+    let SweepArguments { from, to, keep, max_amount, common } = arguments;
+    let CommonArguments { asset, id, code, reference, memo } = common;
+    let asset = resolve_asset(&client, asset.as_deref(), from).await?;
+    let sweep = Sweep { from, to, asset, keep, max_amount, code, reference, memo: memo.into() };
+    submit_operation(options, &client, id, Body::Sweep(sweep)).await
+}
+
 async fn change_supply(
     options: &GlobalOptions,
     create_body: fn(SupplyChange) -> Body,
     account: AccountId,
-    PaymentArguments { amount, asset, id, code, reference }: PaymentArguments,
+    PaymentArguments { amount, common }: PaymentArguments,
 ) -> CommandResult {
+    let CommonArguments { asset, id, code, reference, memo } = common;
     let client = options.connect_client().await?;
     let asset = resolve_asset(&client, asset.as_deref(), account).await?;
-    let body = create_body(SupplyChange {
-        account,
-        amount,
-        asset,
-        code,
-        reference,
-        memo: Default::default(),
-    });
+    let body =
+        create_body(SupplyChange { account, amount, asset, code, reference, memo: memo.into() });
     submit_operation(options, &client, id, body).await
 }

@@ -3,7 +3,7 @@
 use mergeledger_client::index::{IndexClient, MAX_PAGE_SIZE, Order, PageRequest};
 use mergeledger_client::{Client, Consistency};
 use mergeledger_schema::response::{PaymentResponse, ResultResponse, Status};
-use mergeledger_schema::{OperationId, parse_reference};
+use mergeledger_schema::{OperationId, escape_controls, parse_reference};
 use mergeledger_types::{Body, StoredOperation};
 
 use super::settlement;
@@ -76,6 +76,7 @@ async fn print_payment(
     );
     lines.extend(response.code.map(|code| format!("code {code}")));
     lines.extend(response.reference.map(|reference| format!("reference {reference}")));
+    lines.extend(response.memo.as_deref().map(|memo| format!("memo {}", escape_controls(memo))));
     lines.extend(response.timestamp.as_ref().map(|timestamp| format!("time {timestamp}")));
     lines.extend(response.settled_payment_id.as_ref().map(|id| format!("settles {id}")));
     lines.extend(response.uuid.as_ref().map(|uuid| format!("stored as {uuid}")));
@@ -129,6 +130,21 @@ pub fn describe_body(client: &Client, stored: &StoredOperation) -> Vec<String> {
         }
         Body::Burn(burn) => {
             format!("burn {} from {}", format_amount(burn.amount, burn.asset), burn.account)
+        }
+        Body::Sweep(sweep) => {
+            let format_part = |prefix, amount: Option<u64>| {
+                amount
+                    .map(|it| format!("{prefix}{}", format_amount(it, sweep.asset)))
+                    .unwrap_or_default()
+            };
+            format!(
+                "sweep{} from {} to {}{}{}",
+                format_part(" ", stored.outcome.get_amount()),
+                sweep.from,
+                sweep.to,
+                format_part(", keeping ", Some(sweep.keep).filter(|&keep| keep > 0)),
+                format_part(", at most ", sweep.max_amount),
+            )
         }
         Body::CreateAccount { account, asset, .. } => {
             format!("create account {account} of asset {asset}")

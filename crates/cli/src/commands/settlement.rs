@@ -21,6 +21,9 @@ struct CommonArguments {
     /// In minor units [default: the remainder]
     #[arg(long, allow_negative_numbers = true, value_parser = parse_amount)]
     amount: Option<u64>,
+    /// Your own text of up to 128 bytes, stored with the settlement forever
+    #[arg(long, default_value = "", hide_default_value = true)]
+    memo: String,
 }
 
 #[derive(clap::Args)]
@@ -79,10 +82,10 @@ pub async fn run_capture(
 async fn settle_payment(
     options: &GlobalOptions,
     client: &Client,
-    CommonArguments { id: payment, key, .. }: CommonArguments,
+    CommonArguments { id: payment, key, memo, .. }: CommonArguments,
     request: SettlementRequest,
 ) -> CommandResult {
-    let result = client.settle_payment(payment.id, key.id, &request).await;
+    let result = client.settle_payment(payment.id, key.id, &request, &memo).await;
     let response = SettlementResponse::from(&result);
     let text = match result {
         Ok(settlement) => {

@@ -7,7 +7,7 @@ use mergeledger_client::index::{IndexClient, MAX_PAGE_SIZE, Order, PageRequest, 
 use mergeledger_client::{Client, Consistency};
 use mergeledger_indexer::sum_account_entries;
 use mergeledger_schema::response::{BalanceResponse, EntryResponse};
-use mergeledger_schema::{parse_account_id, parse_timestamp};
+use mergeledger_schema::{escape_controls, escape_formula, parse_account_id, parse_timestamp};
 use mergeledger_types::{Account, AccountId, AssetId, BlockNumber};
 use serde_json::{Value, json};
 
@@ -17,7 +17,7 @@ use crate::options::GlobalOptions;
 use crate::output::{Table, print_result};
 
 const STATEMENT_COLUMNS: &str =
-    "type,block,timestamp,payment_id,leg,counterparty,amount,asset,code,reference,balance";
+    "type,block,timestamp,payment_id,leg,counterparty,amount,asset,code,reference,balance,memo";
 const IDENTIFIER_COLUMNS: [&str; 2] = ["counterparty", "reference"];
 /// A spreadsheet rounds a longer number.
 const MAX_SPREADSHEET_DIGIT_COUNT: usize = 15;
@@ -168,7 +168,7 @@ impl AccountPeriod {
         let page =
             self.index.list_entries(self.account, self.period, request, self.min_block).await?;
         let entries: Vec<_> = page.rows.iter().map(EntryResponse::from).collect();
-        let mut table = Table::new(["TIME", "BLOCK", "AMOUNT", "COUNTERPARTY", "PAYMENT"]);
+        let mut table = Table::new(["TIME", "BLOCK", "AMOUNT", "COUNTERPARTY", "PAYMENT", "MEMO"]);
         for entry in &entries {
             let counterparty = entry.counterparty.map(|id| id.to_string());
             table.add_row([
@@ -177,6 +177,7 @@ impl AccountPeriod {
                 &format_amount(client, entry.amount.0.into(), self.asset),
                 &counterparty.as_deref().unwrap_or(entry.operation_type.as_str()),
                 &entry.payment_id,
+                &escape_controls(entry.memo.as_deref().unwrap_or_default()),
             ]);
         }
         print_result(options, &json!({"entries": entries, "block": page.block}), table)?;
@@ -252,7 +253,7 @@ impl AccountPeriod {
     }
 }
 
-/// A long identifier becomes the text formula `="DIGITS"`. No value is a caller's text.
+/// A long identifier becomes the text formula `="DIGITS"`. Only `memo` is a caller's text.
 fn format_csv_row(row: &Value) -> String {
     let format_cell = |column| match &row[column] {
         Value::Null => String::new(),
@@ -260,6 +261,9 @@ fn format_csv_row(row: &Value) -> String {
             if text.len() > MAX_SPREADSHEET_DIGIT_COUNT && IDENTIFIER_COLUMNS.contains(&column) =>
         {
             format!(r#""=""{text}""""#)
+        }
+        Value::String(text) if column == "memo" => {
+            format!(r#""{}""#, escape_formula(escape_controls(text)).replace('"', r#""""#))
         }
         Value::String(text) => text.clone(),
         number => number.to_string(),

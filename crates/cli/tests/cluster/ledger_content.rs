@@ -69,6 +69,11 @@ impl LedgerContent {
                 }),
                 Body::Mint(mint) => add_amount(mint.account, mint.amount.into()),
                 Body::Burn(burn) => add_amount(burn.account, -i128::from(burn.amount)),
+                Body::Sweep(sweep) => {
+                    let amount = i128::from(stored.outcome.get_amount().unwrap());
+                    add_amount(sweep.from, -amount);
+                    add_amount(sweep.to, amount);
+                }
                 body => {
                     body.get_created_account()
                         .inspect(|account| add_amount(account.id, account.balance.into()));

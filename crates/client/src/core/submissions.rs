@@ -163,6 +163,9 @@ impl Submissions {
                 OperationResult::Replayed(outcome) => {
                     (outcome, history.is_earlier_submission(outcome.get_block()))
                 }
+                OperationResult::CommittedAmount(amount) => {
+                    (Outcome::Committed { block, amount: Some(amount) }, false)
+                }
                 OperationResult::Deferred => continue,
             };
             self.record_results(&origins[index..=index], || SubmitResult::Decided {

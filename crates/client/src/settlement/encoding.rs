@@ -95,7 +95,7 @@ pub struct SettlementRecord {
 }
 
 impl SettlementRecord {
-    pub fn encode_operation(&self) -> Operation {
+    pub fn encode_operation(&self, memo: &str) -> Operation {
         let Self { payment, index, fingerprint, ref legs } = *self;
         let code = legs.iter().fold(0u16, |mask, (leg_index, _)| mask | 1 << leg_index);
         assert!(
@@ -107,7 +107,7 @@ impl SettlementRecord {
             legs: legs.iter().map(|leg| leg.1).collect(),
             code,
             reference,
-            memo: Default::default(),
+            memo: memo.into(),
         };
         Operation { id: derive_settlement_id(payment, index), body }
     }

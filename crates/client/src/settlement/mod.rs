@@ -61,8 +61,9 @@ impl Client {
         payment: PaymentId,
         key: PaymentId,
         request: &SettlementRequest,
+        memo: &str,
     ) -> Result<Settlement, SettlementError> {
-        self.settle_payment_unless_abandoned(payment, key, request, &|| false).await
+        self.settle_payment_unless_abandoned(payment, key, request, memo, &|| false).await
     }
 
     /// Like [`Self::settle_payment`], but starts no submission once `is_abandoned` returns true.
@@ -72,11 +73,12 @@ impl Client {
         payment: PaymentId,
         key: PaymentId,
         request: &SettlementRequest,
+        memo: &str,
         is_abandoned: &(dyn Fn() -> bool + Sync),
     ) -> Result<Settlement, SettlementError> {
         let ledger =
             ClusterLedger { client: self, consistency: Consistency::Current, is_abandoned };
-        self.apply_timeout(settle_payment(&ledger, payment, key, request)).await
+        self.apply_timeout(settle_payment(&ledger, payment, key, request, memo)).await
     }
 
     /// Reads the settlements of the committed transfer `payment`, and the remainder of each leg.
@@ -102,11 +104,15 @@ async fn settle_payment(
     payment: PaymentId,
     key: PaymentId,
     request: &SettlementRequest,
+    memo: &str,
 ) -> Result<Settlement, SettlementError> {
     let fingerprint = Fingerprint::new(key, request);
     let (mut state, depth) = SettlementState::read(ledger, payment).await?;
     loop {
         if let Some(stored) = find_key_outcome(&state, fingerprint.key_hash, request)? {
+            if stored.to_view().body.get_caller_data().memo != memo {
+                return Err(SettlementError::KeyConflict);
+            }
             return Ok(Settlement { stored: stored.clone(), is_replay: true });
         }
         let legs = request.plan_legs(&state.legs)?;
@@ -116,7 +122,7 @@ async fn settle_payment(
         let index = (0..).take_while(|index| state.settlements.contains_key(index)).count() as u32;
         let record = SettlementRecord { payment, index, fingerprint, legs };
         check_settlement_count(&state, &record)?;
-        let operation = record.encode_operation();
+        let operation = record.encode_operation(memo);
         let results = ledger.submit_operation(operation.clone()).await;
         match results.get_result(0) {
             SubmitResult::Decided { outcome, is_replay } => {

@@ -68,7 +68,7 @@ impl FakeLedger {
         key: u128,
         amount: Option<u64>,
     ) -> Result<Settlement, SettlementError> {
-        settle_payment(self, PAYMENT, PaymentId(key), &SettlementRequest::create_refund(amount))
+        settle_payment(self, PAYMENT, PaymentId(key), &SettlementRequest::create_refund(amount), "")
             .await
     }
 }
@@ -177,7 +177,7 @@ type CallResult<'a> = (&'a Call, Result<Settlement, SettlementError>);
 fn run_concurrently<'a>(ledger: &FakeLedger, calls: &'a [Call]) -> Vec<CallResult<'a>> {
     let start_call = |call: &'a Call| {
         Box::pin(async move {
-            (call, settle_payment(ledger, PAYMENT, PaymentId(call.0), &call.1).await)
+            (call, settle_payment(ledger, PAYMENT, PaymentId(call.0), &call.1, "").await)
         })
     };
     let mut futures: Vec<_> = calls.iter().chain(calls).map(start_call).collect();
@@ -239,7 +239,7 @@ fn check_results<'a>(ledger: &FakeLedger, calls: &'a [Call], results: Vec<CallRe
 async fn refund_of_a_capture_pays_the_payer_of_the_hold() {
     let ledger = FakeLedger::new(&[(1, HOLDS, 50), (2, HOLDS, 2000)]);
     let settle_request = async |payment, request| {
-        let result = settle_payment(&ledger, payment, PaymentId(7), &request).await;
+        let result = settle_payment(&ledger, payment, PaymentId(7), &request, "").await;
         result.map(|settlement| (settlement.stored.operation.id, list_legs(&settlement.stored)))
     };
     let (first, legs) =
@@ -253,7 +253,7 @@ async fn refund_of_a_capture_pays_the_payer_of_the_hold() {
     let result = settle_request(refund, SettlementRequest::RefundRemainder).await;
     assert_eq!(result, Err(SettlementError::NoRemainder));
     let result =
-        settle_payment(&ledger, first, PaymentId(8), &SettlementRequest::RefundRemainder).await;
+        settle_payment(&ledger, first, PaymentId(8), &SettlementRequest::RefundRemainder, "").await;
     assert_eq!(list_legs(&result.unwrap().stored), [(8, 2, 1100)]);
 }
 
@@ -305,7 +305,7 @@ async fn repeat_may_list_its_legs_in_another_order() {
         let mut portions = Vec::from_iter((0..leg_count as u16).rev().map(create_portion));
         for is_repeat in [false, true, true] {
             let request = SettlementRequest::Refund(portions.clone());
-            let settlement = settle_payment(&ledger, PAYMENT, PaymentId(7), &request).await;
+            let settlement = settle_payment(&ledger, PAYMENT, PaymentId(7), &request, "").await;
             assert_eq!(settlement.map(|settlement| settlement.is_replay), Ok(is_repeat));
             portions.rotate_left(1);
         }
@@ -320,16 +320,17 @@ async fn refund_of_many_legs_stores_the_hash_of_the_callers_order() {
         SettlementRequest::Refund((0..8).rev().map(create_portion).collect())
     };
     let request = create_request(Some(5));
-    let stored = settle_payment(&ledger, PAYMENT, PaymentId(7), &request).await.unwrap().stored;
+    let stored = settle_payment(&ledger, PAYMENT, PaymentId(7), &request, "").await.unwrap().stored;
     let Body::Transfer { reference, .. } = stored.operation.body else { unreachable!() };
     let expected = xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(&request).unwrap()) as u32;
     assert_eq!((reference >> 32) as u32, expected);
 
     // The remainders are not what this key has refunded, also once they are 0.
     for key in [8, 9] {
-        let result = settle_payment(&ledger, PAYMENT, PaymentId(7), &create_request(None)).await;
+        let result =
+            settle_payment(&ledger, PAYMENT, PaymentId(7), &create_request(None), "").await;
         assert_eq!(result.err(), Some(SettlementError::KeyConflict));
-        _ = settle_payment(&ledger, PAYMENT, PaymentId(key), &create_request(None)).await;
+        _ = settle_payment(&ledger, PAYMENT, PaymentId(key), &create_request(None), "").await;
     }
 }
 
@@ -344,7 +345,7 @@ async fn encoding_is_stable() {
     let mut actual = Vec::new();
     for (key, request) in (0..).zip(&requests) {
         let stored =
-            settle_payment(&ledger, PAYMENT, PaymentId(key), request).await.unwrap().stored;
+            settle_payment(&ledger, PAYMENT, PaymentId(key), request, "").await.unwrap().stored;
         let Body::Transfer { code, reference, .. } = stored.operation.body else { unreachable!() };
         actual.push(format!("{} {code} {reference:032x}", stored.operation.id));
     }
@@ -363,7 +364,7 @@ async fn create_capture_chain(ledger: &FakeLedger, depth: usize) -> PaymentId {
     let mut payment = PAYMENT;
     for to in (HOLDS + 1..).take(depth) {
         let capture = create_capture(None, None, to, false);
-        let settlement = settle_payment(ledger, payment, PaymentId(1), &capture).await;
+        let settlement = settle_payment(ledger, payment, PaymentId(1), &capture, "").await;
         payment = settlement.unwrap().stored.operation.id;
     }
     payment
@@ -373,9 +374,11 @@ async fn create_capture_chain(ledger: &FakeLedger, depth: usize) -> PaymentId {
 async fn capture_past_the_depth_limit_is_rejected_and_a_refund_can_use_its_key() {
     let ledger = FakeLedger::new(&[(7, HOLDS, 50)]);
     let (payment, key) = (create_capture_chain(&ledger, MAX_CAPTURE_DEPTH).await, PaymentId(1));
-    let result = settle_payment(&ledger, payment, key, &create_capture(None, None, 8, false)).await;
+    let result =
+        settle_payment(&ledger, payment, key, &create_capture(None, None, 8, false), "").await;
     assert_eq!(result, Err(SettlementError::CaptureTooDeep));
-    let refund = settle_payment(&ledger, payment, key, &SettlementRequest::RefundRemainder).await;
+    let refund =
+        settle_payment(&ledger, payment, key, &SettlementRequest::RefundRemainder, "").await;
     assert_eq!(list_legs(&refund.unwrap().stored), [(HOLDS + MAX_CAPTURE_DEPTH as u64, 7, 50)]);
 }
 

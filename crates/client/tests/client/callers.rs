@@ -90,7 +90,7 @@ async fn abandoned_settlement_submits_nothing() {
     let client = server.connect_client().await;
     client.submit(create_transfer(1, 1)).await;
     let (payment, key, request) = (PaymentId(1), PaymentId(2), SettlementRequest::RefundRemainder);
-    let result = client.settle_payment_unless_abandoned(payment, key, &request, &|| true).await;
+    let result = client.settle_payment_unless_abandoned(payment, key, &request, "", &|| true).await;
     assert_eq!(result, Err(ClientError::Closed.into()));
     assert_eq!(server.lock_cluster().ledger.operations.len(), 1);
 }

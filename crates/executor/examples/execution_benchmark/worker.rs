@@ -11,7 +11,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 use crate::workload::{ASSET, get_submission_block};
 
-pub const PHASE_COUNT: usize = MAX_STEP_COUNT as usize + 1;
+pub const PHASE_COUNT: usize = MAX_PAYMENT_STEP_COUNT as usize + 1;
 
 /// The newest outbox of every shard.
 pub struct Exchange {

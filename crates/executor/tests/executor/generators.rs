@@ -40,6 +40,7 @@ struct Generator {
     account_count: u64,
     /// Caps every account on both sides below its demand, which makes blocks defer payments.
     is_saturated: bool,
+    has_sweeps: bool,
     /// The probability of each irregular value: a missing account, another asset, a huge amount.
     outlier_probability: f64,
     period_cap_probability: f64,
@@ -49,15 +50,20 @@ struct Generator {
 pub fn generate_scenario(seed: u64) -> Scenario {
     let interval_micros = [1, 7, 24, 250][(seed % 4) as usize] * HOUR_MICROS;
     let clock = Clock { origin_micros: MONTH_START_MICROS - 6 * interval_micros, interval_micros };
-    generate_blocks(seed, [0.0, 0.2, 0.7][(seed % 3) as usize], clock)
+    generate_blocks(seed, [0.0, 0.2, 0.7][(seed % 3) as usize], seed % 5 < 3, clock)
 }
 
 /// Has only operations that the releases up to 0.4.0 can execute.
 pub fn generate_released_scenario(seed: u64) -> Scenario {
-    generate_blocks(seed, 0.0, Clock::DEFAULT)
+    generate_blocks(seed, 0.0, false, Clock::DEFAULT)
 }
 
-fn generate_blocks(seed: u64, period_cap_probability: f64, clock: Clock) -> Scenario {
+fn generate_blocks(
+    seed: u64,
+    period_cap_probability: f64,
+    has_sweeps: bool,
+    clock: Clock,
+) -> Scenario {
     let mut rng = StdRng::seed_from_u64(seed);
     let shard_count = *[1, 2, 5, 16, 40].choose(&mut rng).unwrap();
     let (account_count, block_size) =
@@ -70,6 +76,7 @@ fn generate_blocks(seed: u64, period_cap_probability: f64, clock: Clock) -> Scen
         rng,
         account_count,
         is_saturated,
+        has_sweeps,
         outlier_probability,
         period_cap_probability,
         submitted: Vec::new(),
@@ -92,7 +99,9 @@ fn generate_blocks(seed: u64, period_cap_probability: f64, clock: Clock) -> Scen
         blocks.push(block);
     }
     blocks.extend(vec![Vec::new(); mergeledger_executor::MAX_AGE.into()]);
-    let rules_version = RulesVersion(generator.rng.random_range(2..=3));
+    let rules_version = RulesVersion(
+        generator.rng.random_range(2..=if has_sweeps { RulesVersion::LATEST.0 } else { 3 }),
+    );
     let first_netting_block = BlockNumber(*[0, 0, 5, u64::MAX].choose(&mut generator.rng).unwrap());
     Scenario { shard_count, rules_version, first_netting_block, clock, blocks }
 }
@@ -154,15 +163,17 @@ impl Generator {
                 self.generate_amount(),
                 self.generate_asset(),
             )),
+            6..=9 if self.has_sweeps => {
+                let Leg { from, to, amount, asset } = self.generate_leg();
+                let keep = if self.rng.random() { self.generate_amount() } else { 0 };
+                let max_amount = self.rng.random_bool(0.7).then_some(amount - 1);
+                Body::Sweep(Sweep { keep, max_amount, ..Sweep::new(from, to, asset) })
+            }
             _ => {
+                let memo = if self.has_sweeps && self.is_outlier() { "memo" } else { "" }.into();
                 let leg_count = *[1, 1, 1, 2, 2, 3, 4].choose(&mut self.rng).unwrap();
                 let legs = (0..leg_count).map(|_| self.generate_leg()).collect();
-                Body::Transfer {
-                    legs,
-                    code: self.is_outlier().into(),
-                    reference: 0,
-                    memo: Default::default(),
-                }
+                Body::Transfer { legs, code: self.is_outlier().into(), reference: 0, memo }
             }
         }
     }

@@ -14,3 +14,5 @@ mod reference;
 mod replay;
 mod row;
 mod rules;
+mod sweep_reference;
+mod sweeps;

@@ -28,7 +28,7 @@ pub struct Reference {
     shard_count: ShardCount,
     first_netting_block: BlockNumber,
     clock: Clock,
-    block: BlockNumber,
+    pub block: BlockNumber,
     /// The IDs that the newest block decided. With netting, a serial ledger agrees in this order.
     pub serial_order: Vec<PaymentId>,
     pub accounts: BTreeMap<AccountId, Account>,
@@ -115,6 +115,8 @@ impl Reference {
         admitted
             .sort_by_key(|(operation, age)| (Reverse(*age), self.get_shard_rank(operation, false)));
 
+        let sweeps = admitted.extract_if(.., |entry| matches!(entry.0.body, Body::Sweep(_)));
+        let sweeps = Vec::from_iter(sweeps.map(|entry| entry.0));
         let (payments, mut others): (Vec<_>, Vec<_>) =
             admitted.into_iter().partition(|entry| !get_deltas(&entry.0.body).is_empty());
         if self.block >= self.first_netting_block {
@@ -152,6 +154,7 @@ impl Reference {
             }
         }
         self.apply_amounts(&used);
+        self.execute_sweeps(sweeps, &used);
         operations
             .iter()
             .zip(is_first)
@@ -163,7 +166,7 @@ impl Reference {
         (Reverse(age), tier, self.get_shard_rank(operation, self.block >= self.first_netting_block))
     }
 
-    fn get_shard_rank(&self, operation: &Operation, is_interleaved: bool) -> u64 {
+    pub fn get_shard_rank(&self, operation: &Operation, is_interleaved: bool) -> u64 {
         let count = u64::from(self.shard_count.0);
         let rotation = xxhash_rust::xxh3::xxh3_64(&self.block.0.to_le_bytes()) % count;
         let shard = u64::from(self.shard_count.get_payment_shard(operation.id).0);
@@ -302,7 +305,10 @@ impl Reference {
         }
         match stored {
             None => Some(OperationResult::Deferred),
-            Some(stored) if is_first => stored.outcome.get_refusal().map(OperationResult::Refused),
+            Some(stored) if is_first => {
+                (stored.outcome.get_refusal().map(OperationResult::Refused))
+                    .or(stored.outcome.get_amount().map(OperationResult::CommittedAmount))
+            }
             Some(stored) => Some(OperationResult::Replayed(stored.outcome)),
         }
     }

@@ -187,6 +187,9 @@ impl BatchPart {
                 Some(OperationResult::Refused(refusal)) => {
                     resolved.push((index, Outcome::Refused { block, refusal }))
                 }
+                Some(OperationResult::CommittedAmount(amount)) => {
+                    resolved.push((index, Outcome::Committed { block, amount: Some(amount) }))
+                }
                 Some(OperationResult::Replayed(outcome)) => replayed.push((index, outcome)),
                 Some(OperationResult::Deferred) => pending_indices.push(part_index),
             }
@@ -204,7 +207,7 @@ impl BatchPart {
 /// `None` is a first commit.
 fn count_result(counters: &mut NodeCounters, result: Option<OperationResult>) {
     match result {
-        None => count_outcome(counters, None),
+        None | Some(OperationResult::CommittedAmount(_)) => count_outcome(counters, None),
         Some(OperationResult::Refused(refusal)) => count_outcome(counters, Some(refusal)),
         Some(OperationResult::Replayed(_)) => counters.replayed_count += 1,
         Some(OperationResult::Deferred) => {}

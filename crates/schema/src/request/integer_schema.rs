@@ -34,6 +34,7 @@ define_schemas! {
     I64Input: i64, i64::MIN, MAX_AMOUNT.into();
     AmountInput: u64, 1, MAX_AMOUNT.into();
     UtcOffsetInput: i32, (-MAX_UTC_OFFSET_SECONDS).into(), MAX_UTC_OFFSET_SECONDS as u128;
+    SweepAmountInput: u64, 0, MAX_AMOUNT.into();
     InitialFloorInput: i64, i64::MIN, 0;
     InitialCeilingInput: i64, 0, MAX_AMOUNT.into();
 }

@@ -64,3 +64,10 @@ fn shorten_text(text: &str) -> String {
     let head = &text[..text.floor_char_boundary(MAX_PART_BYTES)];
     format!("{head}...{}", &text[text.ceil_char_boundary(text.len() - MAX_PART_BYTES)..])
 }
+
+/// For an amount whose absence means everything. JSON encoders write `null` for NaN.
+pub(super) fn reject_null<'de, D: serde::Deserializer<'de>, T: serde::Deserialize<'de>>(
+    input: D,
+) -> Result<Option<T>, D::Error> {
+    T::deserialize(input).map(Some)
+}

@@ -21,7 +21,7 @@ pub use self::account::{
     AccountPatch, AccountSettings, AccountTarget, parse_account_patch, parse_new_account,
 };
 use self::json::{convert_error, parse_object, require_object};
-pub use self::payment::{BurnRequest, LegRequest, MintRequest, TransferRequest};
+pub use self::payment::{BurnRequest, LegRequest, MintRequest, SweepRequest, TransferRequest};
 pub use self::settlement::{
     CaptureRequest, RefundLegRequest, RefundRequest, parse_capture, parse_refund,
 };
@@ -82,6 +82,7 @@ impl<'a> Envelope<'a> {
             }
             OperationType::Mint => parse_object::<MintRequest>(json, ENVELOPE_FIELDS)?.into(),
             OperationType::Burn => parse_object::<BurnRequest>(json, ENVELOPE_FIELDS)?.into(),
+            OperationType::Sweep => parse_object::<SweepRequest>(json, ENVELOPE_FIELDS)?.into(),
             OperationType::CreateAccount => {
                 let account = parse_target_account(json)?;
                 parse_object::<AccountSettings>(json, ACCOUNT_FIELDS)?.into_body(account)

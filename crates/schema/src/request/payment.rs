@@ -1,11 +1,14 @@
-//! Transfers, mints and burns.
+//! Transfers, mints, burns and sweeps.
 
-use mergeledger_types::{AccountId, AssetId, Body, Leg, SupplyChange};
+use mergeledger_types::{AccountId, AssetId, Body, Leg, SupplyChange, Sweep};
 use serde::Deserialize;
 use smallvec::smallvec;
 use utoipa::ToSchema;
 
-use super::integer_schema::{AmountInput, U16Input, U32Input, U64Input, U128Input};
+use super::integer_schema::{
+    AmountInput, SweepAmountInput, U16Input, U32Input, U64Input, U128Input,
+};
+use super::json::reject_null;
 use crate::integer::Amount;
 use crate::{Decimal, FieldError};
 
@@ -55,6 +58,9 @@ pub struct TransferRequest {
     #[serde(default)]
     #[schema(value_type = U128Input)]
     reference: Decimal<u128>,
+    /// The caller's text, at most 128 bytes of UTF-8.
+    #[schema(max_length = 128)]
+    memo: Option<String>,
 }
 
 impl TransferRequest {
@@ -63,7 +69,7 @@ impl TransferRequest {
             value.ok_or_else(|| FieldError::new(name, "missing field, and there is no field legs"))
         }
 
-        let Self { legs, from, to, amount, asset, code, reference } = self;
+        let Self { legs, from, to, amount, asset, code, reference, memo } = self;
         let has_leg_field = from.or(to).is_some() || amount.is_some() || asset.is_some();
         let legs = match legs {
             Some(_) if has_leg_field => {
@@ -77,7 +83,12 @@ impl TransferRequest {
                 asset: require_field("asset", asset)?,
             })],
         };
-        Ok(Body::Transfer { legs, code: code.0, reference: reference.0, memo: Default::default() })
+        Ok(Body::Transfer {
+            legs,
+            code: code.0,
+            reference: reference.0,
+            memo: memo.unwrap_or_default().into(),
+        })
     }
 }
 
@@ -99,6 +110,9 @@ macro_rules! define_supply_request {
             #[serde(default)]
             #[schema(value_type = U128Input)]
             reference: Decimal<u128>,
+            /// The caller's text, at most 128 bytes of UTF-8.
+            #[schema(max_length = 128)]
+            memo: Option<String>,
         }
 
         impl From<$name> for Body {
@@ -108,7 +122,9 @@ macro_rules! define_supply_request {
                     amount: request.amount.0.0,
                     asset: AssetId(request.asset.0),
                     code: request.code.0,
-                    reference: request.reference.0, memo: Default::default() })
+                    reference: request.reference.0,
+                    memo: request.memo.unwrap_or_default().into(),
+                })
             }
         }
     };
@@ -121,4 +137,48 @@ define_supply_request! {
 define_supply_request! {
     /// Debits one account and decreases the asset's supply.
     BurnRequest, from, Body::Burn
+}
+
+/// Moves the balance of `from` above `keep`, as far as the floor, the ceiling and the caps per block
+/// allow. The result has the `amount`, which may be 0. It needs the role admin.
+#[derive(Deserialize, ToSchema)]
+pub struct SweepRequest {
+    #[schema(value_type = U64Input)]
+    from: Decimal<u64>,
+    #[schema(value_type = U64Input)]
+    to: Decimal<u64>,
+    #[schema(value_type = U32Input)]
+    asset: Decimal<u32>,
+    /// Minor units that stay in `from`.
+    #[serde(default)]
+    #[schema(value_type = SweepAmountInput)]
+    keep: Decimal<u64>,
+    /// The most minor units to move.
+    #[serde(default, deserialize_with = "reject_null")]
+    #[schema(value_type = SweepAmountInput)]
+    max_amount: Option<Decimal<u64>>,
+    #[serde(default)]
+    #[schema(value_type = U16Input)]
+    code: Decimal<u16>,
+    #[serde(default)]
+    #[schema(value_type = U128Input)]
+    reference: Decimal<u128>,
+    /// The caller's text, at most 128 bytes of UTF-8.
+    #[schema(max_length = 128)]
+    memo: Option<String>,
+}
+
+impl From<SweepRequest> for Body {
+    fn from(request: SweepRequest) -> Self {
+        Self::Sweep(Sweep {
+            from: AccountId(request.from.0),
+            to: AccountId(request.to.0),
+            asset: AssetId(request.asset.0),
+            keep: request.keep.0,
+            max_amount: request.max_amount.map(|amount| amount.0),
+            code: request.code.0,
+            reference: request.reference.0,
+            memo: request.memo.unwrap_or_default().into(),
+        })
+    }
 }

@@ -2,11 +2,11 @@
 
 use mergeledger_client::{LegPortion, SettlementRequest};
 use mergeledger_types::AccountId;
-use serde::{Deserialize, Deserializer};
+use serde::Deserialize;
 use utoipa::ToSchema;
 
 use super::integer_schema::{AmountInput, U16Input, U64Input};
-use super::json::parse_object;
+use super::json::{parse_object, reject_null};
 use crate::integer::Amount;
 use crate::{Decimal, FieldError};
 
@@ -21,6 +21,9 @@ pub struct RefundRequest {
     #[serde(default, deserialize_with = "reject_null")]
     #[schema(min_items = 1, max_items = 16, nullable = false)]
     legs: Option<Vec<RefundLegRequest>>,
+    /// The caller's text, at most 128 bytes of UTF-8.
+    #[schema(max_length = 128)]
+    memo: Option<String>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -48,34 +51,33 @@ pub struct CaptureRequest {
     /// Also refunds the rest of the leg, atomically.
     #[serde(default)]
     release_remainder: bool,
-}
-
-/// An absent field settles the whole remainder, and JSON encoders write `null` for NaN.
-fn reject_null<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
-    input: D,
-) -> Result<Option<T>, D::Error> {
-    T::deserialize(input).map(Some)
+    /// The caller's text, at most 128 bytes of UTF-8.
+    #[schema(max_length = 128)]
+    memo: Option<String>,
 }
 
 fn create_portion(leg: Option<Decimal<u16>>, amount: Option<Decimal<Amount>>) -> LegPortion {
     LegPortion { leg_index: leg.map(|leg| leg.0), amount: amount.map(|amount| amount.0.0) }
 }
 
-/// An empty `json` equals `{}`.
-pub fn parse_refund(json: &str) -> Result<SettlementRequest, FieldError> {
-    let RefundRequest { amount, legs } =
+/// Also returns the memo. An empty `json` equals `{}`.
+pub fn parse_refund(json: &str) -> Result<(SettlementRequest, String), FieldError> {
+    let RefundRequest { amount, legs, memo } =
         parse_object(if json.is_empty() { "{}" } else { json }, &[])?;
-    match (amount, legs) {
+    let request = match (amount, legs) {
         (_, None) => Ok(SettlementRequest::create_refund(amount.map(|amount| amount.0.0))),
         (None, Some(legs)) => Ok(SettlementRequest::Refund(
             legs.iter().map(|leg| create_portion(Some(leg.leg), leg.amount)).collect(),
         )),
         (Some(_), Some(_)) => Err(FieldError::new("legs", "excludes amount")),
-    }
+    };
+    Ok((request?, memo.unwrap_or_default()))
 }
 
-pub fn parse_capture(json: &str) -> Result<SettlementRequest, FieldError> {
-    let CaptureRequest { to, amount, leg, release_remainder } = parse_object(json, &[])?;
+/// Also returns the memo.
+pub fn parse_capture(json: &str) -> Result<(SettlementRequest, String), FieldError> {
+    let CaptureRequest { to, amount, leg, release_remainder, memo } = parse_object(json, &[])?;
     let portion = create_portion(leg, amount);
-    Ok(SettlementRequest::Capture { portion, to: AccountId(to.0), release_remainder })
+    let request = SettlementRequest::Capture { portion, to: AccountId(to.0), release_remainder };
+    Ok((request, memo.unwrap_or_default()))
 }

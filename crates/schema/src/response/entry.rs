@@ -7,7 +7,7 @@ use utoipa::ToSchema;
 
 use crate::{Decimal, OperationType, format_timestamp};
 
-/// One account's side of a committed leg, mint or burn. An opening balance is a mint or a burn.
+/// One account's side of a committed leg, sweep, mint or burn. An opening balance is a mint or a burn.
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct EntryResponse {
     /// The stored UUID.
@@ -30,6 +30,9 @@ pub struct EntryResponse {
     pub code: u16,
     #[schema(value_type = String)]
     pub reference: Decimal<u128>,
+    /// Absent if empty.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub memo: Option<String>,
 }
 
 impl From<&Entry> for EntryResponse {
@@ -38,6 +41,7 @@ impl From<&Entry> for EntryResponse {
             payment_id: entry.payment_id.to_string(),
             leg: entry.leg_index,
             operation_type: match entry.counterparty {
+                _ if entry.kind.is_sweep() => OperationType::Sweep,
                 Some(_) => OperationType::Transfer,
                 None if entry.amount > 0 => OperationType::Mint,
                 None => OperationType::Burn,
@@ -49,6 +53,7 @@ impl From<&Entry> for EntryResponse {
             counterparty: entry.counterparty.map(|id| Decimal(id.0)),
             code: entry.code,
             reference: Decimal(entry.reference),
+            memo: (!entry.memo.is_empty()).then(|| entry.memo.to_string()),
         }
     }
 }

@@ -1,7 +1,10 @@
 //! A stored operation with its outcome.
 
 use mergeledger_client::{Client, ClientError};
-use mergeledger_types::{Account, BlockNumber, Body, Leg, Lineage, StoredOperation, SupplyChange};
+use mergeledger_types::{
+    Account, BlockNumber, Body, BodyView, CallerData, Leg, Lineage, Posting, StoredOperation,
+    iter_postings,
+};
 use serde::Serialize;
 use smallvec::SmallVec;
 use utoipa::ToSchema;
@@ -51,20 +54,29 @@ pub struct PaymentResponse {
     #[serde(skip_serializing_if = "SmallVec::is_empty")]
     #[schema(value_type = Vec<LegResponse>)]
     pub legs: SmallVec<[LegResponse; 1]>,
-    /// The account of a burn.
+    /// The account that a burn or a sweep debits.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub from: Option<Decimal<u64>>,
-    /// The account of a mint.
+    /// The account that a mint or a sweep credits.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub to: Option<Decimal<u64>>,
+    /// Of a mint, a burn or a committed sweep.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub amount: Option<Decimal<u64>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(format = Int64)]
     pub asset: Option<u32>,
+    /// Of a sweep.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub keep: Option<Decimal<u64>>,
+    /// Of a sweep.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub max_amount: Option<Decimal<u64>>,
     /// The limits that an account operation sets.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub limits: Option<Box<AccountPatch>>,
@@ -75,6 +87,9 @@ pub struct PaymentResponse {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub reference: Option<Decimal<u128>>,
+    /// Absent if empty.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub memo: Option<String>,
     /// The block's time in RFC 3339.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub timestamp: Option<String>,
@@ -109,10 +124,9 @@ impl PaymentResponse {
             Some(id) if id != uuid => (id, Some(uuid)),
             _ => (uuid, None),
         };
-        let ResultResponse { status, reason, account, .. } =
+        let ResultResponse { status, reason, account, amount, .. } =
             ResultResponse::from_outcome(None, outcome);
-        let (legs, from, to, amount, asset, limits, code, reference, timestamp) =
-            Default::default();
+        let (legs, from, to, asset, limits, code, reference, timestamp) = Default::default();
         let mut response = Self {
             id,
             uuid,
@@ -126,13 +140,18 @@ impl PaymentResponse {
             to,
             amount,
             asset,
+            keep: None,
+            max_amount: None,
             limits,
             code,
             reference,
+            memo: None,
             timestamp,
             settled_payment_id: None,
             lineage: None,
         };
+        let data = BodyView::from(&operation.body).get_caller_data();
+        response.set_caller_data(data);
         response.set_body(&operation.body);
         response
     }
@@ -155,16 +174,19 @@ impl PaymentResponse {
         Self { timestamp: Some(format_timestamp(timestamp_micros)), ..self }
     }
 
+    #[deny(clippy::wildcard_enum_match_arm)]
     fn set_body(&mut self, body: &Body) {
         match body {
-            Body::Transfer { legs, code, reference, .. } => {
-                self.legs = legs.iter().map(LegResponse::from).collect();
-                self.set_caller_data(*code, *reference);
+            Body::Transfer { legs, .. } => self.legs = legs.iter().map(LegResponse::from).collect(),
+            Body::Mint(_) | Body::Burn(_) => self.set_supply_change(body),
+            Body::Sweep(sweep) => {
+                (self.from, self.to) = (Some(Decimal(sweep.from.0)), Some(Decimal(sweep.to.0)));
+                (self.asset, self.keep) = (Some(sweep.asset.0), Some(Decimal(sweep.keep)));
+                self.max_amount = sweep.max_amount.map(Decimal);
             }
-            Body::Mint(change) => self.to = self.set_supply_change(change),
-            Body::Burn(change) => self.from = self.set_supply_change(change),
             Body::CreateAccount { .. } | Body::OpenAccount(_) => {
                 self.set_creation(body.get_created_account().expect("the body is a creation"));
+                self.set_supply_change(body);
             }
             Body::UpdateAccount { account, patch } => {
                 self.account = Some(Decimal(account.0));
@@ -174,24 +196,23 @@ impl PaymentResponse {
         }
     }
 
-    fn set_creation(&mut self, Account { id, asset, balance, limits, reference, .. }: Account) {
+    fn set_creation(&mut self, Account { id, asset, limits, reference, .. }: Account) {
         (self.account, self.asset) = (Some(Decimal(id.0)), Some(asset.0));
         self.limits = Some(Box::new(limits.into()));
-        self.amount = (balance != 0).then_some(Decimal(balance.unsigned_abs()));
-        self.to = self.account.filter(|_| balance > 0);
-        self.from = self.account.filter(|_| balance < 0);
-        self.set_caller_data(0, reference);
+        self.set_caller_data(CallerData { reference, ..CallerData::default() });
     }
 
-    /// Returns the account, whose field depends on the direction.
-    fn set_supply_change(&mut self, change: &SupplyChange) -> Option<Decimal<u64>> {
-        (self.amount, self.asset) = (Some(Decimal(change.amount)), Some(change.asset.0));
-        self.set_caller_data(change.code, change.reference);
-        Some(Decimal(change.account.0))
+    fn set_supply_change(&mut self, body: &Body) {
+        for Posting { account, amount, asset, .. } in iter_postings(body.into(), None) {
+            (self.amount, self.asset) = (Some(Decimal(amount.unsigned_abs())), Some(asset.0));
+            let field = if amount < 0 { &mut self.from } else { &mut self.to };
+            *field = Some(Decimal(account.0));
+        }
     }
 
-    fn set_caller_data(&mut self, code: u16, reference: u128) {
+    fn set_caller_data(&mut self, CallerData { code, reference, memo }: CallerData) {
         self.code = (code != 0).then_some(code);
         self.reference = (reference != 0).then_some(Decimal(reference));
+        self.memo = (!memo.is_empty()).then(|| memo.to_owned());
     }
 }

@@ -39,6 +39,10 @@ pub struct ResultResponse {
     /// The block of a commit or a refusal.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub block: Option<u64>,
+    /// The minor units that a committed sweep moved.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub amount: Option<Decimal<u64>>,
     /// True if the outcome was stored by an earlier submission of the ID.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub replayed: bool,
@@ -77,6 +81,7 @@ impl ResultResponse {
         let status = if refusal.is_some() { Status::Refused } else { Status::Committed };
         Self {
             block: Some(outcome.get_block().0),
+            amount: outcome.get_amount().map(Decimal),
             reason: refusal.map(|refusal| refusal.reason.as_str()),
             account: refusal.and_then(|refusal| refusal.account).map(|id| Decimal(id.0)),
             ..Self::from_status(id, status)
@@ -89,7 +94,7 @@ impl ResultResponse {
     }
 
     pub fn from_status(id: Option<String>, status: Status) -> Self {
-        let (block, replayed, reason, account, field, message) = Default::default();
-        Self { id, status, block, replayed, reason, account, field, message }
+        let (block, amount, replayed, reason, account, field, message) = Default::default();
+        Self { id, status, block, amount, replayed, reason, account, field, message }
     }
 }

@@ -1,8 +1,9 @@
 //! Rows are written in ClickHouse's format Native, which the server need not parse, and read in
 //! RowBinary. The order of fields is that of the table's columns.
 
-use mergeledger_protocol::index::{Entry, ReferenceRow, RowPosition};
-use mergeledger_types::{AccountId, AssetId, BlockNumber, PaymentId};
+use mergeledger_protocol::index::{Entry, EntryKind, ReferenceRow, RowPosition};
+use mergeledger_protocol::{decode_prefix, encode_into};
+use mergeledger_types::{AccountId, AssetId, BlockNumber, Memo, PaymentId};
 
 /// The buffers that a row's remaining fields go to. A `Nullable` column has two: flags and values.
 type ColumnBuffers<'a> = std::slice::IterMut<'a, Vec<u8>>;
@@ -57,7 +58,28 @@ implement_for_structs! {
     ReferenceRow { reference, position, timestamp_micros, payment_id }
     Entry {
         account, position, timestamp_micros, payment_id, leg_index, amount, asset, counterparty, code,
-        reference
+        reference, kind, memo
+    }
+}
+
+impl Row for EntryKind {
+    fn encode_row(&self, output: &mut ColumnBuffers) {
+        (*self as u8).encode_row(output);
+    }
+
+    fn decode_row(input: &mut &[u8]) -> Option<Self> {
+        Self::from_discriminant(u8::decode_row(input)?)
+    }
+}
+
+/// A `String` column has the encoding of postcard.
+impl Row for Memo {
+    fn encode_row(&self, output: &mut ColumnBuffers) {
+        encode_into(self, output.next().expect("each field has a column"));
+    }
+
+    fn decode_row(input: &mut &[u8]) -> Option<Self> {
+        decode_prefix(input).ok()
     }
 }
 

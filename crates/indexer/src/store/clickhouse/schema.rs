@@ -24,6 +24,13 @@ pub(super) const TABLE_KEYS: [(&str, &str); 6] = [
     ("block_sizes", "block"),
 ];
 
+/// The tables of earlier releases lack these.
+const ADDED_COLUMNS: [(&str, &str, &str); 3] = [
+    ("block_sizes", "checksum", "UInt64"),
+    ("entries", "kind", "UInt8"),
+    ("entries", "memo", "String"),
+];
+
 pub(super) fn format_engine(key: &str) -> String {
     format!(
         "ReplacingMergeTree PARTITION BY intDiv(block, {PARTITION_BLOCK_COUNT}) ORDER BY ({key})"
@@ -35,14 +42,17 @@ pub(super) fn create_missing_tables(database: &Database) -> Result<(), StoreErro
     for (table, key) in TABLE_KEYS {
         create_table(database, table, key)?;
     }
-    let sql = format!(
-        "SELECT count() FROM system.columns \
-         WHERE database = '{}' AND table = 'block_sizes' AND name = 'checksum'",
-        database.name
-    );
-    if database.run_query::<u64>(&sql)? != [1] {
-        let table = database.qualify_table("block_sizes");
-        database.send_statement(format!("ALTER TABLE {table} ADD COLUMN checksum UInt64"))?;
+    for (table, column, type_name) in ADDED_COLUMNS {
+        let sql = format!(
+            "SELECT count() FROM system.columns \
+             WHERE database = '{}' AND table = '{table}' AND name = '{column}'",
+            database.name
+        );
+        if database.run_query::<u64>(&sql)? != [1] {
+            let table = database.qualify_table(table);
+            database
+                .send_statement(format!("ALTER TABLE {table} ADD COLUMN {column} {type_name}"))?;
+        }
     }
     // The server empties this table when it restarts.
     let (table, columns) = (database.qualify_table("audits"), format_columns("audits"));

@@ -15,7 +15,9 @@ use super::audit::is_corruption;
 use super::get_unsigned;
 use crate::store::{StoreError, TABLE_NAMES, check_lineage};
 
-const SCHEMA_VERSION: i32 = 1;
+/// Element `n` changes a file of schema version `n` to the next. An empty file has version 0.
+const MIGRATIONS: [&str; 2] = [SCHEMA, ADDED_COLUMNS];
+const SCHEMA_VERSION: i32 = MIGRATIONS.len() as i32;
 /// Identifies an index whose schema is unreadable. The files of earlier releases lack it.
 const APPLICATION_ID: [u8; 4] = *b"MLIX";
 /// In SQLite's file header.
@@ -39,6 +41,10 @@ const SCHEMA: &str = "
         payment_id BLOB NOT NULL,
         PRIMARY KEY (reference, block, row_index)
     ) WITHOUT ROWID;";
+
+const ADDED_COLUMNS: &str = "
+    ALTER TABLE entries ADD COLUMN kind INTEGER DEFAULT 0;
+    ALTER TABLE entries ADD COLUMN memo TEXT DEFAULT '';";
 
 /// The files of earlier releases lack these.
 const ADDED_TABLES: &str = "
@@ -143,13 +149,11 @@ impl OpenFile {
         Self::open(path)
     }
 
-    /// Creates the missing tables, and fails if the file is of another lineage.
+    /// Creates the missing tables and columns, and fails if the file is of another lineage.
     pub fn claim_file(&self, lineage: Lineage) -> Result<(), StoreError> {
         self.run_transaction(|writer| {
-            if !check_schema(writer)? {
-                writer.execute_batch(SCHEMA)?;
-                writer.pragma_update(None, "user_version", SCHEMA_VERSION)?;
-            }
+            writer.execute_batch(&MIGRATIONS[check_schema(writer)? as usize..].concat())?;
+            writer.pragma_update(None, "user_version", SCHEMA_VERSION)?;
             writer.execute_batch(ADDED_TABLES)?;
             writer.pragma_update(None, "application_id", i32::from_be_bytes(APPLICATION_ID))?;
             let parameters = [lineage.0.cast_signed()];
@@ -269,26 +273,30 @@ fn read_data_version(connection: &Connection) -> rusqlite::Result<i64> {
     connection.pragma_query_value(None, "data_version", |row| row.get(0))
 }
 
-/// Returns true for an index, and false for an empty file.
-fn check_schema(connection: &Connection) -> Result<bool, StoreError> {
+/// Returns the schema version of an index or an empty file.
+fn check_schema(connection: &Connection) -> Result<i32, StoreError> {
     let sql = "SELECT user_version, (SELECT count(*) FROM sqlite_schema),
                (SELECT count(*) FROM sqlite_schema WHERE lower(name) IN (?, ?, ?))
                FROM pragma_user_version";
     match connection.query_row(sql, TABLE_NAMES, |row| row.try_into())? {
-        (0, 0, 0) => Ok(false),
-        (SCHEMA_VERSION, _, table_count) if table_count == TABLE_NAMES.len() as u32 => Ok(true),
+        (0, 0, 0) => Ok(0),
+        (version @ 1..=SCHEMA_VERSION, _, table_count)
+            if table_count == TABLE_NAMES.len() as u32 =>
+        {
+            Ok(version)
+        }
         (version, _, _) => Err(StoreError::OtherSchema(version)),
     }
 }
 
-/// Returns a table whose columns differ from those of a new index, unless the file has another version.
+/// Returns a table whose columns differ from those of its schema version, unless that is unknown.
 fn find_changed_table(connection: &Connection) -> Result<Option<&'static str>, StoreError> {
     let version: i32 = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
-    if version != SCHEMA_VERSION {
+    if !(1..=SCHEMA_VERSION).contains(&version) {
         return Ok(None);
     }
     let expected = Connection::open_in_memory()?;
-    expected.execute_batch(&[SCHEMA, ADDED_TABLES].concat())?;
+    expected.execute_batch(&(MIGRATIONS[..version as usize].concat() + ADDED_TABLES))?;
     let sql = "SELECT group_concat(concat_ws(' ', name, type, pk)) FROM pragma_table_info(?)";
     for table in TABLE_NAMES.into_iter().chain(["checksums", "owner"]) {
         let [actual, expected] = [connection, &expected]

@@ -7,7 +7,7 @@ mod file;
 
 use std::path::{Path, PathBuf};
 
-use mergeledger_protocol::index::{Entry, ReferenceRow, RowPosition};
+use mergeledger_protocol::index::{Entry, EntryKind, ReferenceRow, RowPosition};
 use mergeledger_types::{AccountId, AssetId, BlockNumber, Lineage, PaymentId};
 use parking_lot::RwLock;
 use rusqlite::{Connection, OptionalExtension, Row, ToSql, params};
@@ -163,6 +163,7 @@ fn decode_common_columns(row: &Row) -> rusqlite::Result<(RowPosition, u64, Payme
 
 fn decode_entry(row: &Row) -> rusqlite::Result<Entry> {
     let (position, timestamp_micros, payment_id) = decode_common_columns(row)?;
+    let kind: u8 = row.get(12)?;
     Ok(Entry {
         account: AccountId(get_unsigned(row, 0)?),
         position,
@@ -174,6 +175,9 @@ fn decode_entry(row: &Row) -> rusqlite::Result<Entry> {
         counterparty: row.get::<_, Option<i64>>(8)?.map(|id| AccountId(id as u64)),
         code: row.get(9)?,
         reference: row.get::<_, Option<i128>>(10)?.unwrap_or(0) as u128,
+        kind: EntryKind::from_discriminant(kind)
+            .ok_or(rusqlite::Error::IntegralValueOutOfRange(12, kind.into()))?,
+        memo: row.get(13)?,
     })
 }
 
@@ -203,7 +207,7 @@ fn insert_entries(
     source: &EntrySource,
 ) -> rusqlite::Result<()> {
     sort_entry_keys(keys);
-    let sql = "REPLACE INTO entries VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)";
+    let sql = "REPLACE INTO entries VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)";
     let mut statement = connection.prepare_cached(sql)?;
     for group in keys.chunk_by(|left, right| left.account == right.account) {
         let preceding_block = source.get_position(&group[0]).block.saturating_sub(1);
@@ -223,6 +227,8 @@ fn insert_entries(
                 entry.code,
                 (entry.reference != 0).then_some(entry.reference as i128),
                 running_sum,
+                entry.kind as u8,
+                entry.memo,
             ])?;
         }
     }

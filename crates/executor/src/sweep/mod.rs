@@ -1,0 +1,145 @@
+//! The passes of sweeps, which follow a block's last payment pass.
+//!
+//! Every usage is final by then, so a sweep never takes allowance from a payment, and no payment's
+//! outcome depends on one. From then on allowances only shrink: a sweep cannot spend another's credit.
+//!
+//! | Round | Sender | Content |
+//! | --- | --- | --- |
+//! | demand | requester | the used part of each previous grant; one demand per key. Those of the first pass are a prefix of the messages of step 1. |
+//! | grant | owner | a grant or a refusal for each demand |
+//!
+//! A sweep takes what both of its grants allow, and demands again until it has reached `max_amount`,
+//! or `keep` or a limit leaves nothing. The passes end with a demand round without demands. A block
+//! without sweeps has no pass. See `journal/sweeps.md`.
+
+mod message;
+mod owner;
+mod requester;
+
+use std::borrow::Cow;
+
+use mergeledger_protocol::DecodeError;
+use mergeledger_types::{ShardCount, Sweep};
+
+use self::owner::SweepOwner;
+use self::requester::SweepRequester;
+use crate::inbox::Inbox;
+use crate::message::Outbox;
+use crate::rounds::StepInput;
+use crate::worklist::{Disposition, Position};
+
+/// A sweep that is unfinished after this many passes commits with the amount that it has. Each pass
+/// after the first finishes at least the sweeps of one shard.
+pub const MAX_SWEEP_PASS_COUNT: u8 = 32;
+
+/// Every rules version has this grant round, whose messages never start with [`PREFIX_MARKER`].
+const FIRST_DEMAND_STEP: u8 = 1;
+const PREFIX_MARKER: u8 = u8::MAX;
+
+#[derive(Default)]
+pub struct Sweeps {
+    phase: Phase,
+    requester: SweepRequester,
+    owner: SweepOwner,
+    /// Empty on all shards or on none.
+    first_demands: Inbox,
+}
+
+/// Whose messages the shard awaits. Passes count from 0.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Phase {
+    #[default]
+    Payments,
+    Demands {
+        pass: u8,
+    },
+    Grants {
+        pass: u8,
+    },
+}
+
+impl Sweeps {
+    /// `index` is the admitted sweep's in the block's input, and must ascend.
+    pub fn add_sweep(&mut self, index: u32, sweep: &Sweep) {
+        self.requester.add_sweep(index, sweep);
+    }
+
+    pub fn has_started(&self) -> bool {
+        self.phase != Phase::Payments
+    }
+
+    pub fn follows_grants(&self) -> bool {
+        matches!(self.phase, Phase::Demands { .. })
+    }
+
+    /// Returns the sorted `dispositions`, in which each unfinished sweep is `Deferred`.
+    pub fn add_unfinished<'a>(
+        &self,
+        dispositions: &'a [(Position, Disposition)],
+        queue_length: Position,
+    ) -> Cow<'a, [(Position, Disposition)]> {
+        let mut dispositions = Cow::from(dispositions);
+        for index in self.requester.iter_unfinished_indices() {
+            dispositions.to_mut().push((queue_length + index, Disposition::Deferred));
+        }
+        if let Cow::Owned(dispositions) = &mut dispositions {
+            dispositions.sort_by_key(|entry| entry.0);
+        }
+        dispositions
+    }
+
+    /// Returns the messages to send in `step`, given those of the payments.
+    pub fn attach_first_demands(
+        &mut self,
+        step: u8,
+        outbox: Outbox,
+        shard_count: ShardCount,
+    ) -> Outbox {
+        if step != FIRST_DEMAND_STEP || self.requester.is_finished() {
+            return outbox;
+        }
+        let demands = self.requester.encode_demands(shard_count);
+        outbox.attach_prefixes(PREFIX_MARKER, &demands, shard_count)
+    }
+
+    /// Returns the payments' part of the received messages of `step`.
+    pub fn detach_first_demands<'a>(
+        &mut self,
+        step: u8,
+        inbox: &'a Inbox,
+    ) -> Result<Cow<'a, Inbox>, DecodeError> {
+        let mut inbox = Cow::Borrowed(inbox);
+        if step == FIRST_DEMAND_STEP && inbox.has_prefix(PREFIX_MARKER) {
+            self.first_demands = inbox.to_mut().detach_prefixes(PREFIX_MARKER)?;
+        }
+        Ok(inbox)
+    }
+
+    /// The first call follows the payments' last step, and takes the same `input`. Returns the
+    /// messages of the next step, or `None` at the end of the block.
+    pub fn advance_step(&mut self, input: StepInput) -> Result<Option<Outbox>, DecodeError> {
+        let StepInput { options, inbox, table, worklist, dispositions, owner, .. } = input;
+        let (pass, inbox) = match self.phase {
+            Phase::Payments if self.first_demands.get_byte_count() == 0 => {
+                return self.requester.check_finished().map(|()| None);
+            }
+            Phase::Payments => (0, &self.first_demands),
+            Phase::Demands { pass } => (pass, inbox),
+            Phase::Grants { pass } => {
+                self.requester.handle_grants(inbox, pass, |index, disposition| {
+                    dispositions.push((worklist.get_queue_length() + index, disposition));
+                })?;
+                self.phase = Phase::Demands { pass: pass + 1 };
+                return Ok(Some(self.requester.encode_demands(options.shard_count)));
+            }
+        };
+        self.phase = Phase::Grants { pass };
+        match self.owner.handle_demands(inbox, pass, owner, table)? {
+            Some(_) if pass == MAX_SWEEP_PASS_COUNT => {
+                Err(DecodeError::from_value("requested sweep pass", pass, 0..MAX_SWEEP_PASS_COUNT))
+            }
+            Some(grants) => Ok(Some(Outbox::from_records(options.shard_count, &grants))),
+            None => self.requester.check_finished().map(|()| None),
+        }
+    }
+}

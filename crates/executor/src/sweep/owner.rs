@@ -1,0 +1,123 @@
+//! The shard that holds the accounts: divides what the block's payments left among the sweeps.
+//!
+//! The grants of one side never sum to more than its unused allowance, and each is used at most once.
+
+use std::collections::BTreeMap;
+
+use mergeledger_protocol::DecodeError;
+use mergeledger_types::{RefusalReason, ShardId};
+
+use super::message::{DemandRecord, GrantRecord, SweepDemand, SweepGrant};
+use crate::delta::Side;
+use crate::inbox::Inbox;
+use crate::owner::Owner;
+use crate::priority::ShardSequence;
+use crate::table::AccountTable;
+
+/// A usage index and a side.
+type Target = (usize, Side);
+
+#[derive(Default)]
+pub struct SweepOwner {
+    /// The amounts of the last pass's grants, by source and demand index.
+    open_grants: BTreeMap<(ShardId, u32), (Target, u64)>,
+}
+
+impl SweepOwner {
+    /// Records the used amounts in `owner`. Returns the grants, or `None` if no shard has a demand.
+    pub fn handle_demands(
+        &mut self,
+        inbox: &Inbox,
+        pass: u8,
+        owner: &mut Owner,
+        table: &mut AccountTable,
+    ) -> Result<Option<Vec<(ShardId, GrantRecord)>>, DecodeError> {
+        let (mut records, mut has_demands) = (Vec::new(), false);
+        let mut demands = BTreeMap::<Target, Vec<(ShardId, SweepDemand)>>::new();
+        let mut open_grants = std::mem::take(&mut self.open_grants);
+        let order = owner.get_shard_order(ShardSequence::Interleaved);
+        inbox.visit_records_in_order(order, |source, record| {
+            match record {
+                DemandRecord::HasDemands => has_demands = true,
+                DemandRecord::Used { demand_index, amount } => {
+                    let grant = open_grants.remove(&(source, demand_index));
+                    let ((usage_index, side), _) = (grant.filter(|grant| amount <= grant.1))
+                        .ok_or(DecodeError::Malformed("a swept amount exceeds its grant"))?;
+                    owner.add_swept_amount(usage_index, side, amount);
+                }
+                DemandRecord::Demand(demand) => match find_target(&demand, owner, table) {
+                    Ok(target) => demands.entry(target).or_default().push((source, demand)),
+                    Err(reason) => records.push((source, (demand.demand_index, Err(reason)))),
+                },
+            }
+            Ok(())
+        })?;
+        for (target @ (_, side), demands) in demands {
+            let mut grant = compute_unused_allowance(target, owner, table)?;
+            // A first demand is unbounded, so the first in order would get a destination's whole allowance.
+            let share = grant.unused_allowance / if pass == 0 { demands.len() as u64 } else { 1 };
+            for (source, SweepDemand { demand_index, total, min_keep, .. }) in demands {
+                grant.preceding_amount += grant.amount;
+                let max_amount = match side {
+                    Side::Debit => {
+                        (grant.balance - grant.preceding_amount).saturating_sub(min_keep)
+                    }
+                    Side::Credit => share,
+                };
+                grant.amount =
+                    total.min(max_amount).min(grant.unused_allowance - grant.preceding_amount);
+                self.open_grants.insert((source, demand_index), (target, grant.amount));
+                records.push((source, (demand_index, Ok(grant))));
+            }
+        }
+        Ok(has_demands.then_some(records))
+    }
+}
+
+fn find_target(
+    demand: &SweepDemand,
+    owner: &mut Owner,
+    table: &mut AccountTable,
+) -> Result<Target, RefusalReason> {
+    let usage_index =
+        owner.add_sweep_demand(table, demand.account).ok_or(RefusalReason::AccountNotFound)?;
+    let (account, _) = owner.get_usage(table, usage_index);
+    let side = Side::from_low_bit(demand.is_credit.into());
+    if account.asset != demand.asset {
+        Err(RefusalReason::AssetMismatch)
+    } else if [account.limits.debits_frozen, account.limits.credits_frozen][side as usize] {
+        Err(RefusalReason::AccountFrozen)
+    } else {
+        Ok((usage_index, side))
+    }
+}
+
+/// Returns an empty grant. Daily and monthly limits do not bind a sweep.
+fn compute_unused_allowance(
+    (usage_index, side): Target,
+    owner: &Owner,
+    table: &AccountTable,
+) -> Result<SweepGrant, DecodeError> {
+    let (account, used_amounts) = owner.get_usage(table, usage_index);
+    let ([debits, credits], limits) = (used_amounts.map(u128::cast_signed), account.limits);
+    let [swept_debits, swept_credits] = owner.get_swept_amounts(usage_index).map(i128::from);
+    let balance = i128::from(account.balance) + credits - debits;
+    let (headroom, cap, used_amount) = match side {
+        Side::Debit => {
+            (balance - swept_credits - i128::from(limits.floor), limits.debit_cap_per_block, debits)
+        }
+        Side::Credit => (
+            i128::from(limits.ceiling) - (balance + swept_debits),
+            limits.credit_cap_per_block,
+            credits,
+        ),
+    };
+    let allowance = cap.map_or(headroom, |cap| headroom.min(i128::from(cap) - used_amount));
+    let error = |_| DecodeError::Malformed("the block's payments exceed an allowance");
+    Ok(SweepGrant {
+        amount: 0,
+        unused_allowance: allowance.try_into().map_err(error)?,
+        balance: (balance - swept_credits).max(0).try_into().map_err(error)?,
+        preceding_amount: 0,
+    })
+}

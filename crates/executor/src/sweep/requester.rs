@@ -1,0 +1,202 @@
+//! The shard that holds the sweeps: combines their demands, and divides its grants among them.
+
+use std::collections::BTreeMap;
+
+use mergeledger_protocol::DecodeError;
+use mergeledger_types::{MAX_AMOUNT, Refusal, RefusalReason, ShardCount, Sweep};
+
+use super::MAX_SWEEP_PASS_COUNT;
+use super::message::{DemandRecord, GrantRecord, SweepDemand, SweepGrant};
+use crate::delta::{Key, Side, split_leg};
+use crate::inbox::Inbox;
+use crate::message::{MessagesBuilder, Outbox};
+#[cfg(feature = "planted-bugs")]
+use crate::planted_bugs::{PlantedBug, is_planted};
+use crate::worklist::Disposition;
+
+#[derive(Default)]
+pub struct SweepRequester {
+    /// In order of index.
+    unfinished: Vec<UnfinishedSweep>,
+    /// Those of the last pass, by demand index.
+    demands: Vec<SweepDemand>,
+    used_amounts: Vec<u64>,
+}
+
+struct UnfinishedSweep {
+    /// In the block's input.
+    index: u32,
+    /// By side, like `demand_indices`.
+    keys: [Key; 2],
+    demand_indices: [usize; 2],
+    keep: u64,
+    swept_amount: u64,
+    /// An upper bound on what it can still take.
+    remainder: u64,
+}
+
+type Grants = [Result<SweepGrant, RefusalReason>];
+
+impl SweepRequester {
+    pub fn add_sweep(&mut self, index: u32, sweep: &Sweep) {
+        let remainder = sweep.max_amount.unwrap_or(MAX_AMOUNT);
+        self.unfinished.push(UnfinishedSweep {
+            index,
+            keys: split_leg(sweep.to_leg(remainder)).map(|delta| delta.key),
+            demand_indices: [0; 2],
+            keep: sweep.keep,
+            swept_amount: 0,
+            remainder,
+        });
+    }
+
+    pub fn iter_unfinished_indices(&self) -> impl Iterator<Item = u32> {
+        self.unfinished.iter().map(|sweep| sweep.index)
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.unfinished.is_empty()
+    }
+
+    pub fn check_finished(&self) -> Result<(), DecodeError> {
+        let error = DecodeError::Malformed("the block ends before the shard's sweeps");
+        self.is_finished().then_some(()).ok_or(error)
+    }
+
+    /// Returns the messages of a demand round.
+    pub fn encode_demands(&mut self, shard_count: ShardCount) -> Outbox {
+        let mut builder = MessagesBuilder::default();
+        let get_owner = |demand: &SweepDemand| shard_count.get_account_shard(demand.account);
+        for (demand, &amount) in self.demands.iter().zip(&self.used_amounts).filter(|it| *it.1 > 0)
+        {
+            let record = DemandRecord::Used { demand_index: demand.demand_index, amount };
+            builder.push_record(get_owner(demand), &record);
+        }
+        self.combine_demands();
+        for &demand in &self.demands {
+            builder.push_record(get_owner(&demand), &DemandRecord::Demand(demand));
+        }
+        for shard in shard_count.iter_shards().filter(|_| !self.demands.is_empty()) {
+            builder.push_record(shard, &DemandRecord::HasDemands);
+        }
+        Outbox::from_messages(builder.build_messages(shard_count))
+    }
+
+    fn combine_demands(&mut self) {
+        let Self { unfinished, demands, .. } = self;
+        demands.clear();
+        let mut demand_indices = BTreeMap::new();
+        for sweep in unfinished {
+            sweep.demand_indices = sweep.keys.map(|key @ Key { account, side, asset }| {
+                let index = *demand_indices.entry(key).or_insert(demands.len());
+                if index == demands.len() {
+                    let (demand_index, is_credit) = (index as u32, side == Side::Credit);
+                    let (total, min_keep) = (0, u64::MAX);
+                    demands.push(SweepDemand {
+                        demand_index,
+                        account,
+                        asset,
+                        is_credit,
+                        total,
+                        min_keep,
+                    });
+                }
+                let demand = &mut demands[index];
+                demand.total = demand.total.saturating_add(sweep.remainder);
+                demand.min_keep = demand.min_keep.min(sweep.keep);
+                index
+            });
+        }
+    }
+
+    /// Calls `finish_sweep` with the index and the disposition of each sweep that needs no more passes.
+    pub fn handle_grants(
+        &mut self,
+        inbox: &Inbox,
+        pass: u8,
+        mut finish_sweep: impl FnMut(u32, Disposition),
+    ) -> Result<(), DecodeError> {
+        let mut grants = self.decode_grants(inbox, pass)?;
+        self.used_amounts = vec![0; grants.len()];
+        for sweep in &mut self.unfinished {
+            let Ok(grants) = sweep.select_grants(&mut grants) else { continue };
+            let amount = sweep.take_amount(grants, pass);
+            sweep.demand_indices.iter().for_each(|&index| self.used_amounts[index] += amount);
+        }
+        let is_last_pass = pass + 1 == MAX_SWEEP_PASS_COUNT;
+        #[cfg(feature = "planted-bugs")]
+        let is_last_pass = is_last_pass || is_planted(PlantedBug::ShortSweepGrantIsFinal);
+        self.unfinished.retain_mut(|sweep| {
+            let disposition = match sweep.select_grants(&mut grants) {
+                Ok([debit, credit]) => {
+                    sweep.remainder =
+                        (sweep.remainder.min(debit.balance.saturating_sub(sweep.keep)))
+                            .min(debit.unused_allowance.min(credit.unused_allowance));
+                    if sweep.remainder > 0 && !is_last_pass {
+                        return true;
+                    }
+                    Disposition::CommittedAmount(sweep.swept_amount)
+                }
+                Err(refusal) => Disposition::Refused(refusal),
+            };
+            finish_sweep(sweep.index, disposition);
+            false
+        });
+        Ok(())
+    }
+
+    /// Returns the grants by demand index.
+    fn decode_grants(&self, inbox: &Inbox, pass: u8) -> Result<Box<Grants>, DecodeError> {
+        const MISMATCH: DecodeError =
+            DecodeError::Malformed("sweep grants do not match the demands");
+        let mut grants = vec![None; self.demands.len()];
+        inbox.visit_records(|_, (demand_index, grant): GrantRecord| {
+            // A sweep that has taken an amount cannot be refused.
+            let is_valid = grant.map_or(pass == 0, |grant| grant.amount <= grant.unused_allowance);
+            *grants.get_mut(demand_index as usize).filter(|_| is_valid).ok_or(MISMATCH)? =
+                Some(grant);
+            Ok(())
+        })?;
+        grants.into_iter().collect::<Option<_>>().ok_or(MISMATCH)
+    }
+}
+
+impl UnfinishedSweep {
+    /// Returns its grants by side, or the refusal of its lowest failing key.
+    fn select_grants<'a>(
+        &self,
+        grants: &'a mut Grants,
+    ) -> Result<[&'a mut SweepGrant; 2], Refusal> {
+        match grants.get_disjoint_mut(self.demand_indices).expect("each side has its own demand") {
+            [Ok(debit), Ok(credit)] => Ok([debit, credit]),
+            grants => {
+                let failures =
+                    self.keys.iter().zip(grants).filter_map(|it| Some((it.0, it.1.err()?)));
+                let (key, reason) = failures.min().expect("one of the grants is a refusal");
+                Err(Refusal { reason, account: Some(key.account) })
+            }
+        }
+    }
+
+    /// Subtracts what the sweep can take from both grants, and returns it.
+    fn take_amount(&mut self, [debit, credit]: [&mut SweepGrant; 2], pass: u8) -> u64 {
+        #[cfg(feature = "planted-bugs")]
+        if is_planted(PlantedBug::SweepIgnoresKeep) {
+            self.keep = 0;
+        }
+        // The shards of higher priority may use their whole grants.
+        let min_balance = debit.balance.saturating_sub(debit.preceding_amount);
+        let funds = self.remainder.min(debit.amount).min(min_balance.saturating_sub(self.keep));
+        // The equal shares of the first pass would give each of many sweeps a fraction of its funds.
+        let is_share = pass == 0 && credit.amount < credit.unused_allowance;
+        let amount = if is_share && credit.amount < funds { 0 } else { funds.min(credit.amount) };
+        debit.balance -= amount;
+        for grant in [debit, credit] {
+            grant.amount -= amount;
+            grant.unused_allowance -= amount;
+        }
+        self.remainder -= amount;
+        self.swept_amount += amount;
+        amount
+    }
+}
