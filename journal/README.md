@@ -10,6 +10,8 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [renewals](renewals.md) | What must a later pass send again? |
 | | [shard-cost](shard-cost.md) | What does a larger shard count cost? |
 | | [netting](netting.md) | How does a block spend its own credits, and answer after two rounds? |
+| | [sweeps](sweeps.md) | How does a payment take whatever fits, without demanding everything? |
+| | [one-record](one-record.md) | How does history state what happened, and keep the bytes of old records? |
 | | [executor-speed](executor-speed.md) | Which data layout and encodings make execution cheap? |
 | | [payment-cost](payment-cost.md) | Which changes lower the CPU time and the bytes per payment? |
 | | [executing-replicas](executing-replicas.md) | Should every replica execute, or should some copy effects? |

@@ -1,0 +1,46 @@
+# Sweeps
+
+## Problem
+
+A caller swept an account by reading its balance and paying it. With credits and debits in flight, 15 of 30 such sweeps were refused, and none
+left 0. The ledger must determine the amount, without fan-in at a hot source or destination.
+
+## Options
+
+Only the last was built. The others were rejected on paper.
+
+| Option | Why not |
+| --- | --- |
+| A demand for a balance that the client has read | It misses the credits between the read and the submission, and needs a read per sweep. |
+| A demand for `MAX_AMOUNT` among the payments | An owner reserves every demand in full. Both accounts would be limited for every shard, and a demand cannot grow later. Releases would become partial, and period limits would need a third kind of budget. |
+| One shard decides all sweeps | Its work grows with the sweeps. |
+| Passes of their own, after the payments | A block with sweeps takes at least two more rounds. |
+
+The chosen passes leave the payments' demands, grants and outcomes unchanged. They also run under earlier rules versions, whose blocks can
+hold a sweep between an upgrade and the rise of the version.
+
+## The passes
+
+A shard sends one demand per account and side: the sum of its sweeps' upper bounds, and their lowest `keep`. An owner grants in shard order,
+and states the balance and what it has granted to earlier shards. So each shard can keep every sweep's own `keep`.
+
+A first demand is unbounded. In shard order, the first shard would get a destination's whole allowance, and a second pass would be needed even
+without a ceiling. So the first pass divides a destination equally. A sweep uses such a share only if it covers all its funds. Otherwise 200
+sweeps into a nearly full account would each move a fraction.
+
+A short grant is not final, because an earlier shard's sweep may be refused or limited at its other account. A sweep keeps what it has, and
+ends only when an unused allowance shows that nothing is left. It is never deferred: a deferral would need its partial amount in the queue.
+
+| Block, on 16 shards unless stated | Passes |
+| --- | --- |
+| 200 accounts into one | 1 |
+| 5,000 sweeps of one account | 2, with at most 32 demands at its owner |
+| Random pairs of 10 to 1,000 sources and as many nearly full destinations, on 60 shards; the worst of 12 blocks | 15 |
+
+The limit is 32 passes. After it a sweep commits with what it has, which the checker would report as `short_sweep`. No test has reached it.
+
+## What failed
+
+The reference model first ordered a sweep's shards as the block's rules order its payments, which differs under rules 1. The comparison found that.
+
+`bench --workload checkout` still reads and pays. With sweeps its blocks would have more rounds, so its figures would not be comparable with earlier ones.
