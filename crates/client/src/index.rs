@@ -172,7 +172,8 @@ impl IndexClient {
             return Err(ClientError::UnexpectedResponse.into());
         };
         let ids: Vec<_> = rows.iter().map(|row| row.payment_id).collect();
-        let payments = self.client.find_payments(&ids, Consistency::AtLeast(block)).await?;
+        let last_block = rows.iter().map(|row| row.position.block).max().unwrap_or_default();
+        let payments = self.client.find_payments(&ids, Consistency::AtLeast(last_block)).await?;
         let payments = std::iter::zip(payments, rows)
             .map(|(stored, row)| Some((stored?, row.timestamp_micros)));
         let rows = payments.collect::<Option<_>>().ok_or(ClientError::UnexpectedResponse)?;
@@ -192,10 +193,14 @@ impl IndexClient {
         }
         let mut address =
             config.find_indexer_address().ok_or(IndexError::NotConfigured)?.to_owned();
+        self.client
+            .check_consistency(min_block.map_or(Consistency::Current, Consistency::AtLeast))?;
         let min_block = match min_block {
             Some(block) if self.waits_for_newest_block => {
                 let newest_block = self.client.get_newest_block().unwrap_or_default();
-                block.max(newest_block.min(period.last_block.unwrap_or(newest_block)))
+                // The indexer rejects a block that a restore has skipped.
+                let last_block = period.last_block.filter(|&it| config.check_min_block(it).is_ok());
+                block.max(newest_block.min(last_block.unwrap_or(newest_block)))
             }
             Some(block) => block,
             None => self.client.fetch_current_block().await?,

@@ -40,5 +40,6 @@ mod settlements;
 mod setup;
 mod statements;
 mod status;
+mod tails;
 mod trace;
 mod upgrade;

@@ -131,7 +131,8 @@ fn create_outdated_archive() -> (TestCluster, String, BlockNumber) {
 #[test]
 fn restore_needs_its_last_block_accepted() {
     let (origin, archive, _) = create_outdated_archive();
-    let block = parse_block(&origin.run_json(&format!("backup verify --archive {archive}"))["block"]);
+    let block =
+        parse_block(&origin.run_json(&format!("backup verify --archive {archive}"))["block"]);
     let (cluster, objects) = (TestCluster::create_directory(), read_files(&archive));
     let start = format!("local start --directory . {SMALL_CLUSTER} --restore-from {archive}");
     let option = find_loss_option(&cluster, &start);
@@ -171,7 +172,9 @@ fn read_with_the_block_of_a_lost_commit_fails_in_every_successor() {
     create_backup(&second);
     let (third, _) = restore_cluster(&get_archive_path(&second), &arguments);
     for cluster in [&second, &third] {
-        for path in ["accounts/1", "accounts/1/entries", "payments/00000000-0000-0000-0000-000000000001"] {
+        for path in
+            ["accounts/1", "accounts/1/entries", "payments/00000000-0000-0000-0000-000000000001"]
+        {
             let (status_code, body) =
                 cluster.send_http_get(NODES[0], &format!("/v1/{path}?min_block={lost_block}"));
             assert_eq!(status_code, 410, "{path}: {body}");
@@ -182,7 +185,10 @@ fn read_with_the_block_of_a_lost_commit_fails_in_every_successor() {
         cluster.run_text(&format!("account statement 1 --to-block {lost_block}"), 0);
         cluster.run_text(&format!("export payments --from-block {lost_block}"), 0);
         let result = read_account(cluster, lost_block);
-        assert!(matches!(result, Err(ClientError::Rejected(Rejection::BlocksLost(_)))), "{result:?}");
+        assert!(
+            matches!(result, Err(ClientError::Rejected(Rejection::BlocksLost(_)))),
+            "{result:?}"
+        );
         read_account(cluster, block).unwrap();
     }
 }
