@@ -225,15 +225,21 @@ impl Archiver {
         let takeover_timeout =
             (self.step_latency * 2).clamp(min_timeout, min_timeout * MAX_TAKEOVER_TIMEOUT_FACTOR);
         let mut due_tasks = Vec::new();
-        for (shard, store) in replicas.collect_current_stores(context) {
+        for replica in replicas.iter() {
+            let (shard, Some(store)) = (replica.get_shard_id(), replica.get_current_store(context))
+            else {
+                continue;
+            };
+            // This replica may have executed a block below the watermark, and not compared it yet.
+            let watermark = context.feed.watermark.min(replica.get_verified_block());
             let schedule = self.schedules.entry(shard).or_default();
             if schedule.observe_state(context.feed.archive.get_shard(shard)) {
                 self.errors.clear_error(shard, ErrorSource::Upload);
             }
             let due_task = schedule.find_due_task(lineage, shard, takeover_timeout, context);
-            due_tasks.extend(
-                due_task.map(|(start_time, task)| (start_time, shard, store.clone(), task)),
-            );
+            due_tasks.extend(due_task.map(|(start_time, task)| {
+                (start_time, shard, store.clone(), ArchiveTask { watermark, ..task })
+            }));
         }
         due_tasks.sort_by_key(|&(start_time, ..)| start_time);
         let create_upload = |(start_time, shard, store, task): (_, _, ShardStore, ArchiveTask)| {
