@@ -148,9 +148,9 @@ impl<Receiver: Copy + Ord, Item> FrameBuilder<Receiver, Item> {
 fn estimate_message_bytes(message: &PeerMessage) -> usize {
     let bulk_bytes = match message {
         PeerMessage::Sequencer(bytes) => bytes.len(),
-        PeerMessage::Exchange(bundle)
-        | PeerMessage::Relay { bundle, .. }
-        | PeerMessage::Hub { bundle, .. } => bundle.payload.len() + 3 * bundle.layout.len(),
+        PeerMessage::Exchange(bundle) | PeerMessage::Relay { bundle, .. } => {
+            bundle.payload.len() + 3 * bundle.layout.len()
+        }
         PeerMessage::Subscribe(_) => 0,
         PeerMessage::Replica { message, .. } => match message {
             ReplicaMessage::Entries(entries) => {

@@ -35,7 +35,6 @@ impl PeerRouter<'_> {
             PeerMessage::Relay { target, bundle } => {
                 self.exchange.handle_relayed_bundle(from, target, bundle, context)
             }
-            PeerMessage::Hub { .. } => {}
             PeerMessage::Subscribe(subscription) => {
                 self.exchange.handle_subscription(from, subscription, context)
             }

@@ -35,11 +35,6 @@ pub enum PeerMessage {
         target: NodeId,
         bundle: ExchangeBundle,
     },
-    /// Only protocol version 2 sends it. It is dropped, so its destinations subscribe to its sources.
-    Hub {
-        stage: HubStage,
-        bundle: ExchangeBundle,
-    },
 }
 
 impl PeerFrame {
@@ -62,21 +57,13 @@ impl PeerMessage {
         use ReplicaMessage::{Blocks, Decisions, Effects, Entries, SnapshotChunk};
         match self {
             Self::Sequencer(_) | Self::Subscribe(_) => true,
-            Self::Exchange(_) | Self::Relay { .. } | Self::Hub { .. } => false,
+            Self::Exchange(_) | Self::Relay { .. } => false,
             Self::Replica { message, .. } => !matches!(
                 message,
                 Entries(_) | Blocks(_) | SnapshotChunk(_) | Effects(_) | Decisions(_)
             ),
         }
     }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum HubStage {
-    /// From a source to its hub, for all hubs of the row.
-    Gather,
-    /// From a hub to a hub, for the nodes of the receiver's group.
-    Scatter,
 }
 
 /// One round of one pass of one block: `step` counts the block's rounds from 0.
@@ -145,15 +132,11 @@ pub enum ReplicaMessage {
         block: BlockNumber,
         digest: ShardDigest,
     },
-    /// An idle writer's probe. An active replica answers with `Pong` after its next log write, or under peer
-    /// protocol 2 if it has made `watermark` durable.
-    Ping {
-        watermark: BlockNumber,
-    },
+    /// An idle writer's probe. An active replica answers with `Pong` after its next log write.
+    Ping,
     Pong,
     /// For the receiver's entries, after each grant round.
     Decisions(Decisions),
-    /// Sent only from rules version 3 on.
     Archive(ArchiveMessage),
     /// Asks `source` for the `Effects` of each block up to `last_block` as it finishes, and the other
     /// siblings for none.

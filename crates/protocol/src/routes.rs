@@ -10,8 +10,6 @@ use crate::config::{ClusterConfig, ShardPlacement};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Routes {
-    /// Only protocol version 2 uses it.
-    pub hubs: Vec<NodeId>,
     /// Slow or silent nodes. Nobody waits for their rounds.
     pub substituted_nodes: Vec<NodeId>,
 }

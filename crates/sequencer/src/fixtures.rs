@@ -102,7 +102,7 @@ pub(crate) fn create_feed() -> Feed {
         time_to_next_cut: Duration::from_millis(150),
         min_commit_duration: Some(Duration::from_millis(3)),
         admission_limit: 1000,
-        routes: Arc::new(Routes { hubs: vec![NODE], substituted_nodes: vec![NodeId(3)] }),
+        routes: Arc::new(Routes { substituted_nodes: vec![NodeId(3)] }),
         overdue_nodes: vec![NodeId(3)],
         route: Route::Direct,
     };

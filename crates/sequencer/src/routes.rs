@@ -99,7 +99,7 @@ impl RoutePlanner {
         self.update_slow_durations(context.now, &members, &state.config);
         self.add_backlogged_nodes(&members, state);
         let substituted_nodes = self.select_substituted_nodes(&members, context, &state.config);
-        let routes = Routes { substituted_nodes, ..Routes::default() };
+        let routes = Routes { substituted_nodes };
         if routes != *self.routes {
             let nodes = routes.substituted_nodes.iter();
             let delays: Vec<_> = nodes.map(|node| (node.0, members[node].delay)).collect();
@@ -368,7 +368,7 @@ mod tests {
             )
         }));
         for (substituted_nodes, expected) in [(vec![], true), (vec![NodeId(0)], false)] {
-            let routes = Routes { substituted_nodes, ..Routes::default() };
+            let routes = Routes { substituted_nodes };
             assert_eq!(
                 is_slow((NodeId(1), false), &members, Duration::ZERO, &routes, &config),
                 expected

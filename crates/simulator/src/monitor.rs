@@ -160,7 +160,6 @@ pub(crate) fn describe_frame(frame: &PeerFrame) -> String {
         PeerMessage::Relay { target, bundle } => {
             format!("Relay({:?} {:?} to node {target})", bundle.round, bundle.sources)
         }
-        PeerMessage::Hub { .. } => "Hub".to_owned(),
         PeerMessage::Subscribe(subscription) => format!("{subscription:?}"),
         PeerMessage::Replica { shard, message } => {
             format!("shard {shard} {}", describe_replica_message(message))

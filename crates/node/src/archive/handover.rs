@@ -3,9 +3,6 @@
 //! The destination of a move may take catalog entries instead of blocks. The replica that it replaces
 //! then verifies the objects of those blocks, and repairs them. The move waits for that while that
 //! replica answers, and the removal of its files waits in any case.
-//!
-//! Before rules version 3 the two cannot exchange archive messages. The source then verifies all of its
-//! blocks unasked, and the destination verifies the objects itself for as long as the source answers pings.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

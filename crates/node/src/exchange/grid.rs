@@ -64,7 +64,7 @@ mod tests {
 
     #[test]
     fn next_member_of_the_group_relays_for_a_substituted_node() {
-        let routes = Routes { substituted_nodes: vec![NodeId(4), NodeId(8)], ..Routes::default() };
+        let routes = Routes { substituted_nodes: vec![NodeId(4), NodeId(8)] };
         let grid = Grid::new((0..9).map(NodeId).collect(), &routes);
         let find_relay = |source, target| grid.find_relay(NodeId(source), NodeId(target));
         assert_eq!(find_relay(3, 1), Some(NodeId(7)));

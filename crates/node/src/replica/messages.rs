@@ -24,9 +24,7 @@ impl Replica {
                 self.streams.writer.record_vote(from, epoch, position, context);
                 self.pings.record_response(from, self.id, context);
             }
-            (ReplicaMessage::Ping { .. }, _) if can_log_entries => {
-                self.pings.queue_ping(from, context)
-            }
+            (ReplicaMessage::Ping, _) if can_log_entries => self.pings.queue_ping(from, context),
             (ReplicaMessage::Pong, _) => self.pings.record_response(from, self.id, context),
             (ReplicaMessage::Decisions(decisions), _) => {
                 self.streams.handle_decisions(from, decisions, context)

@@ -93,7 +93,7 @@ impl Pings {
         self.pending = Some(PendingPing { start_block, send_time: context.now });
         let replicas = config.get_placement(shard).replicas.iter();
         for &replica in replicas.filter(|replica| !self.responders.contains(replica)) {
-            let message = ReplicaMessage::Ping { watermark: context.feed.watermark };
+            let message = ReplicaMessage::Ping;
             context.outgoing.send_to_sibling(replica, shard, message);
         }
     }

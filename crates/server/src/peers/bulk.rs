@@ -17,7 +17,7 @@ use crate::send_queue::SendQueue;
 
 pub(crate) const MAX_BULK_CONNECTION_COUNT: usize = 4;
 pub(super) const MIN_BULK_FRAME_BYTES: usize = 64 << 10;
-/// Meanwhile the main connection carries every frame, as it does to a peer of protocol version 2.
+/// Meanwhile the main connection carries every frame.
 const REDIAL_DELAY: Duration = Duration::from_secs(2);
 
 pub(super) struct BulkConnections {
