@@ -123,7 +123,12 @@ pub(crate) async fn list_entries(
     let reservation = gateway.index_budget.reserve_page(request.limit).await?;
     let page = gateway.index.list_entries(id, period, request, Some(min_block)).await?;
     if page.rows.is_empty() {
-        read_account(&gateway, id, Consistency::AtLeast(page.block)).await?;
+        read_account(
+            &gateway,
+            id,
+            Consistency::AtLeast(gateway.client.find_unskipped_block(page.block)),
+        )
+        .await?;
     }
     Ok(reservation.create_response(EntryListResponse {
         entries: page.rows.iter().map(EntryResponse::from).collect(),

@@ -125,6 +125,7 @@ impl Service {
         account: AccountId,
         min_block: BlockNumber,
     ) -> Result<PastBalance, IndexRejection> {
+        let min_block = self.indexer.client.find_unskipped_block(min_block);
         let answer =
             (self.indexer.client.read_accounts(&[account], Consistency::AtLeast(min_block)).await)
                 .map_err(|error| {

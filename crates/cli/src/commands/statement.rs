@@ -117,7 +117,13 @@ pub async fn run_command(
         }
         _ => current.block,
     };
-    let target = AccountPeriod { index, account, asset, period, min_block: Some(last_block) };
+    let target = AccountPeriod {
+        index,
+        account,
+        asset,
+        period,
+        min_block: Some(client.find_unskipped_block(last_block)),
+    };
     if !matches!(arguments, Arguments::Entries { .. }) {
         check_indexed_balance(client, &target, current.block, balance).await?;
     }
@@ -143,8 +149,12 @@ async fn check_indexed_balance(
 ) -> anyhow::Result<()> {
     let indexed_block = index.get_indexed_block(*min_block).await?.min(block);
     let period = Period { last_block: Some(indexed_block), ..Period::default() };
-    let mut actual =
-        i128::from(index.get_balance(*account, period, Some(indexed_block)).await?.balance);
+    let mut actual = i128::from(
+        index
+            .get_balance(*account, period, Some(client.find_unskipped_block(indexed_block)))
+            .await?
+            .balance,
+    );
     let mut feed = client.export_payments(indexed_block + 1, Some(block));
     while let Some(parts) = feed.next_blocks().await? {
         actual += sum_account_entries(*account, parts);
@@ -213,7 +223,13 @@ impl AccountPeriod {
             end_time: period.start_time,
             ..Period::default()
         };
-        let opening = index.get_balance(account, preceding_period, Some(closing.block)).await?;
+        let opening = index
+            .get_balance(
+                account,
+                preceding_period,
+                Some(client.find_unskipped_block(closing.block)),
+            )
+            .await?;
         let (first_block, last_block) = (opening.block + 1, closing.block);
 
         let mut output = BufWriter::new(io::stdout());
@@ -235,7 +251,14 @@ impl AccountPeriod {
         let mut sum = i128::from(opening.balance);
         let mut has_next_page = first_block <= last_block;
         while has_next_page {
-            let page = index.list_entries(account, blocks, request, Some(last_block)).await?;
+            let page = index
+                .list_entries(
+                    account,
+                    blocks,
+                    request,
+                    Some(client.find_unskipped_block(last_block)),
+                )
+                .await?;
             for entry in &page.rows {
                 sum += i128::from(entry.amount);
                 write_row(serde_json::to_value(EntryResponse::from(entry))?)?;

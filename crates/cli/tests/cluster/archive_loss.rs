@@ -6,9 +6,7 @@ use std::process::Stdio;
 
 use mergeledger_types::NodeId;
 
-use crate::backup::{
-    back_up_minority, create_backup, find_loss_option, get_archive_path, restore_cluster,
-};
+use crate::backup::{create_backup, get_archive_path, restore_cluster};
 use crate::harness::{TestCluster, get_stderr, wait_until};
 use crate::ledger_content::LedgerContent;
 
@@ -152,12 +150,11 @@ fn backup_of_stopped_nodes_keeps_a_declared_loss_and_its_ids() {
     fs::remove_file(&paths[1]).unwrap();
     cluster.run_json("local stop --directory .");
     let back_up = "backup create --archive archive --data-directory node-1/data";
-    let command = format!("{back_up} {}", find_loss_option(&cluster, back_up));
-    assert!(cluster.run_text(&command, 1).contains("is missing"));
+    assert!(cluster.run_text(back_up, 1).contains("is missing"));
     cluster.restart_nodes();
     cluster.run_json("backup recreate --declare-lost --timeout 2m");
     cluster.run_json("local stop --directory .");
-    back_up_minority(&cluster, back_up);
+    cluster.run_json(back_up);
 
     // Only the backup of the stopped node remains.
     fs::remove_dir_all(paths[0].ancestors().nth(3).unwrap()).unwrap();

@@ -425,8 +425,8 @@ fn node_files_of_an_earlier_release_found_a_restored_ledger() {
     let directory = cluster.get_directory().display();
     origin.run_json(&format!("init topology.toml --output-directory {directory}"));
     let text = cluster.read_file("node-1.toml");
-    assert!(text.contains(r#""rules":[{"version":4"#));
-    let text = text.replace(r#""rules":[{"version":4"#, r#""rules":[{"version":3"#);
+    assert!(text.contains(r#""rules":[{"version":5"#));
+    let text = text.replace(r#""rules":[{"version":5"#, r#""rules":[{"version":3"#);
     cluster.write_file("node-1.toml", text);
     let _process = BackgroundProcess::spawn(&mut cluster.create_command("start node-1.toml"));
     wait_until("the node runs", || cluster.get_node_statuses().len() == 1);
@@ -460,7 +460,7 @@ fn one_row_of_stopped_nodes_is_backed_up_without_changes() {
 }
 
 fn extract_first_release() -> TestCluster {
-    extract_fixture("killed-cluster-v1.tar.xz")
+    extract_fixture("killed-cluster-0.1.0.tar.xz")
 }
 
 pub fn extract_fixture(name: &str) -> TestCluster {

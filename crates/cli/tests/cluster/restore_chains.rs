@@ -8,8 +8,8 @@ use mergeledger_types::{
 use rand::prelude::*;
 
 use crate::backup::{
-    SMALL_CLUSTER, create_backup, get_archive_path, parse_block, read_files, restore_cluster,
-    submit_bodies,
+    SMALL_CLUSTER, back_up_minority, create_backup, get_archive_path, parse_block, read_files,
+    restore_cluster, submit_bodies,
 };
 use crate::backup_loss::flip_last_bit;
 use crate::harness::{TestCluster, wait_until};
@@ -193,7 +193,7 @@ fn backup_ends_with_the_sequencer_log_although_checkpoints_are_later() {
     read_files_named("sequencer-").iter().for_each(|(_, path)| fs::remove_file(path).unwrap());
     sequencer_files.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
 
-    back_up_stopped_node(&cluster, "archive");
+    back_up_minority(&cluster, "backup create --archive archive --data-directory node-1/data");
     let (restored, _) = restore_cluster(&get_archive_path(&cluster), SMALL_CLUSTER);
     LedgerContent::read(&restored).assert_equal(&content);
     restored.assert_audit_passes();

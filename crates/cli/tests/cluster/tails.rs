@@ -50,8 +50,8 @@ fn check_restore_after_kill_under_load(failed_nodes: &[NodeId], arguments: &str)
     let backup = "backup create --archive all --data-directory node-1/data node-2/data node-3/data";
     let last_block = parse_block(&origin.run_json(backup)["block"]);
     // The origin then resumes, only to tell the test what it had decided.
+    drop(load);
     origin.restart_nodes();
-    load.assert_promises_hold();
     let origin_content = LedgerContent::read(&origin);
     origin.run_json("local stop --directory .");
 

@@ -150,6 +150,14 @@ impl Client {
         result.map_err(|blocks| ClientError::Rejected(Rejection::BlocksLost(blocks)))
     }
 
+    /// Returns the first block from `block` on that no restore has skipped. Skipped blocks are empty, so
+    /// the result is the minimum block for a read that does not depend on a commit in `block`.
+    pub fn find_unskipped_block(&self, block: BlockNumber) -> BlockNumber {
+        self.get_cached_config()
+            .check_min_block(block)
+            .map_or_else(|it| it.last_block + 1, |()| block)
+    }
+
     /// A read reflects the outcomes that any driver has reported, and each recorded block.
     fn include_further_drivers(&self, consistency: Consistency) -> Consistency {
         let block = self.handle.drivers.get_newest_block_of_further_drivers();
