@@ -4,7 +4,8 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 pub use mergeledger_protocol::index::{
-    Entry, IndexRejection, MAX_PAGE_SIZE, Order, PageRequest, PastBalance, Period, RowPosition,
+    Entry, EntryKind, IndexRejection, MAX_PAGE_SIZE, Order, PageRequest, PastBalance, Period,
+    RowPosition,
 };
 use mergeledger_protocol::index::{
     IndexAnswer, IndexQuery, IndexRequest, IndexResponse, PROGRESS_PROBE,

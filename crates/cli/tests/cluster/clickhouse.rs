@@ -127,7 +127,14 @@ fn indexer_added_later_answers_for_all_history() {
     let mut processes = None;
     assert_index_covers_history(&cluster, || processes = Some(IndexProcesses::start(&cluster)));
 
-    let output = processes.as_ref().unwrap().create_indexer_command("mistyped").output().unwrap();
+    // The audit at a start writes a block again if the server's hash of its rows differs.
+    let mut processes = processes.unwrap();
+    let sql = "SELECT max(max_block_number) FROM system.parts WHERE table = 'entries'";
+    let insert_count = processes.send_statement(sql).unwrap();
+    processes.restart_indexer();
+    assert_eq!(processes.send_statement(sql).unwrap(), insert_count);
+
+    let output = processes.create_indexer_command("mistyped").output().unwrap();
     let message = get_stderr(&output);
     assert!(message.contains("password") && !message.contains("mistyped"), "{message}");
 }

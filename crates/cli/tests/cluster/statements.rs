@@ -195,6 +195,7 @@ pub fn assert_index_covers_history(cluster: &TestCluster, start_indexer: impl Fn
     ] {
         http.get_path(&format!("/v1/{path}")).assert_problem(status, code);
     }
+    crate::memos::assert_entries_have_memos_and_sweeps(cluster);
 }
 
 #[tokio::test]
