@@ -1,6 +1,6 @@
 # backup-12: The saved feed of a restored ledger without a restore point cannot be replayed
 
-Status: partly fixed
+Status: fixed
 
 ## Who found it, and how it showed
 
@@ -41,3 +41,5 @@ No fix is possible for them within the promises:
 - **In the rows.** Those of 0.3.0 are already saved. The CSV columns are documented, and a cursor appends to a file whose header has them, so a further column would make that file invalid.
 - **In the block numbers.** A restore only reads the archive (K5), so the second has the same inputs as a repeat of the first, except for the clock. It cannot
   know the first ledger's block interval, so no base follows from the clock that is above that ledger's blocks and equal for a repeat.
+
+**In 0.5.0.** `backup replay` is deleted, and [tails](tails.md) replace it.

@@ -13,3 +13,5 @@ Status: fixed
 **Tests.** `payments_that_overflow_in_every_order_are_reported_as_such` fails without the fix. The tester's script requires a replay, and so still exits with 1.
 
 **Cost.** None.
+
+**In 0.5.0.** `backup replay` is deleted, and [tails](tails.md) replace it.

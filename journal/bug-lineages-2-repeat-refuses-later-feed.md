@@ -1,6 +1,6 @@
 # lineages-2: A repeated replay of an earlier restore's rows refuses the later feed
 
-Status: tried and failed
+Status: fixed
 
 **Found by** the tester `lineages`, a model acting as a tester. **Promise:** K9.
 
@@ -17,3 +17,5 @@ A fix must order rows by ledger and block throughout the plan.
 
 **What remains.** Two runs reproduce all outcomes, the first with A's rows and the second with B's feed: `backup_of_stopped_nodes_within_a_replay_accepts_the_rows_of_an_earlier_restore`.
 The ledger is unlocked between them, so the operator must keep callers stopped. The manual now says so.
+
+**In 0.5.0.** `backup replay` is deleted, and [tails](tails.md) replace it.

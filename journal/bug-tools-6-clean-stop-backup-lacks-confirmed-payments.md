@@ -1,6 +1,6 @@
 # tools-6: After SIGTERM to all nodes, a backup of all their directories lacks confirmed payments
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the tester of the operator's tools, a model acting as a tester.
 
@@ -30,3 +30,7 @@ one never received. And its files are the same whether its last cut was committe
 
 **Rejected.** Failing by default without a majority of the voters. That is the only default that never lacks a block, but one surviving row is what the command is for,
 and programs that follow the documents of 0.3.0 pass one row.
+
+**In 0.5.0.** A row that stopped early shows no later block, so it gave no warning either. The backup now fails, before it writes, unless the directories have a majority of the voters and of
+each shard, and compute every cut. `--accept-loss-after` with the exact block overrides that. It costs the backup of one row a second command.
+The test is `backup_of_a_row_that_stopped_early_needs_the_accepted_block`.

@@ -1,5 +1,7 @@
 # Replaying saved outcomes after a restore
 
+Release 0.5.0 deleted this mechanism. [Tails](tails.md) replace it.
+
 ## Problem
 
 The manual told callers to resend everything. For 200 customers who had each deposited, paid and been refunded, that refused 198
