@@ -15,9 +15,9 @@ use super::audit::is_corruption;
 use super::get_unsigned;
 use crate::store::{StoreError, TABLE_NAMES, check_lineage};
 
-/// Element `n` changes a file of schema version `n` to the next. An empty file has version 0.
-const MIGRATIONS: [&str; 2] = [SCHEMA, ADDED_COLUMNS];
-const SCHEMA_VERSION: i32 = MIGRATIONS.len() as i32;
+const SCHEMA_VERSION: i32 = 2;
+/// By schema version, what makes a file current. An empty file has version 0.
+const MIGRATIONS: [&str; 3] = [SCHEMA, ADDED_COLUMNS, ""];
 /// Identifies an index whose schema is unreadable. The files of earlier releases lack it.
 const APPLICATION_ID: [u8; 4] = *b"MLIX";
 /// In SQLite's file header.
@@ -33,7 +33,7 @@ const SCHEMA: &str = "
         account INTEGER, block INTEGER, row_index INTEGER, timestamp_micros INTEGER NOT NULL,
         payment_id BLOB NOT NULL, leg_index INTEGER NOT NULL, amount INTEGER NOT NULL,
         asset INTEGER NOT NULL, counterparty INTEGER, code INTEGER NOT NULL, reference BLOB,
-        running_sum INTEGER NOT NULL,
+        running_sum INTEGER NOT NULL, kind INTEGER NOT NULL, memo TEXT NOT NULL,
         PRIMARY KEY (account, block, row_index)
     ) WITHOUT ROWID;
     CREATE TABLE payment_references (
@@ -42,6 +42,7 @@ const SCHEMA: &str = "
         PRIMARY KEY (reference, block, row_index)
     ) WITHOUT ROWID;";
 
+/// Schema version 1 lacks these.
 const ADDED_COLUMNS: &str = "
     ALTER TABLE entries ADD COLUMN kind INTEGER DEFAULT 0;
     ALTER TABLE entries ADD COLUMN memo TEXT DEFAULT '';";
@@ -296,7 +297,10 @@ fn find_changed_table(connection: &Connection) -> Result<Option<&'static str>, S
         return Ok(None);
     }
     let expected = Connection::open_in_memory()?;
-    expected.execute_batch(&(MIGRATIONS[..version as usize].concat() + ADDED_TABLES))?;
+    expected.execute_batch(&[SCHEMA, ADDED_TABLES].concat())?;
+    if version == 1 {
+        expected.execute_batch("ALTER TABLE entries DROP kind; ALTER TABLE entries DROP memo")?;
+    }
     let sql = "SELECT group_concat(concat_ws(' ', name, type, pk)) FROM pragma_table_info(?)";
     for table in TABLE_NAMES.into_iter().chain(["checksums", "owner"]) {
         let [actual, expected] = [connection, &expected]
