@@ -12,6 +12,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [netting](netting.md) | How does a block spend its own credits, and answer after two rounds? |
 | | [sweeps](sweeps.md) | How does a payment take whatever fits, without demanding everything? |
 | | [one-record](one-record.md) | How does history state what happened, and keep the bytes of old records? |
+| | [period-limits](period-limits.md) | How do daily and monthly caps merge, reset and survive a restore? |
 | | [executor-speed](executor-speed.md) | Which data layout and encodings make execution cheap? |
 | | [payment-cost](payment-cost.md) | Which changes lower the CPU time and the bytes per payment? |
 | | [executing-replicas](executing-replicas.md) | Should every replica execute, or should some copy effects? |
