@@ -153,7 +153,7 @@ impl OpenFile {
     /// Creates the missing tables and columns, and fails if the file is of another lineage.
     pub fn claim_file(&self, lineage: Lineage) -> Result<(), StoreError> {
         self.run_transaction(|writer| {
-            writer.execute_batch(&MIGRATIONS[check_schema(writer)? as usize..].concat())?;
+            writer.execute_batch(MIGRATIONS[check_schema(writer)? as usize])?;
             writer.pragma_update(None, "user_version", SCHEMA_VERSION)?;
             writer.execute_batch(ADDED_TABLES)?;
             writer.pragma_update(None, "application_id", i32::from_be_bytes(APPLICATION_ID))?;
