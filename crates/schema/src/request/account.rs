@@ -198,7 +198,12 @@ impl From<LimitsPatch> for AccountPatch {
 }
 
 impl From<Limits> for AccountPatch {
+    /// Omits default period limits, so that the row of a creation is equal in every release's feed.
     fn from(limits: Limits) -> Self {
-        LimitsPatch::from(limits).into()
+        let mut patch = LimitsPatch::from(limits);
+        if limits.periods == PeriodLimits::default() {
+            patch.periods = PeriodLimitsPatch::default();
+        }
+        patch.into()
     }
 }
