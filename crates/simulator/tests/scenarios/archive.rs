@@ -87,11 +87,14 @@ fn payments_go_on_and_nothing_is_recorded_while_the_archive_fails() {
         (ArchiveAction::SetDelay(Duration::from_secs(30)), None),
     ] {
         run_archive_scenario(3, |ledger| {
+            // A new ledger archives its first block at once.
+            ledger.cluster.wait_until_archived(BlockNumber(1));
+            let archived_block = ledger.cluster.get_archived_block();
             ledger.cluster.apply_action(Action::Archive(fault));
             let first_call = ledger.cluster.get_calls().len();
             assert!(measure_max_lag(ledger, 30) >= Duration::from_secs(30));
             assert!(ledger.measure_max_latency(first_call) <= NORMAL_LATENCY);
-            assert_eq!(ledger.cluster.get_archived_block(), BlockNumber(0));
+            assert_eq!(ledger.cluster.get_archived_block(), archived_block);
             let errors = list_archive_errors(&ledger.cluster);
             assert!(expected_error.is_none_or(|text| errors[0].contains(text)), "{errors:?}");
 
