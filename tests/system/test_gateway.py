@@ -1,6 +1,7 @@
 """The HTTP gateway: refunds, isolation between callers, and failover."""
 
 import json
+import multiprocessing
 import random
 import statistics
 import time
@@ -228,15 +229,24 @@ def test_bulk_batches_do_not_delay_another_token_at_a_separate_gateway():
             body = template.replace("PREFIX", f"{random.getrandbits(48):x}")
             cluster.send_request("/v1/operations", body, node="gateway", token=bulk_token)
 
+    def run_bulk_callers():
+        for thread in [start_thread(submit_batches) for _ in range(12)]:
+            thread.join()
+
     def check_latency(check):
         body = build_transfer(7, 8)
         status, seconds = cluster.measure_request("/v1/payments", body, node="gateway")
         require_condition(status == 201, f"a payment got status {status}")
         check(seconds <= 1, f"another token's payment took {seconds:.1f} s")
+        return seconds
 
     check_latency(require_condition)
-    for _ in range(12):
-        start_thread(submit_batches)
+    # Formatting a body holds the GIL for up to 0.4 s, which must not count as the gateway's latency.
+    multiprocessing.get_context("fork").Process(target=run_bulk_callers).start()
     time.sleep(2)
+    latencies = []
     while time.monotonic() < deadline:
-        check_latency(check_promise)
+        latencies.append(check_latency(check_promise))
+    commit_count = sum(cluster.fetch_metrics(node)["committed_total"] for node in (1, 2, 3))
+    print(f"{commit_count} commits, maximum latency {max(latencies):.2f} s")
+    require_condition(commit_count >= 120_000, "fewer than two bulk batches committed")
