@@ -39,7 +39,7 @@ Memory is summed over the nodes, less their cached history.
 
 The memory check of the six tests on a new cluster can fail on an unsaturated one, and can pass a steady growth. A version that compared with an unsaturated cluster was undone,
 because the tester `throttle`, a model, found it less strict. `test_memory_is_constant_under_overload_once_the_caches_are_full` adds a strict check, for the first row.
-It depends on timing. Its first two runs, on a busy machine, exceeded its bound of 5%: memory rose from 3,902 to 4,532 MiB and from 3,586 to 3,936 within 30 s, and then levelled off.
+It depends on timing. Its first two runs, on a busy machine, exceeded its bound of 5%: memory rose from 3,902 to 4,532 MiB and from 3,586 to 3,936 within 30 s, and then levelled off. [failing-tests.md](failing-tests.md) has the cause.
 
 **Tests.** `queue_in_the_network_does_not_stop_the_sequencer` in [congestion.rs](../crates/simulator/tests/scenarios/congestion.rs) has gaps of 4.7 and 9.7 s without the congestion control.
 Its unit tests cover an overload, a stall and a slow link. Only [test_saturation.py](../tests/system/test_saturation.py) covers the size of the writes.

@@ -18,7 +18,7 @@ Every connection also had a minimum credit, whatever the limit. Then the resends
 **Runs.** The script gave a p99 of 30 s and 6.5 sends per payment on 0.3.0, and 2.5 s and 1.01 with the fix. It offers 35% of the measured capacity, which was 305,000/s and 196,000/s.
 
 **What remains.** If one frame per caller and block takes nearly the whole core, clients scatter and resend before a node can slow them. The load model then commits 30% of the load, with 5 sends per payment.
-[`known_bug_frames_of_many_callers_do_not_collapse_saturated_event_loops`](../crates/simulator/tests/scenarios/known_bugs.rs) is an expected failure. A new connection's first credit is unchanged.
+[`known_bug_frames_of_many_callers_do_not_collapse_saturated_event_loops`](../crates/simulator/tests/scenarios/known_bugs.rs) is an expected failure, as is [`test_many_clients_keep_the_latency_of_few`](../tests/system/test_overload.py) on real processes. A new connection's first credit is unchanged.
 
 **Failed attempt on the remainder,** by the developer `overload`, a model. In the trace, the clients' first frames queue seconds of work in the event loops, and the sequencer loses its leader.
 Probes, failovers and the retries after `Unavailable` then keep the loops saturated. These changes were tried in the load model, each on top of those above it. The bound on p99 is 3 s.

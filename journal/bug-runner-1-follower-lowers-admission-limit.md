@@ -39,4 +39,4 @@ an emptied node installed 25 snapshots instead of 24, and a commit gap on six no
 
 **What remains.** Commits still pause for about 1 s. In one trace, the leader substituted the failed node after 0.55 s, and the slow node took about as long again for its first block.
 With several nodes per row, clients learn of newer blocks from other shards, so nothing prevents those resends.
-`test_failed_row_beside_a_slow_follower_keeps_the_latency` stays an expected failure with the script's limit. It depends on timing.
+`test_failed_row_beside_a_slow_follower_keeps_the_latency` stays an expected failure, which [also checks that pause](failing-tests.md).

@@ -434,6 +434,7 @@ def test_backup_create_finds_corruption_that_keeps_an_object_version():
 @pytest.mark.known_bug("known-20")
 @pytest.mark.resources(memory_gib=7)
 def test_local_history_stays_near_its_limit():
+    """Paced deletions may exceed `local_history_mib` by a sixteenth."""
     cluster = start_local_cluster("--archive", resolve_path("archive"), "--local-history-mib", 64)
     Bench(cluster, "--rate", "500k", "--duration", "60s")
 
@@ -441,7 +442,7 @@ def test_local_history_stays_near_its_limit():
         return cluster.fetch_metrics(1)["history_bytes"] >> 20
 
     wait_until(lambda: has_deleted_history(cluster), 60, "the first deletion")
-    is_exceeded = poll_until(lambda: measure_history_mib() > 96, 20)
+    is_exceeded = poll_until(lambda: measure_history_mib() > 64 + 64 // 16, 20)
     check_promise(not is_exceeded, f"{measure_history_mib()} MiB of history, with a limit of 64")
 
 

@@ -241,7 +241,7 @@ def test_bulk_batches_do_not_delay_another_token_at_a_separate_gateway():
         return seconds
 
     check_latency(require_condition)
-    # Formatting a body holds the GIL for up to 0.4 s, which must not count as the gateway's latency.
+    # Formatting a body holds the GIL for up to 0.4 s, which must not count as latency.
     multiprocessing.get_context("fork").Process(target=run_bulk_callers).start()
     time.sleep(2)
     latencies = []

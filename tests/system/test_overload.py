@@ -211,13 +211,25 @@ def test_commit_rate_recovers_after_repeated_stalls():
     check_commit_gap(cluster, start_time)
 
 
-@pytest.mark.resources(seconds=70, core_count=4, memory_gib=5)
-def test_500_clients_keep_the_latency_of_few():
+def check_client_latency(check, rate, client_count):
+    cluster = start_load_cluster(SHARED_CORE * 2, name=f"clients-{client_count}")
+    load = ["--rate", rate, "--warmup", "5s", "--duration", "25s", "--threads", 3]
+    bench = Bench(cluster, *load, "--clients", client_count)
+    has_exited = poll_until(lambda: bench.process.poll() is not None, 75)
+    check(has_exited, f"{client_count} clients have not finished 45 s after the end of their load")
+    p99_millis = bench.wait_for_report()["latency_ms"]["p99"]
+    check(p99_millis <= 3000, f"p99 of {client_count} clients is {p99_millis:.0f} ms")
+    cluster.delete_cluster()
+
+
+@pytest.mark.known_bug("known-19")
+@pytest.mark.resources(seconds=230, core_count=4, memory_gib=8)
+def test_many_clients_keep_the_latency_of_few():
+    """500 clients show the bug in about half of the runs."""
     rate = int(0.35 * measure_capacity(SHARED_CORE * 2))
-    cluster = start_load_cluster(SHARED_CORE * 2)
-    load = ["--rate", rate, "--warmup", "5s", "--duration", "25s", "--clients", 500, "--threads", 3]
-    p99_millis = Bench(cluster, *load).wait_for_report()["latency_ms"]["p99"]
-    check_promise(p99_millis <= 3000, f"p99 is {p99_millis:.0f} ms at 35% of the capacity")
+    check_client_latency(require_condition, rate, 12)
+    check_client_latency(check_promise, rate, 500)
+    check_client_latency(check_promise, rate, 2000)
 
 
 @pytest.mark.resources(seconds=60, core_count=4, memory_gib=12)

@@ -68,8 +68,11 @@ def test_failed_row_is_substituted_beside_a_slow_follower():
 @pytest.mark.resources(seconds=40, memory_gib=3)
 def test_failed_row_beside_a_slow_follower_keeps_the_latency():
     _, bench, _ = kill_row_beside_slow_follower()
-    p99_millis = json.loads(bench.communicate(timeout=120)[0])["latency_ms"]["p99"]
-    check_promise(p99_millis <= 1300, f"p99 is {p99_millis:.0f} ms, expected at most 1300 ms")
+    report = json.loads(bench.communicate(timeout=120)[0])
+    p99_millis, gap_millis = report["latency_ms"]["p99"], report["max_commit_gap_ms"]
+    message = f"p99 is {p99_millis:.0f} ms, and the longest commit gap {gap_millis:.0f} ms"
+    require_condition(max(p99_millis, gap_millis) <= 3000, f"worse than the known bug: {message}")
+    check_promise(p99_millis <= 1300 and gap_millis <= 500, message)
 
 
 @pytest.mark.exclusive
