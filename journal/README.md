@@ -43,6 +43,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [timing-rules](timing-rules.md) | Which scenario fails without each timer? |
 | | [voter-recovery](voter-recovery.md) | How does a voter restart when its disk may be old? |
 | | [catch-up](catch-up.md) | How does a replica catch up without delaying its siblings? |
+| | [committed-digests](committed-digests.md) | What keeps a wrong replica, or a copy of it, from deciding a result? |
 | | [followers](followers.md) | How does a slow or returning node shed load without moving data? |
 | | [replica-placement](replica-placement.md) | Which replicas move when nodes change? |
 | | [speed-placement](speed-placement.md) | When does a slow node give shards away? |
@@ -205,6 +206,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [holders-1](bug-holders-1-old-majority-keeps-stale-declaration.md),
 [known-2](bug-known-2-resent-patch-undoes-later-change.md),
 [known-3](bug-known-3-tied-replicas-answer.md),
+[known-4](bug-known-4-follower-votes-unchecked.md),
 [known-5](bug-known-5-diverged-after-catch-up-never-stops.md),
 [known-7](bug-known-7-retry-before-replay-refunds-twice.md),
 [known-8](bug-known-8-killed-replay-leaves-limits-lifted.md),
@@ -315,6 +317,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [review-6](bug-review-6-bench-ignores-timeout.md),
 [rounds-1](bug-rounds-1-digest-request-to-failed-sibling.md),
 [rounds-3](bug-rounds-3-stalling-follower-delays-payments.md),
+[runner-2](bug-runner-2-outvoted-node-keeps-running.md),
+[safety-1](bug-safety-1-copy-confirms-diverged-replica.md),
 [safety-2](bug-safety-2-init-puts-all-replicas-on-one-host.md),
 [simulator-1](bug-simulator-1-gap-beside-distant-node.md),
 [simulator-2](bug-simulator-2-partial-response-cancels-retry.md),
@@ -340,6 +344,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [suspects-1](bug-suspects-1-python-never-tries-second-address.md),
 [sweep-1](bug-sweep-1-clients-return-to-a-slow-node.md),
 [sweep-2](bug-sweep-2-late-replica-with-one-sibling-keeps-its-clients.md),
+[sweep-3](bug-sweep-3-new-digests-postpone-the-resend.md),
 [tails-1](bug-tails-1-forged-directory-extends-a-filter.md),
 [tally-1](bug-tally-1-python-raises-on-reset-connection.md),
 [tally-2](bug-tally-2-invalid-capture-commits-later.md),
@@ -371,7 +376,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [digests-4](bug-digests-4-reads-wait-for-slow-needed-executor.md),
 [forgery-4](bug-forgery-4-distant-voters-elect-no-leader.md),
 [known-1](bug-known-1-outdated-archive-copy-accepted.md),
-[known-4](bug-known-4-follower-votes-unchecked.md),
 [known-6](bug-known-6-audit-misses-silent-corruption.md),
 [known-16](bug-known-16-failure-during-recovery-halts.md),
 [known-19](bug-known-19-many-clients-collapse.md),
@@ -381,14 +385,12 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [known-27](bug-known-27-starting-node-gives-status-to-revoked-certificate.md),
 [leads-5](bug-leads-5-token-fetch-timeout-fails-all-http.md),
 [runner-1](bug-runner-1-follower-lowers-admission-limit.md),
-[runner-2](bug-runner-2-outvoted-node-keeps-running.md),
 [tools-6](bug-tools-6-clean-stop-backup-lacks-confirmed-payments.md),
 [versions-1](bug-versions-1-forged-prefix-halts-upgrade.md).
 
 ### Tried and failed
 
 [lineages-2](bug-lineages-2-repeat-refuses-later-feed.md),
-[sweep-3](bug-sweep-3-new-digests-postpone-the-resend.md),
 [ties-1](bug-ties-1-backlog-drains-slowly.md).
 
 ### Not reached

@@ -1,6 +1,9 @@
 # known-4: A needed follower votes for effects that no digest checks
 
-Status: partly fixed
+Status: fixed
+
+**In 0.5.0.** A needed follower now executes, and commits wait for it: see [committed digests](committed-digests.md), which withdraws the first sentence of F6.
+The test is `needed_follower_executes_and_does_not_confirm_a_wrong_decision`. The rest of this file describes 0.4.0.
 
 **Found in** [followers.md](followers.md#a-follower-whose-sibling-fails), by a model. **Promises:** B10, F9.
 

@@ -36,3 +36,5 @@ The other readers of reports and of the watermark, checked by reading:
 `commits_continue_when_the_sibling_of_a_distant_node_fails` then had a commit gap of 1,707 ms instead of at most 600, which breaks promise F6 without any move.
 
 **What remains.** A node of 0.3.0 still skips its gap, so the fix is complete only once every node is upgraded.
+
+**In 0.5.0.** A follower has [no vote](committed-digests.md). The simulator's check of moves counted unsynced writes as stored, and now reverts them. It catches the planted bug `ReportPrecedesFsync`.

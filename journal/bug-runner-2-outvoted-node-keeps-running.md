@@ -1,6 +1,9 @@
 # runner-2: A node with another copy's shard files can keep running although it is outvoted
 
-Status: partly fixed
+Status: fixed
+
+**In 0.5.0.** A node now compares itself with a [committed digest](committed-digests.md), and needs no vote.
+The test is `node_with_foreign_files_exits_after_a_sibling_has_copied_and_restarted`. The rest of this file describes 0.4.0.
 
 **Found by** a script of the tester `runner`, a model. **Promise:** F9.
 

@@ -1,6 +1,9 @@
 # sweep-3: with short blocks, executors without a link verify each other late
 
-Status: tried and failed
+Status: fixed
+
+**In 0.5.0.** The [committed digest](committed-digests.md) now verifies both executors, and no follower forwards a digest.
+The former expected failure passes unchanged, as `executors_without_a_link_keep_the_normal_latency_with_short_blocks`. The rest of this file describes 0.4.0.
 
 **Found by** the simulator, run by a model: seed 19780 with `--archive-loss` at commit ef829127. It was not tried on real processes.
 

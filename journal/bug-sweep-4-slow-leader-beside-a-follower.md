@@ -33,7 +33,7 @@ and got their outcomes late. The runs stop there, before the history checker. Bo
 
 **Fix.** None, and none was attempted.
 
-**Tests.** `known_bug_slow_leader_of_three_nodes_keeps_the_outage_latency` (62871) and `known_bug_slow_row_with_the_leader_keeps_the_outage_latency` (88443)
-in `crates/simulator/tests/scenarios/known_bugs.rs` run the seeds, as expected failures. A change to the schedule can make a seed pass without fixing the bug.
+**Tests.** Both seeds pass since the schedules changed in 0.5.0, which is no evidence of a fix. `slow_leader_beside_a_follower_keeps_the_outage_latency` scripts the trigger with the same limit.
+Its 96 runs take at most 2.5 s, so no test reproduces the bug now.
 
 **Cost.** None, because the product is unchanged.

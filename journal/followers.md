@@ -1,5 +1,7 @@
 # A node that cannot keep up follows
 
+[Committed digests](committed-digests.md) have replaced the follower's votes and the digest votes below.
+
 ## Problem
 
 A [substituted](routes.md) node still received and executed every round, so substitution did not unload it. A replica that fell behind copied

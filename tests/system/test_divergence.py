@@ -67,9 +67,7 @@ def test_node_with_the_shard_files_of_another_copy_exits():
     check_promise(has_exited, f"node 3 still runs after 45 s: {cluster.read_log(3)[-200:]}")
 
 
-@pytest.mark.exclusive
-@pytest.mark.parametrize("copy_lag_block_count", [0, 3])
-def test_lagging_replica_does_not_confirm_the_shard_files_of_another_copy(copy_lag_block_count):
+def check_lagging_replica_beside_foreign_files(copy_lag_block_count):
     """safety-1. Node 3 misses a mint, and node 1 then gets the files of a copy that minted more."""
     cluster, last_block = Deployment([{}] * 3, shard_count=1), 100
     cluster.bootstrap_ledger()
@@ -107,3 +105,11 @@ def test_lagging_replica_does_not_confirm_the_shard_files_of_another_copy(copy_l
     check_promise(cluster.is_ok(f"/v1/payments/{deposit['id']}", 3), "node 3 lacks the deposit")
     check_promise(has_exited, f"node 1 still runs: {cluster.read_log(1)[-200:]}")
     check_promise("disagrees with the majority" in cluster.read_log(1), cluster.read_log(1)[-200:])
+
+
+def test_lagging_replica_does_not_confirm_a_copy_that_ends_at_the_same_block():
+    check_lagging_replica_beside_foreign_files(copy_lag_block_count=0)
+
+
+def test_lagging_replica_does_not_confirm_a_copy_that_ends_earlier():
+    check_lagging_replica_beside_foreign_files(copy_lag_block_count=3)

@@ -11,7 +11,10 @@ use mergeledger_simulator::{
 use mergeledger_types::{BlockNumber, NodeId, ShardId};
 
 use crate::divergence::WRONG_REFERENCE;
-use crate::ledger::{Ledger, OPENING_BALANCE, assert_scenario_fails, run_custom_scenario};
+use crate::known_bugs::run_contended_block;
+use crate::ledger::{
+    Ledger, OPENING_BALANCE, assert_scenario_fails, run_custom_scenario, run_scenario,
+};
 use crate::routes::{
     SLOW_JOB_DELAY, choose_node, list_replicas, set_job_delay, wait_for_substitution,
 };
@@ -286,4 +289,32 @@ fn diverge_executor_beside_paused_follower(ledger: &mut Ledger) {
 #[test]
 fn tie_retains_the_messages_for_a_late_follower() {
     run_custom_scenario(create_parameters, diverge_executor_beside_paused_follower);
+}
+
+/// The leader slows down while a sibling still follows after a pause.
+fn check_slow_leader_beside_follower(node_count: u32) {
+    for slowdown in [600, 899, 1400, 2108, 3000, 5000] {
+        run_scenario(node_count, |ledger| {
+            let leader = ledger.cluster.find_leader().unwrap();
+            let follower = list_replicas(&ledger.cluster, leader)[1];
+            for (action, millis) in
+                [(NodeAction::Pause, 2000), (NodeAction::Resume, 250 * ledger.seed)]
+            {
+                ledger.cluster.apply_to_node(follower, action);
+                ledger.run_load(Duration::from_millis(millis));
+            }
+            ledger.cluster.wait_until_healthy();
+            let first_call = ledger.cluster.get_calls().len();
+            ledger.cluster.apply_to_node(leader, NodeAction::SetSlowdown(slowdown));
+            (0..20).for_each(|_| run_contended_block(ledger));
+            let latency = ledger.measure_max_latency(first_call);
+            assert!(latency <= Duration::from_millis(2800), "a payment took {latency:?}");
+        });
+    }
+}
+
+/// The trigger of sweep-4.
+#[test]
+fn slow_leader_beside_a_follower_keeps_the_outage_latency() {
+    [3, 5].into_iter().for_each(check_slow_leader_beside_follower);
 }

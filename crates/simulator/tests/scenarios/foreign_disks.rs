@@ -156,8 +156,8 @@ fn copy_of_a_diverged_executor_is_discarded_and_the_correct_chain_continues() {
 }
 
 #[test]
-fn unlinked_copy_that_is_applied_fails_the_digest_comparison() {
-    assert_scenario_fails("fork: nodes 1 and 3", create_long_log_parameters, |ledger| {
+fn unlinked_copy_that_is_applied_stops_a_correct_node() {
+    assert_scenario_fails("node 3 stopped", create_long_log_parameters, |ledger| {
         plant_bug(PlantedBug::UnlinkedCopyIsApplied);
         check_copy_of_diverged_executor(ledger, &[]);
     });

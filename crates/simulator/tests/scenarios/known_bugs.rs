@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use mergeledger_client::Consistency;
 
-use mergeledger_simulator::{Call, ClusterParameters, NodeAction, run_seed};
+use mergeledger_simulator::{Call, ClusterParameters, NodeAction};
 use mergeledger_types::NodeId;
 
 use crate::ledger::{
@@ -70,7 +70,7 @@ fn known_bug_failed_nodes_in_two_rows_keep_the_latency_of_contended_payments() {
 }
 
 /// The debits of each account exceed its balance, so their block needs several rounds.
-fn run_contended_block(ledger: &mut Ledger) {
+pub fn run_contended_block(ledger: &mut Ledger) {
     let legs = (0..32).map(|index| {
         let amount = OPENING_BALANCE / (1 + index as u64 % 5);
         create_leg(index % ACCOUNTS.len(), (index + 1) % ACCOUNTS.len(), amount)
@@ -78,18 +78,4 @@ fn run_contended_block(ledger: &mut Ledger) {
     let operations = legs.map(|leg| ledger.create_operation(leg)).collect();
     ledger.cluster.start_call(ledger.client, Call::Submit(operations));
     ledger.cluster.run_for(ledger.cluster.get_config().block_interval);
-}
-
-/// sweep-4. Node 1 is the sequencer's leader, and has a replica of every shard.
-#[test]
-#[should_panic(expected = "during an outage of a minority, call 79 failed or exceeded 2.8s")]
-fn known_bug_slow_leader_of_three_nodes_keeps_the_outage_latency() {
-    run_seed(62871);
-}
-
-/// sweep-4. Node 2 is the sequencer's leader, and has a replica of every shard. Node 5 is slow too.
-#[test]
-#[should_panic(expected = "during an outage of a minority, call 54 failed or exceeded 2.8s")]
-fn known_bug_slow_row_with_the_leader_keeps_the_outage_latency() {
-    run_seed(88443);
 }
