@@ -76,6 +76,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [many-clients](many-clients.md) | Why do 500 clients prolong an overload? |
 | Backup | [backup](backup.md) | How is a lost cluster restored without pausing a running one? |
 | | [backup-audit](backup-audit.md) | How does a cluster know that a restore would succeed? |
+| | [tails](tails.md) | How does a restore get the last seconds, exactly? |
 | | [replay-after-restore](replay-after-restore.md) | How do lost operations get their old outcomes again? |
 | Verification | [baseline](baseline.md) | What did the first complete version measure? |
 | | [benchmark-verification](benchmark-verification.md) | How is a run of millions of payments per second verified? |
@@ -114,6 +115,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [backup-9](bug-backup-9-corrupt-backup-hides-intact-one.md),
 [backup-10](bug-backup-10-verify-checks-another-ledger.md),
 [backup-11](bug-backup-11-row-gives-no-backup-if-voter-stops-first.md),
+[backup-12](bug-backup-12-second-restore-reuses-block-numbers.md),
 [backup-13](bug-backup-13-recreate-takes-20-s-per-inherited-object.md),
 [backup-14](bug-backup-14-unreadable-archive-object-is-never-repaired.md),
 [backup-15](bug-backup-15-declare-lost-accepts-intact-blocks.md),
@@ -239,6 +241,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [limits-7](bug-limits-7-deep-capture-chain-cannot-be-refunded.md),
 [limits-9](bug-limits-9-audit-pauses-commits.md),
 [lineages-1](bug-lineages-1-replay-drops-lineage-of-row.md),
+[lineages-2](bug-lineages-2-repeat-refuses-later-feed.md),
 [lineages-3](bug-lineages-3-idle-restore-refuses-rows-of-another.md),
 [links-1](bug-links-1-repeat-with-other-files-lifts-freeze.md),
 [links-2](bug-links-2-replay-rejects-skipped-update.md),
@@ -319,6 +322,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [rounds-3](bug-rounds-3-stalling-follower-delays-payments.md),
 [runner-2](bug-runner-2-outvoted-node-keeps-running.md),
 [safety-1](bug-safety-1-copy-confirms-diverged-replica.md),
+[safety-11](bug-safety-11-trial-restore-supersedes-backup.md),
+[safety-12](bug-safety-12-restored-ledger-ignores-lost-min-block.md),
 [safety-2](bug-safety-2-init-puts-all-replicas-on-one-host.md),
 [simulator-1](bug-simulator-1-gap-beside-distant-node.md),
 [simulator-2](bug-simulator-2-partial-response-cancels-retry.md),
@@ -358,6 +363,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [tools-2](bug-tools-2-timed-out-admin-command-applies.md),
 [tools-3](bug-tools-3-appended-node-setting-is-ignored.md),
 [tools-4](bug-tools-4-followed-export-exits-in-outage.md),
+[tools-6](bug-tools-6-clean-stop-backup-lacks-confirmed-payments.md),
 [tools-7](bug-tools-7-restore-reports-error-of-earlier-attempt.md),
 [tools-8](bug-tools-8-resumed-export-repeats-rows.md),
 [tools-9](bug-tools-9-no-offline-backup-after-declared-loss.md),
@@ -372,7 +378,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 
 ### Partly fixed
 
-[backup-12](bug-backup-12-second-restore-reuses-block-numbers.md),
 [digests-4](bug-digests-4-reads-wait-for-slow-needed-executor.md),
 [forgery-4](bug-forgery-4-distant-voters-elect-no-leader.md),
 [known-1](bug-known-1-outdated-archive-copy-accepted.md),
@@ -385,12 +390,10 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [known-27](bug-known-27-starting-node-gives-status-to-revoked-certificate.md),
 [leads-5](bug-leads-5-token-fetch-timeout-fails-all-http.md),
 [runner-1](bug-runner-1-follower-lowers-admission-limit.md),
-[tools-6](bug-tools-6-clean-stop-backup-lacks-confirmed-payments.md),
 [versions-1](bug-versions-1-forged-prefix-halts-upgrade.md).
 
 ### Tried and failed
 
-[lineages-2](bug-lineages-2-repeat-refuses-later-feed.md),
 [ties-1](bug-ties-1-backlog-drains-slowly.md).
 
 ### Not reached
