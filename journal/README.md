@@ -87,6 +87,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [library-assumptions](library-assumptions.md) | Do raft-rs, rustls and Linux behave as the code assumes? |
 | | [fuzzing](fuzzing.md) | What did coverage-guided fuzzing of the decoders find? |
 | | [restored-tests](restored-tests.md) | Which weakened tests are back, and which later changes were justified? |
+| | [failing-tests](failing-tests.md) | Why did seven system tests give varying verdicts? |
 | | [suspected-bugs](suspected-bugs.md) | What became of the suspicions that nobody had reproduced? |
 | | [stated-limits](stated-limits.md) | Which stated limits break a promise? |
 | | [reproduction-runs](reproduction-runs.md) | Which of the testers' scripts still fail? |
