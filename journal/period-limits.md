@@ -30,7 +30,8 @@ Times are thread CPU time, and vary by a factor of 1.6 with that load. So instru
 | 0.4.0 | 1,232 | 136 (91 to 147) | 7.5 | 45 |
 | The commit before period limits | 1,211 | 107 (98 to 157) | 7.5 | 45 |
 | No account has a period cap | 1,229 | 136 (102 to 155) | 7.5 | 45 |
-| Every wallet has a daily debit cap | 2,191 | 275 (204 to 299) | 12.1 | 83 |
+| Every wallet has a daily debit cap, first version | 2,191 | 275 (204 to 299) | 12.1 | 83 |
+| The same, with the owner's code inlined for that case | 1,923 | 250 (212 to 267) | 12.1 | 83 |
 | Both daily caps | | 311 (300 to 330) | 18.2 | 102 |
 | All four caps | | 365 (253 to 383) | 25.2 | 141 |
 
@@ -43,6 +44,7 @@ Times are thread CPU time, and vary by a factor of 1.6 with that load. So instru
 
 - Adding the cap's kind to every limited grant changed the pinned messages of rules 1 to 3. It is now a variant of its own.
 - The patch that sets every limit now named the period limits too. So a rerun of an import by 0.1.0 would have conflicted with its stored last step. A changed wire sample showed it.
+- The inlined case first read a used amount without its flag, and so yesterday's. The executor's invariant stopped four property tests. The table was measured before that one-line fix.
 - `import accounts` panicked, because a row had room for 14 columns and needed 15.
 
 ## Verification

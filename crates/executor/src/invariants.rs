@@ -2,7 +2,7 @@
 //!
 //! A bug in the merge rule has equal digests on all replicas, so this check shares no code with it.
 
-use mergeledger_types::{Account, Limits, PeriodUsage};
+use mergeledger_types::{Account, AccountId, Limits, PeriodUsage};
 
 use crate::table::Record;
 
@@ -38,16 +38,21 @@ pub fn compute_checked_difference(
 #[inline(always)]
 pub fn compute_checked_usage(account: &Account, gross_amounts: [u128; 2]) -> PeriodUsage {
     let mut amounts = account.period_usage.get_amounts();
-    for (index, cap) in account.limits.periods.get_caps().into_iter().enumerate() {
-        let Some(cap) = cap else { continue };
+    let caps = account.limits.periods.get_caps();
+    for index in 0..caps.len() {
+        let Some(cap) = caps[index] else { continue };
         let (id, amount) = (account.id, u128::from(amounts[index]) + gross_amounts[index % 2]);
-        assert!(
-            amount <= cap.max(amounts[index]).into(),
-            "period usage {amount} of account {id} exceeds its cap {cap}"
-        );
+        if amount > cap.max(amounts[index]).into() {
+            report_excess_usage(id, amount, cap);
+        }
         amounts[index] = amount as u64;
     }
     PeriodUsage::new(account.period_usage.day, amounts)
+}
+
+#[cold]
+fn report_excess_usage(account: AccountId, amount: u128, cap: u64) -> ! {
+    panic!("period usage {amount} of account {account} exceeds its cap {cap}")
 }
 
 #[cold]
@@ -62,7 +67,7 @@ fn report_violation(record: &Record, limits: Limits, debits: u128, credits: u128
 mod tests {
     use std::panic::catch_unwind;
 
-    use mergeledger_types::{AccountId, AssetId, PeriodLimits};
+    use mergeledger_types::{AssetId, PeriodLimits};
 
     use super::*;
 

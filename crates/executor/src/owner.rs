@@ -336,7 +336,8 @@ impl Owner {
             .encode_accounts(first_created_index..table.get_account_count(), &mut created_accounts);
         let mut changes = vec![BalanceChange::default(); usages.len()];
         let (output, has_staged_limits) = (&mut changes[..], !staged_limits.is_empty());
-        let (mut change_count, mut max_entry_count, mut period_changes) = (0, 0, Vec::new());
+        let (mut change_count, mut max_entry_count, mut period_changes) =
+            (0, 0, Vec::with_capacity(if table.may_have_periods() { usages.len() } else { 0 }));
         let collect_change = |usage: &Usage, account: FoundAccount| {
             let amounts = usage.get_amounts(&large_amounts);
             let difference = if account.record.has_extended_limits()
@@ -406,8 +407,11 @@ fn compute_extended_allowance(
     staged_limits: &StagedLimits,
     side: Side,
 ) -> u64 {
-    let account = staged_limits.stage_account(found.index, found.to_account());
-    Allowance::compute(&account, side, 0).get_amount()
+    staged_limits.visit_account(
+        found,
+        #[inline(always)]
+        |_, account| Allowance::compute(&account, side, 0).get_amount(),
+    )
 }
 
 /// Returns the change of the balance, and adds that of the period usage to `period_changes`.
@@ -419,14 +423,19 @@ fn compute_extended_difference(
     swept_amounts: [u64; 2],
     period_changes: &mut Vec<PeriodChange>,
 ) -> i64 {
-    let stored = found.to_account();
-    let account = staged_limits.stage_account(found.index, stored);
-    let counted_amounts = [0, 1].map(|side| gross_amounts[side] - u128::from(swept_amounts[side]));
-    let period_usage = compute_checked_usage(&account, counted_amounts);
-    if period_usage != stored.period_usage {
-        period_changes.push(PeriodChange::new(found.index, &stored.period_usage, &period_usage));
-    }
-    compute_checked_difference(found.record, &account.limits, gross_amounts)
+    staged_limits.visit_account(
+        found,
+        #[inline(always)]
+        |old_usage, account| {
+            let counted_amounts =
+                [0, 1].map(|side| gross_amounts[side] - u128::from(swept_amounts[side]));
+            let period_usage = compute_checked_usage(&account, counted_amounts);
+            if period_usage != old_usage {
+                period_changes.push(PeriodChange::new(found.index, &old_usage, &period_usage));
+            }
+            compute_checked_difference(found.record, &account.limits, gross_amounts)
+        },
+    )
 }
 
 /// Requires an account whose only limit is its floor.

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use mergeledger_types::{Account, Limits};
+use mergeledger_types::{Account, Limits, PeriodUsage};
 
-use crate::table::AccountIndex;
+use crate::table::{AccountIndex, FoundAccount};
 
 const FILTER_WORD_COUNT: usize = 32;
 
@@ -44,16 +44,41 @@ impl StagedLimits {
     /// Gives the table's `account` the limits and the period usage at the start of the block.
     #[inline(always)]
     pub fn stage_account(&self, index: AccountIndex, account: Account) -> Account {
-        let (periods, usage) = (account.limits.periods, account.period_usage);
-        if self.may_have_update(index)
-            && let Some(&limits) = self.updates.get(&index)
+        let update = self.may_have_update(index).then(|| self.updates.get(&index));
+        self.apply_update(account, update.flatten())
+    }
+
+    /// Calls `visit` with the table's period usage and the staged account.
+    #[inline(always)]
+    pub fn visit_account<T>(
+        &self,
+        found: &FoundAccount,
+        visit: impl FnOnce(PeriodUsage, Account) -> T,
+    ) -> T {
+        // With `visit` inlined twice, the compiler removes the other period caps from the common case.
+        if !self.may_have_update(found.index)
+            && let Some(stored) = found.find_daily_debit_account()
         {
-            std::hint::cold_path();
+            visit(stored.period_usage, self.apply_update(stored, None))
+        } else {
+            let stored = found.to_account();
+            visit(stored.period_usage, self.stage_account(found.index, stored))
+        }
+    }
+
+    #[inline(always)]
+    fn apply_update(&self, account: Account, update: Option<&Limits>) -> Account {
+        let (periods, usage) = (account.limits.periods, account.period_usage);
+        let staged = if let Some(&limits) = update {
             let period_usage =
                 usage.change_limits(&periods, &limits.periods, self.timestamp_micros);
-            return Account { limits, period_usage, ..account };
-        }
-        Account { period_usage: usage.advance_time(&periods, self.timestamp_micros), ..account }
+            Account { limits, period_usage, ..account }
+        } else {
+            Account { period_usage: usage.advance_time(&periods, self.timestamp_micros), ..account }
+        };
+        #[cfg(feature = "planted-bugs")]
+        let staged = crate::planted_bugs::inject_period_usage(&account, staged);
+        staged
     }
 
     pub fn list_updated_indices(&self) -> Vec<AccountIndex> {

@@ -77,7 +77,7 @@ impl PeriodLimits {
 
     #[inline(always)]
     pub fn has_cap(&self) -> bool {
-        self.get_caps().iter().any(Option::is_some)
+        !matches!(self.get_caps(), [None, None, None, None])
     }
 
     pub fn apply_patch(self, patch: &PeriodLimitsPatch) -> Self {

@@ -48,6 +48,16 @@ pub struct FoundAccount<'a> {
 }
 
 impl FoundAccount<'_> {
+    /// Returns the account, if its only period cap is that on a day's debits.
+    #[inline(always)]
+    pub fn find_daily_debit_account(&self) -> Option<Account> {
+        let (periods, period_usage) = self.periods.find_daily_debit_cap(self.index as usize)?;
+        let mut record = *self.record;
+        record.set_has_periods(false);
+        let account = record.to_account(self.details, self.periods, self.index as usize);
+        Some(Account { limits: Limits { periods, ..account.limits }, period_usage, ..account })
+    }
+
     #[inline(always)]
     pub fn to_account(&self) -> Account {
         self.record.to_account(self.details, self.periods, self.index as usize)
@@ -116,9 +126,13 @@ impl AccountTable {
         self.records[index as usize].to_account(&self.details, &self.periods, index as usize)
     }
 
+    pub fn may_have_periods(&self) -> bool {
+        !self.periods.is_empty()
+    }
+
     /// Returns whether one of the first `account_count` accounts has period limits.
     pub fn has_periods(&self, account_count: AccountIndex) -> bool {
-        !self.periods.is_empty()
+        self.may_have_periods()
             && self.records[..account_count as usize].iter().any(Record::has_periods)
     }
 

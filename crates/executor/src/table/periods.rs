@@ -56,8 +56,8 @@ impl PeriodTable {
         self.records.is_empty()
     }
 
-    /// Accepts any `index`.
-    #[inline(always)]
+    /// Accepts any `index`. Inlining would slow the loops of tables without period limits.
+    #[inline(never)]
     pub fn prefetch_account(&self, index: usize) {
         self.records.get(index).into_iter().for_each(prefetch_value);
         for counters in &self.later_counters {
@@ -89,6 +89,19 @@ impl PeriodTable {
             counter.map_or(0, |counter| counter.used_amount)
         };
         PeriodUsage::new(record.day, [get_amount(0), get_amount(1), get_amount(2), get_amount(3)])
+    }
+
+    /// Returns the limits and the usage, if the account has only the first cap.
+    #[inline(always)]
+    pub fn find_daily_debit_cap(&self, index: usize) -> Option<(PeriodLimits, PeriodUsage)> {
+        const REQUIRED_FLAG_MASK: i32 = (1 << FLAG_BIT_COUNT) - 1 - HAS_USED_AMOUNT;
+        let PeriodRecord { first_counter: Counter { cap, used_amount }, day, state, .. } =
+            *self.records.get(index)?;
+        let used_amount = if state & HAS_USED_AMOUNT == 0 { 0 } else { used_amount };
+        (state & REQUIRED_FLAG_MASK == HAS_CAP).then_some((
+            PeriodLimits::new([Some(cap), None, None, None], state >> FLAG_BIT_COUNT),
+            PeriodUsage::new(day, [used_amount, 0, 0, 0]),
+        ))
     }
 
     pub fn set_limits(&mut self, index: usize, limits: &PeriodLimits) {
