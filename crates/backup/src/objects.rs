@@ -1,22 +1,18 @@
 //! The objects below `ID/backup/`: restore points, checkpoints, and the state of the audit.
-//!
-//! Each is its content, the format version (4 bytes), and a checksum (8 bytes) that is seeded with
-//! the object's name, little-endian.
 
 use std::{ops::Range, time::Duration};
 
-use anyhow::ensure;
 use mergeledger_archive::{Archive, ArchiveError, ObjectEntry};
 use mergeledger_protocol::archive::{ArchivePosition, InheritedHistory};
 use mergeledger_protocol::backup::Origin;
 use mergeledger_protocol::config::{Asset, ClusterConfig};
 use mergeledger_protocol::extensible;
 use mergeledger_storage::{
-    FORMAT_VERSION, check_archive_marker, check_format_version, record_verification,
+    ArchiveFailure, StorageError, append_object_trailer, check_archive_marker, record_verification,
+    verify_object_trailer,
 };
 use mergeledger_types::{BlockNumber, Lineage, ShardCount, ShardId};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// The end of the year 9999.
 const MAX_TIME_SECONDS: u64 = 253_402_300_799;
@@ -215,9 +211,10 @@ impl BackupObjects<'_> {
     pub fn write_audit_state(self, state: &impl Serialize) -> anyhow::Result<()> {
         check_archive_marker(self.archive, self.id)?;
         let name = self.format_audit_name();
-        Ok(self
-            .archive
-            .overwrite_object(&name, append_trailer(&name, extensible::encode(state)).into())?)
+        Ok(self.archive.overwrite_object(
+            &name,
+            append_object_trailer(&name, extensible::encode(state)).into(),
+        )?)
     }
 
     pub fn write_point(self, point: &RestorePoint) -> anyhow::Result<()> {
@@ -299,19 +296,20 @@ impl BackupObjects<'_> {
 
     fn read_object(self, name: &str) -> anyhow::Result<Vec<u8>> {
         // A read error may be transient, so it is no `CorruptObject`, which the audit deletes.
-        let mut bytes = Vec::from(self.archive.read_object(name)?);
-        let trailer = bytes.split_off(bytes.len().saturating_sub(8));
-        ensure!(
-            bytes.len() >= 4 && trailer == compute_checksum(name, &bytes),
-            CorruptObject::new(name, "checksum mismatch")
-        );
-        let version = bytes.split_off(bytes.len() - 4).try_into().expect("4 bytes");
-        check_format_version(name, u32::from_le_bytes(version))?;
-        Ok(bytes)
+        let bytes = self.archive.read_object(name)?;
+        let content = match verify_object_trailer(name, &bytes) {
+            Err(StorageError::Archive { failure: ArchiveFailure::Corrupt(reason), .. }) => {
+                return Err(CorruptObject::new(name, reason).into());
+            }
+            result => bytes.slice_ref(result?),
+        };
+        // The conversion then reuses the allocation.
+        drop(bytes);
+        Ok(content.into())
     }
 
     fn write_object(self, name: &str, bytes: Vec<u8>) -> anyhow::Result<()> {
-        match self.archive.create_object(name, append_trailer(name, bytes).into()) {
+        match self.archive.create_object(name, append_object_trailer(name, bytes).into()) {
             // Another node has written it, possibly in another release's encoding.
             Err(ArchiveError::AlreadyExists(_)) => self.read_object(name).map(drop),
             result => Ok(result?),
@@ -323,14 +321,4 @@ impl BackupObjects<'_> {
 pub(crate) fn parse_block(text: &str) -> Option<BlockNumber> {
     let is_canonical = text.len() == 12 && text.bytes().all(|byte| byte.is_ascii_digit());
     text.parse().ok().filter(|block: &BlockNumber| is_canonical && block.0 > 0)
-}
-
-fn append_trailer(name: &str, mut bytes: Vec<u8>) -> Vec<u8> {
-    bytes.extend(FORMAT_VERSION.to_le_bytes());
-    bytes.extend(compute_checksum(name, &bytes));
-    bytes
-}
-
-fn compute_checksum(name: &str, bytes: &[u8]) -> [u8; 8] {
-    xxh3_64_with_seed(bytes, xxh3_64(name.as_bytes())).to_le_bytes()
 }
