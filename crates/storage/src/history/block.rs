@@ -159,7 +159,10 @@ impl MemoryBlock {
             ));
         }
         encoded.verify_body()?;
-        encoded.decode_operations()?;
+        if encoded.decode_operations()?.operations.len() != encoded.header.operation_count as usize
+        {
+            return Err(DecodeError::Malformed("the pages do not have operation_count operations"));
+        }
         encoded.collect_outliers().map(|outliers| Self::new(encoded, outliers))
     }
 
@@ -290,6 +293,13 @@ mod tests {
                 let found = page.decode_record(page.find_index(id).unwrap(), id, decided.block);
                 prop_assert_eq!(found, Ok(record));
             }
+        }
+
+        #[test]
+        fn block_with_a_wrong_operation_count_is_rejected(decided in generate_block()) {
+            let mut encoded = MemoryBlock::encode(&decided, KeyRange::EMPTY).encoded;
+            encoded.header.operation_count = 0;
+            prop_assert!(MemoryBlock::load(encoded).is_err());
         }
 
         #[test]
