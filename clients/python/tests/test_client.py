@@ -146,6 +146,16 @@ def test_dropped_reply_is_retried_under_the_same_id(cluster, accounts):
         assert get_balances(client, accounts) == [95, 5]
 
 
+def test_proxy_variables_are_ignored(cluster, accounts, monkeypatch):
+    with run_proxy("", 0) as (url, paths):
+        for name, value in {"http_proxy": url, "all_proxy": url, "no_proxy": ""}.items():
+            monkeypatch.setenv(name, value)
+            monkeypatch.setenv(name.upper(), value)
+        with Client(cluster.urls[0], cluster.token) as client:
+            assert get_balances(client, accounts) == [100, 0]
+        assert paths == []
+
+
 def test_commit_without_a_reply_is_unknown_until_resent(cluster, client, accounts):
     transfer = create_transfer(accounts, 5)
     with (
