@@ -55,6 +55,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [random-ids](random-ids.md) | What does the duplicate check of random IDs wait for? |
 | | [late-ids](late-ids.md) | What does the duplicate check cost for IDs that arrive late? |
 | | [scrub](scrub.md) | How is corruption found before a second replica has it too? |
+| | [file-ends](file-ends.md) | How does a reader know where a file with callers' bytes ends? |
 | | [segment-growth](segment-growth.md) | How do the file count and the restart time stay small? |
 | | [index-memory](index-memory.md) | What does a random ID cost within the filters' memory, and past it? |
 | | [history-repair](history-repair.md) | How is a corrupt file repaired without deleting it or stopping the replica? |
@@ -305,6 +306,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [reports-3](bug-reports-3-block-time-stops-beside-down-voter.md),
 [reports-4](bug-reports-4-ipv6-host-name-unreachable.md),
 [reports-5](bug-reports-5-clickhouse-ttl-gives-wrong-balances.md),
+[reports-7](bug-reports-7-truncated-s3-listing-restores-old-block.md),
+[reports-8](bug-reports-8-http-proxy-receives-archive-unencrypted.md),
 [restores-1](bug-restores-1-partly-replayed-ledger-reverses-freeze.md),
 [restores-2](bug-restores-2-abandoned-restore-makes-lost-rows-discarded.md),
 [restores-3](bug-restores-3-old-init-restores-without-lock.md),
@@ -323,6 +326,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [rounds-3](bug-rounds-3-stalling-follower-delays-payments.md),
 [runner-2](bug-runner-2-outvoted-node-keeps-running.md),
 [safety-1](bug-safety-1-copy-confirms-diverged-replica.md),
+[safety-10](bug-safety-10-empty-id-list-pays-twice.md),
 [safety-11](bug-safety-11-trial-restore-supersedes-backup.md),
 [safety-12](bug-safety-12-restored-ledger-ignores-lost-min-block.md),
 [safety-2](bug-safety-2-init-puts-all-replicas-on-one-host.md),
@@ -371,6 +375,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [tools-10](bug-tools-10-lost-index-prevents-offline-backup.md),
 [upgrade-1](bug-upgrade-1-old-gateway-refuses-identical-refund-retry.md),
 [upgrade-2](bug-upgrade-2-mixed-versions-defer-recovery-to-each-other.md),
+[versions-1](bug-versions-1-forged-prefix-halts-upgrade.md),
 [voters-1](bug-voters-1-full-disks-fence-running-majority.md),
 [voters-2](bug-voters-2-handover-goes-to-stale-leader.md),
 [voters-3](bug-voters-3-full-voter-without-replicas-is-healthy.md),
@@ -390,8 +395,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [known-26](bug-known-26-peer-messages-panic-or-expand.md),
 [known-27](bug-known-27-starting-node-gives-status-to-revoked-certificate.md),
 [leads-5](bug-leads-5-token-fetch-timeout-fails-all-http.md),
-[runner-1](bug-runner-1-follower-lowers-admission-limit.md),
-[versions-1](bug-versions-1-forged-prefix-halts-upgrade.md).
+[runner-1](bug-runner-1-follower-lowers-admission-limit.md).
 
 ### Tried and failed
 

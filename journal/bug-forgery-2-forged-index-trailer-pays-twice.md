@@ -21,7 +21,7 @@ The tester's script passes, also with `version`, once each. So does that for che
 
 **Cost.** One more write of the manifest per run, on the background lane. The first start after an upgrade reads up to 16 MiB per run. Neither was timed.
 
-**Limits,** from reading the code; no script shows them.
+**Limits of 0.4.0,** from reading the code. [Names that record the ends](file-ends.md) have since replaced the manifest, and removed them.
 
 - A run without an entry could still be forged by a caller who owns over 16 MiB of consecutive entries, if it is truncated exactly there before the entry is written.
 - Checkpoints, catalogs and ID filters have no entry. Their sections must cover the file from offset 0 under their checksums. An entry for the checkpoint would reject one that 0.3.0 has written after a rollback.

@@ -1,6 +1,6 @@
 # versions-1: A forged trailer in an old segment's first page halts the upgraded ledger
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the tester `versions`, a model. **Promises:** U3, F2. No release has it: the fix of [storage-3](bug-storage-3-forged-trailer-pays-twice.md) caused it.
 
@@ -19,7 +19,11 @@ The tester's script passes from 0.1.0, and with `--torn` from 0.3.0, once each.
 
 **Cost.** A forged prefix is decoded once.
 
-**What remains.** A prefix that is a wholly valid segment still makes the file ambiguous: `known_bug_valid_forged_prefix_makes_an_older_segment_ambiguous`. So does any forged prefix in a file with a corrupt byte.
+**What remained in 0.4.0.** A prefix that is a wholly valid segment still makes the file ambiguous: `known_bug_valid_forged_prefix_makes_an_older_segment_ambiguous`. So does any forged prefix in a file with a corrupt byte.
 Nothing is deleted, and no ID becomes new. An older segment holds no secret, so its bytes cannot tell a forgery before the real end from one after it.
 Not tried: stricter checks of the prefix, such as the exact length of each page. They would make the forgery harder, but not impossible.
 Nor was a comparison with the next segment's first digest, which the newest segment lacks. By reading, a forged trailer in a torn append can make the file ambiguous too.
+
+**Second fix.** [Names record the ends](file-ends.md), so only the migration searches. It requires that blocks are exactly the writer's encoding, and prefers an intact trailer at the end of the file
+unless a kill can have left it there. That entry has the cost, and the cases that stay ambiguous.
+`older_segment_opens_although_its_first_page_is_a_forged_segment` replaces the expected failure, and `older_segment_opens_although_its_first_page_is_an_exact_forgery` adds a stronger forgery.

@@ -391,7 +391,7 @@ def test_node_killed_during_a_local_deletion_gives_a_backup():
 
     def list_ranges(extension):
         names = "\n".join(os.listdir(cluster.get_data_directory(3)))
-        matches = re.findall(rf"(?m)(\d+)-(\d+)\.{extension}$", names)
+        matches = re.findall(rf"(?m)(\d+)-(\d+)\.[\w-]+\.{extension}$", names)
         return [(int(first), int(last)) for first, last in matches]
 
     def has_superseded_segment():
