@@ -173,7 +173,7 @@ async fn print_accounts(
     let response = AccountListResponse::new(ids, &answer.accounts, answer.block);
     let mut table = create_table(client, &answer).to_string();
     if answer.accounts.iter().flatten().any(|account| account.limits.periods.has_cap()) {
-        table += &format!("\n\n{}", create_period_table(&answer));
+        table += &format!("\n{}", create_period_table(&answer));
     }
     match (ids, response.accounts.first()) {
         ([_], Some(account)) => print_result(options, account, table)?,
