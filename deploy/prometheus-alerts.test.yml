@@ -199,3 +199,12 @@ tests:
     promql_expr_test:
       - {expr: *firing, eval_time: 10m, exp_samples: []}
       - {expr: *firing, eval_time: 18m, exp_samples: [{labels: '{alertname="MergeledgerNoFailureTolerance"}', value: 1}]}
+
+  - name: a sealed or fenced cluster
+    interval: 1m
+    input_series:
+      - {series: 'mergeledger_watermark_block{instance="a"}', values: 0+300x5}
+      - {series: 'mergeledger_ledger_ended{instance="a"}', values: 0 0 0 1 1 1}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 2m, exp_samples: []}
+      - {expr: *firing, eval_time: 4m, exp_samples: [{labels: '{alertname="MergeledgerLedgerEnded"}', value: 1}]}

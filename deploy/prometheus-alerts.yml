@@ -135,3 +135,9 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The newest restorable block is over two minutes old. `mergeledger status` shows why."
+
+      - alert: MergeledgerLedgerEnded
+        expr: max(mergeledger_ledger_ended) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The cluster never commits again: its ledger is sealed, or another copy has newer blocks. `mergeledger status` says which."

@@ -158,6 +158,6 @@ fn open_walker<'a>(
     shard: ShardId,
     end: ArchivePosition,
 ) -> Result<ChainWalker<'a>, StorageError> {
-    let chain = RecordedChain { lineage: point.id, end, progress_block: None };
+    let chain = RecordedChain { lineage: point.id, end, head_number: 0 };
     ChainWalker::open(archive, (shard, chain), &point.inherited, losses)
 }

@@ -206,7 +206,7 @@ impl Uploader {
         objects: BackupObjects,
         source: &BackupSource,
     ) -> anyhow::Result<()> {
-        let markers = ExpectedMarkers::new(objects.id, &source.archive, &source.config);
+        let markers = ExpectedMarkers::new(objects.id, &source.archive);
         Ok(markers.check_archive(objects.archive)?)
     }
 

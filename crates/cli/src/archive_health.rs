@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fmt};
 
 use mergeledger_client::{ClusterConfig, NodeStatus};
-use mergeledger_protocol::archive::{NO_ARCHIVE_SETTING, ShardBlocks};
+use mergeledger_protocol::archive::{LedgerState, NO_ARCHIVE_SETTING, ShardBlocks};
 use mergeledger_types::{BlockNumber, NodeId};
 use serde::Serialize;
 
@@ -84,4 +84,16 @@ pub fn find_restorable_block<'a>(
         statuses.filter_map(|status| status.archive.as_ref()).flat_map(|archive| &archive.losses);
     let block = losses.map(|loss| loss.first_block.saturating_sub(1)).fold(audited_block, Ord::min);
     (block.0 > 0).then_some(block)
+}
+
+/// An end and a seal are permanent, so one node's report of them suffices.
+pub fn find_ledger_state<'a>(statuses: impl IntoIterator<Item = &'a NodeStatus>) -> LedgerState {
+    let get_precedence = |state: &LedgerState| match state {
+        LedgerState::Open => 0,
+        LedgerState::AwaitingHead => 1,
+        LedgerState::Sealing { .. } => 2,
+        LedgerState::Ended(_) => 3,
+    };
+    let states = statuses.into_iter().map(|status| status.sequencer.ledger_state);
+    states.max_by_key(get_precedence).unwrap_or_default()
 }

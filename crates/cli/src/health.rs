@@ -5,10 +5,11 @@ use std::{fmt, time::Duration};
 
 use indicatif::HumanBytes;
 use mergeledger_client::{Client, ClientError, ClusterConfig, NodeRecord, NodeStatus};
+use mergeledger_protocol::archive::LedgerState;
 use mergeledger_types::{BlockNumber, Lineage, NodeId};
 use serde::Serialize;
 
-use crate::archive_health::{ArchiveHealth, find_restorable_block};
+use crate::archive_health::{ArchiveHealth, find_ledger_state, find_restorable_block};
 use crate::deployment::ensure_one_row_per_host;
 use crate::indexer_health::IndexerHealth;
 use crate::output::{Table, join_items};
@@ -20,6 +21,7 @@ const RESAMPLE_DELAY: Duration = Duration::from_millis(1500);
 #[derive(Serialize)]
 pub struct ClusterHealth {
     pub state: ClusterState,
+    pub ledger_state: LedgerState,
     /// The newest cut that any node knows, or has stored.
     pub block: BlockNumber,
     pub row_count: u8,
@@ -59,7 +61,7 @@ pub enum ClusterState {
     Healthy,
     /// A node, the archive, the backup or the indexer has a fault, but the ledger commits.
     Degraded,
-    /// A shard or the sequencer has no serving majority.
+    /// A shard or the sequencer has no serving majority, or the ledger is sealed or fenced.
     Unavailable,
 }
 
@@ -68,7 +70,7 @@ pub struct NodeHealth {
     pub id: NodeId,
     pub row: u8,
     pub address: String,
-    /// `serving`, `disputed`, `corrupt`, `recovering` or `unreachable`.
+    /// `serving`, `disputed`, `corrupt`, `recovering`, `ended` or `unreachable`.
     pub state: &'static str,
     pub lag_blocks: Option<u64>,
     pub status: Option<NodeStatus>,
@@ -135,6 +137,9 @@ impl ClusterHealth {
             && (config.shards.iter())
                 .all(|shard| count_spare_members(&shard.replicas, &possible_nodes, &[]).is_some());
         let margin = margins.min().flatten().or(is_committing.then_some(0));
+        let ledger_state = find_ledger_state(statuses());
+        let is_closed = matches!(ledger_state, LedgerState::Sealing { .. } | LedgerState::Ended(_));
+        let margin = margin.filter(|_| !is_closed);
         // A node that is cut off from a working quorum would advise declaring healthy voters lost.
         let describe_wait = |status: &NodeStatus| {
             let reason = status.sequencer.waiting_for.clone()?;
@@ -190,6 +195,7 @@ impl ClusterHealth {
                 Some(_) => ClusterState::Healthy,
             },
             block,
+            ledger_state,
             row_count: config.row_count,
             shard_count: config.shards.len(),
             tolerable_failure_count: margin.unwrap_or(0),
@@ -257,6 +263,7 @@ impl NodeHealth {
             address: record.address,
             state: match &status {
                 Some(status) if status.disputed_replica_count > 0 => "disputed",
+                Some(status) if status.sequencer.ledger_state.find_end().is_some() => "ended",
                 Some(status) if status.corrupt_replica_count > 0 => "corrupt",
                 Some(status) if status.is_serving => "serving",
                 Some(_) => "recovering",
@@ -273,6 +280,14 @@ impl fmt::Display for ClusterHealth {
         let Self { state, block, row_count, shard_count, tolerable_failure_count, .. } = self;
         let state = format!("{state:?}").to_lowercase();
         writeln!(output, "Cluster     {state} at block {block}")?;
+        match self.ledger_state {
+            LedgerState::Ended(end) => writeln!(output, "Ended       {end}")?,
+            LedgerState::Sealing { block } => writeln!(
+                output,
+                "Sealing     no payment is accepted; the ledger ends once block {block} is restorable"
+            )?,
+            LedgerState::Open | LedgerState::AwaitingHead => {}
+        }
         writeln!(output, "Layout      {shard_count} shards x {row_count} replicas")?;
         writeln!(output, "Tolerates   {tolerable_failure_count} more node failure(s)")?;
         let leader = self.leader.map_or("none".to_owned(), |leader| leader.to_string());

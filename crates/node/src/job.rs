@@ -34,6 +34,7 @@ pub struct JobResult {
 pub(crate) enum Completion {
     Log(Box<LogWriteResult>),
     Sequencer(mergeledger_sequencer::WriteResult),
+    Head(Box<mergeledger_sequencer::HeadResult>),
     Replica(ShardId, ReplicaEvent),
     Restored(RestoreResult),
     Archive(ShardId, Box<ArchiveEvent>),

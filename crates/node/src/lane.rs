@@ -46,10 +46,12 @@ pub enum Lane {
     ArchiveRead,
     /// Local deletion, the index of deleted blocks, and the archive's scrub.
     ArchiveMaintenance,
+    /// The leader's heads in the archive.
+    Head,
 }
 
 impl Lane {
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 15] = [
         Self::IdCheck,
         Self::ColdIdCheck,
         Self::HistoryQuery,
@@ -64,5 +66,6 @@ impl Lane {
         Self::Archive,
         Self::ArchiveRead,
         Self::ArchiveMaintenance,
+        Self::Head,
     ];
 }

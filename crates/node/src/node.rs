@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mergeledger_executor::HashSeed;
-use mergeledger_protocol::archive::ArchiveState;
+use mergeledger_protocol::archive::{ArchiveState, CheckpointVote};
 use mergeledger_protocol::backup::BackupStatus;
 use mergeledger_protocol::client::{Rejection, RequestFrame, Response, ResponseFrame};
 use mergeledger_protocol::config::{ClusterConfig, NodeRecord};
@@ -109,8 +109,12 @@ impl Node {
             stored_block: restore.get_stored_block(),
             limits: limits.sequencer.clone(),
         };
+        let mut sequencer = Sequencer::open(sequencer_options, Arc::clone(&disk), now)?;
+        if archiver.get_archive().is_some() {
+            sequencer.enable_heads();
+        }
         Ok(Self {
-            sequencer: Sequencer::open(sequencer_options, Arc::clone(&disk), now)?,
+            sequencer,
             disk,
             replicas,
             exchange: Exchange::default(),
@@ -223,6 +227,7 @@ impl Node {
             match task_result.0 {
                 Completion::Log(result) => self.handle_log_write(*result),
                 Completion::Sequencer(result) => self.sequencer.handle_write_result(now, result),
+                Completion::Head(result) => self.sequencer.handle_head_result(now, *result),
                 Completion::Archive(shard, event) => {
                     self.archiver.handle_event(shard, *event, &mut self.context)
                 }
@@ -360,6 +365,16 @@ impl Node {
         request_checks(shard, block, &mut self.context);
     }
 
+    /// Reports the last block that this node's audit of the archive has found restorable.
+    pub fn record_audit(&mut self, block: BlockNumber) {
+        self.sequencer.record_audit(block);
+    }
+
+    /// Reports the checkpoints that this node has uploaded. Repeat it until they are confirmed.
+    pub fn propose_checkpoints(&mut self, votes: Vec<CheckpointVote>) {
+        self.sequencer.send_checkpoint_votes(votes);
+    }
+
     pub fn get_archive_state(&self) -> &ArchiveState {
         &self.context.feed.archive
     }
@@ -387,6 +402,9 @@ impl Node {
     }
 
     pub fn set_backup_status(&mut self, status: BackupStatus) {
+        if let Some(block) = status.audit.and_then(|audit| audit.audited_block) {
+            self.record_audit(block);
+        }
         let deletes_local_history = self.context.limits.archive.local_history_bytes.is_some();
         self.backup_status = Some(BackupStatus { deletes_local_history, ..status });
     }
@@ -621,12 +639,19 @@ impl Node {
         let (replicas, context) = (&mut self.replicas, &mut self.context);
         match lane {
             Lane::Recovery if let Some(task) = self.restore.create_task(context) => vec![task],
+            Lane::Head => {
+                let work =
+                    self.sequencer.take_head_attempt().zip(self.archiver.get_archive().cloned());
+                Vec::from_iter(work.map(|(attempt, archive)| {
+                    Task::new(move || Completion::Head(Box::new(attempt.run(&*archive))))
+                }))
+            }
             Lane::Log => {
                 let work = context.log.create_work(context.now);
                 Vec::from_iter(work.map(|work| Task::new(|| Completion::Log(Box::new(work())))))
             }
             Lane::Archive | Lane::ArchiveMaintenance => {
-                let lineage = self.sequencer.get_lineage();
+                let lineage = self.sequencer.find_owned_lineage();
                 let tasks = self.archiver.create_tasks(lane, lineage, replicas, context);
                 tasks.into_iter().map(Task::from).collect()
             }

@@ -230,6 +230,7 @@ impl ReplicaSet {
             | Lane::Demand
             | Lane::Log
             | Lane::Sequencer
+            | Lane::Head
             | Lane::Archive
             | Lane::ArchiveMaintenance => Vec::new(),
         }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use mergeledger_protocol::archive::{LedgerEnd, LedgerState};
 use mergeledger_protocol::backup::BackupStatus;
 use mergeledger_protocol::client::{Rejection, Request, RequestFrame, Response};
 use mergeledger_protocol::config::AdminCommand;
@@ -128,6 +129,7 @@ impl RequestHandler {
         context: &mut Context,
     ) -> Result<(), Rejection> {
         let role = authenticate_principal(principal, roles.sequencer, context)?;
+        check_ledger_state(&request.request, roles.sequencer.get_ledger_state())?;
         let is_confirmed = self.gate.check_request(&request, roles.sequencer, context)?;
         // Only on arrival, as for a batch that waits in the intake. Under a slow sequencer, a node
         // serves intermittently, and a second check could fail every attempt.
@@ -327,7 +329,7 @@ pub(crate) fn authenticate_principal(
     }
 }
 
-/// Declaring a node lost is what ends a recovery, so it cannot wait for registration. The node's
+/// Declaring a node lost or the archive gone ends a recovery, so it cannot wait for an update. The node's
 /// configuration may then lack revocations, which the voters' logs supply.
 fn authorize_command(
     command: &AdminCommand,
@@ -339,10 +341,29 @@ fn authorize_command(
         return Err(Rejection::Revoked);
     }
     let is_available = match command {
-        AdminCommand::DeclareNodeLost(_) => sequencer.knows_all_revocations(),
+        AdminCommand::DeclareNodeLost(_) | AdminCommand::DeclareArchiveGone => {
+            sequencer.knows_all_revocations()
+        }
         _ => context.feed.is_registered(),
     };
     if is_available { Ok(()) } else { Err(Rejection::Unavailable) }
+}
+
+fn check_ledger_state(request: &Request, state: LedgerState) -> Result<(), Rejection> {
+    let ends_recovery = matches!(
+        request,
+        Request::Administer(command) | Request::AdministerAt { command, .. }
+            if matches!(command, AdminCommand::DeclareNodeLost(_) | AdminCommand::DeclareArchiveGone)
+    );
+    match state {
+        _ if matches!(request, Request::Ping | Request::GetStatus | Request::GetConfig) => Ok(()),
+        LedgerState::Ended(end) => Err(Rejection::Ended(end)),
+        LedgerState::AwaitingHead if !ends_recovery => Err(Rejection::Unavailable),
+        LedgerState::Sealing { block } if find_batch_shard(request).is_some() => {
+            Err(Rejection::Ended(LedgerEnd::Sealed { block }))
+        }
+        LedgerState::Open | LedgerState::AwaitingHead | LedgerState::Sealing { .. } => Ok(()),
+    }
 }
 
 fn find_batch_shard(request: &Request) -> Option<ShardId> {

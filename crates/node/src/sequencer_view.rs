@@ -12,7 +12,7 @@ use mergeledger_protocol::routes::Routes;
 
 use mergeledger_protocol::timing::Timing;
 use mergeledger_sequencer::FeedUpdate;
-use mergeledger_storage::{DeletionTask, ExpectedMarkers, RecordedChain};
+use mergeledger_storage::{DeletionTask, RecordedChain};
 use mergeledger_types::{AssetId, BlockNumber, Lineage, MonotonicTime, NodeId, ShardId};
 
 pub(crate) struct SequencerView {
@@ -144,9 +144,8 @@ impl SequencerView {
     }
 
     pub fn get_recorded_chain(&self, lineage: Lineage, shard: ShardId) -> RecordedChain {
-        let markers = ExpectedMarkers::new(lineage, &self.archive, &self.config);
         let end = self.archive.get_position(shard);
-        RecordedChain { lineage, end, progress_block: markers.progress_block }
+        RecordedChain { lineage, end, head_number: self.archive.head_number }
     }
 
     pub fn create_deletion_task(&self, chain: RecordedChain) -> Option<DeletionTask> {
@@ -154,6 +153,7 @@ impl SequencerView {
         Some(DeletionTask {
             is_paced: false,
             chain,
+            audited_block: self.archive.audited_block,
             retained_block_count,
             time_micros: self.find_block_time_micros()?,
         })

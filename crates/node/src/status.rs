@@ -29,7 +29,8 @@ pub(crate) fn collect_status(
         last_cut_block: context.feed.last_block,
         last_cut_time_micros: context.feed.find_block_time_micros(),
         finished_block: progress.finished_block,
-        is_serving: progress.lag != LagState::Lagging,
+        is_serving: progress.lag != LagState::Lagging
+            && sequencer.get_ledger_state().owns_lineage(),
         has_recent_lag: progress.lag != LagState::Current,
         is_history_behind: context.history_backlog.is_behind(),
         admission_limit: sequencer.get_admission_limit(),
@@ -51,6 +52,9 @@ pub(crate) fn collect_status(
     };
     replicas.iter().for_each(|replica| replica.add_to_status(&mut status, context));
     status.serving_replica_count = status.serving_shards.len() as u32;
+    if let Some(archive) = status.archive.as_mut().filter(|archive| archive.error.is_none()) {
+        archive.error.clone_from(&status.sequencer.head_error);
+    }
     add_peer_contact(&mut status, context);
     if status.has_full_disk && (status.replica_count > 0 || context.log.is_disk_full()) {
         let (node, reserve_bytes) = (context.node, context.limits.disk_reserve_bytes);

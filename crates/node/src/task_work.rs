@@ -39,7 +39,9 @@ impl TaskResult {
     pub fn measure_work(&self) -> TaskWork {
         match &self.0 {
             Completion::Log(result) => TaskWork::SyncedWrite { byte_count: result.count_bytes() },
-            Completion::Sequencer(_) => TaskWork::SyncedWrite { byte_count: 0 },
+            Completion::Sequencer(_) | Completion::Head(_) => {
+                TaskWork::SyncedWrite { byte_count: 0 }
+            }
             Completion::Restored(_) => TaskWork::Other,
             Completion::Replica(shard, event) => measure_replica_work(*shard, event),
             Completion::Archive(..) => TaskWork::Other,

@@ -126,6 +126,8 @@ pub struct AuditStatus {
     pub is_serving_request: bool,
     /// The requests up to this block have had their audit.
     pub served_block: BlockNumber,
+    /// The last block that the last complete audit has found restorable.
+    pub audited_block: Option<BlockNumber>,
     /// The shards with a missing or corrupt object.
     pub broken_shard_count: usize,
     /// The sum of those shards' blocks before that object.

@@ -326,6 +326,9 @@ pub enum Rejection {
     Revoked,
     #[error("{0}")]
     Invalid(String),
+    /// No node of this cluster will serve the request. An earlier copy of a batch may have executed.
+    #[error("{0}")]
+    Ended(crate::archive::LedgerEnd),
     #[error(transparent)]
     BlocksLost(LostBlocks),
 }

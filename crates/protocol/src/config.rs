@@ -138,6 +138,10 @@ pub enum AdminCommand {
     },
     /// Archives the blocks up to this one at once. A block that is not cut yet means the newest.
     ArchiveThrough(BlockNumber),
+    /// Accepts no further operation, and ends the ledger once all outcomes are restorable.
+    Seal,
+    /// Lets the cluster go on without the archive's newest head.
+    DeclareArchiveGone,
     /// Fails unless the lock is `expected`, or already `lock`. Needs rules version 4.
     SetReplayLock {
         expected: Option<ReplayLock>,

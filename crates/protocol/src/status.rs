@@ -87,6 +87,9 @@ pub struct SequencerStatus {
     pub waiting_for: Option<String>,
     /// `None` unless this node leads.
     pub pending_moves: Option<PendingMoves>,
+    pub ledger_state: crate::archive::LedgerState,
+    /// Why the last attempt to write or prune the archive's heads failed, if this node leads.
+    pub head_error: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

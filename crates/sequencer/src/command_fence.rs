@@ -64,10 +64,13 @@ fn find_subject(command: &AdminCommand) -> Option<Subject> {
         AdminCommand::DeclareNodeLost(node) => Some(Subject::Registration(*node)),
         AdminCommand::SetIndexer { .. } => Some(Subject::Indexer),
         AdminCommand::SetReplayLock { .. } => Some(Subject::ReplayLock),
+        // Its client may know only a node file's configuration.
+        AdminCommand::DeclareArchiveGone => None,
         // Nothing undoes these.
         AdminCommand::CreateAsset { .. }
         | AdminCommand::RecordCertificate(_)
         | AdminCommand::RevokeCertificate { .. }
-        | AdminCommand::ArchiveThrough(_) => None,
+        | AdminCommand::ArchiveThrough(_)
+        | AdminCommand::Seal => None,
     }
 }

@@ -10,6 +10,7 @@ use mergeledger_protocol::config::{
 use mergeledger_protocol::replay_lock::ReplayLock;
 use mergeledger_types::{AssetId, NodeId};
 
+use crate::ownership::start_sealing;
 use crate::state::State;
 
 const MAX_ASSET_CODE_BYTES: usize = 32;
@@ -44,6 +45,8 @@ pub(crate) fn validate_command(command: &AdminCommand) -> Result<(), String> {
         | AdminCommand::SetIndexer { address: None }
         | AdminCommand::DeclareNodeLost(_)
         | AdminCommand::ArchiveThrough(_)
+        | AdminCommand::Seal
+        | AdminCommand::DeclareArchiveGone
         | AdminCommand::SetReplayLock { .. } => Ok(()),
     }
 }
@@ -71,6 +74,9 @@ pub(crate) fn describe_unknown_node(node: NodeId) -> String {
 
 pub(crate) fn execute_command(state: &mut State, command: &AdminCommand) -> Result<(), String> {
     match command {
+        AdminCommand::CreateAsset { .. } if !state.ownership.accepts_operations() => {
+            Err("the ledger is not open; see `mergeledger status`".to_owned())
+        }
         AdminCommand::CreateAsset { id, code, scale } => create_asset(state, *id, code, *scale),
         AdminCommand::CreateToken(token) => create_token(state, token),
         AdminCommand::RevokeToken { name } => {
@@ -110,6 +116,11 @@ pub(crate) fn execute_command(state: &mut State, command: &AdminCommand) -> Resu
             if let Some(row) = *last_row {
                 state.edit_config().record_replayed_row(row);
             }
+            Ok(())
+        }
+        AdminCommand::Seal => start_sealing(state),
+        AdminCommand::DeclareArchiveGone => {
+            state.ownership.waive_head_check();
             Ok(())
         }
         AdminCommand::AddNode(record) => add_node(state, record),

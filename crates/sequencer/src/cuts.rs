@@ -104,6 +104,9 @@ fn compute_watermark(state: &State, reports: &ReportTable) -> (BlockNumber, Vec<
 }
 
 fn collect_ranges(state: &State, reports: &ReportTable) -> Vec<StreamRange> {
+    if !state.ownership.accepts_operations() {
+        return Vec::new();
+    }
     let mut ranges: Vec<_> = iter_votes(state, reports)
         .filter_map(|(writer, report)| {
             let stream = StreamId { shard: report.shard, epoch: report.epoch, writer };

@@ -29,6 +29,7 @@ pub(crate) struct Follower {
     /// The position in the last repair request, and when it was first requested.
     first_request: Option<(Option<LogPosition>, MonotonicTime)>,
     has_registered: bool,
+    has_logged_end: bool,
     /// The configuration version and the last block of the previous update.
     delivered: Option<(u64, BlockNumber)>,
 }
@@ -44,6 +45,7 @@ impl Follower {
             repair_timer: MonotonicTime::default(),
             first_request: None,
             has_registered: false,
+            has_logged_end: false,
             delivered: None,
         }
     }
@@ -141,7 +143,8 @@ impl Follower {
     }
 
     /// Emits an update only if `is_lineage_durable`, so that a node never stores ledger data
-    /// without the marker that prevents a second founding.
+    /// without the marker that prevents a second founding. Nor does it emit one while the cluster may
+    /// not own its lineage, so a restarted node then opens no replica.
     pub fn poll(
         &mut self,
         context: &mut Context,
@@ -166,8 +169,14 @@ impl Follower {
             return stop_diverged_node(context, position);
         }
         self.has_registered = true;
+        if let Some(end) = state.ownership.get_ledger_state().find_end()
+            && !std::mem::replace(&mut self.has_logged_end, true)
+        {
+            tracing::error!("{end}");
+        }
         let current = (state.config.version, state.last_block);
-        if is_lineage_durable && self.delivered != Some(current) {
+        let owns_lineage = state.ownership.get_ledger_state().owns_lineage();
+        if is_lineage_durable && owns_lineage && self.delivered != Some(current) {
             let (_, delivered_block) = self.delivered.replace(current).unwrap_or_default();
             context.outputs.push(SequencerOutput::Update(FeedUpdate {
                 config: state.config.clone(),

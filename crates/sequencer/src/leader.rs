@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use mergeledger_protocol::archive::ArchiveVote;
+use mergeledger_protocol::archive::{ArchiveVote, CheckpointVote};
 use mergeledger_protocol::config::AdminCommand;
 use mergeledger_protocol::routes::Routes;
 use mergeledger_protocol::status::PendingMoves;
@@ -17,6 +17,7 @@ use mergeledger_types::{MonotonicTime, NodeId, ShardId};
 use crate::admission::AdmissionController;
 use crate::archive::evaluate_vote;
 use crate::barriers::Barriers;
+use crate::checkpoints::evaluate_checkpoint_vote;
 use crate::command_fence::CommandFence;
 use crate::commands::validate_command;
 use crate::consensus::RaftMember;
@@ -25,6 +26,7 @@ use crate::cuts::CutScheduler;
 use crate::distribution::FeedDistributor;
 use crate::follower::Follower;
 use crate::message::{CommandRequest, Leadership, Message, NodeReport, RequestId};
+use crate::ownership::HeadWriter;
 use crate::placement::Placement;
 use crate::reconfiguration::{MembershipStep, plan_membership_step};
 use crate::reports::ReportTable;
@@ -41,6 +43,8 @@ pub(crate) struct Leader {
     proposals: Vec<Entry>,
     /// They wait for the next cut, and share its Raft round trip and its push.
     archive_votes: BTreeMap<(ShardId, NodeId), ArchiveVote>,
+    checkpoint_votes: BTreeMap<(ShardId, NodeId, bool), CheckpointVote>,
+    pub heads: HeadWriter,
     reports: ReportTable,
     cuts: CutScheduler,
     admission: AdmissionController,
@@ -76,6 +80,8 @@ impl Leader {
             leadership,
             proposals: Vec::new(),
             archive_votes: BTreeMap::new(),
+            checkpoint_votes: BTreeMap::new(),
+            heads: HeadWriter::new(leadership),
             reports,
             cuts: CutScheduler::new(context.now),
             admission: AdmissionController::new(
@@ -163,6 +169,13 @@ impl Leader {
                     .retain(|vote| vote.node == from && evaluate_vote(&self.state, vote).is_some());
                 self.archive_votes.extend(votes.into_iter().map(|vote| ((vote.shard, from), vote)));
             }
+            Message::CheckpointVotes(mut votes) => {
+                votes.retain(|vote| {
+                    vote.node == from && evaluate_checkpoint_vote(&self.state, vote).is_some()
+                });
+                self.checkpoint_votes
+                    .extend(votes.into_iter().map(|it| ((it.shard, from, it.is_upload), it)));
+            }
             Message::FetchCurrentBlock(id) => self.barriers.queue_request(from, id),
             _ => {}
         }
@@ -226,13 +239,23 @@ impl Leader {
             return;
         }
         self.distributor.min_commit_duration = member.commit_timer.get_min_duration();
-        if let Some(entry) =
-            self.cuts.poll_cut(context, &self.state, &self.reports, member.get_clocks_mut())
+        let committed = member.get_applied_state().expect("a leader has a state");
+        let has_attempted_head = self.heads.poll_attempts(context, committed);
+        self.propose_head_entries(false);
+        if has_attempted_head
+            && self.owns_lineage()
+            && let Some(entry) =
+                self.cuts.poll_cut(context, &self.state, &self.reports, member.get_clocks_mut())
         {
             if !self.archive_votes.is_empty() {
                 let votes = std::mem::take(&mut self.archive_votes).into_values().collect();
                 self.propose_entry(Entry::ArchiveVotes(votes));
             }
+            if !self.checkpoint_votes.is_empty() {
+                let votes = std::mem::take(&mut self.checkpoint_votes).into_values().collect();
+                self.propose_entry(Entry::CheckpointVotes(votes));
+            }
+            self.propose_head_entries(true);
             self.propose_entry(entry);
             let is_follower = |node| self.routes.get_routes().is_substituted(node);
             let executor_loads = self.reports.list_recent_loads(context, |node| !is_follower(node));
@@ -272,6 +295,16 @@ impl Leader {
         }
     }
 
+    fn propose_head_entries(&mut self, is_cutting: bool) {
+        for entry in self.heads.list_entries(&self.state, is_cutting) {
+            self.propose_entry(entry);
+        }
+    }
+
+    fn owns_lineage(&self) -> bool {
+        self.state.ownership.get_ledger_state().owns_lineage()
+    }
+
     fn is_membership_changing(&self) -> bool {
         let membership = &self.state.membership;
         !membership.outgoing_voters.is_empty() || !membership.learners.is_empty()
@@ -291,9 +324,11 @@ impl Leader {
             tracing::info!(version = version.0, "every node supports newer rules; activating them");
             self.propose_entry(Entry::RaiseRulesVersion(version));
         }
-        for entry in self.placement.plan_entries(context, &self.state, &self.reports) {
-            tracing::debug!(?entry, "changing the placement");
-            self.propose_entry(entry);
+        if self.owns_lineage() {
+            for entry in self.placement.plan_entries(context, &self.state, &self.reports) {
+                tracing::debug!(?entry, "changing the placement");
+                self.propose_entry(entry);
+            }
         }
         let is_caught_up = |id| member.is_caught_up(context, id);
         match plan_membership_step(context, &self.state, &self.reports, is_caught_up) {
@@ -336,6 +371,6 @@ impl Leader {
 
     /// Returns whether requests wait for a barrier that can be proposed now.
     pub fn poll_waiting_barrier(&self, context: &mut Context) -> bool {
-        self.barriers.poll_due(context)
+        self.owns_lineage() && self.barriers.poll_due(context)
     }
 }

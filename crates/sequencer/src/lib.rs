@@ -6,7 +6,7 @@
 //! | --- | --- | --- |
 //! | Follower of the feed | Always | `follower`, `requests`, `router`, `relay`, `proxy` |
 //! | Member of the Raft group | When the leader selects it | `voter`, `consensus`, `persistence` |
-//! | Leader | When elected | `leader`, `command_fence`, `cuts`, `admission`, `routes`, `distribution`, `relay_selection`, `reconfiguration`, `placement`, `rebalancing` |
+//! | Leader | When elected | `leader`, `command_fence`, `cuts`, `ownership`, `admission`, `routes`, `distribution`, `relay_selection`, `reconfiguration`, `placement`, `rebalancing` |
 //! | Participant in recovery | While it knows no leader | `recovery`, `ancestry`, `revocations` |
 //!
 //! The *feed* is the committed Raft log. Every node applies it to the same state machine (`state`).
@@ -21,6 +21,7 @@ mod archive;
 mod attestation;
 mod backup;
 mod barriers;
+mod checkpoints;
 mod command_fence;
 mod commands;
 mod consensus;
@@ -38,6 +39,7 @@ mod limits;
 mod marker;
 mod membership;
 mod message;
+mod ownership;
 mod persistence;
 mod placement;
 mod proxy;
@@ -71,6 +73,7 @@ use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
 pub use backup::{FoundingPermit, StoredLedger, StoredLogEnd, read_stored_ledger};
 pub use limits::SequencerLimits;
 pub use message::CommandRequest;
+pub use ownership::{HeadAttempt, HeadResult};
 pub use persistence::{WriteJob, WriteResult};
 pub use sequencer::Sequencer;
 

@@ -66,6 +66,10 @@ pub struct SequencerLimits {
     /// it on only to show that a simulation detects it. See `journal/voter-recovery.md`.
     #[cfg(feature = "planted-bugs")]
     pub restarted_voter_votes_at_once: bool,
+    /// A planted bug: the leader succeeds a head that its log lacks. Turn it on only to show that a
+    /// simulation detects it. See `journal/heads-and-seals.md`.
+    #[cfg(feature = "planted-bugs")]
+    pub leader_accepts_any_head: bool,
 }
 
 impl Default for SequencerLimits {
@@ -96,6 +100,8 @@ impl Default for SequencerLimits {
             panics_on_invalid_raft_message: false,
             #[cfg(feature = "planted-bugs")]
             restarted_voter_votes_at_once: false,
+            #[cfg(feature = "planted-bugs")]
+            leader_accepts_any_head: false,
         }
     }
 }

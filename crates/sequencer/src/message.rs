@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use mergeledger_protocol::archive::ArchiveVote;
+use mergeledger_protocol::archive::{ArchiveVote, CheckpointVote};
 use mergeledger_protocol::{
     config::AdminCommand, cut::ReplicaReport, extensible, flow::LoadReport, positional,
     routes::Routes, rules::RulesVersion,
@@ -77,6 +77,7 @@ pub(crate) enum Message {
     },
     /// From a node to the leader.
     ArchiveVotes(Vec<ArchiveVote>),
+    CheckpointVotes(Vec<CheckpointVote>),
 }
 
 /// A command, and what the leader checks before it proposes it.
@@ -97,6 +98,7 @@ impl Message {
                 | Self::FetchFeed(_)
                 | Self::Reports(_)
                 | Self::ArchiveVotes(_)
+                | Self::CheckpointVotes(_)
                 | Self::Register { .. }
                 | Self::FetchCurrentBlock(_)
                 | Self::CurrentBlock { .. }

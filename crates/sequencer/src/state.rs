@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use mergeledger_protocol::archive::{ArchiveState, ArchiveVote};
+use mergeledger_protocol::archive::{ArchiveState, ArchiveVote, CheckpointVote, LedgerEnd};
 use mergeledger_protocol::config::{AdminCommand, ClusterConfig, ShardPlacement};
 use mergeledger_protocol::cut::{Cut, StreamId, StreamRange};
 use mergeledger_protocol::digest::ShardDigest;
@@ -18,9 +18,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::ancestry::Ancestry;
 use crate::archive::apply_votes;
+use crate::checkpoints::apply_checkpoint_votes;
 use crate::commands::execute_command;
 use crate::idle_blocks::IdleBlocks;
 use crate::membership::Membership;
+use crate::ownership::{Ownership, record_head};
 
 /// Identifies and orders recovery attempts. A successful attempt's ballot names the generation that
 /// it starts.
@@ -67,6 +69,12 @@ pub(crate) enum Entry {
     /// Governs the blocks that are cut after it.
     RaiseRulesVersion(RulesVersion),
     ArchiveVotes(Vec<ArchiveVote>),
+    CheckpointVotes(Vec<CheckpointVote>),
+    /// The leader has written the head with this number.
+    RecordHead(u64),
+    /// The leader's audit has found this block restorable.
+    RecordAudit(BlockNumber),
+    EndLedger(LedgerEnd),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -143,6 +151,8 @@ pub(crate) struct State {
     stream_positions: BTreeMap<(ShardId, NodeId), u64>,
     #[serde(default)]
     pub ancestry: Ancestry,
+    #[serde(default)]
+    pub ownership: Ownership,
 }
 
 impl State {
@@ -169,6 +179,7 @@ impl State {
             idle_blocks: IdleBlocks::default(),
             stream_positions: BTreeMap::new(),
             ancestry: Ancestry::default(),
+            ownership: Ownership::default(),
         }
     }
 
@@ -236,6 +247,10 @@ impl State {
             Entry::Move(shard, step) => self.apply_move_step(*shard, *step),
             Entry::DropNode(node) => self.drop_node(*node),
             Entry::ArchiveVotes(votes) => apply_votes(self, votes),
+            Entry::CheckpointVotes(votes) => apply_checkpoint_votes(self, votes),
+            Entry::RecordHead(number) => record_head(self, *number),
+            Entry::RecordAudit(block) => Arc::make_mut(&mut self.archive).audited_block = *block,
+            Entry::EndLedger(end) => self.ownership.end_ledger(*end),
             &Entry::RaiseRulesVersion(version) => {
                 let first_block = self.last_block + 1;
                 self.edit_config().rules.push(RulesActivation { version, first_block });
@@ -256,6 +271,7 @@ impl State {
             "cut {block} has watermark {watermark}, outside {}..{block}",
             self.watermark
         );
+        assert!(self.ownership.permits_cut(cut), "cut {block} follows {:?}", self.ownership);
         for range in &cut.ranges {
             self.assert_range_continues_stream(block, range);
             let key = (range.stream.shard, range.stream.writer);

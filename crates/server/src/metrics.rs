@@ -41,6 +41,7 @@ const GAUGES: &[Gauge] = &[
     ("disk_free_bytes", "Free space for the data directory", |status| status.disk_free_bytes),
     ("bypassed_nodes", "Nodes whose messages come from another row", |status| status.bypassed_nodes.len() as u64),
     ("substituted", "1 if the node is slow or was silent, so that its siblings stand in for it", |status| status.routes.is_substituted(status.node).into()),
+    ("ledger_ended", "1 if the ledger is sealed or the cluster is fenced, as `status` describes", |status| status.sequencer.ledger_state.find_end().is_some().into()),
     ("sequencer_leader", "1 if the node leads the sequencer", |status| (status.sequencer.leader == Some(status.node)).into()),
     ("sequencer_voter", "1 if the node votes in the sequencer", |status| status.sequencer.voters.contains(&status.node).into()),
     ("sequencer_voters", "Voters of the sequencer", |status| status.sequencer.voters.len() as u64),

@@ -39,7 +39,7 @@ impl WorkerPool {
             // The event loop, the log, Raft and the ID check keep niceness 0, so that they preempt long tasks. A
             // step of 5 divides the CPU share by 3, so no lane starves.
             let (thread_count, niceness) = match lane {
-                Lane::Log | Lane::Sequencer => (1, 0),
+                Lane::Log | Lane::Sequencer | Lane::Head => (1, 0),
                 // Its long tasks yield to the short rounds of the previous block.
                 Lane::Demand => (worker_count, 7),
                 Lane::IdCheck => (worker_count, 0),

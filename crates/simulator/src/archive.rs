@@ -66,6 +66,7 @@ struct StoreState {
     lost_objects: BTreeMap<String, (BlockNumber, Bytes)>,
     /// For each shard, the last position that any node knows to be recorded.
     recorded_positions: Vec<ArchivePosition>,
+    audit_limit: Option<BlockNumber>,
 }
 
 impl SimulatedArchive {
@@ -79,6 +80,7 @@ impl SimulatedArchive {
             corrupts_writes,
             originals,
             loss_rate: 0.0,
+            audit_limit: None,
             lost_objects: BTreeMap::new(),
             recorded_positions,
         };
@@ -95,6 +97,18 @@ impl SimulatedArchive {
 
     pub(crate) fn get_recorded_position(&self, shard: ShardId) -> ArchivePosition {
         self.lock_state().recorded_positions.get(shard.to_index()).copied().unwrap_or_default()
+    }
+
+    /// While `is_failing`, the audit confirms no further block. Otherwise it notices no fault.
+    pub fn set_audit_failing(&self, is_failing: bool) {
+        let limit = is_failing.then(|| self.get_audited_block());
+        self.lock_state().audit_limit = limit;
+    }
+
+    pub(crate) fn get_audited_block(&self) -> BlockNumber {
+        let state = self.lock_state();
+        let blocks = state.recorded_positions.iter().map(|position| position.block);
+        state.audit_limit.or(blocks.min()).unwrap_or_default()
     }
 
     pub(crate) fn get_delay(&self) -> Duration {

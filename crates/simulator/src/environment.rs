@@ -50,7 +50,10 @@ impl Environment {
     /// Returns how long a job of `lane` waits for the archive.
     pub fn get_archive_delay(&self, lane: Lane) -> Duration {
         let archive = self.archive.as_ref().filter(|_| {
-            matches!(lane, Lane::Archive | Lane::ArchiveRead | Lane::ArchiveMaintenance)
+            matches!(
+                lane,
+                Lane::Archive | Lane::ArchiveRead | Lane::ArchiveMaintenance | Lane::Head
+            )
         });
         archive.map_or(Duration::ZERO, SimulatedArchive::get_delay)
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use mergeledger_checker::{HistoryEvent, SubmissionResult};
 use mergeledger_client::core::Reply;
-use mergeledger_client::{ClientError, Consistency, SubmitResult};
+use mergeledger_client::{ClientError, Consistency, Rejection, SubmitResult};
 use mergeledger_protocol::client::Request;
 use mergeledger_types::{AccountId, BlockNumber, Operation, PaymentId, RefusalReason};
 
@@ -39,6 +39,8 @@ pub struct CallRecord {
 
 #[derive(Default)]
 pub(crate) struct History {
+    /// Only a seal or a majority of old disks may end the ledger.
+    pub may_ledger_end: bool,
     pub calls: Vec<CallRecord>,
     pub events: Vec<HistoryEvent>,
     /// Tracked here, so that the check does not depend on the client's own bookkeeping.
@@ -170,6 +172,9 @@ impl CallRecorder for History {
                     .collect()
             }
             (Call::SendRequest(_), _) | (_, Err(ClientError::Timeout | ClientError::Closed)) => {
+                Vec::new()
+            }
+            (_, Err(ClientError::Rejected(Rejection::Ended(_)))) if self.may_ledger_end => {
                 Vec::new()
             }
             (call, reply) => panic!("{call:?} ended with {reply:?}"),

@@ -15,6 +15,7 @@ mod data_loss;
 
 mod environment;
 mod fault;
+mod fencing;
 mod history;
 mod load;
 mod machine;
@@ -37,6 +38,7 @@ pub use cluster::Cluster;
 pub use cluster::load::{LoadParameters, LoadSimulation, StepReport};
 
 pub use fault::{Action, Miscomputation, NodeAction, list_partition_links};
+pub use fencing::{check_old_disks, check_restore_seal, wait_for_end};
 pub use history::{Call, CallRecord};
 pub use load::{CallerOptions, CallerReport, Hardware, PaymentMix};
 pub use monitor::FrameCounts;

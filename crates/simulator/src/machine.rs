@@ -150,6 +150,10 @@ impl Machine {
         self.process.as_ref().map(|process| &process.node)
     }
 
+    pub fn get_node_mut(&mut self) -> Option<&mut Node> {
+        self.process.as_mut().map(|process| &mut process.node)
+    }
+
     pub fn get_status(&self) -> Option<NodeStatus> {
         self.get_node().map(Node::get_status)
     }

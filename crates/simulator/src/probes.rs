@@ -29,6 +29,7 @@ define_probes! {
     Kill, PowerLoss, FailedDiskWrite, EmptiedDisk, SupersededProcess, RolledBackDisk, CorruptedDisk, FullDisk,
     ScrubPass, ScrubbedCorruption, Outage, AddedNode, RemovedNode, DetectedDivergence,
     ArchivedByte, ArchiveFailure, DeletedHistoryByte, ArchiveIdCheck, LostObject, UnrepairableObject,
+    RestoreSeal, FinalSeal, OldDiskMajority,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -7,6 +7,7 @@ use mergeledger_protocol::config::DEFAULT_BLOCK_INTERVAL;
 use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_types::NodeId;
 
+use crate::fencing::run_fencing_fault;
 use crate::nemesis::Nemesis;
 use crate::operator::Operator;
 use crate::outage::{SETTLING_TIME, begin_outage, check_call_latencies, check_settled_latency};
@@ -127,7 +128,13 @@ pub fn run_modified_seed(seed: u64, modify: impl FnOnce(&mut ClusterParameters))
             run_divergence(&mut cluster, &mut nemesis, fault, &mut random);
         }
     }
-    RunReport { limit_usage_percent, ..cluster.verify_run() }
+    let report = cluster.verify_run();
+    // Latent corruption and a further lost disk could together prevent any recovery.
+    let has_intact_disks = nemesis.data_loss_budget.get_corrupted_nodes().is_empty();
+    if cluster.get_archive().is_some() && has_intact_disks && random.draw_bool(0.5) {
+        run_fencing_fault(&mut cluster, &mut random);
+    }
+    RunReport { limit_usage_percent, probes: cluster.get_probes().clone(), ..report }
 }
 
 /// Does nothing if the cluster cannot afford to lose the disks of the chosen row.

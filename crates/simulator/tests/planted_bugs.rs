@@ -60,6 +60,13 @@ fn restarted_voter_that_votes_at_once_fails_the_raft_log_check() {
 }
 
 #[test]
+fn leader_that_accepts_any_head_lets_old_disks_fork() {
+    assert_bug_is_caught("fork: ", |parameters| {
+        parameters.limits.sequencer.leader_accepts_any_head = true;
+    });
+}
+
+#[test]
 fn missing_grant_read_as_a_full_grant_fails_the_digest_comparison() {
     assert_bug_is_caught("fork: nodes", |_| plant_bug(PlantedBug::MissingGrantIsFull));
 }

@@ -24,8 +24,8 @@ pub use history::{
     HistoryObjectId, HistoryOptions, LinkCheck, LinkState, MemoryLookup, RecordedChain,
     ScrubPosition, ScrubStep, ShardStore, SnapshotArchiveUse, SnapshotProgress, SnapshotReceiver,
     Store, check_archive_marker, check_blocks_are_missing, create_archive_marker,
-    create_lineage_directory, create_progress_marker, declare_blocks_lost, decode_tail_section,
-    has_verification_marker, record_verification,
+    create_lineage_directory, declare_blocks_lost, decode_tail_section, has_verification_marker,
+    record_verification,
 };
 pub use log::{Log, LogLocation, LogOptions, LogReader, LogRecord, LogRecovery};
 pub use object_store::{MemoryObjectStore, ObjectStore, ObjectVersion};

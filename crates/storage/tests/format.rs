@@ -136,7 +136,7 @@ fn archive_sample_files(path: &Path) -> (ShardStore, MemoryObjectStore, Recorded
         object_bytes: u64::MAX,
     };
     let end = history.advance_archive(&archive, task).unwrap().unwrap().position;
-    (history, archive, RecordedChain { lineage, end, progress_block: None })
+    (history, archive, RecordedChain { lineage, end, head_number: 0 })
 }
 
 /// The archive outlives every release that writes to it.
@@ -144,8 +144,13 @@ fn archive_sample_files(path: &Path) -> (ShardStore, MemoryObjectStore, Recorded
 fn archive_object_and_catalog_have_fixed_bytes_and_a_newer_object_is_refused() {
     let directory = tempfile::tempdir().unwrap();
     let (history, archive, chain) = archive_sample_files(directory.path());
-    let task =
-        DeletionTask { chain, is_paced: false, retained_block_count: 0, time_micros: 1 << 55 };
+    let task = DeletionTask {
+        chain,
+        audited_block: chain.end.block,
+        is_paced: false,
+        retained_block_count: 0,
+        time_micros: 1 << 55,
+    };
     history.delete_oldest_segment(&task).unwrap();
     let mut bytes = archive.read_object(OBJECT_NAME).unwrap().to_vec();
     let catalog = fs::read(directory.path().join(CATALOG_NAME)).unwrap();
@@ -167,7 +172,13 @@ fn repair_objects_and_id_filter_have_fixed_names_and_bytes() {
     let directory = tempfile::tempdir().unwrap();
     let (history, archive, chain) = archive_sample_files(directory.path());
     let time_micros = create_block(2).timestamp_micros;
-    let task = DeletionTask { chain, is_paced: false, retained_block_count: 0, time_micros };
+    let task = DeletionTask {
+        chain,
+        audited_block: chain.end.block,
+        is_paced: false,
+        retained_block_count: 0,
+        time_micros,
+    };
     history.delete_oldest_segment(&task).unwrap();
     create_archive_marker(&archive, chain.lineage).unwrap();
     archive.replace_object(OBJECT_NAME, None);
@@ -208,8 +219,13 @@ fn malformed_block_under_correct_checksums_fails_only_its_read() {
     const NAME: &str = "0000000000000005/repairs/00003/000000000001-000000000002.blocks";
     let directory = tempfile::tempdir().unwrap();
     let (history, archive, chain) = archive_sample_files(directory.path());
-    let task =
-        DeletionTask { chain, is_paced: false, retained_block_count: 0, time_micros: 1 << 55 };
+    let task = DeletionTask {
+        chain,
+        audited_block: chain.end.block,
+        is_paced: false,
+        retained_block_count: 0,
+        time_micros: 1 << 55,
+    };
     history.delete_oldest_segment(&task).unwrap();
     drop(history);
     let object = archive.replace_object(OBJECT_NAME, None).unwrap();

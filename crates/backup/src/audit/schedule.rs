@@ -42,6 +42,7 @@ pub(crate) struct AuditSchedule {
     /// Of the last audit whose requests all got an answer.
     report: Option<AuditReport>,
     error: Option<String>,
+    audited_block: Option<BlockNumber>,
     restorable: PointName,
     /// The last block that the tails complete.
     tail_block: BlockNumber,
@@ -66,6 +67,7 @@ impl AuditSchedule {
             has_request: false,
             report: None,
             error: None,
+            audited_block: None,
             restorable: PointName::default(),
             tail_block: BlockNumber(0),
         }
@@ -130,6 +132,8 @@ impl AuditSchedule {
                 report.breaks.iter().flat_map(|&(shard, blocks)| blocks.map(|it| (shard, it))),
             );
             self.report = Some(report);
+            self.audited_block =
+                Some(self.get_limit().map_or(audit.block, |it| it.0.min(audit.block)));
             self.publish_block(point, audit.block.max(self.restorable.block));
         }
         let listing_count =
@@ -162,6 +166,7 @@ impl AuditSchedule {
             is_serving_request: self.has_request
                 || self.running.as_ref().is_some_and(|audit| audit.requested_block.is_some()),
             served_block: self.served_block,
+            audited_block: self.audited_block,
             broken_shard_count: self.report.as_ref().map_or(0, |report| report.breaks.len()),
             intact_block_count: self.report.as_ref().map_or(0, |report| report.intact_block_count),
         }

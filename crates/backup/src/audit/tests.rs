@@ -8,7 +8,6 @@ use mergeledger_protocol::archive::{ArchivePosition, ArchiveState, ShardArchive}
 use mergeledger_protocol::{config::ClusterConfig, cut::Cut};
 use mergeledger_storage::{
     ArchiveTask, HistoryObjectId, HistoryOptions, MemoryDisk, Store, create_archive_marker,
-    create_progress_marker,
 };
 use mergeledger_types::{
     AccountId, AssetId, Body, ClusterId, DecidedBlock, NodeId, Operation, PaymentId, ShardCount,
@@ -323,7 +322,6 @@ fn restore_point_has_the_real_time_while_block_time_is_ahead() {
         replicas: Vec::new(),
         store: Store::new(Arc::new(MemoryDisk::new(1)), HistoryOptions::default()),
     };
-    create_progress_marker(&archive, LINEAGE, recorded.block).unwrap();
     let (start_seconds, mut uploader) = (get_unix_time().as_secs(), crate::Uploader::new(archive));
     while uploader.get_status().restorable_block < recorded.block {
         uploader.run_step(&source);

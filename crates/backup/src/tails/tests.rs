@@ -7,9 +7,7 @@ use mergeledger_node::{BackupSource, TailReplica};
 use mergeledger_protocol::archive::{ArchivePosition, ArchiveState, ShardArchive};
 use mergeledger_protocol::config::{Asset, ClusterConfig, NodeRecord};
 use mergeledger_protocol::cut::Cut;
-use mergeledger_storage::{
-    ArchiveTask, MemoryDisk, ShardStore, Store, create_archive_marker, create_progress_marker,
-};
+use mergeledger_storage::{ArchiveTask, MemoryDisk, ShardStore, Store, create_archive_marker};
 use mergeledger_types::{
     AssetId, Body, ClusterId, Lineage, NodeId, Operation, PaymentId, ShardCount,
 };
@@ -74,7 +72,6 @@ impl TestLedger {
         let shards =
             vec![ShardArchive { recorded, ..ShardArchive::default() }; SHARD_COUNT.to_usize()];
         create_archive_marker(&archive, LINEAGE).unwrap();
-        create_progress_marker(&archive, LINEAGE, block).unwrap();
         let point = RestorePoint::new((LINEAGE, LINEAGE), &config, Vec::new(), (block, 1));
         let source = BackupSource {
             node: NodeId(0),

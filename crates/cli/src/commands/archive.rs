@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, anyhow, bail, ensure};
 use mergeledger_archive::{Archive, ArchiveUrl};
 use mergeledger_backup::list_backups;
+use mergeledger_client::AdminCommand;
 use mergeledger_schema::OperationId;
 use mergeledger_storage::{
     DeclarationError, HistoryObjectId, check_blocks_are_missing, declare_blocks_lost,
@@ -15,7 +16,7 @@ use tokio::task::block_in_place;
 
 use super::backup::get_statuses;
 use crate::archive_health::find_common_losses;
-use crate::exit::{CommandResult, ExitStatus};
+use crate::exit::{CommandResult, ExitStatus, run_admin_command};
 use crate::options::GlobalOptions;
 use crate::output::print_result;
 
@@ -39,10 +40,15 @@ pub enum Arguments {
         #[arg(long)]
         cluster_lost: bool,
     },
+    /// Let a restarted cluster go on without the archive's newest head; outdated disks then fork the ledger
+    DeclareGone,
 }
 
 pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> CommandResult {
-    let Arguments::DeclareLost { object, last_block, archive, ids, cluster_lost } = arguments;
+    let Arguments::DeclareLost { object, last_block, archive, ids, cluster_lost } = arguments
+    else {
+        return declare_archive_gone(options).await;
+    };
     let read_file = |path: PathBuf| {
         read_saved_ids(&path).with_context(|| format!("cannot read --ids {}", path.display()))
     };
@@ -68,6 +74,14 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
     let value = json!({"shard": shard, "first_block": first_block, "last_block": last_block});
     let text = format!("Declared blocks {first_block} to {last_block} of shard {shard} lost");
     print_result(options, &value, text)?;
+    Ok(ExitStatus::Success)
+}
+
+async fn declare_archive_gone(options: &GlobalOptions) -> CommandResult {
+    run_admin_command(&options.connect_client().await?, AdminCommand::DeclareArchiveGone).await?;
+    let text = "The cluster goes on without the archive's head. If the archive does not return, run \
+                `mergeledger backup recreate`.";
+    print_result(options, &json!({"archive_gone": true}), text)?;
     Ok(ExitStatus::Success)
 }
 

@@ -14,6 +14,7 @@ use anyhow::{Context, bail, ensure};
 use mergeledger_archive::{Archive, ArchiveUrl};
 use mergeledger_backup::{RestoreTarget, find_restore_point};
 use mergeledger_client::{AdminCommand, Client, ClientOptions, Profile};
+use mergeledger_protocol::archive::LedgerEnd;
 use mergeledger_server::NodeFile;
 use mergeledger_types::{AssetId, BlockNumber, ClusterId, Lineage, NodeId};
 use rustix::process::Signal;
@@ -174,6 +175,7 @@ impl LocalCluster {
             tokio::time::sleep(POLL_INTERVAL).await;
             match self.check_readiness(&profile, &mut client).await {
                 Ok(()) => break,
+                Err(error) if error.is::<LedgerEnd>() => return Err(error),
                 Err(error) if Instant::now() >= deadline => {
                     let directory = self.deployment.directory.display();
                     bail!(
@@ -281,6 +283,9 @@ impl LocalCluster {
         for (record, status) in client.get_node_statuses().await {
             if self.manifest.nodes.iter().any(|node| node.id == record.id) {
                 let status = status?;
+                if let Some(end) = status.sequencer.ledger_state.find_end() {
+                    return Err(end.into());
+                }
                 if let Some(reason) = status.sequencer.waiting_for {
                     bail!("node {} waits for {reason}", record.id);
                 }

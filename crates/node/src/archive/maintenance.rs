@@ -93,7 +93,8 @@ pub(super) fn choose_local_step(
     }
     // The blocks are then too close to the checkpoint, or within it. A new one costs less than it frees.
     let max_block = replica.get_finished_block().saturating_sub(task.retained_block_count);
-    let last_block = store.find_oldest_segment_end(max_block.min(chain.end.object_block))?;
+    let max_block = max_block.min(chain.end.object_block).min(task.audited_block);
+    let last_block = store.find_oldest_segment_end(max_block)?;
     let checkpoint_block = replica.get_replaceable_checkpoint_block()?;
     if (is_disk_full || excess_bytes >= replica.estimate_checkpoint_state_bytes())
         && (checkpoint_block < last_block + task.retained_block_count || !store.has_segment())

@@ -13,7 +13,6 @@ mod upload;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use mergeledger_protocol::archive::{
@@ -21,7 +20,8 @@ use mergeledger_protocol::archive::{
 };
 use mergeledger_protocol::status::ArchiveStatus;
 use mergeledger_storage::{
-    ArchiveStep, ArchiveTask, Disk, LinkCheck, ObjectStore, ShardStore, StorageError,
+    ArchiveStep, ArchiveTask, Disk, ExpectedMarkers, LinkCheck, ObjectStore, ShardStore,
+    StorageError,
 };
 use mergeledger_types::{BlockNumber, Lineage, MonotonicTime, NodeId, ShardId};
 
@@ -35,7 +35,7 @@ use self::repair::RepairQueue;
 pub(crate) use self::repair::request_checks;
 use self::schedule::{UploadSchedule, is_archive_behind};
 use self::scrub::ArchiveScrub;
-use self::upload::Upload;
+use self::upload::run_upload_step;
 use crate::context::Context;
 use crate::lane::{Lane, ShardWork};
 use crate::replica::Replica;
@@ -69,7 +69,6 @@ pub(crate) struct Archiver {
     /// Known from the first search for work on.
     lineage: Option<Lineage>,
     archive: Option<Arc<dyn ObjectStore>>,
-    has_created_marker: Arc<AtomicBool>,
     schedules: BTreeMap<ShardId, UploadSchedule>,
     /// From the time at which the last successful upload or verification became due until its end.
     step_latency: Duration,
@@ -94,7 +93,6 @@ impl Archiver {
         Ok(Self {
             lineage: None,
             archive,
-            has_created_marker: Arc::default(),
             schedules,
             step_latency: Duration::ZERO,
             shards,
@@ -105,6 +103,10 @@ impl Archiver {
             votes,
             search_times,
         })
+    }
+
+    pub fn get_archive(&self) -> Option<&Arc<dyn ObjectStore>> {
+        self.archive.as_ref()
     }
 
     pub fn take_votes(&mut self) -> Vec<ArchiveVote> {
@@ -220,6 +222,10 @@ impl Archiver {
         context: &mut Context,
     ) -> Vec<ArchiveWork> {
         let Some(archive) = self.archive.clone() else { return Vec::new() };
+        // The first head creates the marker.
+        if context.feed.archive.head_number == 0 {
+            return Vec::new();
+        }
         // Siblings are about as slow as this node, and a takeover would repeat their transfers.
         let min_timeout = context.limits.archive.takeover_timeout;
         let takeover_timeout =
@@ -246,9 +252,13 @@ impl Archiver {
             let archive = (archive.create_paced_handle())
                 .filter(|_| !is_archive_behind(task.base, context))
                 .unwrap_or_else(|| Arc::clone(&archive));
-            let upload = Upload::new(task, &context.feed, Arc::clone(&self.has_created_marker));
+            let markers = ExpectedMarkers::new(lineage, &context.feed.archive);
             create_task(shard, move || {
-                ArchiveEvent::Advanced(task.base, start_time, upload.run_step(&store, &*archive))
+                ArchiveEvent::Advanced(
+                    task.base,
+                    start_time,
+                    run_upload_step(task, markers, &store, &*archive),
+                )
             })
         };
         due_tasks.into_iter().take(MAX_UPLOAD_JOB_TASK_COUNT).map(create_upload).collect()

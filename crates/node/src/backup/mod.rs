@@ -68,7 +68,7 @@ impl BackupSource {
         };
         Some(Self {
             node: *node,
-            lineage: sequencer.get_lineage()?,
+            lineage: sequencer.find_owned_lineage()?,
             is_leader: sequencer.get_status().leader == Some(*node),
             config: Arc::clone(&feed.config),
             archive: Arc::clone(&feed.archive),

@@ -43,6 +43,32 @@ pub enum Seal {
     Restored { block: BlockNumber, cluster_id: ClusterId },
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LedgerState {
+    #[default]
+    Open,
+    /// After a recovery without a quorum, until the leader has succeeded the newest head.
+    AwaitingHead,
+    /// No operation follows `block`. The ledger ends once that block is restorable.
+    Sealing {
+        block: BlockNumber,
+    },
+    Ended(LedgerEnd),
+}
+
+impl LedgerState {
+    /// Returns whether the cluster may cut blocks, answer reads and write to its archive.
+    pub fn owns_lineage(self) -> bool {
+        matches!(self, Self::Open | Self::Sealing { .. })
+    }
+
+    pub fn find_end(self) -> Option<LedgerEnd> {
+        let Self::Ended(end) = self else { return None };
+        Some(end)
+    }
+}
+
 /// Why a cluster will never accept an operation again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -8,7 +8,7 @@ use std::fmt;
 use mergeledger_types::{BlockNumber, Lineage, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
-pub use self::head::{Head, HeadLedger, HeadPosition, LedgerEnd, Seal};
+pub use self::head::{Head, HeadLedger, HeadPosition, LedgerEnd, LedgerState, Seal};
 
 /// The archive error of a node without the key `archive`, in a ledger that has an archive.
 pub const NO_ARCHIVE_SETTING: &str = "its node file names no archive";
@@ -57,11 +57,11 @@ pub struct ShardArchive {
 }
 
 /// An object below `backup/checkpoints/`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CheckpointId {
     pub block: BlockNumber,
-    /// Of the object's content.
-    pub object_hash: u64,
+    /// Of the object's content. Releases before 0.5.0 recorded none.
+    pub object_hash: Option<u64>,
 }
 
 /// A replica's statement that its own state at the checkpoint's block had `state_digest`.
@@ -159,8 +159,9 @@ impl ArchiveState {
             || self.find_last_recorded_block().is_some()
     }
 
-    pub fn find_last_object_block(&self) -> BlockNumber {
-        self.shards.iter().map(|shard| shard.recorded.object_block).max().unwrap_or_default()
+    /// Returns the confirmed ones, ascending.
+    pub fn get_checkpoints(&self, shard: ShardId) -> &[CheckpointId] {
+        self.checkpoints.get(&shard).map_or(&[], |checkpoints| &checkpoints.confirmed)
     }
 
     /// Returns the last block that is archived for every shard.

@@ -101,6 +101,7 @@ impl Sequencer {
             Message::RequestProxy
             | Message::Reports(_)
             | Message::ArchiveVotes(_)
+            | Message::CheckpointVotes(_)
             | Message::Register { .. }
             | Message::CommandRequest(..)
             | Message::FetchCurrentBlock(_) => {

@@ -1,12 +1,13 @@
 //! The facade: dispatches inputs to the roles, and polls them in dependency order.
 
+mod heads;
 mod messages;
 mod outage;
 
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use mergeledger_protocol::archive::ArchiveVote;
+use mergeledger_protocol::archive::{ArchiveVote, CheckpointVote, LedgerState};
 use mergeledger_protocol::config::{ClusterConfig, NodeRecord};
 use mergeledger_protocol::flow::LoadReport;
 use mergeledger_protocol::{cut::ReplicaReport, status::SequencerStatus};
@@ -172,8 +173,21 @@ impl Sequencer {
 
     /// The votes may be lost. Their effect shows in a later update.
     pub fn send_archive_votes(&mut self, votes: Vec<ArchiveVote>) {
-        if let Some(leadership) = self.router.get_leadership().filter(|_| !votes.is_empty()) {
-            self.context.send_message(leadership.node, Message::ArchiveVotes(votes));
+        if !votes.is_empty() {
+            self.send_to_leader(Message::ArchiveVotes(votes));
+        }
+    }
+
+    /// Like [`Self::send_archive_votes`].
+    pub fn send_checkpoint_votes(&mut self, votes: Vec<CheckpointVote>) {
+        if !votes.is_empty() {
+            self.send_to_leader(Message::CheckpointVotes(votes));
+        }
+    }
+
+    fn send_to_leader(&mut self, message: Message) {
+        if let Some(leadership) = self.router.get_leadership() {
+            self.context.send_message(leadership.node, message);
             self.schedule_poll();
         }
     }
@@ -244,6 +258,12 @@ impl Sequencer {
         let blocker = self.recovery.get_blocker().map(ToString::to_string);
         let waiting_for = if !has_feed {
             Some(blocker.as_deref().unwrap_or("the sequencer's leader"))
+        } else if self.get_ledger_state() == LedgerState::AwaitingHead {
+            Some(
+                "the archive's newest head, which shows whether these disks are current; make the \
+                 archive available, or if it is gone and no other copy of the ledger has run, run \
+                 `mergeledger archive declare-gone`",
+            )
         } else if self.is_voter_behind_proxy() {
             Some("a direct link between the sequencer's leader and each voter")
         } else if self.voter.writes.has_log_failed(&self.context)
@@ -251,7 +271,7 @@ impl Sequencer {
                 && self.voter.writes.is_stalled(&self.context))
         {
             Some("free space on this node's disk")
-        } else if self.follower.has_delivered_update() {
+        } else if self.is_registered() {
             self.is_rejoining().then_some("the sequencer to restore this node's vote")
         } else {
             Some("the sequencer to commit this node's registration")
@@ -261,6 +281,8 @@ impl Sequencer {
             leader: self.router.get_leadership().filter(|_| has_feed).map(|leader| leader.node),
             voters: self.directory.get_voters().to_vec(),
             waiting_for: waiting_for.map(String::from),
+            ledger_state: self.get_ledger_state(),
+            head_error: self.find_head_error(),
             pending_moves: (self.leader.as_ref())
                 .map(|leader| leader.count_pending_moves(&self.context)),
         }
@@ -288,6 +310,12 @@ impl Sequencer {
     /// Returns the newest known nodes, sorted by ID. Available before the first update.
     pub fn get_known_nodes(&self) -> &[NodeRecord] {
         self.directory.get_nodes()
+    }
+
+    /// Returns whether the node has had an update, or lacks one only because of the ledger's state.
+    fn is_registered(&self) -> bool {
+        self.follower.has_delivered_update()
+            || (self.follower.has_registered() && !self.get_ledger_state().owns_lineage())
     }
 
     /// Returns whether this node is a voter in a former process, or one whose disk has no log yet.
@@ -410,6 +438,7 @@ impl Sequencer {
     }
 
     fn poll_requests(&mut self) {
+        let is_registered = self.is_registered();
         let context = &mut self.context;
         let leadership = self.router.get_leadership();
         let request_times = [
@@ -432,7 +461,7 @@ impl Sequencer {
             status.is_disk_stalled |= self.is_disk_full;
             self.reporter.poll(context, state, &self.router, status);
         }
-        let state = state.filter(|_| self.follower.has_delivered_update());
+        let state = state.filter(|_| is_registered);
         self.commands.poll(context, leader, state, self.directory.get_revocations());
         if let Some(state) = state
             && self.follower.get_delivered_state() == Some((state.config.version, state.last_block))

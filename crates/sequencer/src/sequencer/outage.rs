@@ -6,6 +6,7 @@ use super::Sequencer;
 use crate::commands::describe_unknown_node;
 use crate::consensus::RaftMember;
 use crate::message::{LogOrigin, Message, ProbeId, Promise, RecoveryStatus};
+use crate::ownership::require_head_check;
 use crate::recovery::{RecoveredState, has_all_revocations};
 use crate::{FoundingPermit, SequencerOutput};
 
@@ -21,8 +22,7 @@ impl Sequencer {
 
     /// Returns whether the last update and the probed logs together have every committed revocation.
     pub fn knows_all_revocations(&self) -> bool {
-        (self.has_feed() && self.follower.has_delivered_update())
-            || self.has_probed_all_revocations()
+        (self.has_feed() && self.is_registered()) || self.has_probed_all_revocations()
     }
 
     fn has_probed_all_revocations(&self) -> bool {
@@ -93,6 +93,8 @@ impl Sequencer {
             if state.lineage.is_none() {
                 let Some(permit) = &self.founding_permit else { return };
                 permit.initialize_state(&mut state);
+            } else {
+                require_head_check(&mut state, self.context.has_archive);
             }
             tracing::info!(round = ballot.round, block = %state.last_block, "starting a sequencer generation");
             state.start_generation(ballot, &boot_nonces, stalled_voters);

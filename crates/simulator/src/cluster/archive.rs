@@ -5,13 +5,13 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use mergeledger_storage::{
-    ChainCursor, ChainWalker, HistoryObject, HistoryObjectId, MemoryObjectStore, ObjectStore,
-    RecordedChain,
+    ChainCursor, ChainWalker, Heads, HistoryObject, HistoryObjectId, MemoryObjectStore,
+    ObjectStore, RecordedChain,
 };
-use mergeledger_types::{BlockNumber, DecidedBlock, NodeId, ShardId, StoredOperation};
+use mergeledger_types::{BlockNumber, DecidedBlock, Lineage, NodeId, ShardId, StoredOperation};
 
 use super::Cluster;
-use crate::SimulatedArchive;
+use crate::{Call, SimulatedArchive};
 
 /// Small objects and a short interval make the archive of a run catch up slowly.
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -24,6 +24,47 @@ impl Cluster {
 
     pub fn get_archive(&self) -> Option<&SimulatedArchive> {
         self.environment.archive.as_ref()
+    }
+
+    /// Bypasses the archive's faults.
+    pub fn get_heads(&self) -> Heads<'_> {
+        let archive = &self.get_archive().expect("the cluster has an archive").objects;
+        Heads { archive, lineage: self.get_lineage() }
+    }
+
+    fn get_lineage(&self) -> Lineage {
+        let status = self.monitor.find_newest_status();
+        status.and_then(|status| status.sequencer.lineage).expect("a ledger exists")
+    }
+
+    pub fn permit_ledger_end(&mut self) {
+        self.history.may_ledger_end = true;
+    }
+
+    /// Panics unless the archive through `last_block` has every outcome that a client has received.
+    pub fn check_outcomes_are_archived(&self, last_block: BlockNumber) {
+        let archive = self.get_archive().expect("the cluster has an archive");
+        let mut outcomes = BTreeMap::new();
+        for shard in self.config.get_shard_count().iter_shards() {
+            let end = archive.get_recorded_position(shard);
+            let chain = RecordedChain { lineage: self.get_lineage(), end, head_number: 0 };
+            for (_, stored) in
+                list_operations(&read_chain(&archive.objects, (shard, chain), end.block))
+            {
+                assert!(stored.outcome.get_block() <= last_block, "{stored:?} follows the seal");
+                outcomes.insert(stored.operation.id, stored.outcome);
+            }
+        }
+        for record in self.get_calls() {
+            let Call::Submit(operations) = &record.call else { continue };
+            for (&index, result) in &record.results {
+                let id = operations[index as usize].id;
+                assert!(
+                    result.get_outcome().is_none() || outcomes.contains_key(&id),
+                    "the sealed archive lacks {id}, which had {result:?}"
+                );
+            }
+        }
     }
 
     /// Returns the newest block that any node knows to be archived for every shard.
@@ -67,6 +108,15 @@ impl Cluster {
         names.into_iter().flatten().filter_map(parse_name).collect()
     }
 
+    /// Stands in for the leader's audit, which runs outside the node.
+    pub(super) fn report_audit(&mut self) {
+        let Some(block) = self.get_archive().map(SimulatedArchive::get_audited_block) else {
+            return;
+        };
+        let nodes = self.machines.values_mut().filter_map(|machine| machine.get_node_mut());
+        nodes.for_each(|node| node.record_audit(block));
+    }
+
     /// Panics if a node has deleted a block that the sequencer has not recorded, or without being
     /// configured to.
     pub(super) fn check_local_deletions(&self) {
@@ -74,10 +124,13 @@ impl Cluster {
         let is_enabled = self.parameters.limits.archive.local_history_bytes.is_some();
         for node in self.list_nodes() {
             for (shard, block) in self.find_deleted_blocks(node) {
-                let recorded_block = archive.get_recorded_position(shard).object_block;
+                let recorded_block = archive
+                    .get_recorded_position(shard)
+                    .object_block
+                    .min(archive.get_audited_block());
                 assert!(
                     is_enabled && block <= recorded_block,
-                    "node {node} deleted block {block} of shard {shard}, which is recorded through block {recorded_block}"
+                    "node {node} deleted block {block} of shard {shard}, which is recorded and audited through block {recorded_block}"
                 );
             }
         }
@@ -93,14 +146,9 @@ impl Cluster {
     ) {
         let Some(archive) = self.get_archive().cloned() else { return };
         self.wait_until_archived(last_block);
-        let mut statuses = self.list_nodes().into_iter().filter_map(|node| self.get_status(node));
-        let lineage =
-            statuses.find_map(|status| status.sequencer.lineage).expect("a ledger exists");
-        let chain = RecordedChain {
-            lineage,
-            end: archive.get_recorded_position(shard),
-            progress_block: None,
-        };
+        let lineage = self.get_lineage();
+        let chain =
+            RecordedChain { lineage, end: archive.get_recorded_position(shard), head_number: 0 };
         let blocks: Vec<_> = ChainWalker::open(&archive.objects, (shard, chain), &[], &[])
             .and_then(|it| {
                 it.into_blocks(ChainCursor::default(), BlockNumber(1)..=last_block).collect()

@@ -119,6 +119,10 @@ impl Cluster {
         self.parameters.may_move_replicas
     }
 
+    pub(crate) fn get_probes(&self) -> &crate::ProbeCounts {
+        &self.environment.probes
+    }
+
     pub(crate) fn record_probe(&mut self, probe: Probe) {
         self.environment.probes.record_hit(probe);
     }

@@ -192,9 +192,15 @@ impl Cluster {
             Event::ObserveNodes => {
                 environment.scheduler.schedule_after(OBSERVATION_INTERVAL, Event::ObserveNodes);
                 for status in self.machines.values().filter_map(Machine::get_status) {
+                    let end = status.sequencer.ledger_state.find_end();
+                    assert!(
+                        end.is_none() || self.history.may_ledger_end,
+                        "a healthy cluster has ended: {end:?}"
+                    );
                     self.monitor.inspect_status(status, &mut environment.probes);
                 }
                 self.replace_diverged_disks();
+                self.report_audit();
                 self.check_local_deletions();
                 self.check_last_copies();
                 self.inject_archive_loss();

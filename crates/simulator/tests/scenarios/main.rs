@@ -16,6 +16,7 @@ mod duplicates;
 mod exchange_bytes;
 mod failures;
 mod fastest_row;
+mod fencing;
 mod followers;
 mod foreign_disks;
 mod full_disks;

@@ -50,7 +50,8 @@ pub fn create_sibling(replica: &Replica, seed: u64, options: HistoryOptions) -> 
 pub fn create_deletion(end: ArchivePosition) -> DeletionTask {
     DeletionTask {
         is_paced: false,
-        chain: RecordedChain { lineage: LINEAGE, end, progress_block: None },
+        chain: RecordedChain { lineage: LINEAGE, end, head_number: 0 },
+        audited_block: end.block,
         retained_block_count: 2,
         time_micros: 1 << 55,
     }

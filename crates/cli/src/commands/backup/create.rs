@@ -105,7 +105,7 @@ impl Progress {
 }
 
 /// Fails only after the client's timeout without progress, so a long backlog is no error.
-async fn wait_until_restorable(
+pub async fn wait_until_restorable(
     client: &Client,
     block: BlockNumber,
     mut handle_statuses: impl FnMut(&[NodeStatus]) -> anyhow::Result<()>,

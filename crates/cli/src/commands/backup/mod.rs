@@ -2,6 +2,7 @@
 
 mod create;
 mod recreate;
+mod seal;
 mod verify;
 
 use std::path::PathBuf;
@@ -51,6 +52,8 @@ pub enum Arguments {
         #[arg(long, value_name = "ID")]
         lineage: Option<Lineage>,
     },
+    /// End the ledger for good, once all its outcomes are archived; a restore then loses nothing
+    Seal,
     /// Start a lost or emptied archive again, from the history that the nodes have
     Recreate {
         /// Accept the loss of the blocks that every replica has deleted; their IDs stay in use
@@ -100,6 +103,7 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
             let target = RestoreTarget::new(url, lineage.or(cluster_lineage), to_block);
             return block_in_place(|| verify::run_command(options, &target));
         }
+        Arguments::Seal => seal::seal_ledger(options).await?,
         Arguments::Recreate { declare_lost } => {
             recreate::recreate_archive(options, declare_lost).await?
         }

@@ -3,17 +3,17 @@
 use std::collections::HashSet;
 
 use mergeledger_archive::Archive;
-use mergeledger_client::NodeStatus;
+use mergeledger_client::{AdminCommand, NodeStatus};
 use mergeledger_protocol::archive::ShardBlocks;
 use mergeledger_storage::{
-    DeclarationError, HistoryObjectId, create_archive_marker, create_lineage_directory,
-    create_progress_marker, declare_blocks_lost,
+    DeclarationError, HistoryObjectId, create_archive_marker, declare_blocks_lost,
 };
 use tokio::task::block_in_place;
 
-use super::create::{create_online_backup, request_backup};
+use super::create::create_online_backup;
 use super::{find_archive_url, get_statuses};
 use crate::archive_health::find_common_losses;
+use crate::exit::run_admin_command;
 use crate::options::GlobalOptions;
 use crate::output::print_diagnostic;
 
@@ -23,12 +23,9 @@ pub async fn recreate_archive(
 ) -> anyhow::Result<()> {
     let client = options.connect_client().await?;
     let archive = Archive::open(&find_archive_url(&get_statuses(&client).await)?)?;
-    // This checks the role before the archive changes.
-    request_backup(&client).await?;
+    // This also checks the role before the archive changes.
+    run_admin_command(&client, AdminCommand::DeclareArchiveGone).await?;
     let lineage = client.get_lineage().await?;
-    let block = client.get_current_block().await?;
-    block_in_place(|| create_lineage_directory(&archive, lineage))?;
-    block_in_place(|| create_progress_marker(&archive, lineage, block))?;
     block_in_place(|| create_archive_marker(&archive, lineage))?;
     let mut declared_losses = HashSet::new();
     let declare_losses = |statuses: &[NodeStatus]| {

@@ -28,8 +28,8 @@ const MAX_REPAIR_BYTES: u64 = 48 << 20;
 pub struct RecordedChain {
     pub lineage: Lineage,
     pub end: ArchivePosition,
-    /// See [`ExpectedMarkers::progress_block`].
-    pub progress_block: Option<BlockNumber>,
+    /// See [`ExpectedMarkers::head_number`].
+    pub head_number: u64,
 }
 
 /// The start of a link. The default is the start of the chain.
@@ -193,9 +193,8 @@ impl<'a> ChainReader<'a> {
     }
 
     pub fn check_markers(&self) -> Result<(), StorageError> {
-        let RecordedChain { lineage, end, progress_block } = self.chain;
-        ExpectedMarkers { lineage, recorded_block: end.object_block, progress_block }
-            .check_archive(self.archive)
+        let RecordedChain { lineage, head_number, .. } = self.chain;
+        ExpectedMarkers { lineage, head_number }.check_archive(self.archive)
     }
 
     /// A restored shard's catalog may start with objects of other lineages.

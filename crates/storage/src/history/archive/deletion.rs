@@ -27,6 +27,8 @@ const MAX_DENSE_GAP: u128 = 16_384 << ID_SUFFIX_BITS;
 #[derive(Clone, Copy, Debug)]
 pub struct DeletionTask {
     pub chain: RecordedChain,
+    /// No later block is deleted, so an incomplete archive causes no further deletion.
+    pub audited_block: BlockNumber,
     /// This many blocks before the checkpoint's stay local.
     pub retained_block_count: u64,
     /// The current block time.
@@ -107,14 +109,15 @@ impl ShardStore {
         // A corrupt run is rebuilt from the segments.
         let is_run = |kind: &FileKind| matches!(kind, FileKind::IndexRun(_));
         self.find_oldest_segment().filter(|segment| {
-            segment.blocks.last <= max_block.min(task.chain.end.object_block)
+            segment.blocks.last
+                <= max_block.min(task.chain.end.object_block).min(task.audited_block)
                 && !self.get_files().list_corrupt_files().iter().any(is_run)
         })
     }
 
     fn find_deletable_retained_segment(&self, task: &DeletionTask) -> Option<Segment> {
         let oldest = self.lock_state().retained_segments.first().copied();
-        oldest.filter(|segment| segment.blocks.last <= task.chain.end.block)
+        oldest.filter(|segment| segment.blocks.last <= task.chain.end.block.min(task.audited_block))
     }
 
     /// A block that is lost in the archive and corrupt in `segment` does not prevent the deletion.

@@ -36,7 +36,6 @@ pub(super) use self::lookup::{ArchiveSearch, screen_catalog};
 pub use self::loss::{DeclarationError, check_blocks_are_missing, declare_blocks_lost};
 pub use self::marker::{
     ExpectedMarkers, check_archive_marker, create_archive_marker, create_lineage_directory,
-    create_progress_marker,
 };
 pub use self::name::HistoryObjectId;
 pub use self::object::{HistoryObject, HistoryObjectHeader};

@@ -1,0 +1,254 @@
+//! One copy of a cluster owns a lineage: restores, seals, rehearsals and old disks.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use mergeledger_types::NodeId;
+use rustix::process::Signal;
+
+use crate::backup::{
+    SMALL_CLUSTER, create_backup, get_archive_path, parse_block, read_files, restore_cluster,
+};
+use crate::harness::{BackgroundProcess, RecordedLoad, TestCluster, wait_until};
+use crate::ledger_content::LedgerContent;
+
+const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+const PAYMENT: &str = "--timeout 5s pay --from 1 --to 2 --amount 100 --asset 1";
+const RESTORED_REASON: &str = "sealed, because a restore";
+const FENCED_REASON: &str = "fenced, because its log lacks head";
+
+/// Account 1 has 100 units.
+fn start_origin(layout: &str) -> TestCluster {
+    let cluster = TestCluster::start(&format!("{layout} --archive archive"));
+    cluster.import_accounts([(1, 100), (2, 0)]);
+    create_backup(&cluster);
+    cluster
+}
+
+fn stop_nodes(cluster: &TestCluster) {
+    cluster.run_json("local stop --directory .");
+}
+
+/// Unlike `local start`, it does not wait until they serve.
+fn spawn_nodes(cluster: &TestCluster, nodes: &[NodeId]) -> Vec<BackgroundProcess> {
+    let spawn_node = |node| {
+        let log = fs::File::create(cluster.get_directory().join(format!("spawned-{node}.log")));
+        let mut command = cluster.create_command(&format!("start node-{node}.toml"));
+        BackgroundProcess::spawn(command.stderr(log.unwrap()))
+    };
+    nodes.iter().map(spawn_node).collect()
+}
+
+fn get_copy_path(directory: &Path) -> PathBuf {
+    directory.with_extension("copy")
+}
+
+fn copy_directory(directory: &Path) {
+    let mut command = Command::new("cp");
+    assert!(command.arg("-a").arg(directory).arg(get_copy_path(directory)).status().unwrap().success());
+}
+
+fn swap_with_copy(directory: &Path) {
+    let (copy, temporary) = (get_copy_path(directory), directory.with_extension("swapped"));
+    for (from, to) in [(directory, &*temporary), (&copy, directory), (&temporary, &copy)] {
+        fs::rename(from, to).unwrap();
+    }
+}
+
+#[track_caller]
+fn wait_for_status_text(cluster: &TestCluster, expected: &str) {
+    wait_until(&format!("the status has {expected:?}"), || {
+        String::from_utf8_lossy(&cluster.run_command("status").stdout).contains(expected)
+    });
+}
+
+#[track_caller]
+fn assert_ledger_has_ended(cluster: &TestCluster, reason: &str) {
+    let output = cluster.run_command(PAYMENT);
+    assert!(matches!(output.status.code(), Some(1 | 4)), "{output:?}");
+    wait_for_status_text(cluster, reason);
+    assert_eq!(cluster.get_health()["state"], "unavailable");
+    wait_until("node 1 exports the end", || {
+        cluster.send_http_get(NodeId(1), "/metrics").1.contains("mergeledger_ledger_ended 1")
+    });
+    for arguments in [PAYMENT, "account get 1", "asset create --id 2 --code EUR --scale 2"] {
+        let output = cluster.run_command(arguments);
+        assert!(!output.status.success() && format!("{output:?}").contains(reason), "{output:?}");
+    }
+    let (status_code, body) = cluster.send_http_get(NodeId(1), "/v1/accounts/1");
+    assert!(status_code == 503 && body.contains(reason), "{status_code}: {body}");
+}
+
+#[test]
+fn cluster_that_restarts_after_a_restore_commits_nothing() {
+    let origin = start_origin("--shards 4");
+    NODES.into_iter().for_each(|node| origin.kill_node(node));
+    let (restored, _) = restore_cluster(&get_archive_path(&origin), SMALL_CLUSTER);
+    restored.run_json(PAYMENT);
+    let processes = spawn_nodes(&origin, &NODES);
+    wait_until("the nodes run", || origin.get_node_statuses().len() == NODES.len());
+    assert_ledger_has_ended(&origin, RESTORED_REASON);
+
+    drop(processes);
+    fs::remove_dir_all(get_archive_path(&origin)).unwrap();
+    let _processes = spawn_nodes(&origin, &NODES);
+    assert_ledger_has_ended(&origin, RESTORED_REASON);
+    assert!(origin.run_text("archive declare-gone", 1).contains(RESTORED_REASON));
+}
+
+#[test]
+fn cluster_that_was_paused_during_a_restore_commits_nothing() {
+    let origin = start_origin("--shards 4");
+    NODES.into_iter().for_each(|node| origin.signal_node(node, Signal::STOP));
+    restore_cluster(&get_archive_path(&origin), SMALL_CLUSTER).0.run_json(PAYMENT);
+    let payment = BackgroundProcess::spawn(&mut origin.create_command(PAYMENT));
+    NODES.into_iter().for_each(|node| origin.signal_node(node, Signal::CONT));
+    assert_ledger_has_ended(&origin, RESTORED_REASON);
+    assert!(!payment.wait_for_output().status.success());
+}
+
+#[test]
+fn old_disks_are_fenced_and_the_current_ones_still_own_the_ledger() {
+    let cluster = start_origin("--shards 4");
+    let directories = NODES.map(|node| cluster.get_data_directory(node));
+    stop_nodes(&cluster);
+    directories.iter().for_each(|directory| copy_directory(directory));
+    cluster.restart_nodes();
+    cluster.run_json(PAYMENT);
+    stop_nodes(&cluster);
+
+    directories.iter().for_each(|directory| swap_with_copy(directory));
+    let objects = read_files(get_archive_path(&cluster));
+    let processes = spawn_nodes(&cluster, &NODES);
+    wait_until("the nodes run", || cluster.get_node_statuses().len() == NODES.len());
+    assert_ledger_has_ended(&cluster, FENCED_REASON);
+    drop(processes);
+    assert!(cluster.run_text("local start --directory .", 1).contains(FENCED_REASON));
+    stop_nodes(&cluster);
+    assert!(read_files(get_archive_path(&cluster)) == objects, "the copy has changed the archive");
+
+    directories.iter().for_each(|directory| swap_with_copy(directory));
+    cluster.restart_nodes();
+    assert_eq!(cluster.export_balances(), [(1, 0), (2, 100)].into());
+    create_backup(&cluster);
+}
+
+#[test]
+fn restart_without_the_archive_waits_for_an_operator() {
+    let cluster = start_origin(SMALL_CLUSTER);
+    for command in ["archive declare-gone", "backup recreate"] {
+        stop_nodes(&cluster);
+        fs::remove_dir_all(get_archive_path(&cluster)).unwrap();
+        let _processes = spawn_nodes(&cluster, &NODES[..1]);
+        wait_for_status_text(&cluster, "`mergeledger archive declare-gone`");
+        for arguments in [PAYMENT, "--timeout 2s account get 1", "--timeout 2s backup seal"] {
+            assert!(!cluster.run_command(arguments).status.success(), "{arguments}");
+        }
+        cluster.run_text(&format!("--profile read.toml {command}"), 1);
+        cluster.run_json(command);
+        cluster.run_json("pay --from 1 --to 2 --amount 1");
+        cluster.run_json("backup recreate");
+        cluster.wait_until_healthy();
+    }
+}
+
+#[test]
+fn seal_under_load_and_a_restore_into_other_shards_lose_nothing() {
+    let origin = TestCluster::start("--shards 4 --archive archive");
+    let load = RecordedLoad::start(&origin, "overspend", 20);
+    let sealed_block = parse_block(&origin.run_json("backup seal")["block"]);
+    load.wait_for_exit();
+    assert_eq!(parse_block(&origin.run_json("backup seal")["block"]), sealed_block);
+    assert_ledger_has_ended(&origin, &format!("sealed at block {sealed_block}"));
+
+    let arguments = format!("--nodes 1 --shards 3 --restore-from {}", get_archive_path(&origin));
+    let restored = TestCluster::start(&arguments);
+    let (content, outcomes) = (LedgerContent::read(&restored), origin.read_recorded_outcomes());
+    assert!(outcomes.iter().any(|(_, outcome)| outcome.get_block() + 10 > sealed_block));
+    for (id, outcome) in outcomes {
+        assert_eq!(content.operations.get(&id).map(|(stored, _)| stored.outcome), Some(outcome));
+    }
+    content.assert_balances_follow_outcomes();
+    restored.assert_audit_passes();
+
+    let second = TestCluster::create_directory();
+    let text = second.run_text(&format!("local start --directory . {arguments}"), 1);
+    assert!(text.contains("--accept-loss-after"), "{text}");
+}
+
+#[test]
+fn seal_without_a_working_archive_leaves_the_ledger_open() {
+    let cluster = start_origin(SMALL_CLUSTER);
+    let archive = PathBuf::from(get_archive_path(&cluster));
+    fs::rename(&archive, get_copy_path(&archive)).unwrap();
+    assert!(cluster.run_text("--timeout 3s backup seal", 1).contains("the ledger stays open"));
+    cluster.run_json(PAYMENT);
+}
+
+#[test]
+fn restore_fails_while_the_ledger_or_its_successor_runs() {
+    let origin = start_origin(SMALL_CLUSTER);
+    let (archive, backup) = (get_archive_path(&origin), origin.run_json("backup create"));
+    let (lineage, block) = (backup["lineage"].as_str().unwrap(), &backup["block"]);
+    let arguments = format!(
+        "{SMALL_CLUSTER} --archive {archive} --restore-from {archive} --lineage {lineage} \
+         --to-block {block} --accept-loss-after {block}"
+    );
+    let assert_restore_fails = |running: &TestCluster| {
+        let cluster = TestCluster::create_directory();
+        let text = cluster.run_text(&format!("local start --directory . {arguments}"), 1);
+        assert!(text.contains("advance, so its cluster"), "{text}");
+        running.run_json("pay --from 1 --to 2 --amount 1");
+        stop_nodes(running);
+    };
+    assert_restore_fails(&origin);
+    let successor = TestCluster::start(&arguments);
+    assert_restore_fails(&successor);
+    TestCluster::start(&arguments).run_json(PAYMENT);
+    let _processes = spawn_nodes(&successor, &NODES[..1]);
+    assert_ledger_has_ended(&successor, RESTORED_REASON);
+}
+
+#[test]
+fn failed_restore_ends_nothing() {
+    let origin = start_origin(SMALL_CLUSTER);
+    let (archive, block) = (get_archive_path(&origin), create_backup(&origin));
+    stop_nodes(&origin);
+    let mut objects = read_files(&archive);
+    objects.retain(|path, _| path.iter().any(|name| name == "history"));
+    objects.keys().for_each(|path| fs::write(path, "corrupt").unwrap());
+    let text = TestCluster::create_directory().run_text(
+        &format!(
+            "local start --directory . {SMALL_CLUSTER} --restore-from {archive} --to-block {block} \
+             --accept-loss-after {block}"
+        ),
+        1,
+    );
+    assert!(text.contains("is corrupt"), "{text}");
+    objects.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    origin.restart_nodes();
+    origin.run_json(PAYMENT);
+}
+
+#[test]
+fn rehearsal_neither_fences_the_original_nor_writes_to_its_archive() {
+    let origin = start_origin(SMALL_CLUSTER);
+    let archive = get_archive_path(&origin);
+    let arguments = format!("{SMALL_CLUSTER} --restore-from {archive} --rehearsal");
+    let start = format!("local start --directory . {arguments} --archive {archive}");
+    let text = TestCluster::create_directory().run_text(&start, 1);
+    assert!(text.contains("--rehearsal needs another archive"), "{text}");
+
+    let rehearsal = TestCluster::start(&arguments);
+    rehearsal.run_json(PAYMENT);
+    origin.run_json(PAYMENT);
+    stop_nodes(&rehearsal);
+    let node_file = rehearsal.read_file("node-1.toml").replace("\narchive =", "\n#");
+    rehearsal.write_file("node-1.toml", format!("archive = {archive:?}\n{node_file}"));
+    let _processes = spawn_nodes(&rehearsal, &NODES[..1]);
+    wait_for_status_text(&rehearsal, "a rehearsal must not use this archive");
+    assert_eq!(fs::read_dir(&archive).unwrap().count(), 1);
+    create_backup(&origin);
+    origin.wait_until_healthy();
+}

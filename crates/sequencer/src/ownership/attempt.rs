@@ -1,0 +1,141 @@
+//! The blocking part of a head: it checks the archive's newest one, and writes the successor.
+
+use std::{io, sync::Arc};
+
+use mergeledger_protocol::archive::{Head, HeadLedger, HeadPosition, LedgerEnd, Seal};
+use mergeledger_storage::{
+    ArchiveFailure, HeadWrite, Heads, ObjectStore, StorageError, check_archive_marker,
+    create_archive_marker,
+};
+use mergeledger_types::{Lineage, MonotonicTime};
+
+use super::HeadCheck;
+use crate::message::Leadership;
+use crate::state::{Ballot, LogPosition, State};
+
+/// Only a seal or a deposed leader's late write overtakes a leader, so repetitions are rare.
+const MAX_WRITE_COUNT: usize = 3;
+
+pub struct HeadAttempt {
+    pub(super) leadership: Leadership,
+    pub(super) start_time: MonotonicTime,
+    /// Committed, so that every later leader's log has its position.
+    pub(super) state: Box<State>,
+    #[cfg(feature = "planted-bugs")]
+    pub(super) accepts_any_head: bool,
+}
+
+pub struct HeadResult {
+    pub(super) leadership: Leadership,
+    pub(super) start_time: MonotonicTime,
+    pub(super) outcome: Result<Outcome, StorageError>,
+}
+
+pub(super) enum Outcome {
+    Written { number: u64, pruning_error: Option<StorageError> },
+    Ended(LedgerEnd),
+}
+
+impl HeadAttempt {
+    /// Blocks. Pass the result to [`crate::Sequencer::handle_head_result`].
+    pub fn run(self, archive: &dyn ObjectStore) -> HeadResult {
+        let lineage = self.state.lineage.expect("a leader's state has a lineage");
+        let outcome = self.write_head(Heads { archive, lineage });
+        HeadResult { leadership: self.leadership, start_time: self.start_time, outcome }
+    }
+
+    fn write_head(&self, heads: Heads) -> Result<Outcome, StorageError> {
+        let (recorded_number, head) = (self.state.archive.head_number, self.create_head());
+        for _ in 0..MAX_WRITE_COUNT {
+            let newest_number = heads.find_newest_number()?;
+            if let Some(end) = self.find_end(heads, newest_number)? {
+                return Ok(Outcome::Ended(end));
+            }
+            self.prepare_archive(heads, newest_number)?;
+            let number = newest_number.max(recorded_number) + 1;
+            match (heads.create_head(number, &head)?, head.seal) {
+                (HeadWrite::Overtaken, _) => {}
+                (HeadWrite::Newest { .. }, Some(seal)) => return Ok(Outcome::Ended(seal.into())),
+                (HeadWrite::Newest { expired_numbers }, None) => {
+                    let pruning_error = heads.delete_heads(&expired_numbers).err();
+                    return Ok(Outcome::Written { number, pruning_error });
+                }
+            }
+        }
+        Err(create_error(heads.lineage, "no new head appears as the newest one in its listing"))
+    }
+
+    fn find_end(&self, heads: Heads, number: u64) -> Result<Option<LedgerEnd>, StorageError> {
+        let head = match (number > 0).then(|| heads.read_head(number)) {
+            None => return Ok(None),
+            // This cluster wrote it. A later corrupt head may be a seal.
+            Some(Err(error))
+                if error.is_object_loss() && number <= self.state.archive.head_number =>
+            {
+                return Ok(None);
+            }
+            Some(Err(error)) if error.is_object_loss() && self.is_waived() => return Ok(None),
+            Some(result) => result?,
+        };
+        let foreign_ledger = head.ledger.filter(|ledger| !self.has_position(ledger.position));
+        Ok(head.seal.map(LedgerEnd::from).or(foreign_ledger
+            .map(|ledger| LedgerEnd::Superseded { head_number: number, block: ledger.last_block })))
+    }
+
+    fn has_position(&self, position: HeadPosition) -> bool {
+        #[cfg(feature = "planted-bugs")]
+        if self.accepts_any_head {
+            return true;
+        }
+        let HeadPosition { generation_round: round, generation_nonce: boot_nonce, index } =
+            position;
+        let position = LogPosition { generation: Ballot { round, boot_nonce }, index };
+        position <= self.state.position
+            && !self.state.ancestry.excludes_position(self.state.get_generation_start(), position)
+    }
+
+    /// Fails unless the location is the ledger's current archive, or may become its first one.
+    fn prepare_archive(&self, heads: Heads, newest_number: u64) -> Result<(), StorageError> {
+        let (Heads { archive, lineage }, recorded) = (heads, &self.state.archive);
+        if let Some(original) = recorded.rehearsed_lineage.filter(|_| newest_number == 0) {
+            let names = archive.list_object_names(&format!("{original}/backup/points"));
+            if !names.map_err(|error| create_error(original, error))?.is_empty() {
+                return Err(create_error(original, "a rehearsal must not use this archive"));
+            }
+        }
+        if recorded.head_number == 0 && !recorded.has_vote() {
+            return create_archive_marker(archive, lineage);
+        }
+        check_archive_marker(archive, lineage)?;
+        let min_number = if self.is_waived() { 0 } else { recorded.head_number };
+        heads.check_newest_number(newest_number, min_number)
+    }
+
+    fn is_waived(&self) -> bool {
+        self.state.ownership.head_check == HeadCheck::Waived
+    }
+
+    fn create_head(&self) -> Head {
+        let State { position: LogPosition { generation, index }, ownership, .. } = *self.state;
+        let State { config, archive, .. } = &*self.state;
+        let ledger = HeadLedger {
+            position: HeadPosition {
+                generation_round: generation.round,
+                generation_nonce: generation.boot_nonce,
+                index,
+            },
+            last_block: self.state.last_block,
+            last_timestamp_micros: self.state.last_timestamp_micros,
+            origin: config.origin,
+            assets: config.assets.clone(),
+            archive: Arc::unwrap_or_clone(Arc::clone(archive)),
+        };
+        let final_block = ownership.final_block.filter(|&block| block <= archive.audited_block);
+        Head { ledger: Some(ledger), seal: final_block.map(|block| Seal::Final { block }) }
+    }
+}
+
+fn create_error(lineage: Lineage, reason: impl ToString) -> StorageError {
+    let failure = ArchiveFailure::Unavailable(io::Error::other(reason.to_string()));
+    StorageError::Archive { object_name: format!("{lineage}/"), failure }
+}

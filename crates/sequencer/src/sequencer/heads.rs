@@ -1,0 +1,47 @@
+//! The node's side of the archive's heads: it runs the leader's attempts, and obeys their result.
+
+use mergeledger_protocol::archive::LedgerState;
+use mergeledger_types::{BlockNumber, Lineage, MonotonicTime};
+
+use super::Sequencer;
+use crate::{HeadAttempt, HeadResult};
+
+impl Sequencer {
+    /// For a node with an archive. Must precede the first poll.
+    pub fn enable_heads(&mut self) {
+        self.context.has_archive = true;
+    }
+
+    /// Call it after each poll, unless an attempt is running.
+    pub fn take_head_attempt(&mut self) -> Option<HeadAttempt> {
+        self.leader.as_mut()?.heads.take_attempt()
+    }
+
+    pub fn handle_head_result(&mut self, now: MonotonicTime, result: HeadResult) {
+        self.context.now = now;
+        if let Some(leader) = &mut self.leader {
+            leader.heads.handle_result(result);
+            self.schedule_poll();
+        }
+    }
+
+    /// Reports the last block that this node's audit has found restorable. Only a leader's counts.
+    pub fn record_audit(&mut self, block: BlockNumber) {
+        if let Some(leader) = &mut self.leader {
+            leader.heads.set_audited_block(block);
+        }
+    }
+
+    pub fn get_ledger_state(&self) -> LedgerState {
+        self.follower.get_state().map(|it| it.ownership.get_ledger_state()).unwrap_or_default()
+    }
+
+    /// Returns the lineage if the node may write below it in the archive.
+    pub fn find_owned_lineage(&self) -> Option<Lineage> {
+        self.follower.get_state()?.lineage.filter(|_| self.get_ledger_state().owns_lineage())
+    }
+
+    pub(super) fn find_head_error(&self) -> Option<String> {
+        self.leader.as_ref()?.heads.find_error().cloned()
+    }
+}
