@@ -30,6 +30,7 @@ const LISTING_INTERVAL: Duration = Duration::from_secs(600);
 
 pub struct Uploader {
     archive: Archive,
+    audit_archive: Archive,
     status: BackupStatus,
     /// Those that this process has written and will delete, oldest first.
     expiring_points: VecDeque<PointName>,
@@ -62,6 +63,7 @@ impl Uploader {
         let status =
             BackupStatus { archive_url: archive.get_url().to_string(), ..Default::default() };
         Self {
+            audit_archive: archive.clone(),
             archive,
             status,
             expiring_points: VecDeque::new(),
@@ -75,6 +77,11 @@ impl Uploader {
             last_lost_block: BlockNumber(0),
             previous_cut_micros: None,
         }
+    }
+
+    /// With a separately opened handle, [`Archive::is_stalled`] shows a stalled audit beside other requests.
+    pub fn with_audit_archive(self, audit_archive: Archive) -> Self {
+        Self { audit_archive, ..self }
     }
 
     pub fn get_status(&self) -> &BackupStatus {
@@ -123,8 +130,9 @@ impl Uploader {
             (self.last_point, self.audits, self.tails) = Default::default();
         }
         if let Some(point) = &self.last_point {
-            let audits =
-                self.audits.get_or_insert_with(|| AuditSchedule::new(self.archive.clone(), source));
+            let audits = self
+                .audits
+                .get_or_insert_with(|| AuditSchedule::new(self.audit_archive.clone(), source));
             audits.set_tail_block(self.tails.find_complete_block(point));
             self.repair_requests =
                 audits.poll_audit(&self.tails.extend_point(point), source.archive.requested_block);

@@ -179,7 +179,6 @@ impl RequestHandler {
             | Request::PermitFounding
             | Request::Restore(_)
             | Request::ProbeIndexer { .. }
-            | Request::SubmitReplay { .. }
                 if role < Role::Admin =>
             {
                 return Err(Rejection::Forbidden { required_role: Role::Admin });
@@ -244,7 +243,7 @@ impl RequestHandler {
                 };
                 find_active_replica(roles.replicas, shard)?.queue_query(query, context)?;
             }
-            Request::Submit { shard, batch } | Request::SubmitReplay { shard, batch, .. } => {
+            Request::Submit { shard, batch } => {
                 self.accept_batch(
                     address,
                     (principal, role),
@@ -368,7 +367,7 @@ fn check_ledger_state(request: &Request, state: LedgerState) -> Result<(), Rejec
 
 fn find_batch_shard(request: &Request) -> Option<ShardId> {
     match request {
-        Request::Submit { shard, .. } | Request::SubmitReplay { shard, .. } => Some(*shard),
+        Request::Submit { shard, .. } => Some(*shard),
         _ => None,
     }
 }

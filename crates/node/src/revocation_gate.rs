@@ -82,7 +82,7 @@ impl RevocationGate {
                 || (self.first_poll_time)
                     .is_some_and(|time| context.has_elapsed(time, MAX_STARTUP_DELAY))),
             _ if !context.feed.is_registered() => Err(Rejection::Unavailable),
-            Request::Query { .. } | Request::Submit { .. } | Request::SubmitReplay { .. } => {
+            Request::Query { .. } | Request::Submit { .. } => {
                 let is_confirmed = renew_lease(*arrival_time, sequencer, context);
                 let timeout = context.limits.sequencer.request_timeout;
                 // Like a batch in the intake, a held one outlasts an election.
@@ -147,7 +147,7 @@ pub(crate) fn can_reach_leader(sequencer: &Sequencer, context: &Context) -> bool
 fn estimate_memory_bytes(request: &Request) -> usize {
     const OVERHEAD_BYTES: usize = 512;
     let list_bytes = match request {
-        Request::Submit { batch, .. } | Request::SubmitReplay { batch, .. } => batch.len(),
+        Request::Submit { batch, .. } => batch.len(),
         Request::Query { query: Query::FindPayments(ids), .. } => size_of_val(&ids[..]),
         Request::Query {
             query: Query::ReadAccounts(ids) | Query::ExportPayments { accounts: ids, .. },

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use mergeledger_types::{AssetId, BlockNumber, Lineage, ShardCount};
+use mergeledger_types::{AssetId, BlockNumber, Lineage};
 use serde::{Deserialize, Serialize};
 
 use crate::archive::ArchiveState;
@@ -58,20 +58,6 @@ pub struct OriginDetails {
     pub supply_differences: Vec<(AssetId, i64)>,
 }
 
-/// The fields of [`Origin`] and [`OriginDetails`] that give a replay's rows their meaning. The
-/// configuration stores them, so every node, backup and successor of the ledger has them.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RestoreRecord {
-    pub restored_block: BlockNumber,
-    pub base_block: BlockNumber,
-    pub shard_count: Option<ShardCount>,
-    pub last_backup_block: BlockNumber,
-    pub last_successor_block: Option<BlockNumber>,
-    pub replay_start_block: Option<BlockNumber>,
-    pub min_skipped_block_count: u64,
-    pub earlier_gaps: Vec<Range<BlockNumber>>,
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RestoreRequest {
     pub origin: Origin,
@@ -114,7 +100,7 @@ pub struct BackupStatus {
     /// Rises while a slow archive request makes progress.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub slow_transfer_count: Option<u64>,
-    /// The node's archive requests are pending, and none has made progress for a second.
+    /// The audit's requests are pending, and none has made progress for a second.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_stalled: bool,
 }

@@ -82,12 +82,6 @@ pub enum Request {
     GetTrace(BlockNumber),
     /// Has a node without a ledger restore its shards. Repeat it for the progress.
     Restore(#[serde(with = "crate::extensible")] Box<RestoreRequest>),
-    /// `Submit`, from the holder of the [replay lock](crate::replay_lock).
-    SubmitReplay {
-        holder: u64,
-        shard: ShardId,
-        batch: Bytes,
-    },
     /// Like `Administer`, but has no effect if what `command` depends on has changed after the
     /// configuration of `base_version`. So a delayed copy never applies a second time.
     AdministerAt {

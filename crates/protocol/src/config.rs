@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::backup::Origin;
 use crate::placement::order_shards;
-use crate::replay_lock::{ReplayLock, RowSource};
 use crate::rules::{RulesActivation, RulesVersion};
 use crate::timing::Timing;
 
@@ -39,7 +38,7 @@ pub struct ClusterConfig {
     pub tokens: Vec<TokenRecord>,
     /// Names of client certificates that nodes reject.
     pub revoked_certificates: Vec<String>,
-    /// The records of the [replay lock](crate::replay_lock), and the issued client certificates.
+    /// The issued client certificates.
     /// 0.1.0 did not record them.
     #[serde(default)]
     pub certificates: Vec<CertificateRecord>,
@@ -142,13 +141,6 @@ pub enum AdminCommand {
     Seal,
     /// Lets the cluster go on without the archive's newest head.
     DeclareArchiveGone,
-    /// Fails unless the lock is `expected`, or already `lock`. Needs rules version 4.
-    SetReplayLock {
-        expected: Option<ReplayLock>,
-        lock: Option<ReplayLock>,
-        /// The last row that the holder will submit.
-        last_row: Option<RowSource>,
-    },
 }
 
 /// The rejection of [`AdminCommand::AddNode`]. `node add` recognizes this text, so it cannot change.

@@ -26,7 +26,6 @@ pub mod packed;
 pub mod peer;
 pub mod placement;
 pub mod positional;
-pub mod replay_lock;
 pub mod routes;
 pub mod rules;
 pub mod status;

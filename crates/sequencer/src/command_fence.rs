@@ -21,7 +21,6 @@ enum Subject {
     Nodes,
     Registration(NodeId),
     Indexer,
-    ReplayLock,
 }
 
 pub(crate) struct CommandFence {
@@ -63,7 +62,6 @@ fn find_subject(command: &AdminCommand) -> Option<Subject> {
         AdminCommand::AddNode(_) | AdminCommand::RemoveNode(_) => Some(Subject::Nodes),
         AdminCommand::DeclareNodeLost(node) => Some(Subject::Registration(*node)),
         AdminCommand::SetIndexer { .. } => Some(Subject::Indexer),
-        AdminCommand::SetReplayLock { .. } => Some(Subject::ReplayLock),
         // Its client may know only a node file's configuration.
         AdminCommand::DeclareArchiveGone => None,
         // Nothing undoes these.

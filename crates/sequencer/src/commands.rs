@@ -7,7 +7,6 @@ use std::{collections::BTreeSet, sync::Arc};
 use mergeledger_protocol::config::{
     AdminCommand, Asset, CertificateRecord, NodeRecord, TokenRecord, describe_removed_node_id,
 };
-use mergeledger_protocol::replay_lock::ReplayLock;
 use mergeledger_types::{AssetId, NodeId};
 
 use crate::ownership::start_sealing;
@@ -46,8 +45,7 @@ pub(crate) fn validate_command(command: &AdminCommand) -> Result<(), String> {
         | AdminCommand::DeclareNodeLost(_)
         | AdminCommand::ArchiveThrough(_)
         | AdminCommand::Seal
-        | AdminCommand::DeclareArchiveGone
-        | AdminCommand::SetReplayLock { .. } => Ok(()),
+        | AdminCommand::DeclareArchiveGone => Ok(()),
     }
 }
 
@@ -111,13 +109,6 @@ pub(crate) fn execute_command(state: &mut State, command: &AdminCommand) -> Resu
             *requested_block = state.last_block.min(*block).max(*requested_block);
             Ok(())
         }
-        AdminCommand::SetReplayLock { expected, lock, last_row } => {
-            set_replay_lock(state, *expected, *lock)?;
-            if let Some(row) = *last_row {
-                state.edit_config().record_replayed_row(row);
-            }
-            Ok(())
-        }
         AdminCommand::Seal => start_sealing(state),
         AdminCommand::DeclareArchiveGone => {
             state.ownership.waive_head_check();
@@ -138,7 +129,7 @@ fn list_limited_certificates(state: &State) -> Vec<&CertificateRecord> {
     let revoked_names = BTreeSet::from_iter(&state.config.revoked_certificates);
     state
         .config
-        .get_issued_certificates()
+        .certificates
         .iter()
         .filter(|record| !revoked_names.contains(&record.name))
         .collect()
@@ -186,32 +177,6 @@ fn create_token(state: &mut State, token: &TokenRecord) -> Result<(), String> {
             Ok(())
         }
     }
-}
-
-fn set_replay_lock(
-    state: &mut State,
-    expected: Option<ReplayLock>,
-    lock: Option<ReplayLock>,
-) -> Result<(), String> {
-    let current = state.config.find_replay_lock();
-    if current == lock {
-        return Ok(());
-    }
-    if current != expected {
-        return Err("another `backup replay` has changed the lock of the ledger".to_owned());
-    }
-    let has_hash = |lock: Option<ReplayLock>| lock.is_some_and(|lock| lock.input_hash.is_some());
-    if has_hash(lock) && !has_hash(current) {
-        let periods = state.config.list_suspension_periods();
-        check_capacity("replays that have suspended limits", &periods)?;
-    }
-    let last_block = state.last_block;
-    state.edit_config().set_replay_lock(lock, last_block);
-    // No later cut has an entry that was appended before its writer knew of this holder.
-    if lock.is_some_and(|lock| current.is_none_or(|current| current.holder != lock.holder)) {
-        state.config.get_shard_count().iter_shards().for_each(|shard| state.raise_epoch(shard));
-    }
-    Ok(())
 }
 
 fn add_node(state: &mut State, record: &NodeRecord) -> Result<(), String> {

@@ -33,10 +33,15 @@ pub fn create_restorer(core_count: usize) -> Restorer {
 
 /// The threads end with the event loop.
 pub fn spawn_uploader(archive: Archive, inputs: InputSender) -> io::Result<()> {
-    let mut uploader = Uploader::new(archive.with_pacing());
+    let audit_archive = Archive::open(archive.get_url()).map_err(io::Error::other)?;
+    let mut uploader =
+        Uploader::new(archive.with_pacing()).with_audit_archive(audit_archive.with_pacing());
     inputs.send_input(Input::BackupStatus(uploader.get_status().clone().into()));
-    let status_sender =
-        spawn_status_reporter(archive.clone(), uploader.get_status().clone(), inputs.clone())?;
+    let status_sender = spawn_status_reporter(
+        (archive.clone(), audit_archive),
+        uploader.get_status().clone(),
+        inputs.clone(),
+    )?;
     spawn_tail_writer(archive, inputs.clone(), status_sender.clone())?;
     let run_steps = move || {
         lower_thread_priority(NICENESS);
@@ -94,7 +99,7 @@ fn spawn_tail_writer(
 
 /// Adds the progress of the archive's requests, also while one of them blocks the uploader.
 fn spawn_status_reporter(
-    archive: Archive,
+    (archive, audit_archive): (Archive, Archive),
     mut status: BackupStatus,
     inputs: InputSender,
 ) -> io::Result<mpsc::Sender<StatusUpdate>> {
@@ -109,7 +114,7 @@ fn spawn_status_reporter(
                 Err(mpsc::RecvTimeoutError::Disconnected) => return,
             }
             status.slow_transfer_count = Some(archive.get_slow_transfer_count());
-            status.is_stalled = archive.is_stalled();
+            status.is_stalled = audit_archive.is_stalled();
             tail_error.take_if(|(_, time)| time.elapsed() > TAIL_ERROR_LIFETIME);
             let error = status.error.clone().or(tail_error.clone().map(|(error, _)| error));
             inputs.send_input(Input::BackupStatus(BackupStatus { error, ..status.clone() }.into()));

@@ -94,7 +94,6 @@ impl FaultyLedger {
             Request::Administer(command) | Request::AdministerAt { command, .. } => {
                 panic!("the benchmark sent {command:?}")
             }
-            Request::SubmitReplay { .. } => panic!("the benchmark sent a batch of a replay"),
         };
         reply(&self.config, response);
     }

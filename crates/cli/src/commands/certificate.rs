@@ -117,7 +117,7 @@ async fn list_certificates(
     deployment: &Deployment,
 ) -> anyhow::Result<BTreeSet<ListedCertificate>> {
     let config = client.get_current_config().await?;
-    let records = [config.get_issued_certificates(), &deployment.list_certificates()].concat();
+    let records = [&config.certificates[..], &deployment.list_certificates()].concat();
     let revoked_names = &config.revoked_certificates;
     let unrecorded_names =
         revoked_names.iter().filter(|&name| records.iter().all(|record| record.name != *name));

@@ -219,7 +219,6 @@ impl FakeCluster {
             Request::Administer(_)
             | Request::AdministerAt { .. }
             | Request::Restore(_)
-            | Request::SubmitReplay { .. }
             | Request::PermitFounding
             | Request::ProbeIndexer { .. }
             | Request::GetTrace(_) => {
