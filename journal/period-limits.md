@@ -51,4 +51,4 @@ Times are thread CPU time, and vary by a factor of 1.6 with that load. So instru
 
 The executor's reference model resets every account in every block with a date library. The checker uses that library too, and keeps a range for each usage, because a history may
 lack a block's time or the order of two updates. Even simulator seeds add caps whose day or month ends within the first 12 s. Their draws come from a separate generator, so odd seeds are unchanged.
-Four planted bugs reset a usage too early or too late. When they were added, each failed within the first 105 seeds.
+Four planted bugs reset a usage too early or too late. When they were added, each failed within the first 110 seeds.

@@ -65,6 +65,12 @@ pub(crate) fn audit_replicas(cluster: &mut Cluster, ids: &[PaymentId]) -> Vec<Hi
             id,
             stored,
         }));
+        events.extend(first.state.blocks.iter().map(
+            |&DecidedBlock { block, timestamp_micros, .. }| HistoryEvent::BlockTime {
+                block,
+                timestamp_micros,
+            },
+        ));
         shard_states.push(&first.state);
     }
     check_supply(&shard_states);

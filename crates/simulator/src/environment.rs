@@ -13,7 +13,7 @@ use crate::network::Network;
 use crate::scheduler::Scheduler;
 use crate::{ProbeCounts, SimulatedArchive};
 
-/// The wall-clock time at which every run starts.
+/// The wall-clock time at which most runs start.
 const START_UNIX_MICROS: u64 = 1_800_000_000_000_000;
 
 pub(crate) enum Event {
@@ -28,6 +28,7 @@ pub(crate) struct Environment {
     pub scheduler: Scheduler<Event>,
     pub network: Network,
     pub probes: ProbeCounts,
+    pub start_unix_micros: u64,
     /// The nodes that start from now on use it.
     pub archive: Option<SimulatedArchive>,
     trace_hasher: Xxh3Default,
@@ -36,7 +37,14 @@ pub(crate) struct Environment {
 impl Environment {
     pub fn new(network: Network) -> Self {
         let (scheduler, probes) = (Scheduler::new(), ProbeCounts::default());
-        Self { scheduler, network, probes, archive: None, trace_hasher: Xxh3Default::new() }
+        Self {
+            scheduler,
+            network,
+            probes,
+            start_unix_micros: START_UNIX_MICROS,
+            archive: None,
+            trace_hasher: Xxh3Default::new(),
+        }
     }
 
     pub fn get_time(&self) -> Duration {
@@ -44,7 +52,7 @@ impl Environment {
     }
 
     pub fn get_unix_micros(&self) -> u64 {
-        START_UNIX_MICROS + self.get_time().as_micros() as u64
+        self.start_unix_micros + self.get_time().as_micros() as u64
     }
 
     /// Returns how long a job of `lane` waits for the archive.

@@ -119,6 +119,7 @@ impl CallRecorder for History {
                         Some(RefusalReason::IdConflict) => Probe::IdConflict,
                         Some(RefusalReason::Cancelled) => Probe::Cancellation,
                         Some(RefusalReason::Contended) => Probe::ContendedRefusal,
+                        Some(RefusalReason::PeriodCapExceeded) => Probe::PeriodRefusal,
                         Some(_) => Probe::Refusal,
                     });
                     SubmissionResult::Decided(outcome)

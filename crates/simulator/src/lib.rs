@@ -25,6 +25,7 @@ mod network;
 mod operator;
 mod outage;
 mod parameters;
+mod period_workload;
 mod probes;
 mod random;
 mod runner;

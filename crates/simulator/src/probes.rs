@@ -26,6 +26,7 @@ define_probes! {
     SiblingFailureDuringMove,
     Sweep, EmptySweep,
     Commit, Refusal, IdConflict, Cancellation, ContendedRefusal, UnknownOutcome, Read, Lookup,
+    PeriodRefusal,
     Kill, PowerLoss, FailedDiskWrite, EmptiedDisk, SupersededProcess, RolledBackDisk, CorruptedDisk, FullDisk,
     ScrubPass, ScrubbedCorruption, Outage, AddedNode, RemovedNode, DetectedDivergence,
     ArchivedByte, ArchiveFailure, DeletedHistoryByte, ArchiveIdCheck, LostObject, UnrepairableObject,

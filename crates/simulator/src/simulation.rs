@@ -80,6 +80,9 @@ pub fn run_modified_seed(seed: u64, modify: impl FnOnce(&mut ClusterParameters))
         && parameters.genesis.rules[0].version >= RulesVersion::WALLET;
     let mut cluster = Cluster::new(parameters, random.draw_u64());
     let mut traffic = Traffic::new(random.fork(), &mut cluster);
+    if seed.is_multiple_of(2) {
+        traffic.add_period_limits(Random::new(!seed), &mut cluster);
+    }
     let mut nemesis = Nemesis::new(random.fork(), cluster.may_move_replicas());
     if cluster.get_archive().is_some() && random.draw_bool(0.7) {
         nemesis.add_archive_faults();

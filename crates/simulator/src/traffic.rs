@@ -41,6 +41,12 @@ impl Traffic {
         traffic
     }
 
+    /// Must precede the first event of the run, because it sets the date.
+    pub fn add_period_limits(&mut self, random: Random, cluster: &mut Cluster) {
+        cluster.set_start_time(crate::period_workload::START_UNIX_MICROS);
+        self.workload.add_period_limits(random);
+    }
+
     /// Registers the main asset, and creates and funds accounts.
     pub fn create_accounts(&mut self, cluster: &mut Cluster) {
         let client = cluster.add_client(ClientOptions::default());

@@ -5,6 +5,7 @@ use mergeledger_types::{
     MAX_MEMO_BYTES, Operation, PaymentId, ShardCount, SupplyChange, Sweep,
 };
 
+use crate::period_workload::PeriodWorkload;
 use crate::random::Random;
 
 /// Registered before the first operation.
@@ -45,6 +46,7 @@ pub(crate) struct Workload {
     weights: Vec<(OperationKind, u64)>,
     max_amount: u64,
     limit_probability: f64,
+    periods: Option<PeriodWorkload>,
     random_id_probability: f64,
     /// Every valid operation so far.
     issued: Vec<Operation>,
@@ -89,9 +91,14 @@ impl Workload {
             max_amount: random.choose_item(&[1, 10, 50, 200]),
             limit_probability: random.choose_item(&[0.0, 0.3, 0.8]),
             random_id_probability: random.choose_item(&[0.0, 0.05, 0.5, 1.0]),
+            periods: None,
             issued: Vec::new(),
             random,
         }
+    }
+
+    pub fn add_period_limits(&mut self, random: Random) {
+        self.periods = Some(PeriodWorkload::new(random, self.max_amount));
     }
 
     /// Returns the creations of most accounts, and the mints that fund them.
@@ -316,7 +323,7 @@ impl Workload {
             credit_cap_per_block: Some(credit_cap),
             debits_frozen: draw_freeze(),
             credits_frozen: draw_freeze(),
-            periods: Default::default(),
+            periods: self.periods.as_mut().map(PeriodWorkload::draw_patch).unwrap_or_default(),
         }
     }
 }

@@ -184,3 +184,20 @@ fn sweep_that_ends_with_a_short_grant_is_a_short_sweep() {
         rule_bugs::plant_bug(rule_bugs::PlantedBug::ShortSweepGrantIsFinal)
     });
 }
+
+#[test]
+fn early_reset_of_period_usage_is_a_broken_limit() {
+    for bug in
+        [rule_bugs::PlantedBug::MidnightResetsMonth, rule_bugs::PlantedBug::NewOffsetResetsUsage]
+    {
+        assert_bug_is_caught("P2 LimitBroken", |_| rule_bugs::plant_bug(bug));
+    }
+}
+
+#[test]
+fn missed_reset_of_period_usage_is_an_unjustified_refusal() {
+    for bug in [rule_bugs::PlantedBug::MidnightKeepsDay, rule_bugs::PlantedBug::MonthEndKeepsMonth]
+    {
+        assert_bug_is_caught("P6 UnjustifiedRefusal", |_| rule_bugs::plant_bug(bug));
+    }
+}

@@ -50,6 +50,11 @@ impl Cluster {
         std::mem::take(&mut self.monitor.frame_counts).into_values().collect()
     }
 
+    pub(crate) fn set_start_time(&mut self, unix_micros: u64) {
+        assert!(self.get_time().is_zero(), "the start time must be set before the run starts");
+        self.environment.start_unix_micros = unix_micros;
+    }
+
     pub fn get_unix_micros(&self) -> u64 {
         self.environment.get_unix_micros()
     }
