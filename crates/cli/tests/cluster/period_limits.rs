@@ -165,3 +165,20 @@ fn imports_set_period_caps_and_refuse_in_file_order() {
         );
     }
 }
+
+/// independent-3
+#[test]
+#[should_panic(expected = "the refund has changed the period usage")]
+fn known_bug_refund_uses_period_caps() {
+    let cluster = TestCluster::start(SMALL_CLUSTER);
+    cluster.import_accounts([(1, 100), (2, 0)]);
+    let offset = compute_offset(HALF_DAY_SECONDS);
+    let caps = "--debit-cap-per-day 100 --credit-cap-per-day 30";
+    cluster.run_json(&format!("account update 1 {caps} --utc-offset-seconds {offset}"));
+    cluster.run_json("pay --id order --from 1 --to 2 --amount 100");
+    cluster.run_json("payment refund order --key first --amount 20");
+    let account = cluster.run_json("account get 1");
+    let usage = [&account["debited_this_day"], &account["credited_this_day"]];
+    assert_eq!(usage, ["100", "0"], "the refund has changed the period usage");
+    cluster.run_json("payment refund order --key remainder");
+}

@@ -19,22 +19,32 @@ use crate::ledger_content::LedgerContent;
 /// The data directories fix the node's port, so tests take turns by binding this.
 const LOCK_ADDRESS: &str = "127.0.0.1:9760";
 
-/// Generates the credentials of the node, and `admin.toml`.
-fn start_node(cluster: &TestCluster) -> BackgroundProcess {
-    let text = cluster.read_file("node-1.toml").replace("ARCHIVE", &get_archive_path(cluster));
-    let mut file: toml::Table = toml::from_str(&text).unwrap();
-    let genesis: ClusterConfig = serde_json::from_str(file["genesis"].as_str().unwrap()).unwrap();
+/// Generates the credentials of the nodes, and `admin.toml`.
+fn start_nodes(cluster: &TestCluster) -> Vec<BackgroundProcess> {
+    let read_node_file = |name: &str| -> toml::Table {
+        let text = cluster.read_file(name).replace("ARCHIVE", &get_archive_path(cluster));
+        toml::from_str(&text).unwrap()
+    };
+    let genesis: ClusterConfig =
+        serde_json::from_str(read_node_file("node-1.toml")["genesis"].as_str().unwrap()).unwrap();
     let authority = CertificateAuthority::generate(genesis.cluster_id).unwrap();
-    let admin = Principal::Client { name: "admin".to_owned(), role: Role::Admin };
-    let [node_credentials, credentials] = [Principal::Node(NodeId(1)), admin].map(|principal| {
+    let issue_credentials = |principal| {
         authority.issue_credentials_for_hosts(&principal, &["127.0.0.1".to_owned()]).unwrap()
-    });
-    file.insert("credentials".to_owned(), toml::Value::try_from(node_credentials).unwrap());
-    cluster.write_file("node-1.toml", file.to_string());
-    let seed_addresses = vec![genesis.nodes[0].address.clone()];
+    };
+    let credentials =
+        issue_credentials(Principal::Client { name: "admin".to_owned(), role: Role::Admin });
+    let seed_addresses = genesis.nodes.iter().map(|node| node.address.clone()).collect();
     let profile = Profile { lineage: None, seed_addresses, credentials };
     cluster.write_file("admin.toml", toml::to_string(&profile).unwrap());
-    BackgroundProcess::spawn(&mut cluster.create_command("start node-1.toml"))
+    let start_node = |id: NodeId| {
+        let name = format!("node-{id}.toml");
+        let (mut file, credentials) =
+            (read_node_file(&name), issue_credentials(Principal::Node(id)));
+        file.insert("credentials".to_owned(), toml::Value::try_from(credentials).unwrap());
+        cluster.write_file(&name, file.to_string());
+        BackgroundProcess::spawn(&mut cluster.create_command(&format!("start {name}")))
+    };
+    genesis.nodes.iter().map(|node| start_node(node.id)).collect()
 }
 
 #[test]
@@ -56,7 +66,7 @@ fn archives_backups_cursors_settlements_and_indexes_of_earlier_releases_open() {
         };
         let mut copies = Vec::from(["archive", "offline"].map(restore_archive));
 
-        let _node = start_node(&cluster);
+        let _nodes = start_nodes(&cluster);
         wait_until("the node serves", || {
             cluster.get_node_statuses().iter().any(|it| it.is_serving)
         });
@@ -86,4 +96,16 @@ fn archives_backups_cursors_settlements_and_indexes_of_earlier_releases_open() {
             LedgerContent::read(ledger).assert_equal(&content);
         }
     }
+}
+
+/// independent-1. Nodes 1 and 2 differ, and node 3 can only copy one of them, so the tie must hold.
+#[test]
+#[should_panic(expected = "a copy has broken the tie")]
+fn known_bug_emptied_node_confirms_its_source_after_an_upgrade() {
+    let cluster = extract_fixture("diverged-cluster-0.4.0.tar.xz");
+    let _nodes = start_nodes(&cluster);
+    wait_until("a node answers", || !cluster.get_node_statuses().is_empty());
+    let output = cluster.run_command("--timeout 60s burn --from 7 --amount 500000 --asset 1");
+    let has_outcome = matches!(output.status.code(), Some(0 | 3));
+    assert!(!has_outcome, "a copy has broken the tie: {output:?}");
 }

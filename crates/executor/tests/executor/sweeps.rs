@@ -1,6 +1,6 @@
 //! The rules of sweeps, and the records and digests of memos and actors.
 
-use mergeledger_executor::{HashSeed, MAX_SWEEP_PASS_COUNT, ShardLedger};
+use mergeledger_executor::{HashSeed, MAX_SWEEP_PASS_COUNT, ShardLedger, compute_first_shard};
 use mergeledger_protocol::client::OperationResult::{self, *};
 use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_types::{RefusalReason::*, *};
@@ -144,6 +144,35 @@ fn random_sweeps_between_tight_accounts_end_well_before_the_pass_limit() {
     }
     println!("the most passes of a block: {max_pass_count}");
     assert!(max_pass_count < usize::from(MAX_SWEEP_PASS_COUNT));
+}
+
+/// Sweep N connects accounts N and N + 1, and has the shard of priority N. It holds the grant that its
+/// successor needs, so a pass finishes only one sweep.
+#[test]
+fn chain_of_sweeps_commits_at_the_pass_limit_with_the_amounts_that_it_has_moved() {
+    let mut expected_balances = [1000, 0].repeat(31);
+    expected_balances[0] = 1;
+    let mut row = Row::with_balances(60, &expected_balances);
+    row.commit_bodies((1..62).step_by(2).map(|id| build_update(id, |it| it.ceiling = Some(1000))));
+    let first_shard = compute_first_shard(row.shard_count, row.get_block() + 1);
+    let mut shards = Vec::from_iter(row.shard_count.iter_shards());
+    shards.sort_by_key(|shard| shard.0.reverse_bits().wrapping_sub(first_shard.0.reverse_bits()));
+    let pairs = Vec::from_iter((0..60_u64).map(|index| (index.next_multiple_of(2), index | 1)));
+    let operations = Vec::from_iter(pairs.iter().zip(shards).map(|(&(from, to), shard)| {
+        let id = (1..).find(|&id| row.shard_count.get_payment_shard(PaymentId(id)) == shard);
+        build_operation(id.unwrap(), build_sweep(from, to, 0, None))
+    }));
+    let report = row.execute_block(&operations);
+    assert_eq!(count_sweep_passes(&report), usize::from(MAX_SWEEP_PASS_COUNT));
+    for ((from, to), result) in pairs.into_iter().zip(report.results) {
+        let Some(CommittedAmount(amount)) = result else { panic!("a sweep has result {result:?}") };
+        expected_balances[from as usize] -= amount;
+        expected_balances[to as usize] += amount;
+    }
+    assert_eq!(
+        row.get_balances(),
+        Vec::from_iter(expected_balances.into_iter().map(u64::cast_signed))
+    );
 }
 
 #[test]

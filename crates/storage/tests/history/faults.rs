@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use mergeledger_storage::*;
 use mergeledger_types::*;
 
-use crate::chain::{Chain, ID_KINDS, IdKind, list_records};
+use crate::chain::{Chain, ID_KINDS, IdKind, list_ids, list_records};
 use crate::replica::{GROWING_OPTIONS, Replica, SHARD, TINY_OPTIONS};
 
 fn create_filled_replica(chain: &Chain) -> Replica {
@@ -256,4 +256,28 @@ fn index_of_lost_blocks_is_never_reused() {
     replica.apply_through(&chain, BlockNumber(90)).unwrap();
     replica.restart().unwrap();
     replica.verify_history(&chain).unwrap();
+}
+
+/// independent-2
+#[test]
+#[should_panic(expected = "the lookup misses stored IDs")]
+fn known_bug_index_runs_of_another_history_hide_stored_ids() {
+    let [(chain, mut replica), (_, foreign)] = [3, 4].map(|seed| {
+        let mut chain = Chain::new(seed);
+        for _ in 0..12 {
+            chain.push_block(50, &[IdKind::Random]);
+        }
+        let replica = create_filled_replica(&chain);
+        (chain, replica)
+    });
+    for name in [&replica, &foreign].iter().flat_map(|it| it.list_files(".index")) {
+        replica.disk.replace_files(&name, &foreign.disk);
+    }
+    let ids = list_ids(chain.get_block(BlockNumber(1)));
+    let result = (replica.restart())
+        .and_then(|()| replica.history.find_operations(&ids, chain.get_last_block()));
+    match result {
+        Err(StorageError::Corrupt { .. }) => {}
+        result => assert_eq!(result.unwrap().len(), ids.len(), "the lookup misses stored IDs"),
+    }
 }
