@@ -92,6 +92,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [suspected-bugs](suspected-bugs.md) | What became of the suspicions that nobody had reproduced? |
 | | [stated-limits](stated-limits.md) | Which stated limits break a promise? |
 | | [reproduction-runs](reproduction-runs.md) | Which of the testers' scripts still fail? |
+| | [independent-check](independent-check.md) | Do sweeps, period caps and committed digests keep their promises? |
 | | [changed-promises](changed-promises.md) | Which promises does 0.4.0 state more weakly? |
 | | [cost-of-fixes](cost-of-fixes.md) | What did the fixes of 0.4.0 cost? |
 
@@ -403,6 +404,9 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 
 ### Not reached
 
+[independent-1](bug-independent-1-copy-breaks-tie-after-upgrade.md),
+[independent-2](bug-independent-2-foreign-history-pays-twice.md),
+[independent-3](bug-independent-3-refunds-use-period-caps.md),
 [links-3](bug-links-3-shared-slow-link-carries-copies.md),
 [rounds-2](bug-rounds-2-three-hops-per-round.md),
 [sweep-4](bug-sweep-4-slow-leader-beside-a-follower.md).

@@ -37,7 +37,7 @@ ends only when an unused allowance shows that nothing is left. It is never defer
 | 5,000 sweeps of one account | 2, with at most 32 demands at its owner |
 | Random pairs of 10 to 1,000 sources and as many nearly full destinations, on 60 shards; the worst of 12 blocks | 15 |
 
-The limit is 32 passes. After it a sweep commits with what it has, which the checker would report as `short_sweep`. No test has reached it.
+The limit is 32 passes. After it a sweep commits with what it has, which the checker would report as `short_sweep`. Only a chain of sweeps whose IDs follow the shards' priority has reached it.
 
 ## What failed
 
