@@ -89,6 +89,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [fuzzing](fuzzing.md) | What did coverage-guided fuzzing of the decoders find? |
 | | [restored-tests](restored-tests.md) | Which weakened tests are back, and which later changes were justified? |
 | | [failing-tests](failing-tests.md) | Why did seven system tests give varying verdicts? |
+| | [replaced-tests](replaced-tests.md) | Are the replaced tests of 0.4.0 as strict? |
 | | [suspected-bugs](suspected-bugs.md) | What became of the suspicions that nobody had reproduced? |
 | | [stated-limits](stated-limits.md) | Which stated limits break a promise? |
 | | [reproduction-runs](reproduction-runs.md) | Which of the testers' scripts still fail? |
@@ -408,5 +409,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [independent-2](bug-independent-2-foreign-history-pays-twice.md),
 [independent-3](bug-independent-3-refunds-use-period-caps.md),
 [links-3](bug-links-3-shared-slow-link-carries-copies.md),
+[memory-1](bug-memory-1-resident-memory-exceeds-its-bounds.md),
 [rounds-2](bug-rounds-2-three-hops-per-round.md),
 [sweep-4](bug-sweep-4-slow-leader-beside-a-follower.md).

@@ -13,6 +13,7 @@ Once every system test could fail CI, six runs of the exclusive tests on a quiet
 | 500 clients | 2 of 6 | A p99 of 8.7 s, and a timeout |
 | Expected failures of known-20 and runner-1 | 6 of 6 each | The bug did not show. |
 
+The three memory tests below are weaker than the originals, so [memory-1](bug-memory-1-resident-memory-exceeds-its-bounds.md) is an open bug.
 No product code changed. The measurements below are from release builds of 0.5.0 in development, at a load average of 13 to 55 on 32 cores.
 
 ## Memory with full caches

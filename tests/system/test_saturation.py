@@ -158,3 +158,24 @@ def test_memory_is_constant_under_overload_once_the_caches_are_full():
     cluster = start_load_cluster(THREE_NODES)
     memory_mib = check_saturation(cluster, fill_caches(cluster), is_finished=is_constant)
     check_promise(is_constant(memory_mib), f"memory {memory_mib} MiB")
+
+
+@pytest.mark.known_bug("memory-1")
+@pytest.mark.resources(seconds=900, core_count=4, memory_gib=32)
+def test_memory_is_constant_from_the_start_of_every_overload():
+    """One cluster shows the bug in most runs, and the test ends at the first that does."""
+    for index in range(8):
+        cluster = start_load_cluster(THREE_NODES, name=f"cluster-{index}")
+        memory_mib = run_overload(cluster, fill_caches(cluster))
+        check_promise(memory_mib[-1] <= 1.05 * memory_mib[0], f"memory {memory_mib} MiB")
+        cluster.delete_cluster()
+
+
+@pytest.mark.known_bug("memory-1")
+@pytest.mark.resources(seconds=105, core_count=4, memory_gib=16)
+def test_memory_of_a_new_cluster_grows_only_by_its_cached_history():
+    node_cores = [CORES[:1], CORES[1:2]] * 6
+    capacity = measure_peak_capacity(node_cores)
+    memory_mib = run_overload(start_load_cluster(node_cores), capacity)
+    max_memory_mib = 1.25 * memory_mib[0] + 16 * len(node_cores)
+    check_promise(memory_mib[-1] <= max_memory_mib, f"memory {memory_mib} MiB")

@@ -195,6 +195,9 @@ fn commits_wait_and_resume_when_the_sibling_of_a_saturated_follower_fails() {
     simulation.add_caller(&CallerOptions::new(PaymentMix::Peak, RATE));
     simulation.run_step(Duration::from_secs(6));
     check_failure_beside_slow_node_6(&mut simulation, RATE);
+    wait_for_commits(&mut simulation, |report| {
+        report.committed_rate >= 0.97 * RATE && report.p99_latency <= 2 * NORMAL_LATENCY
+    });
 }
 
 #[test]
@@ -227,7 +230,7 @@ fn check_sibling_fault_beside_distant_follower(inject_fault: fn(&mut LoadSimulat
         }
         inject_fault(&mut simulation, NodeId(2));
         check_wait_for_second_execution(&mut simulation, [2, 3].map(NodeId));
-        wait_for_commits(&mut simulation, |report| report.committed_rate >= 0.97 * 300_000.0);
+        wait_for_continuous_commits(&mut simulation, 300_000.0);
     }
 }
 
@@ -273,7 +276,7 @@ pub fn check_failure_beside_slow_node_6(simulation: &mut LoadSimulation, rate: f
     check_wait_for_second_execution(simulation, [5, 6].map(NodeId));
     wait_for_commits(simulation, |report| report.committed_rate > 0.0);
     simulation.cluster.apply_to_node(NodeId(5), NodeAction::Start);
-    wait_for_commits(simulation, |report| report.committed_rate >= 0.97 * rate);
+    wait_for_continuous_commits(simulation, rate);
 }
 
 /// Requires for 10 s that the watermark passes only blocks that one of `nodes` has finished.
@@ -286,6 +289,12 @@ fn check_wait_for_second_execution(simulation: &mut LoadSimulation, nodes: [Node
         let watermark = simulation.cluster.get_status(NodeId(1)).unwrap().watermark;
         assert!(watermark <= block, "watermark {watermark} is after block {block}");
     }
+}
+
+fn wait_for_continuous_commits(simulation: &mut LoadSimulation, rate: f64) {
+    wait_for_commits(simulation, |report| {
+        report.committed_rate >= 0.97 * rate && report.max_commit_gap <= NORMAL_LATENCY
+    });
 }
 
 fn wait_for_normal_commits(simulation: &mut LoadSimulation, rate: f64) {

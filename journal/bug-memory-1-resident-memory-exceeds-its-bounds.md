@@ -1,0 +1,20 @@
+# memory-1: Resident memory under overload exceeds its bounds
+
+Status: open
+
+**Found by** the saturation tests, once they could fail CI. Release 0.4.0 has it too.
+**Promise:** the [memory that a node needs](../docs/operations.md) has 640 MiB for recent history, and does not grow with a history of time-ordered IDs.
+
+**How it shows.** At twice the CPU's capacity:
+
+- While the history cache fills, resident memory grows by about 1.5 bytes per cached byte.
+- With full caches, it still rises in steps, by 7 to 21% within 50 s. The bound is 5%.
+
+**Cause.** The live heap has no trend, but varies by about 15% in each direction, and the allocator keeps its pages.
+The factor 1.5 is not explained. [failing-tests](failing-tests.md) has the traces. No fix was tried.
+
+**Tests.** Both are expected failures in `tests/system/test_saturation.py`.
+
+- `test_memory_is_constant_from_the_start_of_every_overload` has the bound and duration of 0.4.0's test, which failed in 5 of 6 runs. It therefore tries up to eight clusters.
+- `test_memory_of_a_new_cluster_grows_only_by_its_cached_history` subtracts one byte per cached byte and allows 25%, as 0.4.0's test did.
+  Its baseline is the sample at 10 s. The original baseline, at 40 s, showed the bug in only 2 of 6 runs.
