@@ -114,6 +114,7 @@ mod tests {
             assets: Vec::new(),
             positions: vec![ArchivePosition { block: BlockNumber(block), ..Default::default() }],
             inherited: Vec::new(),
+            checkpoints: None,
             replay_start_block: None,
             suspension_periods: Vec::new(),
             block_interval: Default::default(),

@@ -1,6 +1,6 @@
 //! Ends the ledgers that a restore replaces. See `journal/heads-and-seals.md`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
@@ -16,12 +16,12 @@ const WATCH_DURATION: Duration = Duration::from_secs(10);
 pub struct HeadWatch {
     archive: Archive,
     start_time: Instant,
-    observations: BTreeMap<Lineage, Observation>,
+    observations: HashMap<Lineage, Observation>,
 }
 
 struct Observation {
     head_number: u64,
-    is_sealed: bool,
+    seal: Option<Seal>,
     /// The lineage that this one was restored from.
     parent: Option<Lineage>,
 }
@@ -29,11 +29,15 @@ struct Observation {
 impl HeadWatch {
     /// Must precede the choice of the block to restore, or a cluster could add blocks and stop unseen.
     pub fn start(archive: Archive) -> anyhow::Result<Self> {
-        let mut observations = BTreeMap::new();
+        let mut observations = HashMap::new();
         for lineage in list_lineages(&archive)? {
             observations.insert(lineage, observe_lineage(&archive, lineage)?);
         }
         Ok(Self { archive, start_time: Instant::now(), observations })
+    }
+
+    pub fn find_seal(&self, lineage: Lineage) -> Option<Seal> {
+        self.observations.get(&lineage)?.seal
     }
 
     /// Fails if a ledger that a restore of `lineage` replaces is running. Returns whether they have
@@ -43,7 +47,7 @@ impl HeadWatch {
         for (lineage, observation) in self.iter_related(lineage) {
             let number = Heads { archive: &self.archive, lineage }.find_newest_number()?;
             ensure!(number == observation.head_number, describe_running_ledger(lineage));
-            may_be_running |= number > 0 && !observation.is_sealed;
+            may_be_running |= number > 0 && observation.seal.is_none();
         }
         Ok(!may_be_running || self.start_time.elapsed() >= WATCH_DURATION)
     }
@@ -66,12 +70,16 @@ impl HeadWatch {
     /// Yields `lineage` and those that restores connect to it, which all hold the same money.
     fn iter_related(&self, lineage: Lineage) -> impl Iterator<Item = (Lineage, &Observation)> {
         let links = self.observations.iter().filter_map(|(&id, it)| Some([id, it.parent?]));
-        let mut related = BTreeSet::from([lineage]);
-        while let Some(link) =
-            links.clone().find(|[child, parent]| related.contains(child) != related.contains(parent))
+        let mut related = HashSet::from([lineage]);
+        while let Some(link) = links
+            .clone()
+            .find(|[child, parent]| related.contains(child) != related.contains(parent))
         {
             related.extend(link);
         }
+        // Concurrent restores then compete for the same first seal.
+        let mut related = Vec::from_iter(related);
+        related.sort_by_key(|lineage| lineage.0);
         related.into_iter().filter_map(|id| Some((id, self.observations.get(&id)?)))
     }
 }
@@ -85,7 +93,7 @@ fn observe_lineage(archive: &Archive, lineage: Lineage) -> anyhow::Result<Observ
     let head_number = heads.find_newest_number()?;
     let head = heads.find_newest_intact_head()?.unwrap_or_default();
     let parent = head.ledger.and_then(|ledger| ledger.origin).map(|origin| origin.lineage);
-    Ok(Observation { head_number, is_sealed: head.seal.is_some(), parent })
+    Ok(Observation { head_number, seal: head.seal, parent })
 }
 
 fn describe_running_ledger(lineage: Lineage) -> String {

@@ -6,6 +6,9 @@
 
 mod audit;
 mod catalog;
+mod checkpoint_uploads;
+mod checkpoints;
+mod fence;
 mod history;
 mod loss;
 mod objects;
@@ -21,6 +24,7 @@ mod uploader;
 mod verification;
 
 pub use catalog::{Backup, list_backups};
+pub use fence::HeadWatch;
 pub use loss::UnacceptedLoss;
 pub use objects::{PointName, RestorePoint};
 pub use offline::back_up_directories;

@@ -1,9 +1,10 @@
 //! The objects below `ID/backup/`: restore points, checkpoints, and the state of the audit.
 
-use std::{ops::Range, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
+use anyhow::ensure;
 use mergeledger_archive::{Archive, ArchiveError, ObjectEntry};
-use mergeledger_protocol::archive::{ArchivePosition, InheritedHistory};
+use mergeledger_protocol::archive::{ArchivePosition, CheckpointId, InheritedHistory};
 use mergeledger_protocol::backup::Origin;
 use mergeledger_protocol::config::{Asset, ClusterConfig};
 use mergeledger_protocol::extensible;
@@ -13,6 +14,7 @@ use mergeledger_storage::{
 };
 use mergeledger_types::{BlockNumber, Lineage, ShardCount, ShardId};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// The end of the year 9999.
 const MAX_TIME_SECONDS: u64 = 253_402_300_799;
@@ -46,6 +48,10 @@ pub struct RestorePoint {
     /// Indexed by shard.
     pub positions: Vec<ArchivePosition>,
     pub inherited: Vec<InheritedHistory>,
+    /// The confirmed ones. `None` stands for all up to the point's block: in a release before 0.5.0, and
+    /// in an offline backup, whose directory has no other writer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub checkpoints: Option<BTreeMap<ShardId, Vec<CheckpointId>>>,
     /// See [`ClusterConfig::find_replay_start_block`].
     pub replay_start_block: Option<BlockNumber>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -90,6 +96,7 @@ impl RestorePoint {
             assets: config.assets.clone(),
             positions,
             inherited: Vec::new(),
+            checkpoints: None,
             replay_start_block: config.find_replay_start_block(),
             suspension_periods: Vec::from_iter(config.unrestorable_blocks.iter().map(|blocks| {
                 SuspensionPeriod { first_block: blocks.start, end_block: Some(blocks.end) }
@@ -245,14 +252,27 @@ impl BackupObjects<'_> {
         self.list_entries(&format!("history/{shard:05}"), parse_block)
     }
 
-    pub fn read_checkpoint(self, shard: ShardId, block: BlockNumber) -> anyhow::Result<Vec<u8>> {
-        self.read_object(&self.format_checkpoint_name(shard, block))
+    pub fn read_checkpoint(self, shard: ShardId, id: CheckpointId) -> anyhow::Result<Vec<u8>> {
+        let name = self.format_checkpoint_name(shard, id.block);
+        let bytes = self.read_object(&name)?;
+        ensure!(
+            id.object_hash.is_none_or(|hash| hash == xxh3_64(&bytes)),
+            CorruptObject::new(&name, "it is not the checkpoint that the replicas have confirmed")
+        );
+        Ok(bytes)
     }
 
-    /// Saves the leader's audit from reading the checkpoint.
-    pub fn verify_checkpoint(self, shard: ShardId, block: BlockNumber) -> anyhow::Result<()> {
-        let name = self.format_checkpoint_name(shard, block);
-        record_verification(self.archive, &name, || self.read_object(&name).map(drop))
+    /// Returns the ID of the stored object, and saves the leader's audit from reading it.
+    pub fn verify_checkpoint(
+        self,
+        shard: ShardId,
+        block: BlockNumber,
+    ) -> anyhow::Result<CheckpointId> {
+        let (name, mut object_hash) = (self.format_checkpoint_name(shard, block), None);
+        record_verification(self.archive, &name, || {
+            self.read_object(&name).map(|bytes| object_hash = Some(xxh3_64(&bytes)))
+        })?;
+        Ok(CheckpointId { block, object_hash })
     }
 
     pub fn write_checkpoint(
@@ -260,8 +280,9 @@ impl BackupObjects<'_> {
         shard: ShardId,
         block: BlockNumber,
         bytes: Vec<u8>,
-    ) -> anyhow::Result<()> {
-        self.write_object(&self.format_checkpoint_name(shard, block), bytes)
+    ) -> anyhow::Result<CheckpointId> {
+        let id = CheckpointId { block, object_hash: Some(xxh3_64(&bytes)) };
+        self.write_object(&self.format_checkpoint_name(shard, block), bytes).map(|()| id)
     }
 
     fn format_point_name(self, PointName { block, time_seconds }: PointName) -> String {

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{bail, ensure};
 use mergeledger_archive::{Archive, ArchiveUrl};
 use mergeledger_protocol::archive::{
-    ArchivePosition, ArchiveState, InheritedHistory, ShardArchive, ShardBlocks,
+    ArchivePosition, ArchiveState, CheckpointId, InheritedHistory, ShardArchive, ShardBlocks,
 };
 use mergeledger_protocol::backup::{Origin, OriginDetails, RestoreRequest};
 use mergeledger_protocol::extensible;
@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::catalog::list_gaps;
+use crate::checkpoints::ConfirmedCheckpoints;
 use crate::history::ShardHistory;
 use crate::objects::{BackupObjects, RestorePoint};
 use crate::parallel::{REQUEST_THREAD_COUNT, map_in_parallel};
@@ -57,8 +58,8 @@ impl RestoreTarget {
 pub(crate) struct Plan {
     pub url: ArchiveUrl,
     pub point: RestorePoint,
-    /// Indexed by the backup's shards; 0 for a shard without a checkpoint.
-    pub checkpoint_blocks: Vec<BlockNumber>,
+    /// Indexed by the backup's shards; block 0 for a shard without a checkpoint.
+    checkpoints: Vec<CheckpointId>,
     /// Indexed by shard: the end of the objects that are inherited. Empty if all history is copied.
     pub forks: Vec<ArchivePosition>,
     /// The declared losses through the restored block.
@@ -80,16 +81,16 @@ impl Plan {
         block: BlockNumber,
     ) -> anyhow::Result<Self> {
         let shards: Vec<_> = point.get_shard_count().iter_shards().collect();
-        let checkpoint_blocks = map_in_parallel(&shards, REQUEST_THREAD_COUNT, |&shard| {
-            let blocks = BackupObjects { archive, id: point.id }.list_checkpoints(shard)?;
-            Ok(blocks.into_iter().rfind(|&other| other <= block).unwrap_or_default())
+        let confirmed = ConfirmedCheckpoints::read(archive, point, block)?;
+        let checkpoints = map_in_parallel(&shards, REQUEST_THREAD_COUNT, |&shard| {
+            Ok(confirmed.list_existing(shard)?.first().map(|it| it.0).unwrap_or_default())
         })?;
         losses.retain(|loss| loss.first_block <= block);
         let (url, point) = (archive.get_url().clone(), point.clone());
         Ok(Self {
             url,
             point,
-            checkpoint_blocks,
+            checkpoints,
             forks: Vec::new(),
             losses,
             supply: SupplyPlan::default(),
@@ -98,7 +99,16 @@ impl Plan {
     }
 
     pub fn find_oldest_checkpoint(&self) -> BlockNumber {
-        self.checkpoint_blocks.iter().copied().min().unwrap_or_default()
+        self.list_checkpoint_blocks().into_iter().min().unwrap_or_default()
+    }
+
+    pub fn list_checkpoint_blocks(&self) -> Vec<BlockNumber> {
+        self.checkpoints.iter().map(|checkpoint| checkpoint.block).collect()
+    }
+
+    pub fn read_checkpoint(&self, archive: &Archive, shard: ShardId) -> anyhow::Result<Vec<u8>> {
+        BackupObjects { archive, id: self.point.id }
+            .read_checkpoint(shard, self.checkpoints[shard.to_index()])
     }
 
     fn get_tails(&self, archive: &Archive) -> anyhow::Result<Arc<Tails>> {

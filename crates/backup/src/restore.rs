@@ -16,7 +16,6 @@ use mergeledger_storage::{CatalogWriter, ShardStore};
 use mergeledger_types::{AssetId, BlockNumber, DecidedBlock, ShardCount, ShardId};
 
 use crate::history::ShardHistory;
-use crate::objects::BackupObjects;
 use crate::parallel::map_in_parallel;
 use crate::plan::Plan;
 
@@ -69,17 +68,16 @@ pub(crate) fn replay_outcomes(
     hash_seed: HashSeed,
     report_progress: impl Fn(u64) + Sync,
 ) -> anyhow::Result<UsageReplay> {
-    let mut replay = Replay::new(plan.checkpoint_blocks.clone(), targets, hash_seed);
+    let mut replay = Replay::new(plan.list_checkpoint_blocks(), targets, hash_seed);
     if plan.supply.uses_history {
         replay = replay.with_supply_from_history();
     }
     for (&asset, &difference) in &plan.supply.corrections {
         replay.correct_supply(asset, difference);
     }
-    let (checkpoints, objects) =
-        (replay.list_needed_checkpoints(), BackupObjects { archive, id: plan.point.id });
-    for &(source, block) in checkpoints.iter().filter(|(_, block)| block.0 > 0) {
-        replay.load_checkpoint(source, &objects.read_checkpoint(source, block)?)?;
+    for (source, _) in replay.list_needed_checkpoints().into_iter().filter(|(_, block)| block.0 > 0)
+    {
+        replay.load_checkpoint(source, &plan.read_checkpoint(archive, source)?)?;
     }
     let blocks = replay.find_earliest_block().unwrap_or(last_block) + 1..=last_block;
     visit_outcomes(

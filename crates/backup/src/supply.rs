@@ -11,7 +11,6 @@ use mergeledger_protocol::archive::ShardBlocks;
 use mergeledger_types::AssetId;
 use serde::{Deserialize, Serialize};
 
-use crate::objects::BackupObjects;
 use crate::plan::Plan;
 
 /// How a restore computes the supply. The default takes it from the checkpoints.
@@ -73,13 +72,13 @@ pub(crate) fn find_wrong_supply(
     archive: &Archive,
     plan: &Plan,
 ) -> anyhow::Result<Option<WrongSupply>> {
-    let (blocks, objects) = (&plan.checkpoint_blocks, BackupObjects { archive, id: plan.point.id });
+    let blocks = plan.list_checkpoint_blocks();
     let newest_block = blocks.iter().copied().max().unwrap_or_default();
-    let mut sum = SupplySum::new(blocks.clone());
-    for (shard, &block) in plan.point.get_shard_count().iter_shards().zip(blocks) {
+    let mut sum = SupplySum::new(blocks);
+    for shard in plan.point.get_shard_count().iter_shards() {
         sum.add_checkpoint(
             shard,
-            &objects.read_checkpoint(shard, block)?,
+            &plan.read_checkpoint(archive, shard)?,
             HashSeed(rand::random()),
         )?;
         let history = plan.get_history(archive, shard)?;

@@ -1,25 +1,22 @@
 //! A running node's part of the backup. The sequencer's leader writes and audits restore points, and
 //! every replica may upload the checkpoint that it has written for itself.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Context;
 use mergeledger_archive::Archive;
-use mergeledger_node::{BackupSource, read_ledger_checkpoint};
+use mergeledger_node::BackupSource;
+use mergeledger_protocol::archive::CheckpointVote;
 use mergeledger_protocol::backup::BackupStatus;
 use mergeledger_storage::ExpectedMarkers;
 use mergeledger_types::{BlockNumber, ShardId};
 
 use crate::audit::AuditSchedule;
+use crate::checkpoint_uploads::CheckpointUploads;
 use crate::objects::{BackupObjects, PointName, RestorePoint};
 use crate::repairs::select_losses;
 use crate::tails::Tails;
-
-/// A shard's checkpoint is uploaded once its log has grown by this multiple of the checkpoint's
-/// size, and by the minimum. That bounds both their share of the archive and a restore's replay.
-const LOG_BYTES_PER_CHECKPOINT_BYTE: u64 = 8;
-const MIN_LOG_BYTES_PER_CHECKPOINT: u64 = 16 << 20;
 
 /// Besides the first of each hour. A reader that has listed the newest one has time to read it.
 const RECENT_POINT_COUNT: usize = 8;
@@ -34,9 +31,7 @@ pub struct Uploader {
     status: BackupStatus,
     /// Those that this process has written and will delete, oldest first.
     expiring_points: VecDeque<PointName>,
-    shards: BTreeMap<ShardId, ShardSchedule>,
-    /// The shards below this one are known to have a usable checkpoint.
-    replayable_shard_count: u16,
+    checkpoints: CheckpointUploads,
     /// The last one that this node has written since it became the leader.
     last_point: Option<RestorePoint>,
     audits: Option<AuditSchedule>,
@@ -50,14 +45,6 @@ pub struct Uploader {
     previous_cut_micros: Option<u64>,
 }
 
-#[derive(Default)]
-struct ShardSchedule {
-    /// The shard's share of the node's log at which the next upload is due.
-    due_log_bytes: u64,
-    /// The newest checkpoint in the archive at the last upload or listing.
-    known_block: Option<BlockNumber>,
-}
-
 impl Uploader {
     pub fn new(archive: Archive) -> Self {
         let status =
@@ -67,8 +54,7 @@ impl Uploader {
             archive,
             status,
             expiring_points: VecDeque::new(),
-            shards: BTreeMap::new(),
-            replayable_shard_count: 0,
+            checkpoints: CheckpointUploads::default(),
             last_point: None,
             audits: None,
             tails: Tails::default(),
@@ -93,6 +79,11 @@ impl Uploader {
         std::mem::take(&mut self.repair_requests)
     }
 
+    /// Returns this node's uploaded checkpoints that the sequencer has not confirmed yet.
+    pub fn list_checkpoint_votes(&self) -> Vec<CheckpointVote> {
+        self.checkpoints.list_votes()
+    }
+
     /// Uploads at most one restore point and one checkpoint. Returns whether more may be due.
     pub fn run_step(&mut self, source: &BackupSource) -> bool {
         // The marker may not exist yet.
@@ -101,6 +92,7 @@ impl Uploader {
         }
         let point = self.upload_point(source);
         self.previous_cut_micros = Some(source.last_cut.timestamp_micros);
+        self.checkpoints.observe_source(source);
         let checkpoint =
             self.find_lost_checkpoints(source).and_then(|()| self.upload_due_checkpoint(source));
         let tails = self.update_tails(source);
@@ -158,14 +150,7 @@ impl Uploader {
         let objects = BackupObjects { archive: &self.archive, id: source.lineage };
         let losses = select_losses(&objects.list_repairs()?);
         self.last_lost_block = losses.iter().map(|loss| loss.last_block).max().unwrap_or_default();
-        for (&shard, schedule) in &mut self.shards {
-            if let Some(block) = schedule.known_block
-                && (block < self.last_lost_block
-                    || objects.list_checkpoints(shard)?.pop() < Some(block))
-            {
-                *schedule = ShardSchedule::default();
-            }
-        }
+        self.checkpoints.find_lost_checkpoints(objects)?;
         self.last_listing = Some((Instant::now(), requested_block));
         Ok(())
     }
@@ -174,7 +159,7 @@ impl Uploader {
         let BackupSource { lineage, config, archive, last_cut, .. } = source;
         let block = archive.find_complete_block();
         let last_name = self.last_point.as_ref().map(RestorePoint::get_name).unwrap_or_default();
-        if !source.is_leader || block <= last_name.block || !self.is_replayable(source, block)? {
+        if !source.is_leader || block <= last_name.block || !Self::is_replayable(source, block)? {
             return Ok(());
         }
         let shards = config.get_shard_count().iter_shards();
@@ -186,6 +171,9 @@ impl Uploader {
         let clock_micros = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         point.clock_micros =
             (!has_advanced && clock_micros < point.last_cut_micros).then_some(clock_micros);
+        let checkpoints = archive.checkpoints.iter();
+        point.checkpoints =
+            Some(checkpoints.map(|(&shard, it)| (shard, it.confirmed.clone())).collect());
         point.inherited.clone_from(&archive.inherited);
         // The configuration has no record of a restore by release 0.3.0.
         if let Some(details) = &source.origin_details {
@@ -219,59 +207,24 @@ impl Uploader {
     }
 
     /// Returns whether every shard has a checkpoint from which outcomes lead to `block`.
-    fn is_replayable(&mut self, source: &BackupSource, block: BlockNumber) -> anyhow::Result<bool> {
+    fn is_replayable(source: &BackupSource, block: BlockNumber) -> anyhow::Result<bool> {
         let start_block = source.config.find_replay_start_block();
         let start_block =
             start_block.context("restore points begin once every node is upgraded")?;
-        let objects = BackupObjects { archive: &self.archive, id: source.lineage };
-        while start_block.0 > 0 && self.replayable_shard_count < source.config.get_shard_count().0 {
-            let blocks = objects.list_checkpoints(ShardId(self.replayable_shard_count))?;
-            if !blocks.iter().any(|checkpoint| (start_block..=block).contains(checkpoint)) {
-                return Ok(false);
-            }
-            self.replayable_shard_count += 1;
-        }
-        Ok(true)
+        Ok(start_block.0 == 0
+            || source.config.get_shard_count().iter_shards().all(|shard| {
+                source
+                    .archive
+                    .get_checkpoints(shard)
+                    .iter()
+                    .any(|it| (start_block..=block).contains(&it.block))
+            }))
     }
 
     /// Returns whether a checkpoint was due.
     fn upload_due_checkpoint(&mut self, source: &BackupSource) -> anyhow::Result<bool> {
         let Some(start_block) = self.find_min_checkpoint_block(source) else { return Ok(false) };
-        let is_replica =
-            |&shard: &ShardId| source.config.get_placement(shard).replicas.contains(&source.node);
-        let shards: Vec<_> =
-            source.config.get_shard_count().iter_shards().filter(is_replica).collect();
-        let log_bytes = source.written_log_bytes / shards.len().max(1) as u64;
-        for shard in shards {
-            let schedule = self.shards.entry(shard).or_default();
-            if schedule.due_log_bytes > log_bytes {
-                continue;
-            }
-            let block = source.store.find_checkpoint_block(shard).unwrap_or_default();
-            if block < start_block || block <= schedule.known_block.unwrap_or_default() {
-                continue;
-            }
-            let objects = BackupObjects { archive: &self.archive, id: source.lineage };
-            Self::check_marker(objects, source)?;
-            let newest_block = objects.list_checkpoints(shard)?.pop();
-            let checkpoint = read_ledger_checkpoint(&source.store, shard)?;
-            let period_bytes = checkpoint.bytes.len() as u64 * LOG_BYTES_PER_CHECKPOINT_BYTE;
-            // A sibling's upload within the period replaces this one.
-            let is_uploaded = newest_block != schedule.known_block
-                && (schedule.known_block.is_some() || newest_block >= Some(block));
-            if !is_uploaded {
-                objects.write_checkpoint(shard, checkpoint.block, checkpoint.bytes)?;
-            }
-            *schedule = ShardSchedule {
-                due_log_bytes: log_bytes + period_bytes.max(MIN_LOG_BYTES_PER_CHECKPOINT),
-                known_block: if is_uploaded { newest_block } else { Some(checkpoint.block) },
-            };
-            if !is_uploaded {
-                let archive = &self.archive.with_pacing();
-                BackupObjects { archive, ..objects }.verify_checkpoint(shard, checkpoint.block)?;
-            }
-            return Ok(true);
-        }
-        Ok(false)
+        let objects = BackupObjects { archive: &self.archive, id: source.lineage };
+        self.checkpoints.upload_due_checkpoint(objects, source, start_block)
     }
 }

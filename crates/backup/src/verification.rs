@@ -10,7 +10,7 @@ use mergeledger_types::{BlockNumber, Lineage};
 use serde::Serialize;
 
 use crate::history::ShardHistory;
-use crate::objects::{BackupObjects, CorruptObject};
+use crate::objects::CorruptObject;
 use crate::parallel::map_in_parallel;
 use crate::plan::{Plan, RestoreTarget};
 use crate::repairs::{describe_needed_loss, find_needed_loss, request_object_audit};
@@ -162,10 +162,10 @@ fn find_checkpoint_failures(
         return Ok(vec![(loss.first_block, describe_needed_loss(loss))]);
     }
     let shards = plan.point.get_shard_count().iter_shards();
-    let mut checkpoints = Vec::from_iter(shards.zip(plan.checkpoint_blocks.iter().copied()));
+    let mut checkpoints = Vec::from_iter(shards.zip(plan.list_checkpoint_blocks()));
     checkpoints.retain(|(_, block)| block.0 > 0);
     let failures = map_in_parallel(&checkpoints, THREAD_COUNT, |&(shard, block)| {
-        match (BackupObjects { archive, id: plan.point.id }).read_checkpoint(shard, block) {
+        match plan.read_checkpoint(archive, shard) {
             Err(error) if error.is::<CorruptObject>() => Ok(Some((block, error.to_string()))),
             result => result.map(|_| None),
         }

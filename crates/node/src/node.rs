@@ -16,7 +16,7 @@ use mergeledger_storage::{Disk, ObjectStore};
 use mergeledger_types::{BlockNumber, Lineage, MonotonicTime, NodeId, Principal, ShardId};
 
 use crate::archive::{Archiver, request_checks};
-use crate::backup::{BackupSource, Restore, Restorer};
+use crate::backup::{BackupSource, Restore, Restorer, confirm_checkpoints};
 use crate::congestion::CongestionControl;
 use crate::context::{Context, ExecutionFault};
 use crate::data_directory::{DataDirectory, check_compatibility};
@@ -561,6 +561,7 @@ impl Node {
         if is_new_config {
             self.replicas.iter_mut().for_each(|replica| replica.update_votes(context));
         }
+        self.sequencer.send_checkpoint_votes(confirm_checkpoints(&self.replicas, context));
         self.exchange.discard_blocks_before(update.watermark.saturating_sub(slack));
     }
 

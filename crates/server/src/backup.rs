@@ -48,6 +48,7 @@ pub fn spawn_uploader(archive: Archive, inputs: InputSender) -> io::Result<()> {
         while let Ok(source) = request_source(&inputs) {
             let has_more_work = source.is_some_and(|source| uploader.run_step(&source));
             status_sender.send(StatusUpdate::Uploader(uploader.get_status().clone().into())).ok();
+            inputs.send_input(Input::CheckpointVotes(uploader.list_checkpoint_votes()));
             for (shard, block) in uploader.take_repair_requests() {
                 inputs.send_input(Input::ArchiveRepairRequest(shard, block));
             }

@@ -124,6 +124,7 @@ impl Driver {
             }
             Input::BackupStatus(status) => self.node.set_backup_status(*status),
             Input::TailWritten(last_blocks) => self.node.record_tail(&last_blocks),
+            Input::CheckpointVotes(votes) => self.node.propose_checkpoints(votes),
             Input::ArchiveRepairRequest(shard, block) => {
                 self.node.request_archive_repair(shard, block)
             }

@@ -41,6 +41,7 @@ pub(crate) enum Input {
     BackupStatus(Box<BackupStatus>),
     TailWritten(Vec<(ShardId, BlockNumber)>),
     ArchiveRepairRequest(ShardId, BlockNumber),
+    CheckpointVotes(Vec<mergeledger_protocol::archive::CheckpointVote>),
     Shutdown,
 }
 

@@ -18,6 +18,7 @@ use self::chain::{ChainAudit, ChainBreak, Span};
 pub(crate) use self::schedule::AuditSchedule;
 use self::verifier::VersionVerifier;
 use crate::catalog::list_backups;
+use crate::checkpoints::ConfirmedCheckpoints;
 use crate::history::ShardHistory;
 use crate::objects::{BackupObjects, CorruptObject, RestorePoint};
 use crate::parallel::{REQUEST_THREAD_COUNT, map_in_parallel};
@@ -134,7 +135,7 @@ impl Auditor {
         let source = RestoreSource::new(&self.archive, point, point.get_block())?;
         let mut first_cause = failures.iter().min().map(|failure| failure.1.clone());
         let block = source.find_restorable_block(&mut failures, |block| {
-            let checkpoint_block = self.audit_checkpoints(&shards, block, is_requested)?;
+            let checkpoint_block = self.audit_checkpoints(point, block, is_requested)?;
             // Only a replay would show whether the earlier updates have a known order.
             let failure = match point.replay_start_block.filter(|&start| checkpoint_block < start) {
                 Some(start) => Some((
@@ -180,30 +181,32 @@ impl Auditor {
             find_needed_loss(&plan.losses, oldest_block, block).is_none(),
             "a checkpoint of block {block} was deleted during the audit"
         );
-        let error = match self.supply_check.take_if(|check| check.0 == plan.checkpoint_blocks) {
-            Some((_, error)) => error,
-            None => find_wrong_supply(&self.archive, &plan)?,
-        };
+        let error =
+            match self.supply_check.take_if(|check| check.0 == plan.list_checkpoint_blocks()) {
+                Some((_, error)) => error,
+                None => find_wrong_supply(&self.archive, &plan)?,
+            };
         let failure = error.as_ref().map(|error| (first_lost_block, error.to_string()));
-        self.supply_check = Some((plan.checkpoint_blocks, error));
+        self.supply_check = Some((plan.list_checkpoint_blocks(), error));
         Ok(failure)
     }
 
     /// Returns the block of the oldest checkpoint that a restore of `block` would use.
     fn audit_checkpoints(
         &mut self,
-        shards: &[ShardId],
+        point: &RestorePoint,
         block: BlockNumber,
         is_requested: bool,
     ) -> anyhow::Result<BlockNumber> {
         let objects = self.get_objects();
         let is_reread_due = is_requested || self.checkpoint_reread_time <= Instant::now();
-        let checkpoints = map_in_parallel(shards, REQUEST_THREAD_COUNT / 4, |&shard| {
-            let entries = objects.list_checkpoint_entries(shard)?.into_iter().rev();
-            for (checkpoint_block, entry) in entries.filter(|entry| entry.0 <= block) {
+        let confirmed = ConfirmedCheckpoints::read(&self.archive, point, block)?;
+        let shards = Vec::from_iter(point.get_shard_count().iter_shards());
+        let checkpoints = map_in_parallel(&shards, REQUEST_THREAD_COUNT / 4, |&shard| {
+            for (checkpoint, entry) in confirmed.list_existing(shard)? {
                 let read_checkpoint = |archive: &Archive| {
                     BackupObjects { archive, ..objects }
-                        .read_checkpoint(shard, checkpoint_block)
+                        .read_checkpoint(shard, checkpoint)
                         .map(drop)
                 };
                 let result = match is_reread_due {
@@ -212,7 +215,7 @@ impl Auditor {
                     false => self.verifier.verify_version(&entry, read_checkpoint),
                 };
                 if self.delete_if_corrupt(result)?.is_some() {
-                    return Ok((checkpoint_block, Some(entry)));
+                    return Ok((checkpoint.block, Some(entry)));
                 }
             }
             Ok((BlockNumber(0), None))

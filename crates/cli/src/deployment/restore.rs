@@ -3,20 +3,22 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use futures_util::future::try_join_all;
-use mergeledger_archive::ArchiveUrl;
+use mergeledger_archive::{Archive, ArchiveUrl};
 use mergeledger_backup::{
-    RestoreSource, RestoreTarget, SupplyPlan, WrongSupply, check_supply, plan_restore,
+    HeadWatch, RestoreSource, RestoreTarget, SupplyPlan, WrongSupply, check_supply, plan_restore,
 };
 use mergeledger_client::{Client, ClientError};
-use mergeledger_protocol::backup::{Origin, RestoreProgress, RestoreRequest};
+use mergeledger_protocol::archive::Seal;
+use mergeledger_protocol::backup::{BackupStatus, Origin, RestoreProgress, RestoreRequest};
 use mergeledger_types::{BlockNumber, Lineage, NodeId};
 use tokio::task::block_in_place;
 
 use crate::output::{create_progress_bar, print_diagnostic};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const HEAD_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A node may be slow to answer while it restores. One that restarts begins again by itself.
 const NODE_OUTAGE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -56,15 +58,71 @@ impl RestoreOptions {
     }
 }
 
-/// Returns once every node has restored its shards. Nodes that already have are not restored again.
+/// Returns once every node has restored its shards and, except in a rehearsal, the old ledger is sealed.
 pub(super) async fn restore_nodes(
     client: &Client,
     target: &RestoreTarget,
 ) -> anyhow::Result<Origin> {
+    let watch = block_in_place(|| HeadWatch::start(Archive::open(&target.url)?))?;
     let source = &block_in_place(|| RestoreSource::open(target))?;
     let cluster_id = client.get_cached_config().cluster_id;
     block_in_place(|| source.check_accepted_loss(target, Some(cluster_id)))?;
     source.tail_errors.iter().for_each(|error| print_diagnostic!("warning: {error}"));
+    if target.is_rehearsal {
+        check_rehearsal_archive(client, target).await?;
+        return restore_shards(client, target, source).await;
+    }
+    let lineage = source.point.lineage;
+    if let Some(Seal::Restored { cluster_id: earlier_id, .. }) = watch.find_seal(lineage)
+        && earlier_id != cluster_id
+    {
+        print_diagnostic!(
+            "warning: lineage {lineage} was already restored into cluster {earlier_id}; if that has \
+             another archive, this restore cannot fence it, and it must stay stopped"
+        );
+    }
+    let watch_heads = async {
+        while !block_in_place(|| watch.check_heads(lineage))? {
+            tokio::time::sleep(HEAD_POLL_INTERVAL).await;
+        }
+        Ok(())
+    };
+    let (origin, ()) = tokio::try_join!(restore_shards(client, target, source), watch_heads)?;
+    let seal = Seal::Restored { block: origin.restored_block, cluster_id };
+    block_in_place(|| watch.write_seals(lineage, seal))?;
+    Ok(origin)
+}
+
+async fn check_rehearsal_archive(client: &Client, target: &RestoreTarget) -> anyhow::Result<()> {
+    for (node, backup) in list_backup_statuses(client).await? {
+        ensure!(
+            !has_target_archive(&backup, target),
+            "--rehearsal needs another archive than the original's, or none, but node {node} has {}",
+            target.url
+        );
+    }
+    Ok(())
+}
+
+async fn list_backup_statuses(client: &Client) -> anyhow::Result<Vec<(NodeId, BackupStatus)>> {
+    let mut statuses = Vec::new();
+    for (record, status) in client.get_node_statuses().await {
+        let status = status.with_context(|| format!("node {} must be running", record.id))?;
+        statuses.push((record.id, status.backup.unwrap_or_default()));
+    }
+    Ok(statuses)
+}
+
+fn has_target_archive(backup: &BackupStatus, target: &RestoreTarget) -> bool {
+    backup.archive_url.parse().is_ok_and(|url| target.url.has_same_location(&url))
+}
+
+/// Nodes that already have restored their shards are not restored again.
+async fn restore_shards(
+    client: &Client,
+    target: &RestoreTarget,
+    source: &RestoreSource,
+) -> anyhow::Result<Origin> {
     let inherits_history = can_inherit_history(client, target, source).await?;
     if inherits_history && source.point.id != source.point.lineage {
         print_diagnostic!(
@@ -74,7 +132,9 @@ pub(super) async fn restore_nodes(
     }
     let mut supply = SupplyPlan::default();
     loop {
-        let request = block_in_place(|| plan_restore(source, inherits_history, supply.clone()))?;
+        let mut request =
+            block_in_place(|| plan_restore(source, inherits_history, supply.clone()))?;
+        request.archive.rehearsed_lineage = target.is_rehearsal.then_some(source.point.lineage);
         execute_request(client, &request).await?;
         let Some(error) = find_wrong_supply(client).await? else { return Ok(request.origin) };
         supply = supply.choose_next_plan(error, &source.losses, target.accepts_wrong_supply)?;
@@ -145,14 +205,9 @@ async fn can_inherit_history(
     target: &RestoreTarget,
     source: &RestoreSource,
 ) -> anyhow::Result<bool> {
-    let (mut deletes_local_history, mut has_same_archive) = (false, true);
-    for (record, status) in client.get_node_statuses().await {
-        let status = status.with_context(|| format!("node {} must be running", record.id))?;
-        let backup = status.backup.unwrap_or_default();
-        deletes_local_history |= backup.deletes_local_history;
-        has_same_archive &=
-            backup.archive_url.parse().is_ok_and(|url| target.url.has_same_location(&url));
-    }
+    let statuses = list_backup_statuses(client).await?;
+    let deletes_local_history = statuses.iter().any(|(_, it)| it.deletes_local_history);
+    let has_same_archive = statuses.iter().all(|(_, it)| has_target_archive(it, target));
     let shard_count = source.point.get_shard_count();
     let is_compatible =
         has_same_archive && shard_count == client.get_cached_config().get_shard_count();

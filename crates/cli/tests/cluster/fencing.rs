@@ -4,13 +4,14 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use mergeledger_types::NodeId;
+use mergeledger_client::generate_payment_id;
+use mergeledger_types::{AccountId, AssetId, Leg, NodeId, Operation, Outcome, PaymentId};
 use rustix::process::Signal;
 
 use crate::backup::{
     SMALL_CLUSTER, create_backup, get_archive_path, parse_block, read_files, restore_cluster,
 };
-use crate::harness::{BackgroundProcess, RecordedLoad, TestCluster, wait_until};
+use crate::harness::{BackgroundProcess, TestCluster, wait_until};
 use crate::ledger_content::LedgerContent;
 
 const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
@@ -24,6 +25,11 @@ fn start_origin(layout: &str) -> TestCluster {
     cluster.import_accounts([(1, 100), (2, 0)]);
     create_backup(&cluster);
     cluster
+}
+
+fn restore_into_same_archive(origin: &TestCluster) -> TestCluster {
+    let archive = get_archive_path(origin);
+    restore_cluster(&archive, &format!("{SMALL_CLUSTER} --archive {archive}")).0
 }
 
 fn stop_nodes(cluster: &TestCluster) {
@@ -46,7 +52,9 @@ fn get_copy_path(directory: &Path) -> PathBuf {
 
 fn copy_directory(directory: &Path) {
     let mut command = Command::new("cp");
-    assert!(command.arg("-a").arg(directory).arg(get_copy_path(directory)).status().unwrap().success());
+    assert!(
+        command.arg("-a").arg(directory).arg(get_copy_path(directory)).status().unwrap().success()
+    );
 }
 
 fn swap_with_copy(directory: &Path) {
@@ -84,7 +92,7 @@ fn assert_ledger_has_ended(cluster: &TestCluster, reason: &str) {
 fn cluster_that_restarts_after_a_restore_commits_nothing() {
     let origin = start_origin("--shards 4");
     NODES.into_iter().for_each(|node| origin.kill_node(node));
-    let (restored, _) = restore_cluster(&get_archive_path(&origin), SMALL_CLUSTER);
+    let restored = restore_into_same_archive(&origin);
     restored.run_json(PAYMENT);
     let processes = spawn_nodes(&origin, &NODES);
     wait_until("the nodes run", || origin.get_node_statuses().len() == NODES.len());
@@ -101,7 +109,7 @@ fn cluster_that_restarts_after_a_restore_commits_nothing() {
 fn cluster_that_was_paused_during_a_restore_commits_nothing() {
     let origin = start_origin("--shards 4");
     NODES.into_iter().for_each(|node| origin.signal_node(node, Signal::STOP));
-    restore_cluster(&get_archive_path(&origin), SMALL_CLUSTER).0.run_json(PAYMENT);
+    restore_into_same_archive(&origin).run_json(PAYMENT);
     let payment = BackgroundProcess::spawn(&mut origin.create_command(PAYMENT));
     NODES.into_iter().for_each(|node| origin.signal_node(node, Signal::CONT));
     assert_ledger_has_ended(&origin, RESTORED_REASON);
@@ -153,18 +161,40 @@ fn restart_without_the_archive_waits_for_an_operator() {
     }
 }
 
+/// Submits contended payments until one gets no outcome, and returns the outcomes of the others.
+#[tokio::main]
+async fn pay_until_rejected(cluster: &TestCluster) -> Vec<(PaymentId, Outcome)> {
+    let (client, mut outcomes) = (cluster.connect_client().await, Vec::new());
+    let create_payment = |index: u64| {
+        let (from, to) = (AccountId(1 + index % 2), AccountId(2 - index % 2));
+        let leg = Leg { from, to, amount: 1 + index % 97, asset: AssetId(1) };
+        Operation { id: generate_payment_id(), body: leg.into() }
+    };
+    for _ in 0..600 {
+        let payments = Vec::from_iter((0..500).map(create_payment));
+        let expected_count = outcomes.len() + payments.len();
+        let results = client.submit_batch(payments.iter().cloned().collect()).await;
+        let results = payments.iter().zip(results.iter_results());
+        outcomes.extend(results.filter_map(|(it, result)| Some((it.id, result.get_outcome()?))));
+        if outcomes.len() < expected_count {
+            return outcomes;
+        }
+    }
+    panic!("the ledger still accepts payments");
+}
+
 #[test]
 fn seal_under_load_and_a_restore_into_other_shards_lose_nothing() {
-    let origin = TestCluster::start("--shards 4 --archive archive");
-    let load = RecordedLoad::start(&origin, "overspend", 20);
-    let sealed_block = parse_block(&origin.run_json("backup seal")["block"]);
-    load.wait_for_exit();
+    let origin = start_origin("--shards 4");
+    let seal = BackgroundProcess::spawn(&mut origin.create_command("--json backup seal"));
+    let outcomes = pay_until_rejected(&origin);
+    let sealed_block = parse_block(&crate::harness::parse_output(seal.wait_for_output())["block"]);
     assert_eq!(parse_block(&origin.run_json("backup seal")["block"]), sealed_block);
     assert_ledger_has_ended(&origin, &format!("sealed at block {sealed_block}"));
 
     let arguments = format!("--nodes 1 --shards 3 --restore-from {}", get_archive_path(&origin));
     let restored = TestCluster::start(&arguments);
-    let (content, outcomes) = (LedgerContent::read(&restored), origin.read_recorded_outcomes());
+    let content = LedgerContent::read(&restored);
     assert!(outcomes.iter().any(|(_, outcome)| outcome.get_block() + 10 > sealed_block));
     for (id, outcome) in outcomes {
         assert_eq!(content.operations.get(&id).map(|(stored, _)| stored.outcome), Some(outcome));
@@ -251,4 +281,36 @@ fn rehearsal_neither_fences_the_original_nor_writes_to_its_archive() {
     assert_eq!(fs::read_dir(&archive).unwrap().count(), 1);
     create_backup(&origin);
     origin.wait_until_healthy();
+}
+
+fn list_objects(archive: &Path, directory_name: &str) -> Vec<PathBuf> {
+    let paths = read_files(archive).into_keys();
+    paths.filter(|path| path.iter().any(|name| name == directory_name)).collect()
+}
+
+/// See `journal/bug-known-1-outdated-archive-copy-accepted.md`.
+#[test]
+fn archive_that_lacks_an_object_causes_no_further_local_deletion() {
+    let cluster = start_origin("--nodes 1 --shards 1 --block-interval 20ms --local-history-mib 1");
+    let get_status = || cluster.get_node_statuses().remove(0);
+    let get_audited_block = || get_status().backup?.audit?.audited_block;
+    let run_load = || cluster.run_json("bench --quiet --accounts 100 --rate 50000 --duration 3s");
+    wait_until("history is deleted", || {
+        run_load();
+        get_status().counters.deleted_history_bytes > 0
+    });
+    stop_nodes(&cluster);
+    let object = list_objects(get_archive_path(&cluster).as_ref(), "history").remove(0);
+    let saved_object = cluster.get_directory().join("saved-object");
+    fs::rename(&object, &saved_object).unwrap();
+    cluster.restart_nodes();
+    wait_until("the audit fails", || get_audited_block().is_some_and(|block| block.0 == 0));
+    run_load();
+    let deleted_bytes = get_status().counters.deleted_history_bytes;
+    (0..6).for_each(|_| _ = run_load());
+    assert_eq!(get_status().counters.deleted_history_bytes, deleted_bytes);
+    fs::rename(saved_object, object).unwrap();
+    wait_until("the deletion goes on", || {
+        get_status().counters.deleted_history_bytes > deleted_bytes
+    });
 }

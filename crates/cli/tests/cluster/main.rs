@@ -12,6 +12,7 @@ mod clickhouse;
 mod demo;
 mod faults;
 mod feed;
+mod fencing;
 mod files;
 mod first_day;
 mod gateway;

@@ -1,5 +1,6 @@
 //! What the `backup` crate needs of a node, or of its data directory.
 
+mod checkpoint_votes;
 mod restore;
 mod stopped_execution;
 mod stopped_node;
@@ -13,6 +14,7 @@ use mergeledger_sequencer::Sequencer;
 use mergeledger_storage::{Checkpoint, ShardStore, StorageError, Store};
 use mergeledger_types::{BlockNumber, Lineage, NodeId, ShardId};
 
+pub(crate) use self::checkpoint_votes::confirm_checkpoints;
 pub(crate) use self::restore::Restore;
 pub use self::restore::{RestoreJob, Restorer};
 pub use self::stopped_execution::{ExecutedBlock, execute_stopped_block};

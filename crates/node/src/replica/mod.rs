@@ -28,6 +28,7 @@ mod shard;
 mod sibling_digests;
 mod sibling_requests;
 mod snapshot;
+mod state_history;
 mod streams;
 mod tasks;
 
@@ -384,6 +385,12 @@ impl Replica {
     /// The ID check ends at this block, so that a stored outcome is verified too.
     pub fn get_verified_block(&self) -> BlockNumber {
         self.get_open_shard().map_or(BlockNumber(0), OpenShard::get_verified_block)
+    }
+
+    /// Returns `None` unless `block` is recent and verified.
+    pub fn find_state_digest(&self, block: BlockNumber) -> Option<u64> {
+        let open = self.get_open_shard().filter(|open| block <= open.get_verified_block())?;
+        open.state_history.find_digest(block)
     }
 
     pub fn get_flush_backlog_bytes(&self, context: &Context) -> usize {

@@ -19,6 +19,7 @@ use super::queries::{PendingQuery, QueryQueue};
 use super::repair::Repair;
 use super::shard::{Shard, ShardError};
 use super::sibling_digests::SiblingDigests;
+use super::state_history::{STATE_HISTORY_DURATION, StateHistory};
 use crate::completed_block::CompletedBlock;
 use crate::context::Context;
 use crate::log::{BlockOrigin, ShardLog};
@@ -29,6 +30,7 @@ pub(super) struct OpenShard {
     pub catch_up: CatchUp,
     pub followers: Followers,
     pub digests: CommittedDigests,
+    pub state_history: StateHistory,
     pub sibling_digests: SiblingDigests,
     pub maintenance: Maintenance,
     pub queries: QueryQueue,
@@ -65,6 +67,7 @@ impl OpenShard {
             execution: Execution::new(id, checkpoint_block, may_have_deferrals),
             catch_up: CatchUp::new(id),
             followers: Followers::default(),
+            state_history: StateHistory::new(checkpoint_block, digest.state),
             digests,
             sibling_digests: SiblingDigests::new(id),
             maintenance: Maintenance::default(),
@@ -89,6 +92,8 @@ impl OpenShard {
     ) -> Result<(), ShardError> {
         let digest = (completed.block, completed.digest);
         self.digests.record_own_digest(digest, context.feed.watermark)?;
+        let retained_count = context.feed.config.convert_to_block_count(STATE_HISTORY_DURATION);
+        self.state_history.record_digest(completed.block, completed.digest.state, retained_count);
         self.execution.handle_block_completed(completed.block, completed.may_have_deferrals);
         self.followers.push_effects(self.shard.id, completed, context);
         self.sibling_digests.record_own_digest(digest, context);

@@ -48,10 +48,15 @@ fn idle_cluster_advances_its_archive_without_writing_objects() {
         cluster.wait_until_archived(cluster.get_last_cut_block());
         let (block, archive) =
             (cluster.get_last_cut_block(), cluster.get_archive().unwrap().clone());
-        let names = archive.objects.list_objects();
+        let list_names = || {
+            Vec::from_iter(
+                archive.objects.list_objects().into_iter().filter(|name| !name.contains("/heads/")),
+            )
+        };
+        let names = list_names();
         cluster.run_for(Duration::from_secs(15));
         assert!(cluster.get_archived_block() > block);
-        assert_eq!(archive.objects.list_objects(), names);
+        assert_eq!(list_names(), names);
     });
 }
 

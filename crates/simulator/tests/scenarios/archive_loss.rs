@@ -1,13 +1,13 @@
 //! Archive objects that are corrupt or missing for good. The final audit reads every replica's whole
 //! history and the whole archive, so it fails if a block was lost.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use mergeledger_node::NodeLimits;
 use mergeledger_node::planted_bugs::{PlantedBug, plant_bug};
 use mergeledger_protocol::config::AdminCommand;
-use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_simulator::{
     Action, ArchiveAction, Call, Cluster, ClusterParameters, NORMAL_LATENCY, NodeAction,
 };
@@ -221,102 +221,92 @@ fn scrub_error_ends_with_the_outage_although_objects_are_large() {
     });
 }
 
+type ArchiveCopy = BTreeMap<String, Bytes>;
+
+fn copy_archive(cluster: &Cluster) -> ArchiveCopy {
+    let objects = get_objects(cluster);
+    let read_object = |name: String| (name.clone(), objects.read_object(&name).unwrap());
+    objects.list_objects().into_iter().map(read_object).collect()
+}
+
+/// Returns the former content of the archive.
+fn mount_copy(cluster: &Cluster, copy: ArchiveCopy) -> ArchiveCopy {
+    let (objects, original) = (get_objects(cluster), copy_archive(cluster));
+    original.keys().for_each(|name| _ = objects.replace_object(name, None));
+    copy.into_iter().for_each(|(name, bytes)| _ = objects.replace_object(&name, Some(bytes)));
+    original
+}
+
 #[test]
 fn outdated_copy_of_the_archive_is_neither_extended_nor_repaired() {
     run_unscrubbed_scenario(Some(1), |ledger| {
-        let objects = get_objects(&ledger.cluster);
         archive_payments(ledger);
-        let copied_names = objects.list_objects();
+        let copy = copy_archive(&ledger.cluster);
         run_payments(ledger, 30);
         archive_payments(ledger);
-        let mut newer_names = objects.list_objects();
-        newer_names.retain(|name| !copied_names.contains(name));
-        let remove_object = |name: String| (objects.replace_object(&name, None), name);
-        let newer_objects = Vec::from_iter(newer_names.into_iter().map(remove_object));
+        let original = mount_copy(&ledger.cluster, copy.clone());
 
         assert!(run_payments(ledger, 30) <= NORMAL_LATENCY);
-        assert_eq!(objects.list_objects(), copied_names);
         let errors = list_archive_errors(&ledger.cluster);
         assert!(errors.iter().any(|error| error.contains("is an outdated copy")), "{errors:?}");
-        newer_objects
-            .into_iter()
-            .for_each(|(bytes, name)| _ = objects.replace_object(&name, bytes));
+        assert!(
+            mount_copy(&ledger.cluster, original) == copy,
+            "the nodes have written to the copy"
+        );
     });
 }
 
-/// Replaces the archive with the objects of `names`, and asserts that it is an outage.
-fn assert_copy_is_refused(ledger: &mut Ledger, names: &[String], expected_error: &str) {
-    let objects = get_objects(&ledger.cluster);
-    let other_names = objects.list_objects().into_iter().filter(|name| !names.contains(name));
-    let removed = Vec::from_iter(other_names.map(|it| (objects.replace_object(&it, None), it)));
+/// Replaces the archive with `copy`, and asserts that it is an outage.
+fn assert_copy_is_refused(ledger: &mut Ledger, copy: ArchiveCopy) {
+    let original = mount_copy(&ledger.cluster, copy.clone());
     let deleted_blocks = NODES.map(|node| ledger.cluster.find_deleted_blocks(node));
     NODES.into_iter().for_each(|node| restart_with_limit(&mut ledger.cluster, node, Some(1)));
     run_payments(ledger, 10);
-    assert_eq!(objects.list_objects(), names, "the nodes have written to the copy");
     assert_eq!(NODES.map(|node| ledger.cluster.find_deleted_blocks(node)), deleted_blocks);
     let errors = list_archive_errors(&ledger.cluster);
-    assert!(errors.iter().any(|error| error.contains(expected_error)), "{errors:?}");
-    removed.into_iter().for_each(|(bytes, name)| _ = objects.replace_object(&name, bytes));
+    assert!(errors.iter().any(|error| error.contains("is an outdated copy")), "{errors:?}");
+    assert!(mount_copy(&ledger.cluster, original) == copy, "the nodes have written to the copy");
 }
 
 #[test]
-fn copy_that_lacks_one_upload_or_all_progress_markers_is_refused() {
+fn copy_that_lacks_the_last_recorded_head_or_all_heads_is_refused() {
     run_unscrubbed_scenario(LARGE_LIMIT, |ledger| {
-        ledger.cluster.wait_until("a range of 64 blocks starts", TIMEOUT, |cluster| {
-            cluster.get_last_cut_block().0 % 64 < 8
-        });
         archive_payments(ledger);
-        let mut names = get_objects(&ledger.cluster).list_objects();
-        names.retain(|name| ledger.seed.is_multiple_of(2) || !name.contains("/progress"));
+        let mut copy = copy_archive(&ledger.cluster);
+        copy.retain(|name, _| ledger.seed.is_multiple_of(2) || !name.contains("/heads/"));
+        ledger.cluster.run_for(Duration::from_secs(1));
         archive_payments(ledger);
-        assert_copy_is_refused(ledger, &names, "is an outdated copy");
+        assert_copy_is_refused(ledger, copy);
     });
 }
 
 /// See `journal/bug-known-1-outdated-archive-copy-accepted.md`.
 #[test]
-#[should_panic(expected = "the nodes have written to the copy")]
-fn known_bug_copy_made_during_concurrent_uploads_is_accepted() {
-    run_unscrubbed_scenario(LARGE_LIMIT, |ledger| {
+fn no_block_is_deleted_or_skipped_by_a_snapshot_while_the_audit_fails() {
+    run_unscrubbed_scenario(Some(1), |ledger| {
         archive_payments(ledger);
-        let objects = get_objects(&ledger.cluster);
-        let mut names = objects.list_objects();
-        let find_last_object = |shard| {
-            let mut ids = names.iter().filter_map(|name| name.parse().ok());
-            let id = ids.rfind(|id: &HistoryObjectId| id.shard == shard).unwrap();
-            (HistoryObject::read_header(&objects, id).unwrap().last_block, id.format_name())
-        };
-        let (_, slow_upload) = find_last_object(ShardId(0)).min(find_last_object(ShardId(1)));
-        names.retain(|name| *name != slow_upload);
-        assert_copy_is_refused(ledger, &names, "is an outdated copy");
+        ledger.cluster.get_archive().unwrap().set_audit_failing(true);
+        let id = archive_payments(ledger);
+        run_payments(ledger, 30);
+        ledger.cluster.apply_to_node(NODES[0], NodeAction::EmptyDisk);
+        ledger.cluster.apply_to_node(NODES[0], NodeAction::Start);
+        run_payments(ledger, 20);
+        assert!(NODES.iter().all(|&node| !has_deleted(&ledger.cluster, node, id)));
+        ledger.cluster.get_archive().unwrap().set_audit_failing(false);
+        run_payments(ledger, 30);
+        assert!(NODES.iter().all(|&node| has_deleted(&ledger.cluster, node, id)));
     });
 }
 
 #[test]
-fn copy_from_before_the_upgrade_of_an_idle_ledger_is_refused() {
-    let create_parameters = |seed| {
-        let mut parameters = create_unscrubbed_parameters(seed, LARGE_LIMIT);
-        parameters.genesis.rules[0].version = RulesVersion::NETTING;
-        parameters
-    };
-    run_custom_scenario(create_parameters, |ledger| {
-        archive_payments(ledger);
-        let names = get_objects(&ledger.cluster).list_objects();
-        archive_payments(ledger);
-        restart_with_limit(&mut ledger.cluster, NodeId(1), LARGE_LIMIT);
-        ledger.cluster.wait_until_archived(ledger.cluster.get_last_cut_block());
-        assert_copy_is_refused(ledger, &names, "is an outdated copy");
-    });
-}
-
-#[test]
-fn mount_that_is_lost_after_the_first_row_has_the_archive_stays_empty() {
+fn mount_that_is_lost_after_the_first_head_stays_empty() {
     run_scenario(3, |ledger| {
         ledger.run_load(Duration::from_secs(1));
         ledger.cluster.create_archive();
-        restart_with_limit(&mut ledger.cluster, NodeId(1), None);
-        ledger.cluster.run_for(Duration::from_secs(20));
         let objects = get_objects(&ledger.cluster);
+        for node in NODES.into_iter().take_while(|_| objects.list_objects().is_empty()) {
+            restart_with_limit(&mut ledger.cluster, node, None);
+        }
         let remove_object = |name: String| (objects.replace_object(&name, None), name);
         let removed = Vec::from_iter(objects.list_objects().into_iter().map(remove_object));
         assert!(!removed.is_empty());

@@ -306,7 +306,12 @@ fn new_ids_in_the_ranges_of_deleted_blocks_need_no_archive() {
             ledger.cluster.apply_action(STOP_ARCHIVE);
             ledger.apply_to_all_nodes(NodeAction::Kill);
             ledger.apply_to_all_nodes(NodeAction::Start);
-            ledger.cluster.run_for(Duration::from_secs(5));
+            ledger.cluster.run_for(Duration::from_secs(2));
+            ledger.cluster.run_command(
+                ledger.client,
+                mergeledger_protocol::config::AdminCommand::DeclareArchiveGone,
+            );
+            ledger.cluster.run_for(Duration::from_secs(3));
             for row in [0, 1, 2, 0, 1, 2] {
                 ledger.client = ledger.add_client(row, Duration::from_secs(2));
                 ledger.decide_operations(create_skewed_payments(ledger, 20, new_offset_seconds));

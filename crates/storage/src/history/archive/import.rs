@@ -49,7 +49,7 @@ impl ShardStore {
         last_block: BlockNumber,
     ) -> Result<Vec<CatalogEntry>, StorageError> {
         let view = self.lock_state().view.clone();
-        let last = last_block.min(task.chain.end.object_block);
+        let last = last_block.min(task.chain.end.object_block).min(task.audited_block);
         let blocks = BlockRange { first: view.last_block + 1, last };
         if blocks.first > blocks.last || view.last_block > view.catalog.get_last_block() {
             return Ok(Vec::new());
