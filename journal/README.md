@@ -77,6 +77,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [many-clients](many-clients.md) | Why do 500 clients prolong an overload? |
 | Backup | [backup](backup.md) | How is a lost cluster restored without pausing a running one? |
 | | [backup-audit](backup-audit.md) | How does a cluster know that a restore would succeed? |
+| | [heads-and-seals](heads-and-seals.md) | Which copy of a cluster owns a lineage? |
 | | [tails](tails.md) | How does a restore get the last seconds, exactly? |
 | | [replay-after-restore](replay-after-restore.md) | How do lost operations get their old outcomes again? |
 | Verification | [baseline](baseline.md) | What did the first complete version measure? |
@@ -210,6 +211,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [forks-2](bug-forks-2-differing-history-never-tries-other-sibling.md),
 [halts-1](bug-halts-1-import-reattaches-diverged-segments.md),
 [holders-1](bug-holders-1-old-majority-keeps-stale-declaration.md),
+[known-1](bug-known-1-outdated-archive-copy-accepted.md),
 [known-2](bug-known-2-resent-patch-undoes-later-change.md),
 [known-3](bug-known-3-tied-replicas-answer.md),
 [known-4](bug-known-4-follower-votes-unchecked.md),
@@ -332,6 +334,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [safety-11](bug-safety-11-trial-restore-supersedes-backup.md),
 [safety-12](bug-safety-12-restored-ledger-ignores-lost-min-block.md),
 [safety-2](bug-safety-2-init-puts-all-replicas-on-one-host.md),
+[safety-3](bug-safety-3-restore-loads-foreign-checkpoint.md),
 [simulator-1](bug-simulator-1-gap-beside-distant-node.md),
 [simulator-2](bug-simulator-2-partial-response-cancels-retry.md),
 [spills-1](bug-spills-1-inherited-lock-misses-later-suspensions.md),
@@ -388,7 +391,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 
 [digests-4](bug-digests-4-reads-wait-for-slow-needed-executor.md),
 [forgery-4](bug-forgery-4-distant-voters-elect-no-leader.md),
-[known-1](bug-known-1-outdated-archive-copy-accepted.md),
 [known-6](bug-known-6-audit-misses-silent-corruption.md),
 [known-16](bug-known-16-failure-during-recovery-halts.md),
 [known-19](bug-known-19-many-clients-collapse.md),

@@ -1,6 +1,10 @@
 # known-1: An outdated copy of the archive is accepted
 
-Status: partly fixed
+Status: fixed
+
+Since 0.5.0, [heads](heads-and-seals.md) replace both kinds of marker, and nodes delete history only through the audited block. A copy with the current head
+and a missing object is still extended, but causes no further deletion once an audit has run. The cost is that one lost object can fill the disks.
+The test is `archive_that_lacks_an_object_causes_no_further_local_deletion`. The rest describes 0.4.0.
 
 **Found by** the developers of 0.3.0, which are models, as a limit in [archive-repair.md](archive-repair.md#an-outdated-copy). A model acting as a tester wrote its script.
 

@@ -330,3 +330,35 @@ fn restore_point_has_the_real_time_while_block_time_is_ahead() {
     let seconds = uploader.get_status().restorable_time_seconds;
     assert!((start_seconds..=get_unix_time().as_secs()).contains(&seconds), "{seconds}");
 }
+
+/// See `journal/bug-safety-3-restore-loads-foreign-checkpoint.md`.
+#[test]
+fn restore_loads_only_a_checkpoint_that_the_point_or_the_head_names() {
+    use mergeledger_protocol::archive::{Head, HeadLedger, ShardCheckpoints};
+
+    let (_directory, archive) = create_archive();
+    let (objects, shard) = (BackupObjects { archive: &archive, id: LINEAGE }, ShardId(0));
+    let mut point = write_chain(&archive, 5);
+    let write_checkpoint =
+        |block, byte| objects.write_checkpoint(shard, BlockNumber(block), vec![byte]).unwrap();
+    let [first, second, _foreign] = [2, 3, 4].map(|block| write_checkpoint(block, 1));
+    objects.delete_point(point.get_name()).unwrap();
+    point.checkpoints = Some([(shard, vec![first])].into());
+    objects.write_point(&point).unwrap();
+    let create_plan = || Plan::new(&archive, &point, Vec::new(), point.get_block()).unwrap();
+    assert_eq!(create_plan().list_checkpoint_blocks(), [first.block]);
+
+    let mut ledger = HeadLedger::default();
+    ledger
+        .archive
+        .checkpoints
+        .insert(shard, ShardCheckpoints { confirmed: vec![second], proposed: None });
+    let heads = mergeledger_storage::Heads { archive: &archive, lineage: LINEAGE };
+    heads.create_head(1, &Head { ledger: Some(ledger), seal: None }).unwrap();
+    assert_eq!(create_plan().list_checkpoint_blocks(), [second.block]);
+
+    archive.delete_object(&objects.list_checkpoint_entries(shard).unwrap()[1].1.name).unwrap();
+    write_checkpoint(3, 2);
+    let error = create_plan().read_checkpoint(&archive, shard).unwrap_err().to_string();
+    assert!(error.contains("not the checkpoint that the replicas have confirmed"), "{error}");
+}

@@ -1,0 +1,62 @@
+# Heads and seals
+
+## Problem
+
+Nothing decided which running copy of a cluster owns a lineage. On 0.4.0:
+
+- A restored ledger and its original spent the same 100 units, on one archive, and both stayed `healthy`.
+- A majority of old disks spent 100 units again, although the archive had the first payment.
+- A disk snapshot that ran for 25 s left checkpoints which the original's restore loaded ([safety-3](bug-safety-3-restore-loads-foreign-checkpoint.md)).
+- An incomplete copy of the archive received objects, and nodes deleted those blocks ([known-1](bug-known-1-outdated-archive-copy-accepted.md)).
+
+## Design
+
+The archive is the only state outside the cluster's disks, and it has a create-only write. Once per second, the leader lists `ID/heads/`, reads the newest head,
+creates its successor and lists again. A head has a committed log position, the assets, the ends of the history chains and the confirmed checkpoints.
+
+| The newest head | The leader |
+| --- | --- |
+| Has a position that the log or its ancestry has | Writes the next one, and records its number in the log. |
+| Has a seal, or any other position | Proposes `EndLedger`. No cut can follow that entry. |
+| Is older than the recorded number | Reports an outdated copy, and writes nothing. |
+| Is corrupt and not its own, or cannot be read | Reports the error, and goes on cutting. |
+
+- **No false end.** A deposed leader also sees a head that its log lacks. But that head shows a commit of a later term, which preceded the proposal, so Raft
+  never commits the proposal. An ambiguous or late write has a committed position, which every successor has. So heads need no writer identity.
+- **Pruning.** The last 32 heads stay. A stale leader lists first, and so writes nothing. One that stalls for over 32 s between its listing and its write creates a
+  pruned name. The second listing shows that, no reader uses that head, and the next pruning deletes it.
+- **Pauses.** A cut needs an attempt that started within 2 s, and that has ended or is 800 ms old. Measuring from its end would accept an attempt that a pause had interrupted.
+  With a timeout of 1 s, an archive that hangs would leave no margin between one attempt's expiry and the next one's timeout.
+- **Recovery.** A new generation delivers no update to any node until its leader has *written* a head. Two copies that only read the head would both pass.
+  Restarted nodes therefore open no replica, answer nothing and upload nothing.
+- **Restore.** It observes the heads before it chooses its block, watches them for 10 s while the nodes restore, and writes the seal last. It seals every lineage
+  of the archive that restores connect to the restored one, because a second restore of one backup is a fork too.
+- **`backup seal`** makes all later cuts empty. Four more blocks decide the deferred payments, and the leader writes the seal once its audit has passed the last of them.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| A lease of 2 to 5 minutes, renewed by each head | It fences a cluster that cannot reach its archive, but every longer archive outage halts payments. |
+| Stop the process at a foreign head | A deposed leader would stop a healthy node, and a restart would forget the end. |
+| Check the head in the recovery plan | Only the coordinator could accept the operator's statement, and nothing would be durable. A leader has both for free. |
+| Never prune, or leave empty objects | 86,400 objects per day, and a listing finds the newest last. |
+| Name the tails in the head | The head is up to 1 s older than a tail, which breaks the bound of 2 s on a restore's loss. Tails describe themselves, and a fenced copy writes none. |
+| Answer reads after `backup seal` | Its balances are wrong once the successor commits, and the sealed cluster cannot know when. |
+| A sibling downloads each checkpoint to confirm it | Replicas write checkpoints at different blocks, so it would still need its own digest of that block. Comparing that with the digest which the uploader computed from the bytes needs no transfer. |
+
+## Cost
+
+- Per second: two listings, two reads, one write and one deletion, and one log entry that shares a cut. Their CPU time is not measured.
+- A new leader cuts after one attempt, which takes at most 800 ms. A restore of an unsealed ledger takes at least 10 s.
+- A restart without a quorum needs the archive, or an operator.
+- A replica keeps 16 bytes per changed block for 20 minutes, and an uploader decodes each checkpoint once.
+
+## What remains
+
+- Without an archive, no fork can be detected.
+- Disk copies that are newer than the newest head pass. That is about 1 s, or the length of an archive outage.
+- A live cluster that cannot reach its archive commits until it can. `--accept-loss-after` is the operator's statement that no such cluster exists.
+- A restore seals only the archive that it reads. It cannot see a successor with another archive, or fence a cluster of an earlier release before its upgrade.
+- A leader whose node file lacks `archive` writes no head.
+- A copy of a stopped cluster that starts first takes the lineage, and the original is fenced.
