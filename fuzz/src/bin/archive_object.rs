@@ -40,8 +40,13 @@ static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
     };
     let end = history.advance_archive(&archive, task).unwrap().unwrap().position;
     let chain = RecordedChain { lineage: LINEAGE, end, head_number: 0 };
-    let deletion =
-        DeletionTask { chain, audited_block: chain.end.block, is_paced: false, retained_block_count: 0, time_micros: 1 << 55 };
+    let deletion = DeletionTask {
+        chain,
+        audited_block: chain.end.block,
+        is_paced: false,
+        retained_block_count: 0,
+        time_micros: 1 << 55,
+    };
     while history.delete_oldest_segment(&deletion).unwrap() > 0 {}
     let id = HistoryObjectId { lineage: LINEAGE, shard: SHARD, first_block: BlockNumber(1) };
     let object = archive.replace_object(&id.format_name(), None).unwrap();
