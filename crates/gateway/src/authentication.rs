@@ -7,18 +7,20 @@ use axum::response::{IntoResponse, Response};
 use mergeledger_types::{AuthenticationHook, Role};
 
 use crate::body::discard_body;
+use crate::lookups::is_read_request;
 use crate::problem::Problem;
 use crate::token_cache::{Caller, TokenCache};
 use crate::{SharedGateway, token::hash_secret};
 
 /// Rejects the request, or adds its [`Caller`] as an extension. Every role may read, and the role
-/// read may do nothing else, so it cannot occupy the memory for request bodies.
+/// read may do nothing else, so it cannot occupy the memory for the bodies of writes.
 pub(crate) async fn authenticate_request(
     State(gateway): State<SharedGateway>,
     mut request: Request,
     next: Next,
 ) -> Response {
-    let required_role = if request.method().is_safe() { Role::Read } else { Role::Pay };
+    let is_read = is_read_request(&request);
+    let required_role = if is_read { Role::Read } else { Role::Pay };
     let caller = find_caller(&gateway.tokens, request.headers()).await;
     let caller = caller
         .and_then(|caller| require_role(caller.role, required_role, "a write").map(|()| caller));
@@ -31,7 +33,7 @@ pub(crate) async fn authenticate_request(
             }
             let secret_hash = caller.secret_hash;
             request.extensions_mut().insert(caller);
-            if request.method().is_safe() {
+            if is_read {
                 run_read(&gateway.tokens, secret_hash, next.run(request)).await
             } else {
                 run_write(&gateway.tokens, next.run(request)).await

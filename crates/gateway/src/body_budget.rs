@@ -6,7 +6,10 @@ use std::sync::{Arc, Mutex};
 use axum::http::StatusCode;
 use mergeledger_types::Role;
 
-use crate::limits::{MAX_PENDING_BATCH_BYTES, MAX_PENDING_SINGLE_BYTES, MAX_SINGLE_BODY_BYTES};
+use crate::limits::{
+    MAX_LOOKUP_BODY_BYTES, MAX_PENDING_BATCH_BYTES, MAX_PENDING_LOOKUP_BYTES,
+    MAX_PENDING_SINGLE_BYTES, MAX_SINGLE_BODY_BYTES,
+};
 use crate::problem::Problem;
 
 /// A token holds at most this multiple of a pool's free bytes, so it cannot exhaust the pool, and
@@ -25,10 +28,11 @@ fn create_pool(free_bytes: usize) -> SharedPool {
     Arc::new(Mutex::new(Pool { free_bytes, held_bytes: HashMap::new() }))
 }
 
-/// The pools are separate, so that batches cannot block single requests, and no
+/// The pools are separate, so that batches cannot block single requests, lookups no writes, and no
 /// other role an administrator's freeze.
 pub(crate) struct BodyBudgets {
     batches: SharedPool,
+    lookups: SharedPool,
     single_requests: SharedPool,
     admin_requests: SharedPool,
 }
@@ -37,6 +41,7 @@ impl BodyBudgets {
     pub fn new() -> Self {
         Self {
             batches: create_pool(MAX_PENDING_BATCH_BYTES),
+            lookups: create_pool(MAX_PENDING_LOOKUP_BYTES),
             single_requests: create_pool(MAX_PENDING_SINGLE_BYTES),
             admin_requests: create_pool(MAX_PENDING_SINGLE_BYTES),
         }
@@ -44,6 +49,7 @@ impl BodyBudgets {
 
     pub fn select_pool(&self, max_body_bytes: usize, role: Role) -> &SharedPool {
         match role {
+            _ if max_body_bytes == MAX_LOOKUP_BODY_BYTES => &self.lookups,
             _ if max_body_bytes > MAX_SINGLE_BODY_BYTES => &self.batches,
             Role::Admin => &self.admin_requests,
             _ => &self.single_requests,

@@ -13,6 +13,7 @@ mod body_budget;
 mod feed;
 mod lazy_gateway;
 pub mod limits;
+mod lookups;
 mod metrics;
 mod openapi;
 mod pacer;
@@ -88,6 +89,7 @@ fn create_connected_router(gateway: SharedGateway) -> Router {
     let parameters = Arc::new(QueryParameters::from_openapi(&document));
     let document = axum::body::Bytes::from(document.to_string());
     router
+        .route(lookups::PAYMENT_LOOKUP_PATH, get(payments::get_payment_named_lookup))
         .route_layer(middleware::from_fn(tasks::detach_write))
         .route_layer(middleware::from_fn_with_state(parameters, check_query_parameters))
         .route_layer(middleware::from_fn_with_state(gateway.clone(), authenticate_request))
@@ -107,6 +109,7 @@ fn create_routes() -> OpenApiRouter<SharedGateway> {
         .routes(routes!(batch::submit_operations))
         .routes(routes!(payments::create_payment, statements::find_payments))
         .routes(routes!(payments::get_payment))
+        .routes(routes!(lookups::look_up_payments))
         .routes(routes!(payments::cancel_payment))
         .routes(routes!(settlements::refund_payment))
         .routes(routes!(settlements::capture_payment))
@@ -114,6 +117,7 @@ fn create_routes() -> OpenApiRouter<SharedGateway> {
         .routes(routes!(feed::read_feed))
         .routes(routes!(accounts::create_account, accounts::list_accounts))
         .routes(routes!(accounts::get_account, accounts::update_account))
+        .routes(routes!(lookups::look_up_accounts))
         .routes(routes!(statements::list_entries))
         .routes(routes!(statements::get_past_balance))
         .routes(routes!(accounts::list_assets))

@@ -14,8 +14,17 @@ pub const MAX_SINGLE_BODY_BYTES: usize = 64 << 10;
 /// More IDs in one read get 413. This many IDs of 20 digits fit into a 64 KiB request line.
 pub const MAX_READ_ACCOUNT_COUNT: usize = 2_500;
 
+/// More IDs in the body of a lookup get 413.
+pub const MAX_LOOKUP_ID_COUNT: usize = 10_000;
+
+/// A longer body of a lookup gets 413. It holds that many IDs of the maximum length.
+pub const MAX_LOOKUP_BODY_BYTES: usize = 3 << 20;
+
 /// A batch gets 429 if the received bodies of all unanswered batches would exceed this.
 pub const MAX_PENDING_BATCH_BYTES: usize = 512 << 20;
+
+/// The same for lookups, with their answers.
+pub const MAX_PENDING_LOOKUP_BYTES: usize = 256 << 20;
 
 /// The same for all other routes.
 pub const MAX_PENDING_SINGLE_BYTES: usize = 64 << 20;

@@ -8,8 +8,9 @@ use mergeledger_schema::request::integer_schema::{
     create_range_pattern,
 };
 use mergeledger_schema::request::{
-    AccountPatch, AccountSettings, AccountTarget, BurnRequest, CaptureRequest, LegRequest,
-    MintRequest, RefundLegRequest, RefundRequest, SweepRequest, TransferRequest,
+    AccountLookupRequest, AccountPatch, AccountSettings, AccountTarget, BurnRequest,
+    CaptureRequest, LegRequest, MintRequest, PaymentLookupRequest, RefundLegRequest, RefundRequest,
+    SweepRequest, TransferRequest,
 };
 use mergeledger_schema::{MAX_ID_BYTES, OperationType};
 use utoipa::openapi::schema::{
@@ -51,6 +52,8 @@ impl Modify for BearerScheme {
 /// visitor.
 pub(crate) fn exclude_unknown_fields(document: &mut serde_json::Value) {
     for name in [
+        AccountLookupRequest::name(),
+        PaymentLookupRequest::name(),
         AccountPatch::name(),
         crate::batch_body::BatchRequest::name(),
         CaptureRequest::name(),
@@ -115,6 +118,18 @@ pub(crate) struct LookupProblems;
 impl IntoResponses for LookupProblems {
     fn responses() -> Responses {
         describe_problems(&[(404, "Not found"), (422, "`min_block` is far ahead of the ledger")])
+    }
+}
+
+pub(crate) struct BatchLookupProblems;
+
+impl IntoResponses for BatchLookupProblems {
+    fn responses() -> Responses {
+        describe_problems(&[
+            (408, "The body did not arrive in time"),
+            (410, "The read needs blocks that are declared lost"),
+            (422, "`min_block` is far ahead of the ledger"),
+        ])
     }
 }
 

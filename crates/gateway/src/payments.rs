@@ -4,8 +4,9 @@ use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Extension, Path, State};
 use axum::http::StatusCode;
+use mergeledger_client::Consistency;
 use mergeledger_schema::request::Envelope;
-use mergeledger_schema::response::{PaymentResponse, ResultResponse};
+use mergeledger_schema::response::{PaymentLookupResponse, PaymentResponse, ResultResponse};
 use mergeledger_schema::{FieldError, OperationId, OperationType};
 use mergeledger_types::Body;
 
@@ -73,11 +74,26 @@ pub(crate) async fn get_payment(
     path: Result<Path<String>, PathRejection>,
     ReadConsistency(consistency): ReadConsistency,
 ) -> Result<Json<PaymentResponse>, Problem> {
-    let OperationId { id, text } = parse_path_id(path)?;
-    match gateway.client.find_payments(&[id], consistency).await?.pop().flatten() {
-        Some(stored) => {
-            Ok(Json(PaymentResponse::read_details(&gateway.client, text, &stored).await?))
-        }
+    read_payment(&gateway, parse_path_id(path)?, consistency).await
+}
+
+/// The path of the batch lookup is also that of the ID `lookup`.
+pub(crate) async fn get_payment_named_lookup(
+    State(gateway): State<SharedGateway>,
+    ReadConsistency(consistency): ReadConsistency,
+) -> Result<Json<PaymentResponse>, Problem> {
+    read_payment(&gateway, "lookup".parse().expect("the ID is valid"), consistency).await
+}
+
+async fn read_payment(
+    gateway: &SharedGateway,
+    id: OperationId,
+    consistency: Consistency,
+) -> Result<Json<PaymentResponse>, Problem> {
+    let mut list =
+        PaymentLookupResponse::read_payments(&gateway.client, vec![id], consistency).await?;
+    match list.payments.pop() {
+        Some(payment) => Ok(Json(payment)),
         None => {
             let detail = "the ID has no outcome yet, which is not a refusal; resend or cancel it";
             Err(Problem::new(StatusCode::NOT_FOUND, "payment_not_found", detail))

@@ -21,6 +21,15 @@ pub(crate) struct ReadParameters {
 pub(crate) struct ReadConsistency(pub Consistency);
 
 impl ReadConsistency {
+    pub async fn from_min_block(client: &Client, min_block: Option<u64>) -> Result<Self, Problem> {
+        let Some(min_block) = min_block.map(BlockNumber) else {
+            return Ok(Self(Consistency::Current));
+        };
+        client.check_consistency(Consistency::AtLeast(min_block))?;
+        reject_future_block(client, "min_block", min_block).await?;
+        Ok(Self(Consistency::AtLeast(min_block)))
+    }
+
     pub fn get_min_block(&self) -> Option<BlockNumber> {
         if let Consistency::AtLeast(block) = self.0 { Some(block) } else { None }
     }
@@ -34,12 +43,7 @@ impl FromRequestParts<SharedGateway> for ReadConsistency {
         gateway: &SharedGateway,
     ) -> Result<Self, Problem> {
         let Query(ReadParameters { min_block }) = Query::try_from_uri(&parts.uri)?;
-        let Some(min_block) = min_block.map(BlockNumber) else {
-            return Ok(Self(Consistency::Current));
-        };
-        gateway.client.check_consistency(Consistency::AtLeast(min_block))?;
-        reject_future_block(&gateway.client, "min_block", min_block).await?;
-        Ok(Self(Consistency::AtLeast(min_block)))
+        Self::from_min_block(&gateway.client, min_block).await
     }
 }
 

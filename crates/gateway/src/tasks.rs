@@ -6,6 +6,8 @@ use axum::response::Response;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
+use crate::lookups::is_read_request;
+
 /// An extension of each write request.
 #[derive(Clone)]
 pub(crate) struct DisconnectSignal(watch::Sender<()>);
@@ -24,7 +26,7 @@ impl DisconnectSignal {
 /// Runs the handler of a write to its end, even if the connection closes. The client cannot withdraw
 /// a submitted operation, so the handler must keep its memory permit until the operation has a result.
 pub(crate) async fn detach_write(mut request: Request, next: Next) -> Response {
-    if request.method().is_safe() {
+    if is_read_request(&request) {
         next.run(request).await
     } else {
         let (sender, _receiver) = watch::channel(());

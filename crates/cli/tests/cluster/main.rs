@@ -27,6 +27,7 @@ mod inherited_history;
 mod interruptions;
 mod ledger_content;
 mod lineage;
+mod lookups;
 mod malformed_files;
 mod membership;
 mod memos;

@@ -1,5 +1,8 @@
 //! The calls that read accounts and payments.
 
+use std::collections::BTreeMap;
+
+use futures_util::future::try_join_all;
 use mergeledger_protocol::client::{
     Answer, BlockSelector, MAX_READ_KEY_COUNT, Query, Rejection, Request, Response,
 };
@@ -82,6 +85,25 @@ impl Client {
             Answer::BlockTime(Some(timestamp_micros)) => Ok(timestamp_micros),
             _ => Err(ClientError::UnexpectedResponse),
         }
+    }
+
+    /// Like [`Self::get_outcome_time`], with one query per distinct block.
+    pub async fn get_outcome_times(
+        &self,
+        operations: &[&StoredOperation],
+    ) -> Result<Vec<u64>, ClientError> {
+        const CONCURRENT_QUERY_COUNT: usize = 256;
+        let get_block = |stored: &&StoredOperation| stored.outcome.get_block();
+        let mut samples = operations.to_vec();
+        samples.sort_unstable_by_key(get_block);
+        samples.dedup_by_key(|stored| get_block(stored));
+        let mut times = BTreeMap::new();
+        for chunk in samples.chunks(CONCURRENT_QUERY_COUNT) {
+            let queries = Vec::from_iter(chunk.iter().map(|stored| self.get_outcome_time(stored)));
+            let chunk_times = try_join_all(queries).await?;
+            times.extend(chunk.iter().map(get_block).zip(chunk_times));
+        }
+        Ok(operations.iter().map(|stored| times[&get_block(stored)]).collect())
     }
 
     /// Starts reading every account at one block. The block stays readable for 5 minutes or 1,500

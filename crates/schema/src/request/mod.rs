@@ -6,6 +6,7 @@
 mod account;
 pub mod integer_schema;
 mod json;
+mod lookup;
 mod payment;
 mod settlement;
 mod valid_transfer;
@@ -21,6 +22,9 @@ pub use self::account::{
     AccountPatch, AccountSettings, AccountTarget, parse_account_patch, parse_new_account,
 };
 use self::json::{convert_error, parse_object, require_object};
+pub use self::lookup::{
+    AccountLookupRequest, Lookup, PaymentLookupRequest, parse_account_lookup, parse_payment_lookup,
+};
 pub use self::payment::{BurnRequest, LegRequest, MintRequest, SweepRequest, TransferRequest};
 pub use self::settlement::{
     CaptureRequest, RefundLegRequest, RefundRequest, parse_capture, parse_refund,

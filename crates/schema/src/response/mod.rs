@@ -2,12 +2,14 @@
 
 mod account;
 mod entry;
+mod lookup;
 mod payment;
 mod result;
 mod settlement;
 
 pub use account::{AccountListResponse, AccountResponse, AssetResponse};
 pub use entry::{BalanceResponse, EntryResponse};
+pub use lookup::PaymentLookupResponse;
 pub use payment::{LegResponse, PaymentResponse};
 pub use result::{ResultResponse, Status};
 pub use settlement::{SettlementListResponse, SettlementResponse};
