@@ -213,6 +213,7 @@ mod tests {
             balance,
             limits: Limits::default(),
             reference: 0,
+            held: 0,
             period_usage: Default::default(),
         };
         let mut digest = LedgerDigest::default();

@@ -21,7 +21,9 @@ const BALANCE_COLUMNS: &str = "id,asset,balance,block,floor,ceiling,debit_cap_pe
                                credit_cap_per_block,debits_frozen,credits_frozen,reference,\
                                debit_cap_per_day,credit_cap_per_day,debit_cap_per_month,\
                                credit_cap_per_month,utc_offset_seconds,debited_this_day,\
-                               credited_this_day,debited_this_month,credited_this_month";
+                               credited_this_day,debited_this_month,credited_this_month,\
+                               debit_count_per_day,credit_count_per_day,debit_count_this_day,\
+                               credit_count_this_day,held,available";
 const PAYMENT_COLUMNS: &str =
     "id,kind,from,to,amount,asset,status,block,reason,account,code,reference,timestamp";
 

@@ -36,6 +36,7 @@ fn main() -> Result<(), std::num::ParseIntError> {
         balance: 1 << 40,
         limits: Limits::default(),
         reference: 0,
+        held: 0,
         period_usage: Default::default(),
     };
     let accounts = (0..ACCOUNT_COUNT).map(create_account).collect();

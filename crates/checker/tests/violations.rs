@@ -61,6 +61,7 @@ fn build_account(id: u64, balance: i64) -> Account {
         balance,
         limits: Limits::default(),
         reference: 0,
+        held: 0,
         period_usage: Default::default(),
     }
 }

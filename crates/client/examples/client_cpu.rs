@@ -225,6 +225,7 @@ fn create_response(request: Request, config: &ClusterConfig) -> Response {
                     balance: 5000,
                     limits: Limits::default(),
                     reference: 0,
+                    held: 0,
                     period_usage: Default::default(),
                 })
             };

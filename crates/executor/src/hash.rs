@@ -26,7 +26,7 @@ pub fn chain_word(checksum: u64, word: u64) -> u64 {
 
 #[inline(always)]
 pub fn hash_account(
-    &Account { id, asset, balance, limits, reference, period_usage }: &Account,
+    &Account { id, asset, balance, limits, reference, period_usage, .. }: &Account,
 ) -> u64 {
     let flags = [
         limits.debits_frozen,

@@ -69,7 +69,7 @@ impl PeriodRecount {
         for (index, posting) in table.find_indices(&ids).into_iter().zip(postings) {
             let Some(index) = index else { continue };
             let account = table.get_account(index);
-            if account.limits.periods.has_cap() {
+            if account.limits.periods.has_limit() {
                 let usage = self.compute_final_usage(index, &account.limits.periods, time, posting);
                 let sum = add_usages(account.period_usage, usage);
                 table.apply_period_changes(&[PeriodChange::new(

@@ -29,6 +29,7 @@ impl PeriodWorkload {
             debit_cap_per_month: self.draw_cap(40),
             credit_cap_per_month: self.draw_cap(50),
             utc_offset_seconds: self.random.draw_bool(0.8).then(|| self.draw_offset()),
+            ..PeriodLimitsPatch::default()
         }
     }
 

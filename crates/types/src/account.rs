@@ -8,7 +8,11 @@ use crate::{AccountId, AssetId, PeriodLimits, PeriodLimitsPatch, PeriodUsage};
 pub struct Account {
     pub id: AccountId,
     pub asset: AssetId,
+    /// Includes `held`. The ceiling bounds it.
     pub balance: i64,
+    /// The sum of the remainders of the account's open holds.
+    #[serde(default)]
+    pub held: u64,
     pub limits: Limits,
     /// Opaque caller data.
     pub reference: u128,
@@ -29,7 +33,15 @@ pub struct AccountOpening {
 
 impl From<AccountOpening> for Account {
     fn from(AccountOpening { id, asset, balance, limits, reference }: AccountOpening) -> Self {
-        Self { id, asset, balance, limits, reference, period_usage: PeriodUsage::default() }
+        Self {
+            id,
+            asset,
+            balance,
+            held: 0,
+            limits,
+            reference,
+            period_usage: PeriodUsage::default(),
+        }
     }
 }
 
@@ -37,6 +49,19 @@ impl Account {
     /// Creates an account without a reference or any usage.
     pub fn new(id: AccountId, asset: AssetId, balance: i64, limits: Limits) -> Self {
         AccountOpening { id, asset, balance, limits, reference: 0 }.into()
+    }
+
+    /// Returns `balance - held`, which the floor bounds.
+    #[inline(always)]
+    pub fn get_available(&self) -> i64 {
+        self.balance.saturating_sub_unsigned(self.held)
+    }
+
+    /// Returns whether the floor bounds the available amount, and the ceiling the balance.
+    pub fn is_within_limits(&self) -> bool {
+        let available = self.balance.checked_sub_unsigned(self.held);
+        available.is_some_and(|available| available >= self.limits.floor)
+            && self.balance <= self.limits.ceiling
     }
 }
 
@@ -94,24 +119,29 @@ pub struct LimitsPatch {
 pub(crate) mod cap_patch {
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-    type CapPatch = Option<Option<u64>>;
+    type CapPatch<T> = Option<Option<T>>;
 
     #[derive(Serialize, Deserialize)]
     #[serde(rename_all = "snake_case")]
-    enum Cap {
+    enum Cap<T> {
         None,
         #[serde(untagged)]
-        Amount(u64),
+        Amount(T),
     }
 
-    pub fn serialize<S: Serializer>(patch: &CapPatch, output: S) -> Result<S::Ok, S::Error> {
+    pub fn serialize<T: Copy + Serialize, S: Serializer>(
+        patch: &CapPatch<T>,
+        output: S,
+    ) -> Result<S::Ok, S::Error> {
         if !output.is_human_readable() {
             return patch.serialize(output);
         }
         patch.map(|cap| cap.map_or(Cap::None, Cap::Amount)).serialize(output)
     }
 
-    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<CapPatch, D::Error> {
+    pub fn deserialize<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
+        input: D,
+    ) -> Result<CapPatch<T>, D::Error> {
         if !input.is_human_readable() {
             return CapPatch::deserialize(input);
         }
@@ -168,7 +198,7 @@ pub struct ShardSummary {
     pub digest: u128,
     /// An order-independent checksum of the accounts as they are in memory.
     pub account_checksum: u64,
-    /// Accounts whose balance is outside their floor and ceiling.
+    /// Accounts whose available amount is below their floor, or whose balance is above their ceiling.
     pub limit_violation_count: u64,
     /// Sorted by asset.
     pub assets: Vec<AssetTotals>,

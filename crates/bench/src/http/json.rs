@@ -150,6 +150,7 @@ struct AccountResponse {
     id: Quoted<AccountId>,
     asset: AssetId,
     balance: Quoted<i64>,
+    held: Quoted<u64>,
     floor: Quoted<i64>,
     ceiling: Quoted<i64>,
     debit_cap_per_block: Option<Quoted<u64>>,
@@ -162,6 +163,10 @@ struct AccountResponse {
     credited_this_day: Option<Quoted<u64>>,
     debited_this_month: Option<Quoted<u64>>,
     credited_this_month: Option<Quoted<u64>>,
+    debit_count_per_day: Option<u32>,
+    credit_count_per_day: Option<u32>,
+    debit_count_this_day: Option<u32>,
+    credit_count_this_day: Option<u32>,
     utc_offset_seconds: i32,
     debits_frozen: bool,
     credits_frozen: bool,
@@ -190,7 +195,11 @@ fn convert_account(response: &AccountResponse) -> Account {
     ];
     // A reply has no date, and the checker needs none.
     let period_usage =
-        PeriodUsage::new(0, amounts.map(|amount| amount.as_ref().map_or(0, |amount| amount.0)));
+        PeriodUsage::new(0, amounts.map(|amount| amount.as_ref().map_or(0, |amount| amount.0)))
+            .with_counts(
+                [response.debit_count_this_day, response.credit_count_this_day]
+                    .map(Option::unwrap_or_default),
+            );
     let limits = Limits {
         floor: response.floor.0,
         ceiling: response.ceiling.0,
@@ -201,13 +210,15 @@ fn convert_account(response: &AccountResponse) -> Account {
         periods: PeriodLimits::new(
             caps.map(|cap| cap.as_ref().map(|cap| cap.0)),
             response.utc_offset_seconds,
-        ),
+        )
+        .with_count_limits([response.debit_count_per_day, response.credit_count_per_day]),
     };
     let AccountResponse { id, asset, balance, reference, .. } = response;
     Account {
         id: id.0,
         asset: *asset,
         balance: balance.0,
+        held: response.held.0,
         limits,
         reference: reference.0,
         period_usage,

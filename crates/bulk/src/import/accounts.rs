@@ -32,6 +32,8 @@ const CREDIT_CAP_PER_DAY: usize = 11;
 const DEBIT_CAP_PER_MONTH: usize = 12;
 const CREDIT_CAP_PER_MONTH: usize = 13;
 const UTC_OFFSET: usize = 14;
+const DEBIT_COUNT_PER_DAY: usize = 15;
+const CREDIT_COUNT_PER_DAY: usize = 16;
 
 pub(super) struct AccountRecord {
     account: AccountId,
@@ -118,6 +120,8 @@ impl Record for AccountRecord {
         "debit_cap_per_month",
         "credit_cap_per_month",
         "utc_offset_seconds",
+        "debit_count_per_day",
+        "credit_count_per_day",
     ];
     const REQUIRED_COLUMNS: &[&str] = &["id", "asset"];
     const REQUIRED_INTEGER_COLUMN: &str = "id";
@@ -145,6 +149,8 @@ impl Record for AccountRecord {
                 credit_cap_per_day: row.parse_integer(CREDIT_CAP_PER_DAY)?,
                 debit_cap_per_month: row.parse_integer(DEBIT_CAP_PER_MONTH)?,
                 credit_cap_per_month: row.parse_integer(CREDIT_CAP_PER_MONTH)?,
+                debit_count_per_day: row.parse_integer(DEBIT_COUNT_PER_DAY)?,
+                credit_count_per_day: row.parse_integer(CREDIT_COUNT_PER_DAY)?,
                 utc_offset_seconds: row.parse_integer(UTC_OFFSET)?.unwrap_or(0),
             },
         };

@@ -20,7 +20,7 @@ use crate::BulkError;
 /// Bounds one row, and the text before the header.
 const MAX_ROW_BYTES: usize = 64 << 10;
 
-const MAX_COLUMN_COUNT: usize = 15;
+const MAX_COLUMN_COUNT: usize = 17;
 
 /// The columns of one kind of file.
 #[derive(Clone)]
@@ -52,12 +52,16 @@ impl Columns {
         if let Some(index) = find_name(name) {
             return Ok(Some(index));
         }
-        const READ_ONLY_ACCOUNT_COLUMNS: [&str; 5] = [
+        const READ_ONLY_ACCOUNT_COLUMNS: [&str; 9] = [
             "block",
             "debited_this_day",
             "credited_this_day",
             "debited_this_month",
             "credited_this_month",
+            "debit_count_this_day",
+            "credit_count_this_day",
+            "held",
+            "available",
         ];
         // The output of `export balances` is an accounts file.
         match find_name("opening_balance") {

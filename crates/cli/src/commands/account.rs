@@ -3,7 +3,7 @@
 use anyhow::bail;
 use mergeledger_client::{AccountsAtBlock, Client, Consistency};
 use mergeledger_schema::response::AccountListResponse;
-use mergeledger_schema::{parse_account_id, parse_integer};
+use mergeledger_schema::{Integer, parse_account_id, parse_integer};
 use mergeledger_types::{AccountId, BlockNumber, Body, Limits, LimitsPatch, PeriodLimitsPatch};
 
 use super::statement;
@@ -70,31 +70,38 @@ pub struct LimitArguments {
     #[arg(long, value_name = "AMOUNT", allow_negative_numbers = true, value_parser = parse_integer::<i64>)]
     ceiling: Option<i64>,
     /// The most that one block may debit, or `none`
-    #[arg(long, value_name = "AMOUNT", value_parser = parse_cap)]
+    #[arg(long, value_name = "AMOUNT", value_parser = parse_cap::<u64>)]
     debit_cap_per_block: Option<Cap>,
     /// The most that one block may credit, or `none`
-    #[arg(long, value_name = "AMOUNT", value_parser = parse_cap)]
+    #[arg(long, value_name = "AMOUNT", value_parser = parse_cap::<u64>)]
     credit_cap_per_block: Option<Cap>,
     /// The most that one calendar day may debit, or `none`
-    #[arg(long, value_name = "AMOUNT", value_parser = parse_cap)]
+    #[arg(long, value_name = "AMOUNT", value_parser = parse_cap::<u64>)]
     debit_cap_per_day: Option<Cap>,
     /// The most that one calendar day may credit, or `none`
-    #[arg(long, value_name = "AMOUNT", value_parser = parse_cap)]
+    #[arg(long, value_name = "AMOUNT", value_parser = parse_cap::<u64>)]
     credit_cap_per_day: Option<Cap>,
     /// The most that one calendar month may debit, or `none`
-    #[arg(long, value_name = "AMOUNT", value_parser = parse_cap)]
+    #[arg(long, value_name = "AMOUNT", value_parser = parse_cap::<u64>)]
     debit_cap_per_month: Option<Cap>,
     /// The most that one calendar month may credit, or `none`
-    #[arg(long, value_name = "AMOUNT", value_parser = parse_cap)]
+    #[arg(long, value_name = "AMOUNT", value_parser = parse_cap::<u64>)]
     credit_cap_per_month: Option<Cap>,
+    /// The most payments that may debit the account in one calendar day, or `none`
+    #[arg(long, value_name = "COUNT", value_parser = parse_cap::<u32>)]
+    debit_count_per_day: Option<CountLimit>,
+    /// The most payments that may credit the account in one calendar day, or `none`
+    #[arg(long, value_name = "COUNT", value_parser = parse_cap::<u32>)]
+    credit_count_per_day: Option<CountLimit>,
     /// Local time minus UTC, which decides when a day and a month start
     #[arg(long, value_name = "SECONDS", allow_negative_numbers = true, value_parser = parse_integer::<i32>)]
     utc_offset_seconds: Option<i32>,
 }
 
 type Cap = Option<u64>;
+type CountLimit = Option<u32>;
 
-fn parse_cap(text: &str) -> Result<Cap, String> {
+fn parse_cap<T: Integer>(text: &str) -> Result<Option<T>, String> {
     (text != "none").then(|| parse_integer(text)).transpose()
 }
 
@@ -107,6 +114,8 @@ impl From<LimitArguments> for LimitsPatch {
             credit_cap_per_day: arguments.credit_cap_per_day,
             debit_cap_per_month: arguments.debit_cap_per_month,
             credit_cap_per_month: arguments.credit_cap_per_month,
+            debit_count_per_day: arguments.debit_count_per_day,
+            credit_count_per_day: arguments.credit_count_per_day,
             utc_offset_seconds: arguments.utc_offset_seconds,
         };
         Self {
@@ -172,7 +181,7 @@ async fn print_accounts(
     let answer = client.read_accounts(ids, consistency).await?;
     let response = AccountListResponse::new(ids, &answer.accounts, answer.block);
     let mut table = create_table(client, &answer).to_string();
-    if answer.accounts.iter().flatten().any(|account| account.limits.periods.has_cap()) {
+    if answer.accounts.iter().flatten().any(|account| account.limits.periods.has_limit()) {
         table += &format!("\n{}", create_period_table(&answer));
     }
     match (ids, response.accounts.first()) {
@@ -221,9 +230,10 @@ fn create_table(client: &Client, answer: &AccountsAtBlock) -> Table<8> {
     table
 }
 
-/// Has a row for each daily or monthly cap.
+/// Has a row for each daily or monthly limit.
 fn create_period_table(answer: &AccountsAtBlock) -> Table<5> {
     const NAMES: [&str; 4] = ["daily debits", "daily credits", "monthly debits", "monthly credits"];
+    const COUNT_NAMES: [&str; 2] = ["daily debit count", "daily credit count"];
     let mut table = Table::new(["ID", "LIMIT", "USED", "CAP", "UTC OFFSET"]);
     for account in answer.accounts.iter().flatten() {
         let (periods, used_amounts) = (account.limits.periods, account.period_usage.get_amounts());
@@ -231,6 +241,12 @@ fn create_period_table(answer: &AccountsAtBlock) -> Table<5> {
         for (index, cap) in periods.get_caps().into_iter().enumerate() {
             if let Some(cap) = cap {
                 table.add_row([&account.id, &NAMES[index], &used_amounts[index], &cap, &offset]);
+            }
+        }
+        let counts = account.period_usage.get_counts();
+        for (side, limit) in periods.get_count_limits().into_iter().enumerate() {
+            if let Some(limit) = limit {
+                table.add_row([&account.id, &COUNT_NAMES[side], &counts[side], &limit, &offset]);
             }
         }
     }

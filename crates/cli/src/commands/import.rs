@@ -22,7 +22,8 @@ pub enum Arguments {
     ///
     /// Columns: id, asset, and optionally opening_balance, floor, ceiling, debit_cap_per_block,
     /// credit_cap_per_block, debits_frozen, credits_frozen, reference, debit_cap_per_day,
-    /// credit_cap_per_day, debit_cap_per_month, credit_cap_per_month, utc_offset_seconds.
+    /// credit_cap_per_day, debit_cap_per_month, credit_cap_per_month, debit_count_per_day,
+    /// credit_count_per_day, utc_offset_seconds.
     /// Amounts are in minor units.
     /// To resume, run the same command again: nothing is applied twice.
     Accounts(FileArguments),

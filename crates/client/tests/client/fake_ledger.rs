@@ -178,6 +178,7 @@ fn read_account(block: BlockNumber, id: AccountId) -> Option<Account> {
         balance: block.0 as i64,
         limits: Limits::default(),
         reference: 0,
+        held: 0,
         period_usage: Default::default(),
     };
     (id.0 < ACCOUNT_COUNT).then_some(account)

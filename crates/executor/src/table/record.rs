@@ -41,7 +41,7 @@ pub struct Details {
 
 /// Omits the period limits and their usage.
 pub fn split_account(account: &Account) -> (Record, Details) {
-    let Account { id, asset, balance, limits, reference, period_usage: _ } = *account;
+    let Account { id, asset, balance, held: _, limits, reference, period_usage: _ } = *account;
     let has_ceiling = limits.ceiling != i64::MAX;
     let flags = [
         (limits.debits_frozen, DEBITS_FROZEN),
@@ -148,6 +148,7 @@ impl Record {
             id: self.get_id(),
             asset: AssetId(self.asset),
             balance: self.balance,
+            held: 0,
             limits: self.get_limits(details, periods, index),
             reference: u128::from(high) << 64 | u128::from(low),
             period_usage: self.get_period_usage(periods, index),

@@ -245,6 +245,7 @@ impl Generator {
                 .rng
                 .random_bool(0.6)
                 .then(|| self.rng.random_range(-23..=23) * 3600),
+            ..PeriodLimitsPatch::default()
         }
     }
 

@@ -23,7 +23,7 @@ pub fn advance_usage(account: &mut Account, previous: Option<&Account>, timestam
         (usage.debited_this_month, usage.credited_this_month) = (0, 0);
     }
     usage.day =
-        if account.limits.periods.has_cap() { (get_date(account) - epoch).get_days() } else { 0 };
+        if account.limits.periods.has_limit() { (get_date(account) - epoch).get_days() } else { 0 };
     account.period_usage = usage;
     for is_credit in [false, true] {
         for (cap, used_amount) in get_counters(account, is_credit) {

@@ -73,6 +73,12 @@ pub struct AccountSettings {
     /// Bounds the gross sum of a calendar month's credits.
     #[schema(value_type = Option<U64Input>)]
     credit_cap_per_month: Option<Decimal<u64>>,
+    /// Bounds the number of a calendar day's payments that debit the account.
+    #[schema(value_type = Option<U32Input>)]
+    debit_count_per_day: Option<Decimal<u32>>,
+    /// Bounds the number of a calendar day's payments that credit the account.
+    #[schema(value_type = Option<U32Input>)]
+    credit_count_per_day: Option<Decimal<u32>>,
     /// Local time minus UTC, which decides when a day and a month start. Default 0.
     #[schema(value_type = Option<UtcOffsetInput>)]
     utc_offset_seconds: Option<Decimal<i32>>,
@@ -97,6 +103,8 @@ impl AccountSettings {
                 credit_cap_per_day: self.credit_cap_per_day.map(|cap| cap.0),
                 debit_cap_per_month: self.debit_cap_per_month.map(|cap| cap.0),
                 credit_cap_per_month: self.credit_cap_per_month.map(|cap| cap.0),
+                debit_count_per_day: self.debit_count_per_day.map(|count| count.0),
+                credit_count_per_day: self.credit_count_per_day.map(|count| count.0),
                 utc_offset_seconds: self.utc_offset_seconds.map_or(0, |offset| offset.0),
             },
         };
@@ -136,7 +144,15 @@ pub struct AccountPatch {
     #[serde(default, deserialize_with = "parse_present", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<U64Input>)]
     credit_cap_per_month: Option<Option<Decimal<u64>>>,
-    /// A new offset keeps the usage until its own midnight.
+    #[serde(default, deserialize_with = "parse_present", skip_serializing_if = "Option::is_none")]
+    #[serde(serialize_with = "serialize_count")]
+    #[schema(value_type = Option<U32Input>)]
+    debit_count_per_day: Option<Option<Decimal<u32>>>,
+    #[serde(default, deserialize_with = "parse_present", skip_serializing_if = "Option::is_none")]
+    #[serde(serialize_with = "serialize_count")]
+    #[schema(value_type = Option<U32Input>)]
+    credit_count_per_day: Option<Option<Decimal<u32>>>,
+    /// A new offset keeps the usage, and no date has two allowances.
     #[serde(serialize_with = "serialize_offset", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<UtcOffsetInput>)]
     utc_offset_seconds: Option<Decimal<i32>>,
@@ -150,6 +166,14 @@ fn serialize_offset<S: Serializer>(
     offset.map(|offset| offset.0).serialize(output)
 }
 
+/// A count is a JSON number in every reply.
+fn serialize_count<S: Serializer>(
+    count: &Option<Option<Decimal<u32>>>,
+    output: S,
+) -> Result<S::Ok, S::Error> {
+    count.flatten().map(|count| count.0).serialize(output)
+}
+
 /// Distinguishes `null` from an absent field.
 fn parse_present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
     deserializer: D,
@@ -160,6 +184,7 @@ fn parse_present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
 impl AccountPatch {
     pub(super) fn into_body(self, account: AccountId) -> Body {
         let unwrap_cap = |cap: Option<Decimal<u64>>| cap.map(|cap| cap.0);
+        let unwrap_count = |count: Option<Decimal<u32>>| count.map(|count| count.0);
         let patch = LimitsPatch {
             floor: self.floor.map(|floor| floor.0),
             ceiling: self.ceiling.map(|ceiling| ceiling.0),
@@ -172,6 +197,8 @@ impl AccountPatch {
                 credit_cap_per_day: self.credit_cap_per_day.map(unwrap_cap),
                 debit_cap_per_month: self.debit_cap_per_month.map(unwrap_cap),
                 credit_cap_per_month: self.credit_cap_per_month.map(unwrap_cap),
+                debit_count_per_day: self.debit_count_per_day.map(unwrap_count),
+                credit_count_per_day: self.credit_count_per_day.map(unwrap_count),
                 utc_offset_seconds: self.utc_offset_seconds.map(|offset| offset.0),
             },
         };
@@ -192,6 +219,11 @@ impl From<LimitsPatch> for AccountPatch {
             credit_cap_per_day: patch.periods.credit_cap_per_day.map(|cap| cap.map(Decimal)),
             debit_cap_per_month: patch.periods.debit_cap_per_month.map(|cap| cap.map(Decimal)),
             credit_cap_per_month: patch.periods.credit_cap_per_month.map(|cap| cap.map(Decimal)),
+            debit_count_per_day: patch.periods.debit_count_per_day.map(|count| count.map(Decimal)),
+            credit_count_per_day: patch
+                .periods
+                .credit_count_per_day
+                .map(|count| count.map(Decimal)),
             utc_offset_seconds: patch.periods.utc_offset_seconds.map(Decimal),
         }
     }

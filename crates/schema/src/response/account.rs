@@ -14,7 +14,7 @@ pub struct AccountResponse {
     pub id: Decimal<u64>,
     #[schema(format = Int64)]
     pub asset: u32,
-    /// Minor units.
+    /// Minor units. It includes `held`.
     #[schema(value_type = String)]
     pub balance: Decimal<i64>,
     pub block: u64,
@@ -51,6 +51,22 @@ pub struct AccountResponse {
     /// What counts towards `credit_cap_per_month`, or `null` without that cap.
     #[schema(value_type = Option<String>, required)]
     pub credited_this_month: Option<Decimal<u64>>,
+    #[schema(format = Int64, required)]
+    pub debit_count_per_day: Option<u32>,
+    #[schema(format = Int64, required)]
+    pub credit_count_per_day: Option<u32>,
+    /// What counts towards `debit_count_per_day`, or `null` without that limit.
+    #[schema(format = Int64, required)]
+    pub debit_count_this_day: Option<u32>,
+    /// What counts towards `credit_count_per_day`, or `null` without that limit.
+    #[schema(format = Int64, required)]
+    pub credit_count_this_day: Option<u32>,
+    /// The sum of the remainders of the account's open holds.
+    #[schema(value_type = String)]
+    pub held: Decimal<u64>,
+    /// `balance - held`. The floor bounds it.
+    #[schema(value_type = String)]
+    pub available: Decimal<i64>,
 }
 
 impl AccountResponse {
@@ -82,6 +98,14 @@ impl AccountResponse {
             credited_this_month: periods
                 .credit_cap_per_month
                 .map(|_| Decimal(usage.credited_this_month)),
+            debit_count_per_day: periods.debit_count_per_day,
+            credit_count_per_day: periods.credit_count_per_day,
+            debit_count_this_day: periods.debit_count_per_day.map(|_| usage.debit_count_this_day),
+            credit_count_this_day: periods
+                .credit_count_per_day
+                .map(|_| usage.credit_count_this_day),
+            held: Decimal(account.held),
+            available: Decimal(account.get_available()),
         }
     }
 }

@@ -168,6 +168,7 @@ fn create_account(id: u64, balance: i64, limits: Limits) -> Account {
         balance,
         limits,
         reference: 0,
+        held: 0,
         period_usage: Default::default(),
     }
 }
