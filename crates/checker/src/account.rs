@@ -50,6 +50,7 @@ pub fn collect_deltas(body: &Body) -> Vec<Delta> {
             let side = if matches!(body, Body::Mint(_)) { Side::Credit } else { Side::Debit };
             deltas.push(create_delta(change.account, side, change.asset, change.amount));
         }
+        Body::Hold(_) | Body::Settlement(_) => {} // PENDING(verify)
         // A sweep asks for no amount. The module `sweeps` checks the one that it got.
         Body::Sweep(sweep) => {
             deltas.push(create_delta(sweep.from, Side::Debit, sweep.asset, 0));

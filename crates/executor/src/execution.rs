@@ -234,6 +234,7 @@ fn classify_operations(
         let item = worklist.get_item(position);
         let account = match item.get_other_body() {
             None | Some(Body::Transfer { .. } | Body::Cancel) => continue,
+            Some(Body::Hold(_) | Body::Settlement(_)) => unimplemented!(), // PENDING(holds)
             Some(Body::Sweep(sweep)) => {
                 sweeps.add_sweep(position, sweep);
                 continue;

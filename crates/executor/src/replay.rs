@@ -254,6 +254,7 @@ impl Replay {
                     target.insert_account(Account { balance: 0, ..account })?;
                 }
             }
+            Body::Hold(_) | Body::Settlement(_) => {} // PENDING(accounts)
             Body::Transfer { .. }
             | Body::Mint(_)
             | Body::Burn(_)

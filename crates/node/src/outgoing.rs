@@ -181,6 +181,9 @@ fn estimate_response_bytes(response: &Response) -> usize {
             Answer::Accounts(accounts) => 64 * accounts.len(),
             Answer::AccountPage { accounts, .. } => 64 * accounts.len(),
             Answer::Payments(payments) => 256 * payments.len(),
+            Answer::Settlements(payments) => {
+                payments.iter().flatten().map(|it| 256 * (1 + it.settlements.len())).sum()
+            }
             Answer::ExportedBlocks { blocks, .. } => {
                 blocks.iter().map(|block| block.batches.len()).sum()
             }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use mergeledger_types::{
     Account, AccountId, BlockNumber, DecidedBlock, Legs, Lineage, OperationTable, Outcome,
-    PaymentId, Refusal, Role, ShardId, ShardSummary, StoredOperation,
+    PaymentId, PaymentSettlements, Refusal, Role, ShardId, ShardSummary, StoredOperation,
 };
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +15,7 @@ use crate::flow::NodeProgress;
 use crate::status::NodeStatus;
 use crate::trace::BlockTrace;
 
-/// The most accounts or payment IDs in one `ReadAccounts` or `FindPayments` request.
+/// The most accounts or payment IDs in one `ReadAccounts`, `FindPayments` or `ReadSettlements` request.
 pub const MAX_READ_KEY_COUNT: usize = 1 << 14;
 
 /// A node releases a pin that no request has used for this long.
@@ -130,6 +130,8 @@ pub enum Query {
     HashHistory {
         first_block: BlockNumber,
     },
+    /// Like `FindPayments`, but also returns each payment's remainders and settlements.
+    ReadSettlements(Vec<PaymentId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -244,6 +246,8 @@ pub enum Answer {
     BlockTime(Option<u64>),
     /// `None` if the replica has deleted the first block locally.
     HistoryHash(Option<HistoryHash>),
+    /// In request order.
+    Settlements(Vec<Option<PaymentSettlements>>),
 }
 
 /// Of the blocks from the requested first block to `last_block`.

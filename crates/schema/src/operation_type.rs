@@ -22,6 +22,7 @@ impl OperationType {
             Body::Transfer { .. } => Self::Transfer,
             Body::Mint(_) => Self::Mint,
             Body::Burn(_) => Self::Burn,
+            Body::Hold(_) | Body::Settlement(_) => Self::Transfer, // PENDING(surface)
             Body::Sweep(_) => Self::Sweep,
             // Readers compute the supply from the mints and burns of an export.
             Body::OpenAccount(account) if account.balance > 0 => Self::Mint,

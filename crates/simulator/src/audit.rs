@@ -157,7 +157,10 @@ impl ReplicaReader {
                 state.lookups = lookups;
                 return None;
             }
-            Answer::Accounts(_) | Answer::BlockTime(_) | Answer::HistoryHash(_) => {
+            Answer::Accounts(_)
+            | Answer::BlockTime(_)
+            | Answer::HistoryHash(_)
+            | Answer::Settlements(_) => {
                 panic!("node {} answered a query that was not sent", self.node)
             }
         })

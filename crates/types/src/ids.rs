@@ -47,7 +47,8 @@ define_id! {
     AccountId(u64)
 }
 define_id! {
-    /// Identifies one operation in the cluster forever. Every `u128` is valid.
+    /// Identifies one operation in the cluster forever. Every `u128` is valid, but one in 2^39 is
+    /// [reserved](Self::is_settlement) for settlements. No UUID of RFC 9562 is.
     PaymentId(uuid)
 }
 define_id! {
@@ -126,8 +127,8 @@ impl ShardId {
 
 /// The number of shards, fixed when a cluster is created. At least 1.
 ///
-/// The shard of an identifier is `(XXH3-64(little-endian bytes) * count) >> 64`. Stored data
-/// depends on this function, so it can never change.
+/// The shard of an identifier is `(XXH3-64(little-endian bytes) * count) >> 64`. A settlement's ID
+/// contains its hash instead. Stored data depends on this function, so it can never change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardCount(pub u16);
 
@@ -139,7 +140,7 @@ impl ShardCount {
 
     #[inline]
     pub fn get_payment_shard(self, id: PaymentId) -> ShardId {
-        self.scale_hash(xxh3_64(&id.0.to_le_bytes()))
+        self.scale_hash(id.compute_routing_hash())
     }
 
     pub fn iter_shards(self) -> impl DoubleEndedIterator<Item = ShardId> + Clone {
@@ -152,7 +153,7 @@ impl ShardCount {
     }
 
     #[inline]
-    fn scale_hash(self, hash: u64) -> ShardId {
+    pub(crate) fn scale_hash(self, hash: u64) -> ShardId {
         ShardId(((u128::from(hash) * u128::from(self.0)) >> 64) as u16)
     }
 }

@@ -3,15 +3,20 @@
 mod access;
 mod account;
 mod binary_form;
+mod family_records;
+mod hold;
 mod host;
 mod ids;
 mod limits_encoding;
 mod lineage;
 mod operation;
 mod outcome;
+mod parent_state;
 mod period;
 mod posting;
 mod record;
+mod settlement;
+mod settlement_id;
 mod table;
 mod time;
 mod versions;
@@ -19,6 +24,8 @@ mod view;
 
 pub use access::{AuthenticationHook, Principal, Role};
 pub use account::{Account, AccountOpening, AssetTotals, Limits, LimitsPatch, ShardSummary};
+pub use family_records::{FamilyRecords, PaymentSettlements};
+pub use hold::{Expiry, HeldChange, Hold, MAX_HOLD_SECONDS};
 pub use host::is_loopback_host;
 pub use ids::{
     AccountId, ActorId, AssetId, BlockNumber, ClusterId, NodeId, PaymentId, ShardCount, ShardId,
@@ -29,11 +36,13 @@ pub use operation::{
     SupplyChange, Sweep,
 };
 pub use outcome::{Outcome, Refusal, RefusalReason};
+pub use parent_state::{HoldState, HoldStatus, MAX_SETTLEMENT_COUNT, ParentLeg, ParentState};
 pub use period::{
     MAX_UTC_OFFSET_SECONDS, PERIOD_CAP_COUNT, PeriodLimits, PeriodLimitsPatch, PeriodUsage,
 };
 pub use posting::{Posting, Postings, iter_postings};
 pub use record::{DecidedBlock, RecordView, StoredOperation};
+pub use settlement::{LegPortion, LegacyState, MAX_EXTRA_LEG_COUNT, Settlement, SettlementAction};
 pub use table::{OperationRow, OperationTable};
 pub use time::{MonotonicTime, PhaseEstimator};
 pub use versions::ProtocolVersions;

@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
 use crate::{
-    Account, AccountId, AccountOpening, AssetId, BodyView, Limits, LimitsPatch,
-    MAX_UTC_OFFSET_SECONDS, PaymentId, Role,
+    Account, AccountId, AccountOpening, AssetId, BodyView, Hold, Limits, LimitsPatch,
+    MAX_EXTRA_LEG_COUNT, MAX_HOLD_SECONDS, MAX_UTC_OFFSET_SECONDS, PaymentId, Role, Settlement,
 };
 
 pub const MAX_AMOUNT: u64 = i64::MAX as u64;
@@ -24,7 +24,7 @@ pub struct Operation {
     pub body: Body,
 }
 
-/// A caller's request. All of it is compared for `id_conflict`.
+/// A caller's request. [`BodyView::is_same_request`] compares it for `id_conflict`.
 ///
 /// The order of variants and fields is part of the wire and disk formats; see `binary_form.rs`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +55,8 @@ pub enum Body {
     /// Creates an account with all its limits, and mints or burns its balance, atomically.
     OpenAccount(AccountOpening),
     Sweep(Sweep),
+    Hold(Hold),
+    Settlement(Box<Settlement>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -145,6 +147,18 @@ pub enum InvalidOperation {
     Keep(u64),
     #[error("max_amount must be between 0 and {MAX_AMOUNT}, got {0}")]
     MaxAmount(u64),
+    #[error("expires_in_seconds must be between 1 and {MAX_HOLD_SECONDS}, got {0}")]
+    HoldDuration(u32),
+    #[error("extra_legs must have at most {MAX_EXTRA_LEG_COUNT} entries, got {0}")]
+    ExtraLegCount(usize),
+    #[error("leg {0} occurs more than once")]
+    RepeatedLeg(u16),
+    #[error("the ID is reserved for a settlement, which can be neither cancelled nor replaced")]
+    ReservedId,
+    #[error("the ID of a settlement must be the one that derives from its payment and its key")]
+    SettlementId,
+    #[error("only the ledger creates an expiry, or sets the parent_state of a settlement")]
+    Internal,
 }
 
 impl InvalidOperation {
@@ -160,6 +174,11 @@ impl InvalidOperation {
             Self::MemoLength(_) => "memo",
             Self::Keep(_) => "keep",
             Self::MaxAmount(_) => "max_amount",
+            Self::HoldDuration(_) => "expires_in_seconds",
+            Self::ExtraLegCount(_) => "extra_legs",
+            Self::RepeatedLeg(_) => "legs",
+            Self::ReservedId | Self::SettlementId => "id",
+            Self::Internal => "type",
         }
     }
 }
@@ -173,6 +192,12 @@ impl From<Leg> for Body {
 }
 
 impl Leg {
+    /// Returns whether this actual leg releases held funds. It moves nothing between accounts.
+    #[inline(always)]
+    pub fn is_release(&self) -> bool {
+        self.from == self.to
+    }
+
     #[inline]
     pub fn validate(&self) -> Result<(), InvalidOperation> {
         if self.from == self.to {
@@ -223,6 +248,10 @@ impl Body {
 }
 
 impl Operation {
+    pub fn validate(&self) -> Result<(), InvalidOperation> {
+        BodyView::from(&self.body).validate_operation(self.id)
+    }
+
     pub fn get_required_role(&self) -> Role {
         BodyView::from(&self.body).get_required_role(self.id)
     }

@@ -55,7 +55,7 @@ impl Outcome {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Refusal {
     pub reason: RefusalReason,
-    /// Absent for `IdConflict`, `Cancelled` and `Contended`.
+    /// Absent unless the reason concerns one account.
     pub account: Option<AccountId>,
 }
 
@@ -81,9 +81,47 @@ pub enum RefusalReason {
     Contended,
     /// The payment would exceed a daily or monthly cap.
     PeriodCapExceeded,
+    /// The payment would exceed a daily count limit.
+    PeriodCountExceeded,
+    /// The hold's shard has the maximum number of open holds.
+    TooManyHolds,
+    /// The hold's expiry is not after the time of its block, or is over 30 days after it.
+    InvalidExpiry,
+    /// The parent's remainder is 0, or less than the settlement's amount.
+    ExceedsPayment,
+    HoldExpired,
+    TooManySettlements,
+    /// The settlement's parent has no outcome yet.
+    PaymentNotFound,
+    /// The parent was refused, or is of a kind that does not take the settlement.
+    PaymentNotSettleable,
+    /// A portion's leg is out of range, repeated or ambiguous.
+    InvalidLeg,
+    /// The capture's payee is absent, is the debited account, or is not the one that the hold binds.
+    InvalidPayee,
+    /// The parent is from before release 0.5.0. The client repeats the settlement with `legacy`.
+    LegacyStateRequired,
 }
 
 impl RefusalReason {
+    /// Returns whether the refused settlement gets no record, so that its key can be used again.
+    pub fn leaves_id_unused(self) -> bool {
+        matches!(self, Self::ExceedsPayment | Self::HoldExpired | Self::TooManySettlements)
+            || self.is_invalid_request()
+    }
+
+    /// Returns whether callers see the settlement as invalid, and not as refused.
+    pub fn is_invalid_request(self) -> bool {
+        matches!(
+            self,
+            Self::PaymentNotFound
+                | Self::PaymentNotSettleable
+                | Self::InvalidLeg
+                | Self::InvalidPayee
+                | Self::LegacyStateRequired
+        )
+    }
+
     pub fn as_str(self) -> &'static str {
         match self {
             Self::AccountNotFound => "account_not_found",
@@ -100,6 +138,17 @@ impl RefusalReason {
             Self::Cancelled => "cancelled",
             Self::Contended => "contended",
             Self::PeriodCapExceeded => "period_cap_exceeded",
+            Self::PeriodCountExceeded => "period_count_exceeded",
+            Self::TooManyHolds => "too_many_holds",
+            Self::InvalidExpiry => "invalid_expiry",
+            Self::ExceedsPayment => "exceeds_payment",
+            Self::HoldExpired => "hold_expired",
+            Self::TooManySettlements => "too_many_settlements",
+            Self::PaymentNotFound => "payment_not_found",
+            Self::PaymentNotSettleable => "payment_not_settleable",
+            Self::InvalidLeg => "invalid_leg",
+            Self::InvalidPayee => "invalid_payee",
+            Self::LegacyStateRequired => "legacy_state_required",
         }
     }
 }

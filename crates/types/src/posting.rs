@@ -3,7 +3,7 @@
 
 #![deny(clippy::wildcard_enum_match_arm)]
 
-use crate::{AccountId, AssetId, Body, BodyView, Leg};
+use crate::{AccountId, AssetId, Body, BodyView, Leg, Settlement, SettlementAction};
 
 /// One account's side of a leg, a mint, a burn or an opening balance.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,11 +19,12 @@ pub struct Posting {
     pub counts_for_periods: bool,
 }
 
-/// Yields the debit and then the credit of each leg. `nth` takes constant time.
+/// Yields the debit and then the credit of each leg but a release. `nth` takes constant time.
 #[derive(Clone, Debug)]
 pub struct Postings<'a> {
     source: PostingSource<'a>,
-    counts_for_periods: bool,
+    /// Has a bit for each posting that counts towards daily and monthly limits.
+    period_mask: u32,
     next_index: usize,
 }
 
@@ -55,15 +56,33 @@ pub fn iter_postings<'a>(body: BodyView<'a>, actual_legs: Option<&'a [Leg]>) -> 
             Body::Sweep(_) => {
                 PostingSource::Legs(actual_legs.expect("a committed sweep has actual legs"))
             }
-            Body::CreateAccount { .. } | Body::UpdateAccount { .. } | Body::Cancel => {
-                PostingSource::Legs(&[])
+            Body::Settlement(_) => {
+                PostingSource::Legs(actual_legs.expect("a committed settlement has actual legs"))
             }
+            Body::CreateAccount { .. }
+            | Body::UpdateAccount { .. }
+            | Body::Cancel
+            | Body::Hold(_) => PostingSource::Legs(&[]),
         },
     };
-    let counts_for_periods =
-        !matches!(body, BodyView::Other(Body::OpenAccount(_) | Body::Sweep(_)));
-    let source = actual_legs.map_or(requested, PostingSource::Legs);
-    Postings { source, counts_for_periods, next_index: 0 }
+    let period_mask = match body.get_settlement() {
+        Some(settlement) => compute_period_mask(settlement),
+        None if matches!(body, BodyView::Other(Body::OpenAccount(_) | Body::Sweep(_))) => 0,
+        None => u32::MAX,
+    };
+    let source = match actual_legs {
+        Some([legs @ .., last]) if last.is_release() => PostingSource::Legs(legs),
+        Some(legs) => PostingSource::Legs(legs),
+        None => requested,
+    };
+    Postings { source, period_mask, next_index: 0 }
+}
+
+/// A refund counts for nobody, and the debit of held funds has counted when they were held.
+fn compute_period_mask(settlement: &Settlement) -> u32 {
+    let SettlementAction::Capture { .. } = settlement.action else { return 0 };
+    let is_held = settlement.parent_state.as_ref().is_some_and(|state| state.hold.is_some());
+    u32::MAX - u32::from(is_held)
 }
 
 impl Iterator for Postings<'_> {
@@ -71,7 +90,8 @@ impl Iterator for Postings<'_> {
 
     #[inline(always)]
     fn next(&mut self) -> Option<Posting> {
-        let Self { source, counts_for_periods, next_index: index } = *self;
+        let Self { source, period_mask, next_index: index } = *self;
+        let counts_for_periods = period_mask.wrapping_shr(index as u32) & 1 != 0;
         self.next_index += 1;
         let Leg { from, to, amount, asset } = match source {
             PostingSource::Leg(leg) => (index < 2).then_some(leg)?,

@@ -7,8 +7,8 @@
 //! | Attribution | The actor | No |
 
 use crate::{
-    AccountId, ActorId, BlockNumber, BodyView, Leg, Legs, Operation, OperationTable, Outcome,
-    PaymentId, Postings, Refusal, iter_postings,
+    AccountId, ActorId, BlockNumber, Body, BodyView, HeldChange, Leg, Legs, Operation,
+    OperationTable, Outcome, PaymentId, Postings, Refusal, SettlementAction, iter_postings,
 };
 
 /// One record. An ID that was cancelled before it was seen has the body `Cancel`.
@@ -56,6 +56,29 @@ impl<'a> RecordView<'a> {
     #[inline(always)]
     pub fn iter_postings(self) -> Postings<'a> {
         iter_postings(self.body, if self.refusal.is_some() { Some(&[]) } else { self.actual_legs })
+    }
+
+    /// Returns `None` unless the record is the commit of a hold, or of a settlement of one.
+    #[inline]
+    pub fn get_held_change(self) -> Option<HeldChange> {
+        let (captured, released, placed, placed_at_micros) = (0, 0, 0, 0);
+        match self.body {
+            _ if self.refusal.is_some() => None,
+            BodyView::Other(Body::Hold(hold)) => {
+                let (account, asset, placed) = (hold.from, hold.asset, hold.amount);
+                Some(HeldChange { account, asset, placed, captured, released, placed_at_micros })
+            }
+            BodyView::Other(Body::Settlement(settlement)) => {
+                let placed_at_micros = settlement.get_committed_state().hold?.placed_at_micros;
+                let legs = self.actual_legs.expect("a committed settlement has actual legs");
+                let Leg { from: account, asset, amount, .. } = legs[0];
+                let is_capture = matches!(settlement.action, SettlementAction::Capture { .. });
+                let captured = if is_capture { amount } else { 0 };
+                let released = legs.last().filter(|leg| leg.is_release()).map_or(0, |it| it.amount);
+                Some(HeldChange { account, asset, placed, captured, released, placed_at_micros })
+            }
+            _ => None,
+        }
     }
 
     pub fn to_stored_operation(self, block: BlockNumber) -> StoredOperation {

@@ -2,7 +2,9 @@
 
 use std::{convert::Infallible, ops::Range};
 
-use crate::{AccountId, ActorId, AssetId, Body, BodyView, CallerData, Leg, Operation, PaymentId};
+use crate::{
+    AccountId, ActorId, AssetId, Body, BodyView, CallerData, Leg, Operation, ParentState, PaymentId,
+};
 
 /// Bounds the memory that one unusual batch can reserve, as a multiple of its own legs.
 const MAX_RESERVATION_FACTOR: usize = 16;
@@ -175,6 +177,17 @@ impl OperationTable {
     pub fn get_other_body(&self, row: &OperationRow) -> Option<&Body> {
         let RowContent::Other { body_index } = row.content else { return None };
         Some(&self.bodies[body_index as usize])
+    }
+
+    /// Replaces the `parent_state` of operation `index`, which must be a settlement.
+    pub fn set_parent_state(&mut self, index: usize, state: ParentState) {
+        if let RowContent::Other { body_index } = self.rows[index].content
+            && let Body::Settlement(settlement) = &mut self.bodies[body_index as usize]
+        {
+            (settlement.parent_state, settlement.legacy) = (Some(state), None);
+        } else {
+            panic!("operation {index} is not a settlement");
+        }
     }
 
     pub fn get_operation(&self, index: usize) -> Operation {

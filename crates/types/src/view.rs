@@ -2,8 +2,8 @@
 //! allocating, and the rules that need no ledger state.
 
 use crate::{
-    AccountId, AccountOpening, Body, InvalidOperation, Leg, Limits, MAX_LEG_COUNT, MAX_MEMO_BYTES,
-    PaymentId, Role, SupplyChange, Sweep,
+    AccountId, AccountOpening, Body, Hold, InvalidOperation, Leg, Limits, MAX_LEG_COUNT,
+    MAX_MEMO_BYTES, PaymentId, Role, Settlement, SupplyChange, Sweep,
     operation::{validate_amount, validate_utc_offset},
 };
 
@@ -85,9 +85,11 @@ impl<'a> BodyView<'a> {
                 Body::Transfer { code, reference, ref memo, .. }
                 | Body::Mint(SupplyChange { code, reference, ref memo, .. })
                 | Body::Burn(SupplyChange { code, reference, ref memo, .. })
-                | Body::Sweep(Sweep { code, reference, ref memo, .. }) => {
+                | Body::Sweep(Sweep { code, reference, ref memo, .. })
+                | Body::Hold(Hold { code, reference, ref memo, .. }) => {
                     CallerData { code, reference, memo }
                 }
+                Body::Settlement(ref settlement) => settlement.get_caller_data(),
                 Body::OpenAccount(AccountOpening { balance, reference, .. }) if balance != 0 => {
                     CallerData { reference, ..CallerData::default() }
                 }
@@ -96,6 +98,32 @@ impl<'a> BodyView<'a> {
                 | Body::UpdateAccount { .. }
                 | Body::Cancel => CallerData::default(),
             },
+        }
+    }
+
+    #[inline]
+    pub fn get_settlement(self) -> Option<&'a Settlement> {
+        let Self::Other(Body::Settlement(settlement)) = self else { return None };
+        Some(settlement)
+    }
+
+    /// Returns whether an operation with this body repeats one with the same ID and `other`.
+    #[inline]
+    pub fn is_same_request(self, other: BodyView) -> bool {
+        match (self.get_settlement(), other.get_settlement()) {
+            (Some(left), Some(right)) => left.is_same_request(right),
+            _ => self == other,
+        }
+    }
+
+    /// Validates the body, and that a caller may submit it with `id`.
+    #[inline]
+    pub fn validate_operation(self, id: PaymentId) -> Result<(), InvalidOperation> {
+        self.validate()?;
+        match self.get_settlement() {
+            None if id.is_settlement() => Err(InvalidOperation::ReservedId),
+            Some(settlement) if settlement.derive_id() != id => Err(InvalidOperation::SettlementId),
+            _ => Ok(()),
         }
     }
 
@@ -113,6 +141,8 @@ impl<'a> BodyView<'a> {
             Self::Transfer { legs, .. } => legs.iter().try_for_each(Leg::validate),
             Self::Other(Body::Mint(change) | Body::Burn(change)) => validate_amount(change.amount),
             Self::Other(Body::Sweep(sweep)) => sweep.validate(),
+            Self::Other(Body::Hold(hold)) => hold.validate(),
+            Self::Other(Body::Settlement(settlement)) => settlement.validate(),
             Self::Other(Body::CreateAccount { limits, .. }) if limits.floor > 0 => {
                 Err(InvalidOperation::Floor(limits.floor))
             }
@@ -144,6 +174,8 @@ impl<'a> BodyView<'a> {
             ) => predicate(account),
             Self::Other(Body::OpenAccount(account)) => predicate(&account.id),
             Self::Other(Body::Sweep(sweep)) => predicate(&sweep.from) || predicate(&sweep.to),
+            Self::Other(Body::Hold(hold)) => predicate(&hold.from) || hold.to.iter().any(predicate),
+            Self::Other(Body::Settlement(settlement)) => settlement.names_account(predicate),
             Self::Plain(_)
             | Self::Transfer { .. }
             | Self::Other(Body::Transfer { .. } | Body::Cancel) => {
@@ -160,7 +192,7 @@ impl<'a> BodyView<'a> {
         }
         let Self::Other(body) = self else { return Role::Pay };
         match body {
-            Body::Transfer { .. } | Body::Cancel => Role::Pay,
+            Body::Transfer { .. } | Body::Cancel | Body::Hold(_) | Body::Settlement(_) => Role::Pay,
             Body::CreateAccount { limits, .. } if *limits == Limits::default() => Role::Pay,
             Body::Mint(_) | Body::Burn(_) => Role::Mint,
             // No daily or monthly limit binds a sweep.

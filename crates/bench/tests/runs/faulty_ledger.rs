@@ -113,7 +113,10 @@ impl FaultyLedger {
                 Answer::AccountPage { accounts, next_cursor }
             }
             Query::Summarize => Answer::Summary(self.ledger.summarize_block(block)?),
-            Query::ExportPayments { .. } | Query::GetBlockTime(_) | Query::HashHistory { .. } => {
+            Query::ExportPayments { .. }
+            | Query::ReadSettlements(_)
+            | Query::GetBlockTime(_)
+            | Query::HashHistory { .. } => {
                 panic!("the benchmark does not export")
             }
         })

@@ -131,6 +131,7 @@ pub fn describe_body(client: &Client, stored: &StoredOperation) -> Vec<String> {
         Body::Burn(burn) => {
             format!("burn {} from {}", format_amount(burn.amount, burn.asset), burn.account)
         }
+        Body::Hold(_) | Body::Settlement(_) => String::new(), // PENDING(surface)
         Body::Sweep(sweep) => {
             let format_part = |prefix, amount: Option<u64>| {
                 amount

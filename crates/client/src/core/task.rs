@@ -284,6 +284,7 @@ fn is_answer_complete(query: &Query, answer: &Answer) -> bool {
     match (query, answer) {
         (Query::ReadAccounts(ids), Answer::Accounts(accounts)) => ids.len() == accounts.len(),
         (Query::FindPayments(ids), Answer::Payments(payments)) => ids.len() == payments.len(),
+        (Query::ReadSettlements(ids), Answer::Settlements(payments)) => ids.len() == payments.len(),
         (Query::PinBlock, Answer::Pinned)
         | (Query::ScanAccounts { .. }, Answer::AccountPage { .. })
         | (Query::GetBlockTime(_), Answer::BlockTime(_))

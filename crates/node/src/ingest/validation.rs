@@ -41,7 +41,7 @@ impl BatchValidator {
             let id = row.id;
             let body = self.operations.get_body(row);
             required_role = required_role.max(body.get_required_role(id));
-            body.validate()
+            body.validate_operation(id)
                 .map_err(|error| Rejection::Invalid(format!("operation {id}: {error}")))?;
             if shard_count.get_payment_shard(id) != shard {
                 return Err(Rejection::Invalid(format!("operation {id} is not of shard {shard}")));

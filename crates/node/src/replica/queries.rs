@@ -74,7 +74,7 @@ impl PendingQuery {
         const BULK_QUERY_COST: usize = 1 << 12;
         match &self.query {
             Query::ReadAccounts(ids) => ids.len() + 1,
-            Query::FindPayments(ids) => ids.len() + 1,
+            Query::FindPayments(ids) | Query::ReadSettlements(ids) => ids.len() + 1,
             Query::PinBlock | Query::GetBlockTime(_) => 1,
             Query::ScanAccounts { .. } | Query::Summarize | Query::HashHistory { .. } => {
                 BULK_QUERY_COST
@@ -219,6 +219,7 @@ fn answer_query(
             }
             Some(Answer::Payments(lookup.payments))
         }
+        Query::ReadSettlements(_) => None, // PENDING(settle)
         Query::GetBlockTime(target) if target > block => Some(Answer::BlockTime(None)),
         Query::GetBlockTime(target) => {
             drop(state);

@@ -179,6 +179,7 @@ impl PaymentResponse {
         match body {
             Body::Transfer { legs, .. } => self.legs = legs.iter().map(LegResponse::from).collect(),
             Body::Mint(_) | Body::Burn(_) => self.set_supply_change(body),
+            Body::Hold(_) | Body::Settlement(_) => {} // PENDING(surface)
             Body::Sweep(sweep) => {
                 (self.from, self.to) = (Some(Decimal(sweep.from.0)), Some(Decimal(sweep.to.0)));
                 (self.asset, self.keep) = (Some(sweep.asset.0), Some(Decimal(sweep.keep)));
