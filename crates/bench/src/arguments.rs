@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use hyper::Uri;
+use mergeledger_national::MIN_ACCOUNT_COUNT;
 use serde::{Deserialize, Serialize};
 
 use crate::BenchError;
@@ -120,6 +121,9 @@ pub enum Workload {
     Checkout,
     /// Half of the payments enter, leave or connect 20 pools that have a floor and a ceiling.
     Pools,
+    /// A national wallet's holds, captures, refunds, sweeps, daily limits, keys and reads, on new
+    /// accounts. The rate counts writes.
+    National,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -141,6 +145,8 @@ impl BenchArguments {
             format!("--run-dry needs --workload single-hot, got {}", workload.name)
         } else if workload.turnover.is_some() && workload.name != Workload::Pools {
             format!("--turnover needs --workload pools, got {}", workload.name)
+        } else if let Some(problem) = self.find_national_problem() {
+            format!("--workload national {problem}")
         } else if let Some(client_count) = self.clients.filter(|count| count < generator_count) {
             format!(
                 "--clients must be at least --generator-count {generator_count}, got {client_count}"
@@ -151,6 +157,30 @@ impl BenchArguments {
             return Ok(());
         };
         Err(BenchError::Usage(message))
+    }
+
+    fn find_national_problem(&self) -> Option<String> {
+        let Self { workload, .. } = self;
+        let unsupported_options = [
+            ("--http-url", !self.http.http_url.is_empty()),
+            ("--history", self.history.is_some()),
+            ("--greedy-profile", self.greedy_profile.is_some()),
+            ("--random-id-percent", workload.random_id_percent.is_some()),
+            ("--skewed-ids", workload.skewed_ids),
+        ];
+        if workload.name != Workload::National {
+            None
+        } else if workload.accounts < MIN_ACCOUNT_COUNT {
+            Some(format!(
+                "needs at least {MIN_ACCOUNT_COUNT} --accounts, got {}",
+                workload.accounts
+            ))
+        } else if !matches!(self.rate[..], [Rate::PerSecond(_)]) {
+            Some("needs one number as its --rate".to_owned())
+        } else {
+            let option = unsupported_options.into_iter().find(|option| option.1)?;
+            Some(format!("does not take {}", option.0))
+        }
     }
 }
 

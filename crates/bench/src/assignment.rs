@@ -11,6 +11,7 @@ const DEFAULT_HTTP_CONNECTION_COUNT: usize = 2000;
 /// These leave each thread about half of its core, to catch up after a stall.
 const RATE_PER_THREAD: u64 = 1_500_000;
 const HTTP_RATE_PER_THREAD: u64 = 500_000;
+const NATIONAL_RATE_PER_THREAD: u64 = 125_000;
 const CLIENTS_PER_THREAD: usize = 50;
 const MAX_DEFAULT_CLOSED_LOOP_THREAD_COUNT: usize = 6;
 
@@ -36,8 +37,17 @@ impl ClientRange {
 
     /// The shares of all ranges sum to `count` exactly.
     pub fn get_share(&self, count: u64) -> u64 {
-        let scale = |index| u128::from(count) * u128::from(index) / u128::from(self.total_count);
-        (scale(self.indices.end) - scale(self.indices.start)) as u64
+        let range = self.get_subrange(0..count);
+        range.end - range.start
+    }
+
+    /// The subranges of all ranges partition `range`.
+    pub fn get_subrange(&self, range: Range<u64>) -> Range<u64> {
+        let length = u128::from(range.end - range.start);
+        let scale = |index| {
+            range.start + (length * u128::from(index) / u128::from(self.total_count)) as u64
+        };
+        scale(self.indices.start)..scale(self.indices.end)
     }
 
     pub fn get_part(&self, part_index: usize, part_count: usize) -> Self {
@@ -78,7 +88,9 @@ fn choose_thread_count(arguments: &BenchArguments, row_count: usize) -> usize {
     let core_count = thread::available_parallelism().map_or(1, NonZeroUsize::get);
     let generator_count = arguments.generator_count.get();
     let (rate_per_thread, client_count) = if arguments.http.http_url.is_empty() {
-        (RATE_PER_THREAD, arguments.clients.map_or(1, NonZeroUsize::get))
+        let is_national = arguments.workload.name == Workload::National;
+        let rate_per_thread = if is_national { NATIONAL_RATE_PER_THREAD } else { RATE_PER_THREAD };
+        (rate_per_thread, arguments.clients.map_or(1, NonZeroUsize::get))
     } else {
         (HTTP_RATE_PER_THREAD, 1)
     };

@@ -23,7 +23,7 @@ use crate::worker::Worker;
 use crate::{BenchError, Workload};
 
 /// A payment is sent up to this long after its scheduled time, which counts as latency.
-const TICK_INTERVAL: Duration = Duration::from_millis(4);
+pub const TICK_INTERVAL: Duration = Duration::from_millis(4);
 /// Lets reads and the end of the step through during a backlog.
 const MAX_PAYMENT_COUNT_PER_TICK: u64 = 16 * MAX_BATCH_PAYMENT_COUNT;
 const PAYMENTS_PER_READ: u64 = 20;

@@ -21,6 +21,7 @@ const RUN_SEARCH_COUNT: u64 = 64;
 pub struct GeneratorGroup {
     session: Session,
     generator_count: usize,
+    generator_index: usize,
     run_number: u64,
 }
 
@@ -31,7 +32,7 @@ impl GeneratorGroup {
         generator_count: usize,
         workload: WorkloadOptions,
     ) -> Result<Self, BenchError> {
-        let mut group = Self { session, generator_count, run_number: 0 };
+        let mut group = Self { session, generator_count, generator_index: 0, run_number: 0 };
         if generator_count == 1 {
             return Ok(group);
         }
@@ -58,7 +59,7 @@ impl GeneratorGroup {
         generator_index: usize,
         workload: WorkloadOptions,
     ) -> Result<Self, BenchError> {
-        let mut group = Self { session, generator_count, run_number: 0 };
+        let mut group = Self { session, generator_count, generator_index, run_number: 0 };
         let (deadline, mut has_joined) = (Instant::now() + PEER_TIMEOUT, false);
         while Instant::now() < deadline {
             if group.find_newest_run().await? {
@@ -95,13 +96,29 @@ impl GeneratorGroup {
             .await
     }
 
+    /// Returns once every generator has called it with `phase`, which is unique within the run.
+    pub async fn wait_for_generators(&self, phase: &str) -> Result<(), BenchError> {
+        if self.generator_index == 0 {
+            self.collect_messages::<()>(phase).await?;
+        }
+        self.publish_once(&format!("{phase}/{}", self.generator_index), &()).await?;
+        if self.generator_index != 0 {
+            wait_for_message::<()>(
+                &self.session,
+                &self.get_key(&format!("{phase}/0")),
+                PEER_TIMEOUT,
+            )
+            .await?;
+        }
+        Ok(())
+    }
+
     pub async fn publish_result(
         &self,
         step_index: usize,
-        generator_index: usize,
         result: &StepResult,
     ) -> Result<(), BenchError> {
-        self.publish_once(&format!("result/{step_index}/{generator_index}"), result).await
+        self.publish_once(&format!("result/{step_index}/{}", self.generator_index), result).await
     }
 
     pub async fn collect_results(&self, step_index: usize) -> Result<Vec<StepResult>, BenchError> {

@@ -4,7 +4,8 @@
 //! rate, and compares a final scan with the committed payments (`verification`). Within a step, each
 //! thread's `driver` draws payments (`scenario`, `traffic`) when they are due (`pacing`) and
 //! follows them to their outcomes (`tracking`). Several generator processes coordinate through the
-//! ledger itself (`generator_group`, `mailbox`). See `journal/benchmark-verification.md`.
+//! ledger itself (`generator_group`, `mailbox`). The `national` workload has
+//! its own set-up and driver. See `journal/benchmark-verification.md`.
 
 mod accounts;
 mod arguments;
@@ -19,6 +20,7 @@ mod http;
 mod ids;
 mod mailbox;
 mod measurements;
+mod national;
 mod outcome_totals;
 mod pacing;
 mod plan;
@@ -39,7 +41,8 @@ mod worker_pool;
 pub use arguments::{BenchArguments, HttpOptions, Rate, Workload, WorkloadOptions};
 pub use cpu_usage::CpuUsage;
 pub use greedy::GreedyReport;
-pub use report::{BenchReport, LatencyReport, StepReport, TimelineEntry};
+pub use measurements::RequestKind;
+pub use report::{BenchReport, KindReport, LatencyReport, StepReport, TimelineEntry};
 pub use run::run_bench;
 
 #[derive(Debug, thiserror::Error)]

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use hdrhistogram::Histogram;
-use mergeledger_types::{BlockNumber, Outcome, RefusalReason};
+use mergeledger_types::{BlockNumber, Outcome, Refusal, RefusalReason};
 use serde::{Deserialize, Serialize};
 
 use crate::{CpuUsage, GreedyReport};
@@ -26,6 +26,8 @@ pub struct Measurements {
     pub latency: LatencyHistogram,
     pub read_latency: LatencyHistogram,
     pub duplicate_latency: LatencyHistogram,
+    /// Only `national` has these.
+    pub kinds: BTreeMap<RequestKind, KindMeasurements>,
     pub arrival_times: Option<Span<u64>>,
     pub blocks: Option<Span<BlockNumber>>,
     /// The maximum over the clients, so that one stalled row is not hidden by the others.
@@ -51,6 +53,35 @@ pub struct SecondMeasurements {
     pub read_latency: LatencyHistogram,
 }
 
+/// The writes and then the reads of `national`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RequestKind {
+    MerchantPayment,
+    Hold,
+    Capture,
+    Void,
+    WalletToWallet,
+    TopUp,
+    Withdrawal,
+    Salary,
+    Refund,
+    Sweep,
+    CreateAccount,
+    ChangeLimits,
+    BalanceRead,
+    RecentLookup,
+    /// Of an unused key, or one of any age.
+    OtherLookup,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct KindMeasurements {
+    pub count: u64,
+    pub refused_counts: BTreeMap<RefusalReason, u64>,
+    pub latency: LatencyHistogram,
+}
+
 /// The smallest and the largest of some values.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Span<T> {
@@ -69,7 +100,20 @@ fn get_second(timeline: &mut Vec<SecondMeasurements>, time: u64) -> &mut SecondM
     &mut timeline[index]
 }
 
+fn add_counts(counts: &mut BTreeMap<RefusalReason, u64>, other: &BTreeMap<RefusalReason, u64>) {
+    other.iter().for_each(|(reason, count)| *counts.entry(*reason).or_default() += count);
+}
+
 impl Measurements {
+    pub fn record_request(&mut self, kind: RequestKind, latency: u64, refusal: Option<Refusal>) {
+        let measurements = self.kinds.entry(kind).or_default();
+        measurements.count += 1;
+        measurements.latency.record_micros(latency, 1);
+        if let Some(refusal) = refusal {
+            *measurements.refused_counts.entry(refusal.reason).or_default() += 1;
+        }
+    }
+
     pub fn record_reads(&mut self, send_time: u64, arrival_time: u64, read_count: u64) {
         let latency = arrival_time - send_time;
         self.read_count += read_count;
@@ -151,8 +195,12 @@ impl Measurements {
             self.max_connection_wait_micros.max(other.max_connection_wait_micros);
         self.greedy = self.greedy.or(other.greedy);
         self.duplicate_latency.merge_from(&other.duplicate_latency);
-        for (reason, count) in &other.refused_counts {
-            *self.refused_counts.entry(*reason).or_default() += count;
+        add_counts(&mut self.refused_counts, &other.refused_counts);
+        for (kind, other) in &other.kinds {
+            let measurements = self.kinds.entry(*kind).or_default();
+            measurements.count += other.count;
+            measurements.latency.merge_from(&other.latency);
+            add_counts(&mut measurements.refused_counts, &other.refused_counts);
         }
         self.latency.merge_from(&other.latency);
         self.read_latency.merge_from(&other.read_latency);

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use mergeledger_types::{AccountId, BlockNumber, Body, OperationTable, Outcome, PaymentId};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::accounts::get_account_index;
 use crate::plan::StepPlan;
@@ -15,6 +16,8 @@ pub const MAX_SAMPLE_COUNT: usize = 2000;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct OutcomeTotals {
     pub balance_change: BalanceDigest,
+    /// Only `national` has these, and compares them with the feed.
+    pub outcomes: OutcomeDigest,
     /// Per block, the gross flows of each hot account, and in a last entry those of all wallets.
     pub flows: BTreeMap<BlockNumber, Vec<Flow>>,
     /// Evenly spaced payments, to look up after the run.
@@ -31,6 +34,13 @@ pub struct BalanceDigest {
     /// The sum of each balance times a seeded pseudorandom weight of its account, modulo 2^64.
     pub checksum: u64,
     pub supply: i128,
+}
+
+/// A set of operations with their outcomes, in any order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OutcomeDigest {
+    count: u64,
+    checksum: u64,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -69,6 +79,19 @@ impl BalanceDigest {
     pub fn merge_from(&mut self, other: Self) {
         self.checksum = self.checksum.wrapping_add(other.checksum);
         self.supply += other.supply;
+    }
+}
+
+impl OutcomeDigest {
+    pub fn add_outcome(&mut self, id: PaymentId, outcome: Outcome) {
+        let mut buffer = [0; 64];
+        let bytes = postcard::to_slice(&(id, outcome), &mut buffer).expect("the buffer suffices");
+        self.merge_from(Self { count: 1, checksum: xxh3_64(bytes) });
+    }
+
+    fn merge_from(&mut self, other: Self) {
+        self.count += other.count;
+        self.checksum = self.checksum.wrapping_add(other.checksum);
     }
 }
 
@@ -112,6 +135,7 @@ impl OutcomeTotals {
 
     pub fn merge_from(&mut self, other: Self) {
         self.balance_change.merge_from(other.balance_change);
+        self.outcomes.merge_from(other.outcomes);
         for (block, other_flows) in other.flows {
             let flows =
                 self.flows.entry(block).or_insert_with(|| vec![Flow::default(); other_flows.len()]);

@@ -1,6 +1,7 @@
 //! The result of a run, as JSON and as text.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 use std::{fmt, ops};
 
 use mergeledger_types::RefusalReason;
@@ -8,10 +9,13 @@ use serde::Serialize;
 
 use crate::measurements::{LatencyHistogram, Measurements};
 use crate::plan::{Load, StepPlan};
-use crate::{CpuUsage, GreedyReport, Workload};
+use crate::{CpuUsage, GreedyReport, RequestKind, Workload};
 
 /// The p99 latency up to which a rate counts as sustained.
 const MAX_SUSTAINED_P99_MILLIS: f64 = 500.0;
+/// The same for the balance reads and recent lookups of `national`.
+const MAX_SUSTAINED_READ_P99_MILLIS: f64 = 100.0;
+const MAX_SUSTAINED_FEED_LAG: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, Serialize)]
 pub struct BenchReport {
@@ -61,7 +65,7 @@ pub struct StepReport {
     pub greedy: Option<GreedyReport>,
     /// `committed / submitted`.
     pub committed_share: f64,
-    /// For `pools`, the share that a serial ledger commits.
+    /// For `pools` and `national`, the share that a serial ledger commits.
     pub serial_committed_share: Option<f64>,
     pub committed_per_second: f64,
     /// From each payment's scheduled send time to the arrival of its outcome.
@@ -72,10 +76,22 @@ pub struct StepReport {
     pub reads: u64,
     pub failed_reads: u64,
     pub read_latency_ms: LatencyReport,
-    /// An open loop with p99 at most 500 ms, and no unknown, unsent or `contended` payment.
+    /// Empty except for `national`.
+    pub kinds: BTreeMap<RequestKind, KindReport>,
+    /// For `national`, the longest time from a block's cut to its arrival in the feed.
+    pub max_feed_lag_ms: Option<f64>,
+    /// An open loop with p99 at most 500 ms, and no unknown, unsent or `contended` payment. For
+    /// `national`, also each kind's p99 and the feed's lag are within their bounds, and no read failed.
     pub is_sustained: bool,
     /// By the second in which outcomes arrived, from the start of the warm-up.
     pub timeline: Vec<TimelineEntry>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct KindReport {
+    pub count: u64,
+    pub refused_by_reason: BTreeMap<RefusalReason, u64>,
+    pub latency_ms: LatencyReport,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -124,6 +140,23 @@ impl StepReport {
             Load::Burst { .. } => (None, last_micros.max(1) as f64 / 1e6),
         };
         let latency_ms = LatencyReport::from(&measurements.latency);
+        let kinds = measurements.kinds.iter().map(|(&kind, measurements)| {
+            let report = KindReport {
+                count: measurements.count,
+                refused_by_reason: measurements.refused_counts.clone(),
+                latency_ms: (&measurements.latency).into(),
+            };
+            (kind, report)
+        });
+        let kinds: BTreeMap<_, _> = kinds.collect();
+        let is_kind_sustained = |(kind, report): (&RequestKind, &KindReport)| match kind {
+            RequestKind::BalanceRead | RequestKind::RecentLookup => {
+                report.latency_ms.p99 <= MAX_SUSTAINED_READ_P99_MILLIS
+                    && measurements.failed_read_count == 0
+            }
+            RequestKind::OtherLookup => true,
+            _ => report.latency_ms.p99 <= MAX_SUSTAINED_P99_MILLIS,
+        };
         let seconds = measurements.timeline.iter().enumerate();
         Self {
             rate,
@@ -157,7 +190,10 @@ impl StepReport {
             is_sustained: rate.is_some()
                 && latency_ms.p99 <= MAX_SUSTAINED_P99_MILLIS
                 && measurements.unknown_count + measurements.unsent_count == 0
-                && !measurements.refused_counts.contains_key(&RefusalReason::Contended),
+                && !measurements.refused_counts.contains_key(&RefusalReason::Contended)
+                && kinds.iter().all(is_kind_sustained),
+            kinds,
+            max_feed_lag_ms: None,
             timeline: seconds
                 .map(|(second, entry)| TimelineEntry {
                     second,
@@ -167,6 +203,11 @@ impl StepReport {
                 })
                 .collect(),
         }
+    }
+
+    pub(crate) fn set_feed_lag(&mut self, max_lag: Duration) {
+        self.max_feed_lag_ms = Some(max_lag.as_secs_f64() * 1e3);
+        self.is_sustained &= max_lag <= MAX_SUSTAINED_FEED_LAG;
     }
 }
 
@@ -250,6 +291,17 @@ impl fmt::Display for BenchReport {
                 formatter,
                 "reads       {reads}, {failed_reads} failed, {}",
                 self.read_latency_ms
+            )?;
+        }
+        if let Some(lag_ms) = self.max_feed_lag_ms {
+            writeln!(formatter, "feed        at most {lag_ms:.0} ms behind")?;
+        }
+        for (kind, KindReport { count, refused_by_reason, latency_ms }) in &self.kinds {
+            let (kind, refused_count) =
+                (format!("{kind:?}"), refused_by_reason.values().sum::<u64>());
+            writeln!(
+                formatter,
+                "kind        {kind:<16}{count:>10}, {refused_count} refused, {latency_ms}"
             )?;
         }
         let scope = if self.is_verified {

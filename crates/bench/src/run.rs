@@ -11,8 +11,10 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::accounts::{ASSET, ASSET_CODE, INDEX_COUNT, MAX_WALLET_COUNT};
+use crate::driver::StepResult;
 use crate::generator_group::GeneratorGroup;
 use crate::ids::get_unix_time;
+use crate::national::{self, FeedConsumer};
 use crate::outcome_totals::{OutcomeTotals, ViolationList};
 use crate::plan::{Load, StepPlan};
 use crate::scenario::{PAYROLL_PAYMENT_COUNT, Scenario};
@@ -23,6 +25,7 @@ use crate::verification::{
     LedgerDigest, ScanPurpose, check_audit, check_hot_accounts, check_payroll, check_samples,
     scan_ledger,
 };
+use crate::worker::connect_client;
 use crate::worker_pool::WorkerPool;
 use crate::{BenchArguments, BenchError, BenchReport, Rate, StepReport, Workload};
 
@@ -48,8 +51,10 @@ pub async fn run_bench(
     register_asset(&control, ASSET, ASSET_CODE).await?;
     let workers = WorkerPool::start_workers(profile, arguments, &control).await?;
     let seed = arguments.seed.unwrap_or_else(|| rand::random::<u32>().into());
-    let run = Run { arguments, control, workers, seed, start_time: Instant::now() };
-    run.create_wallets().await?;
+    let run = Run { arguments, profile, control, workers, seed, start_time: Instant::now() };
+    if arguments.workload.name != Workload::National {
+        run.create_wallets().await?;
+    }
     let (steps, violations) = if arguments.generator_index == 0 {
         run.lead_steps().await?
     } else {
@@ -62,6 +67,7 @@ pub async fn run_bench(
 
 struct Run<'a> {
     arguments: &'a BenchArguments,
+    profile: &'a Profile,
     control: Session,
     workers: WorkerPool,
     seed: u64,
@@ -123,11 +129,15 @@ impl Run<'_> {
         };
         self.print_progress(format_args!("running {} with seed {}", workload.name, self.seed));
         let mut steps = Vec::new();
-        if workload.name == Workload::Payroll {
-            steps.push(leader.run_payroll().await?);
-        } else {
-            for rate in rate {
-                steps.push(leader.run_rate(*rate).await?);
+        match (workload.name, rate[0]) {
+            (Workload::Payroll, _) => steps.push(leader.run_payroll().await?),
+            (Workload::National, Rate::PerSecond(rate)) => {
+                steps.push(leader.run_national(rate).await?)
+            }
+            _ => {
+                for rate in rate {
+                    steps.push(leader.run_rate(*rate).await?);
+                }
             }
         }
         Ok((steps, leader.verify_ledger().await?))
@@ -145,8 +155,11 @@ impl Run<'_> {
         .await?;
         let (mut steps, mut violations) = (Vec::new(), ViolationList::default());
         while let Some(plan) = group.wait_for_step(steps.len()).await? {
-            let result = self.workers.run_step(&plan, &Arc::new(Scenario::new(&plan))).await?;
-            group.publish_result(steps.len(), *generator_index, &result).await?;
+            let result = match workload.name {
+                Workload::National => self.workers.run_national_step(&plan, &group).await?,
+                _ => self.workers.run_step(&plan, &Arc::new(Scenario::new(&plan))).await?,
+            };
+            group.publish_result(steps.len(), &result).await?;
             steps.push(StepReport::new(&plan, &result.measurements));
             violations.merge_from(result.totals.violations);
         }
@@ -213,6 +226,52 @@ impl Leader<'_> {
         }
     }
 
+    async fn run_national(&mut self, rate: u64) -> Result<StepReport, BenchError> {
+        let Run { profile, control, workers, .. } = self.run;
+        let mut plan = self.create_plan(Load::OpenLoop { rate }, rate);
+        let get_traffic_plan =
+            |plan: &_| national::create_traffic_plan(plan, workers.get_client_count());
+        let first_block = control.get_newest_block();
+        let setup_time = national::create_unlimited_accounts(
+            control,
+            get_traffic_plan(&plan),
+            plan.block_interval,
+        )
+        .await?;
+        self.run
+            .print_progress(format_args!("creating wallets and holds for about {setup_time:.0?}"));
+        plan.start_time = get_unix_time() + setup_time;
+        let (profile, timeout) = ((*profile).clone(), control.client.get_timeout());
+        let connect = async move { Ok(connect_client(&profile, timeout, 0).await?) };
+        let consumer =
+            FeedConsumer::start(connect, first_block + 1, plan.start_time + plan.warmup).await?;
+        self.group.publish_step(self.step_count, Some(&plan)).await?;
+        let result = workers.run_national_step(&plan, &self.group).await?;
+        let mut result = self.collect_results(result).await?;
+
+        let mut report = StepReport::new(&plan, &result.measurements);
+        self.run.print_progress(format_args!("replaying the feed"));
+        let verification =
+            consumer.verify_ledger(self.checksum_seed, &mut self.expected, &mut result.totals);
+        report.set_feed_lag(verification.await?);
+        self.totals.merge_from(result.totals);
+        let traffic_plan = get_traffic_plan(&plan);
+        let share =
+            tokio::task::spawn_blocking(move || national::compute_serial_share(traffic_plan));
+        report.serial_committed_share =
+            Some(share.await.expect("the serial ledger does not panic"));
+        self.run.print_progress(format_args!("{report}"));
+        Ok(report)
+    }
+
+    /// Ends a step, and adds the followers' results to this generator's `result`.
+    async fn collect_results(&mut self, mut result: StepResult) -> Result<StepResult, BenchError> {
+        let others = self.group.collect_results(self.step_count).await?;
+        others.into_iter().for_each(|other| result.merge_from(other));
+        self.step_count += 1;
+        Ok(result)
+    }
+
     fn create_plan(&mut self, load: Load, nominal_rate: u64) -> StepPlan {
         let BenchArguments { workload, warmup, duration, .. } = *self.run.arguments;
         StepPlan {
@@ -242,13 +301,8 @@ impl Leader<'_> {
             plan.start_time = get_unix_time() + START_DELAY + plan.block_interval;
         }
         self.group.publish_step(self.step_count, Some(&plan)).await?;
-        let mut result = workers.run_step(&plan, &scenario).await?;
-        self.group
-            .collect_results(self.step_count)
-            .await?
-            .into_iter()
-            .for_each(|other| result.merge_from(other));
-        self.step_count += 1;
+        let result = workers.run_step(&plan, &scenario).await?;
+        let mut result = self.collect_results(result).await?;
 
         check_hot_accounts(&plan, &scenario, &mut result.totals);
         if plan.workload.name == Workload::Payroll {

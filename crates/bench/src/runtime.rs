@@ -1,6 +1,7 @@
 //! A generator thread with its own tokio runtime.
 
 use tokio::runtime::{Builder, Runtime};
+use tokio::task::JoinHandle;
 
 use crate::BenchError;
 
@@ -21,8 +22,14 @@ impl BackgroundRuntime {
         &self,
         task: impl Future<Output = T> + Send + 'static,
     ) -> T {
-        let runtime = self.0.as_ref().expect("only drop takes the runtime");
-        runtime.spawn(task).await.expect("a generator task neither panics nor is aborted")
+        self.spawn_task(task).await.expect("a generator task neither panics nor is aborted")
+    }
+
+    pub fn spawn_task<T: Send + 'static>(
+        &self,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> JoinHandle<T> {
+        self.0.as_ref().expect("only drop takes the runtime").spawn(task)
     }
 }
 

@@ -87,7 +87,8 @@ impl Scenario {
         let payments_per_block = plan.nominal_rate as f64 * plan.block_interval.as_secs_f64();
         let funded_share = count_funded_wallets(accounts) as f64 / accounts as f64;
         match name {
-            Workload::Uniform => Self::from_shares(&[], funded_share),
+            // `national` draws its own traffic.
+            Workload::Uniform | Workload::National => Self::from_shares(&[], funded_share),
             Workload::Payroll => Self::create_payroll(payroll_cap),
             Workload::SingleHot => {
                 let debit_share = if run_dry { 0.6 } else { 0.5 };

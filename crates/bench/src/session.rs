@@ -10,8 +10,8 @@ use mergeledger_types::{BlockNumber, OperationTable, Outcome, PaymentId, StoredO
 use crate::BenchError;
 
 /// How long a request is repeated before the run fails.
-const RETRY_TIMEOUT: Duration = Duration::from_secs(180);
-const RETRY_DELAY: Duration = Duration::from_millis(200);
+pub const RETRY_TIMEOUT: Duration = Duration::from_secs(180);
+pub const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 #[derive(Clone)]
 pub struct Session {

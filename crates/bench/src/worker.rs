@@ -66,7 +66,7 @@ impl Worker {
     }
 }
 
-async fn connect_client(
+pub async fn connect_client(
     profile: &Profile,
     timeout: Duration,
     row: u8,

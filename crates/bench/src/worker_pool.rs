@@ -9,6 +9,7 @@ use mergeledger_client::Profile;
 
 use crate::assignment::assign_clients;
 use crate::driver::{StepResult, drive_step};
+use crate::generator_group::GeneratorGroup;
 use crate::greedy::GreedyCaller;
 use crate::ids::get_unix_time;
 use crate::outcome_totals::MAX_SAMPLE_COUNT;
@@ -18,7 +19,7 @@ use crate::scenario::Scenario;
 use crate::session::Session;
 use crate::setup::{CONCURRENT_CHUNK_COUNT, create_wallets};
 use crate::worker::Worker;
-use crate::{BenchArguments, BenchError};
+use crate::{BenchArguments, BenchError, national};
 
 /// Bounds the effect of a wrong clock on the common start.
 const MAX_START_DELAY: Duration = Duration::from_secs(2);
@@ -87,10 +88,39 @@ impl WorkerPool {
         let greedy =
             greedy_caller.map(|caller| caller.run_step(start_time, plan.warmup + plan.duration));
         let (results, greedy) = tokio::join!(try_join_all(tasks), OptionFuture::from(greedy));
-        let mut merged = StepResult::default();
-        results?.into_iter().for_each(|result| merged.merge_from(result));
+        let mut merged = self.merge_results(results?);
         merged.measurements.greedy = greedy.transpose()?;
-        merged.totals.limit_samples(MAX_SAMPLE_COUNT.div_ceil(self.generator_count));
         Ok(merged)
+    }
+
+    /// Starts at `plan.start_time`, or else when all generators have completed the set-up.
+    pub async fn run_national_step(
+        &self,
+        plan: &StepPlan,
+        group: &GeneratorGroup,
+    ) -> Result<StepResult, BenchError> {
+        let traffic_plan = national::create_traffic_plan(plan, self.get_client_count());
+        let tasks = self.workers.iter().map(|(runtime, worker)| {
+            runtime.run_task(national::create_wallets(worker.clone(), traffic_plan))
+        });
+        try_join_all(tasks).await?;
+        group.wait_for_generators("wallets").await?;
+        let tasks = self.workers.iter().map(|(runtime, worker)| {
+            runtime.run_task(national::place_opening_holds(worker.clone(), traffic_plan))
+        });
+        let callers = try_join_all(tasks).await?;
+        group.wait_for_generators("holds").await?;
+        let start_time = Instant::now() + plan.start_time.saturating_sub(get_unix_time());
+        let tasks = self.workers.iter().zip(callers).map(|((runtime, _), callers)| {
+            runtime.run_task(national::drive_callers(callers, start_time, plan.warmup))
+        });
+        Ok(self.merge_results(try_join_all(tasks).await?))
+    }
+
+    fn merge_results(&self, results: Vec<StepResult>) -> StepResult {
+        let mut merged = StepResult::default();
+        results.into_iter().for_each(|result| merged.merge_from(result));
+        merged.totals.limit_samples(MAX_SAMPLE_COUNT.div_ceil(self.generator_count));
+        merged
     }
 }

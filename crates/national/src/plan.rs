@@ -6,6 +6,8 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::arrivals::HOLD_SHARE;
+
 /// Gives 250 hot merchants and as many cold ones.
 pub const MIN_ACCOUNT_COUNT: u64 = 10_000;
 
@@ -42,7 +44,12 @@ impl Plan {
         SmallRng::seed_from_u64(xxh3_64_with_seed(&input.to_le_bytes(), self.seed))
     }
 
-    pub(crate) fn get_generator_rate(&self) -> f64 {
+    pub fn get_generator_rate(&self) -> f64 {
         self.writes_per_second / self.generator_count as f64
+    }
+
+    /// Returns an upper bound: the holds that would be settled within the run if none had expired.
+    pub fn estimate_opening_hold_count(&self) -> f64 {
+        self.writes_per_second * HOLD_SHARE / 2.0 * self.duration.as_secs_f64().min(600.0)
     }
 }

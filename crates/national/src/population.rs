@@ -78,27 +78,25 @@ impl Population {
         Self { plan, id_offset: plan.create_random(RandomStream::AccountIds, 0).random() }
     }
 
-    /// Starts with the system accounts. Only wallets have limits.
+    /// Starts with the system accounts.
     pub fn iter_accounts(&self) -> impl Iterator<Item = AccountSetup> {
-        (0..self.plan.account_count).map(|index| {
-            let (opening_balance, limits) = if index < self.get_first_wallet_index() {
-                (self.compute_opening_funds(index), None)
-            } else {
-                let mut random = self.plan.create_random(RandomStream::Wallet, index);
-                let balance = AmountDistribution::OPENING_BALANCE.draw_amount(&mut random);
-                (
-                    if random.random_bool(0.01) { 0 } else { balance },
-                    Some(draw_daily_limits(&mut random)),
-                )
-            };
-            let utc_offset_seconds = self.get_utc_offset_seconds();
-            AccountSetup {
-                id: self.get_account_id(index),
-                opening_balance,
-                limits,
-                utc_offset_seconds,
-            }
-        })
+        (0..self.plan.account_count).map(|index| self.get_account(index))
+    }
+
+    /// Only wallets have limits.
+    pub fn get_account(&self, index: u64) -> AccountSetup {
+        let (opening_balance, limits) = if index < self.get_first_wallet_index() {
+            (self.compute_opening_funds(index), None)
+        } else {
+            let mut random = self.plan.create_random(RandomStream::Wallet, index);
+            let balance = AmountDistribution::OPENING_BALANCE.draw_amount(&mut random);
+            (
+                if random.random_bool(0.01) { 0 } else { balance },
+                Some(draw_daily_limits(&mut random)),
+            )
+        };
+        let utc_offset_seconds = self.get_utc_offset_seconds();
+        AccountSetup { id: self.get_account_id(index), opening_balance, limits, utc_offset_seconds }
     }
 
     /// The first payroll source has half of its expected debits. The other payers never run dry.
@@ -136,7 +134,7 @@ impl Population {
         AccountId(mix_bits(mix_bits(mix_bits(index.wrapping_add(self.id_offset)))))
     }
 
-    fn get_first_wallet_index(&self) -> u64 {
+    pub fn get_first_wallet_index(&self) -> u64 {
         SYSTEM_ACCOUNT_COUNT + count_merchants(&self.plan)
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
 use crate::Key;
 
@@ -31,6 +31,24 @@ pub struct Write {
     pub(crate) wallet: Option<AccountId>,
     /// For a hold that is not left to expire, the time from its reply to its capture or void.
     pub(crate) settlement_delay: Option<Duration>,
+}
+
+impl Write {
+    /// Returns the legs that a commit has moved. `amount` is that of a capture's or sweep's reply.
+    pub fn derive_legs(&self, amount: u64) -> Legs {
+        match self.body {
+            Body::Transfer { ref legs, .. } | Body::Refund { ref legs, .. } => legs.clone(),
+            Body::Capture { fee, .. } => {
+                let payer = self.wallet.expect("a capture has a wallet");
+                smallvec![Leg { from: payer, to: fee.from, amount }, fee]
+            }
+            Body::Sweep { from, to, .. } => smallvec![Leg { from, to, amount }],
+            Body::Hold { .. }
+            | Body::Void { .. }
+            | Body::CreateAccount { .. }
+            | Body::ChangeLimits { .. } => Legs::new(),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -157,4 +175,6 @@ pub enum Refusal {
     HoldExpired,
     ExceedsPayment,
     IdConflict,
+    /// Any refusal of a cluster. A generator treats all reasons alike.
+    Unspecified,
 }

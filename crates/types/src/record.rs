@@ -81,13 +81,16 @@ impl<'a> RecordView<'a> {
         }
     }
 
-    pub fn to_stored_operation(self, block: BlockNumber) -> StoredOperation {
-        let Self { id, body, refusal, actual_legs, actor } = self;
-        let amount = actual_legs.map(|legs| legs.first().map_or(0, |leg| leg.amount));
-        let outcome = match refusal {
+    pub fn get_outcome(self, block: BlockNumber) -> Outcome {
+        let amount = self.actual_legs.map(|legs| legs.first().map_or(0, |leg| leg.amount));
+        match self.refusal {
             Some(refusal) => Outcome::Refused { block, refusal },
             None => Outcome::Committed { block, amount },
-        };
+        }
+    }
+
+    pub fn to_stored_operation(self, block: BlockNumber) -> StoredOperation {
+        let (Self { id, body, actual_legs, actor, .. }, outcome) = (self, self.get_outcome(block));
         let operation = Operation { id, body: body.to_body() };
         StoredOperation { operation, outcome, actual_legs: actual_legs.map(Box::from), actor }
     }

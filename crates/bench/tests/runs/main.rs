@@ -162,6 +162,15 @@ async fn rejects_generators_with_different_workloads() {
 }
 
 #[tokio::test]
+async fn national_rejects_too_few_accounts() {
+    let result = run_command(&start_server(None).await, "--workload national").await;
+    assert!(
+        matches!(&result, Err(BenchError::Usage(text)) if text.contains("10000")),
+        "{result:?}"
+    );
+}
+
+#[tokio::test]
 async fn verifies_a_closed_loop() {
     let report = run_command(&start_server(None).await, "--rate max --threads 1").await.unwrap();
     assert!(report.violations == 0 && report.committed > 0 && report.rate.is_none(), "{report}");
